@@ -1,0 +1,90 @@
+//! What a task needs from its log.
+
+use async_trait::async_trait;
+use tidemark_protocol::{
+    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, TaskId,
+};
+
+/// A transactional log with Kafka's meaning. It is the store's write-ahead log.
+#[async_trait]
+pub trait Changelog: Send + Sync + 'static {
+    /// Makes the caller the task's only writer: aborts the open transaction of any earlier owner,
+    /// and fences it.
+    async fn fence(&self, task: &TaskId, stores: &[Name]) -> Result<Ownership, LogError>;
+
+    /// What the log holds of a partition now. Fences nobody.
+    async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError>;
+
+    /// The committed records from `from` on, up to about `max_bytes`. The segment starts at `from`,
+    /// and ends no later than `until` or the oldest open transaction. It may end inside a committed
+    /// transaction. If it could not go beyond `from`, there is nothing more to read yet.
+    async fn read(
+        &self,
+        partition: &PartitionId,
+        from: Offset,
+        until: Offset,
+        max_bytes: usize,
+    ) -> Result<Segment, LogError>;
+}
+
+/// A task's right to write, and the log as it stood when the earlier owner was fenced.
+pub struct Ownership {
+    /// Writes the transactions.
+    pub producer: Box<dyn Producer>,
+    /// Higher than that of every earlier owner, if the log issues such a number.
+    pub epoch: Option<LogEpoch>,
+    /// The input position of the last committed transaction.
+    pub position: Option<u64>,
+    /// One for each store, in order.
+    pub extents: Vec<Extent>,
+}
+
+/// What the log holds of one partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// Differs if the log was made anew.
+    pub id: ChangelogId,
+    /// Every record from here on that still matters is in the log, deletes included. State at a
+    /// lower offset cannot be brought up to date.
+    pub intact_from: Offset,
+    /// Where a replay into an empty store begins, if that still gives the whole state: 0 for a log
+    /// that has lost nothing, and its start for one that has only been compacted or expired.
+    pub replay_from: Option<Offset>,
+    /// The end of what is decided: the start of the oldest open transaction, or else the log's end.
+    pub end: Offset,
+}
+
+/// One owner's transactions, one after another. After any error it is of no more use.
+#[async_trait]
+pub trait Producer: Send + Sync + 'static {
+    /// Adds records for the store at index `store` to the open transaction, and starts one if there
+    /// is none. They may stay in a buffer until the transaction ends.
+    async fn send(&mut self, store: usize, records: Records) -> Result<(), LogError>;
+
+    /// Commits the open transaction together with the input position. Once this returns, it is
+    /// saved. Gives each store's end offset, markers included.
+    async fn commit(&mut self, position: u64) -> Result<Vec<Offset>, LogError>;
+
+    /// Aborts the open transaction. Gives each store's end offset, markers included.
+    async fn abort(&mut self) -> Result<Vec<Offset>, LogError>;
+
+    /// Succeeds only if this producer was still the owner at some moment during the call.
+    async fn confirm(&mut self) -> Result<(), LogError>;
+}
+
+/// Why the log did not do what it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogError {
+    /// A newer owner has fenced this one, or its transaction timed out. Nothing was committed.
+    #[error("the log has fenced this owner")]
+    Fenced,
+    /// There was no answer. A commit may or may not have happened: only opening again can tell.
+    #[error("the log is unavailable: {0}")]
+    Unavailable(String),
+    /// The log no longer has the records that were asked for, or they are damaged.
+    #[error("the log has lost records: {0}")]
+    Lost(String),
+    /// The request is wrong, and would be wrong again.
+    #[error("the log refused the request: {0}")]
+    Invalid(String),
+}

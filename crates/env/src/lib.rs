@@ -1,0 +1,148 @@
+//! Time, tasks and randomness, passed in so that they can be simulated.
+//!
+//! Code that takes an [`Env`] and touches nothing else of the machine behaves the same under the
+//! deterministic simulation as in production. `tokio::sync` needs no runtime and may be used
+//! freely; `tokio::select!` must be `biased`, since it is random otherwise.
+
+mod backoff;
+mod instant;
+mod system;
+mod task;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Either, select};
+
+pub use crate::backoff::Backoff;
+pub use crate::instant::Instant;
+pub use crate::task::{Spawned, yield_now};
+
+/// Which threads a task runs on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Answers requests. Nothing here may compute for long.
+    Serve,
+    /// Long computation that writers wait for.
+    Flush,
+    /// Long computation that can wait, at low priority.
+    Merge,
+}
+
+/// What a machine provides. The simulation brings its own.
+pub trait Platform: Send + Sync + 'static {
+    /// A monotonic clock that keeps running while the process or the machine is suspended.
+    fn now(&self) -> Instant;
+    /// Completes no sooner than `duration` after this call.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Runs `task` to its end.
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
+    /// Random bits, not fit for secrets.
+    fn random(&self) -> u64;
+}
+
+/// A cheap handle to a [`Platform`].
+#[derive(Clone)]
+pub struct Env(Arc<dyn Platform>);
+
+/// A deadline passed first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimedOut;
+
+impl Env {
+    /// Wraps a platform.
+    pub fn new(platform: Arc<dyn Platform>) -> Self {
+        Self(platform)
+    }
+
+    /// The monotonic clock.
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    /// Waits for `duration`.
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    /// Waits until `deadline`.
+    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.sleep(deadline - self.now())
+    }
+
+    /// Runs `future`, and drops it if it takes longer than `limit`.
+    pub async fn timeout<F: Future>(
+        &self,
+        limit: Duration,
+        future: F,
+    ) -> Result<F::Output, TimedOut> {
+        match select(pin!(future), self.sleep(limit)).await {
+            Either::Left((output, _)) => Ok(output),
+            Either::Right(_) => Err(TimedOut),
+        }
+    }
+
+    /// Starts a task that ends when its handle is dropped.
+    pub fn spawn<F>(&self, future: F) -> Spawned<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        self.spawn_on(Pool::Serve, future)
+    }
+
+    /// As [`Env::spawn`], on the threads of `pool`.
+    pub fn spawn_on<F>(&self, pool: Pool, future: F) -> Spawned<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (task, handle) = task::pair(future);
+        self.0.spawn(pool, task);
+        handle
+    }
+
+    /// Starts a task that runs to its end whatever happens to the caller.
+    pub fn detach(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(Pool::Serve, Box::pin(future));
+    }
+
+    /// Random bits, not fit for secrets.
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// A random duration between half of `limit` and all of it.
+    pub fn jitter(&self, limit: Duration) -> Duration {
+        let share = (self.random() >> 11) as f64 / (1u64 << 53) as f64;
+        limit.mul_f64(0.5 + share / 2.0)
+    }
+}
+
+impl std::fmt::Debug for Env {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Env")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_timeout_yields_to_whichever_comes_first() {
+        let env = Env::seeded(1);
+        let (short, long) = (Duration::from_secs(1), Duration::from_secs(2));
+        assert_eq!(env.timeout(long, env.sleep(short)).await, Ok(()));
+        assert_eq!(env.timeout(short, env.sleep(long)).await, Err(TimedOut));
+    }
+
+    #[tokio::test]
+    async fn dropping_a_handle_ends_its_task() {
+        let (alive, ended) = tokio::sync::oneshot::channel::<()>();
+        drop(Env::seeded(1).spawn(async move {
+            let _alive = alive;
+            std::future::pending::<()>().await;
+        }));
+        assert!(ended.await.is_err());
+    }
+}

@@ -1,0 +1,103 @@
+//! The platforms that run on Tokio.
+#![expect(clippy::disallowed_methods, reason = "this is the one place that reaches the machine")]
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::{Env, Instant, Platform, Pool};
+
+/// A lease must run out while its machine is suspended, which Linux's `CLOCK_MONOTONIC` skips.
+#[cfg(target_os = "linux")]
+const CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+static FLUSH: LazyLock<Runtime> = LazyLock::new(|| threads("flush", 0));
+static MERGE: LazyLock<Runtime> = LazyLock::new(|| threads("merge", 10));
+
+fn threads(name: &str, niceness: i32) -> Runtime {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    Builder::new_multi_thread()
+        .worker_threads(cores.div_ceil(4))
+        .thread_name(name)
+        .on_thread_start(move || {
+            // Only Linux keeps a niceness for each thread. Running without one is harmless.
+            if cfg!(target_os = "linux") {
+                let _ = rustix::process::nice(niceness);
+            }
+        })
+        .enable_all()
+        .build()
+        .expect("the system refused to start threads")
+}
+
+struct System(Handle);
+
+impl Platform for System {
+    fn now(&self) -> Instant {
+        let now = clock_gettime(CLOCK);
+        Instant::at(Duration::new(now.tv_sec as u64, now.tv_nsec as u32))
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
+        match pool {
+            Pool::Serve => self.0.spawn(task),
+            Pool::Flush => FLUSH.spawn(task),
+            Pool::Merge => MERGE.spawn(task),
+        };
+    }
+
+    fn random(&self) -> u64 {
+        // The standard library seeds its hashers from the operating system.
+        std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
+    }
+}
+
+struct Seeded {
+    origin: tokio::time::Instant,
+    random: Mutex<fastrand::Rng>,
+}
+
+impl Platform for Seeded {
+    fn now(&self) -> Instant {
+        Instant::at(self.origin.elapsed())
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn spawn(&self, _: Pool, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn random(&self) -> u64 {
+        self.random.lock().u64(..)
+    }
+}
+
+impl Env {
+    /// The real machine, serving on the current Tokio runtime.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn system() -> Self {
+        Self::new(Arc::new(System(Handle::current())))
+    }
+
+    /// For tests: everything runs on the current Tokio runtime and follows its clock, which may be
+    /// paused, and randomness comes from `seed`.
+    pub fn seeded(seed: u64) -> Self {
+        let random = Mutex::new(fastrand::Rng::with_seed(seed));
+        Self::new(Arc::new(Seeded { origin: tokio::time::Instant::now(), random }))
+    }
+}

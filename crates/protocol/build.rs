@@ -1,0 +1,8 @@
+//! Compiles the schema without `protoc`.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let schema = protox::compile(["tidemark/v1/tidemark.proto"], ["proto"])?;
+    tonic_prost_build::configure().bytes(".").compile_fds(schema)?;
+    Ok(())
+}

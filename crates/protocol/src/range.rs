@@ -1,0 +1,104 @@
+use bytes::Bytes;
+
+/// The order in which a range is read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Direction {
+    /// Lowest key first.
+    #[default]
+    Forward,
+    /// Highest key first.
+    Reverse,
+}
+
+/// The keys from `start` up to but not including `end`, in byte order. Empty if `end <= start`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeyRange {
+    /// The lowest key.
+    pub start: Bytes,
+    /// The first key beyond the range, if it has an end.
+    pub end: Option<Bytes>,
+}
+
+impl KeyRange {
+    /// Every key.
+    pub fn all() -> Self {
+        Self::default()
+    }
+
+    /// From `start` up to but not including `end`.
+    pub fn between(start: &[u8], end: &[u8]) -> Self {
+        Self { start: Bytes::copy_from_slice(start), end: Some(Bytes::copy_from_slice(end)) }
+    }
+
+    /// Every key that starts with `prefix`.
+    pub fn prefix(prefix: &[u8]) -> Self {
+        let end = prefix.iter().rposition(|&byte| byte != u8::MAX).map(|last| {
+            let mut end = prefix[..=last].to_vec();
+            end[last] += 1;
+            end.into()
+        });
+        Self { start: Bytes::copy_from_slice(prefix), end }
+    }
+
+    /// Whether no key is in the range.
+    pub fn is_empty(&self) -> bool {
+        self.end.as_ref().is_some_and(|end| *end <= self.start)
+    }
+
+    /// Whether `key` is in the range.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *key >= *self.start && self.end.as_ref().is_none_or(|end| *key < **end)
+    }
+
+    /// The first `len` bytes that every key in the range starts with, if there are such.
+    pub fn shared_prefix(&self, len: usize) -> Option<&[u8]> {
+        let prefix = self.start.get(..len).filter(|prefix| !prefix.is_empty())?;
+        let Some(last) = prefix.iter().rposition(|&byte| byte != u8::MAX) else {
+            return Some(prefix);
+        };
+        let end = self.end.as_ref()?;
+        let beyond_prefix = prefix[..last].iter().copied().chain([prefix[last] + 1]);
+        end.iter().copied().le(beyond_prefix).then_some(prefix)
+    }
+
+    /// What is left of the range once it has been read in `direction` as far as `key`.
+    #[must_use]
+    pub fn after(&self, key: &[u8], direction: Direction) -> Self {
+        match direction {
+            Direction::Forward => {
+                Self { start: [key, &[0]].concat().into(), end: self.end.clone() }
+            }
+            Direction::Reverse => {
+                Self { start: self.start.clone(), end: Some(Bytes::copy_from_slice(key)) }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn key() -> impl Strategy<Value = Vec<u8>> {
+        prop::collection::vec(prop::sample::select(vec![0, 1, 254, 255]), 0..4)
+    }
+
+    proptest! {
+        #[test]
+        fn a_prefix_range_holds_exactly_the_keys_with_that_prefix(prefix in key(), key in key()) {
+            let range = KeyRange::prefix(&prefix);
+            prop_assert_eq!(range.contains(&key), key.starts_with(&prefix));
+            prop_assert_eq!(range.shared_prefix(prefix.len()).is_some(), !prefix.is_empty());
+        }
+
+        #[test]
+        fn every_key_in_a_range_has_its_shared_prefix(start in key(), end in key(), key in key(), len in 0..3usize) {
+            let range = KeyRange::between(&start, &end);
+            if let Some(prefix) = range.shared_prefix(len) {
+                prop_assert!(!range.contains(&key) || key.starts_with(prefix));
+            }
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Changelog records, packed once by the task and passed on as they are to the log and the holder.
+
+use bytes::Bytes;
+use prost::encoding::{decode_varint, encode_varint};
+
+use crate::{Invalid, MAX_KEY_BYTES, MAX_VALUE_BYTES, Offset, Timestamp};
+
+/// One update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    /// The row's key.
+    pub key: &'a [u8],
+    /// Its new value, or `None` to delete it.
+    pub value: Option<&'a [u8]>,
+    /// The record's own timestamp. Stream time is the highest of these so far.
+    pub timestamp: Timestamp,
+}
+
+impl<'a> Record<'a> {
+    /// Takes one record off the front of `bytes`.
+    fn take(bytes: &mut &'a [u8]) -> Result<Self, Invalid> {
+        let torn = || Invalid::new("the records end in the middle of one");
+        let mut number = || decode_varint(bytes).map_err(|_| torn());
+        let (key_len, value_len, timestamp) = (number()?, number()?.checked_sub(1), number()?);
+        check_lengths(key_len, value_len.unwrap_or(0))?;
+        let mut field = |len: u64| bytes.split_off(..len as usize).ok_or_else(torn);
+        let key = field(key_len)?;
+        Ok(Self { key, value: value_len.map(field).transpose()?, timestamp: Timestamp(timestamp) })
+    }
+
+    fn at(bytes: &'a [u8], position: usize) -> Self {
+        Self::take(&mut &bytes[position..]).expect("no record starts at this position")
+    }
+}
+
+fn check_lengths(key_len: u64, value_len: u64) -> Result<(), Invalid> {
+    for (what, len, limit) in
+        [("key", key_len, MAX_KEY_BYTES), ("value", value_len, MAX_VALUE_BYTES)]
+    {
+        if len > limit as u64 {
+            return Err(Invalid::new(format!(
+                "a {what} of {len} bytes is over the limit of {limit}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Well-formed records in log order. Cloning shares the bytes.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Records {
+    bytes: Bytes,
+    count: usize,
+    latest: Timestamp,
+}
+
+impl Records {
+    /// Checks bytes that came from outside.
+    pub fn parse(bytes: Bytes) -> Result<Self, Invalid> {
+        let (mut rest, mut count, mut latest) = (&bytes[..], 0, Timestamp::ZERO);
+        while !rest.is_empty() {
+            latest = latest.max(Record::take(&mut rest)?.timestamp);
+            count += 1;
+        }
+        Ok(Self { bytes, count, latest })
+    }
+
+    /// The packed form.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// How many records there are.
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The highest timestamp among them.
+    pub fn latest(&self) -> Timestamp {
+        self.latest
+    }
+
+    /// CRC-32C of the packed form.
+    pub fn checksum(&self) -> u32 {
+        crc_fast::crc32_iscsi(&self.bytes)
+    }
+
+    /// The records in order.
+    pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
+        self.positioned().map(|(_, record)| record)
+    }
+
+    /// The records in order, each with the position at which it starts.
+    pub fn positioned(&self) -> impl Iterator<Item = (usize, Record<'_>)> {
+        let mut rest = &self.bytes[..];
+        (0..self.count).map(move |_| {
+            let position = self.bytes.len() - rest.len();
+            (position, Record::take(&mut rest).expect("the records were checked"))
+        })
+    }
+
+    /// The record that starts at `position`.
+    ///
+    /// # Panics
+    /// If none does.
+    pub fn at(&self, position: usize) -> Record<'_> {
+        Record::at(&self.bytes, position)
+    }
+
+    /// Removes and returns the first records: as many as fit `max_bytes`, and at least one.
+    #[must_use]
+    pub fn split_front(&mut self, max_bytes: usize) -> Self {
+        if self.bytes.len() <= max_bytes {
+            return std::mem::take(self);
+        }
+        let starts = self.positioned().map(|(position, _)| position).skip(1);
+        let mut starts = starts.chain([self.bytes.len()]);
+        let first_end = starts.next().expect("the chain is never empty");
+        let cut = starts.take_while(|&end| end <= max_bytes).last().unwrap_or(first_end);
+        let front = Self::parse(self.bytes.split_to(cut)).expect("cut between two records");
+        self.count -= front.count;
+        // The highest timestamp stays behind unless the front holds one as high.
+        if front.latest == self.latest {
+            self.latest = self.iter().map(|record| record.timestamp).max().unwrap_or_default();
+        }
+        front
+    }
+}
+
+impl std::fmt::Debug for Records {
+    /// Shows no key and no value.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} records in {} bytes", self.count, self.bytes.len())
+    }
+}
+
+/// Packs records.
+#[derive(Default)]
+pub struct RecordsBuilder {
+    bytes: Vec<u8>,
+    count: usize,
+    latest: Timestamp,
+}
+
+impl RecordsBuilder {
+    /// With room for `bytes`.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
+    /// Adds a record and returns its position. An oversized one changes nothing.
+    pub fn push(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
+        let value = record.value.unwrap_or_default();
+        check_lengths(record.key.len() as u64, value.len() as u64)?;
+        let position = self.bytes.len();
+        encode_varint(record.key.len() as u64, &mut self.bytes);
+        encode_varint(record.value.map_or(0, |value| value.len() as u64 + 1), &mut self.bytes);
+        encode_varint(record.timestamp.0, &mut self.bytes);
+        self.bytes.extend_from_slice(record.key);
+        self.bytes.extend_from_slice(value);
+        self.count += 1;
+        self.latest = self.latest.max(record.timestamp);
+        Ok(position)
+    }
+
+    /// Adds records that are packed already.
+    pub fn extend(&mut self, records: &Records) {
+        self.bytes.extend_from_slice(&records.bytes);
+        self.count += records.count;
+        self.latest = self.latest.max(records.latest);
+    }
+
+    /// The record that starts at `position`.
+    ///
+    /// # Panics
+    /// If none does.
+    pub fn at(&self, position: usize) -> Record<'_> {
+        Record::at(&self.bytes, position)
+    }
+
+    /// The packed size so far.
+    pub fn len_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// The records, holding no spare room.
+    pub fn finish(self) -> Records {
+        Records {
+            bytes: self.bytes.into_boxed_slice().into(),
+            count: self.count,
+            latest: self.latest,
+        }
+    }
+}
+
+/// The committed records of offsets `[start, end)`. Markers, aborted records and log compaction use
+/// up offsets, so there may be fewer records than offsets, or none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Segment {
+    /// The first offset.
+    pub start: Offset,
+    /// The first offset beyond it.
+    pub end: Offset,
+    /// The records, in log order.
+    pub records: Records,
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    type Owned = (Vec<u8>, Option<Vec<u8>>, u64);
+
+    fn owned() -> impl Strategy<Value = Vec<Owned>> {
+        let bytes = || prop::collection::vec(any::<u8>(), 0..200);
+        prop::collection::vec((bytes(), prop::option::of(bytes()), any::<u64>()), 0..20)
+    }
+
+    fn borrow((key, value, timestamp): &Owned) -> Record<'_> {
+        Record { key, value: value.as_deref(), timestamp: Timestamp(*timestamp) }
+    }
+
+    fn pack(owned: &[Owned]) -> Records {
+        let mut builder = RecordsBuilder::default();
+        for record in owned {
+            builder.push(borrow(record)).unwrap();
+        }
+        builder.finish()
+    }
+
+    proptest! {
+        #[test]
+        fn records_come_back_as_they_were_packed(owned in owned()) {
+            let records = Records::parse(pack(&owned).bytes().clone()).unwrap();
+            prop_assert!(records.iter().eq(owned.iter().map(borrow)));
+            prop_assert_eq!(records, pack(&owned));
+        }
+
+        #[test]
+        fn a_split_loses_nothing(owned in owned(), max_bytes in 0..1000usize) {
+            let mut back = pack(&owned);
+            let front = back.split_front(max_bytes);
+            prop_assert!(front.len() <= 1 || front.bytes().len() <= max_bytes);
+            prop_assert_eq!(front.is_empty(), owned.is_empty());
+            prop_assert_eq!(back, pack(&owned[front.len()..]));
+            prop_assert_eq!(&front, &pack(&owned[..front.len()]));
+        }
+    }
+
+    #[test]
+    fn a_torn_record_is_refused() {
+        let whole = pack(&[(b"key".to_vec(), Some(b"value".to_vec()), 7)]);
+        for len in 1..whole.bytes().len() {
+            assert!(Records::parse(whole.bytes().slice(..len)).is_err());
+        }
+    }
+
+    #[test]
+    fn an_oversized_row_is_refused_and_leaves_no_trace() {
+        let mut builder = RecordsBuilder::default();
+        let too_long = (Vec::new(), Some(vec![0; MAX_VALUE_BYTES + 1]), 1);
+        assert!(builder.push(borrow(&too_long)).is_err());
+        assert_eq!(builder.finish(), Records::default());
+    }
+}

@@ -1,0 +1,30 @@
+use crate::{Timestamp, wire};
+
+/// What is fixed when a store is first opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Settings {
+    /// A row expires once stream time is this far past the time at which it was written. 0: never.
+    pub retention_ms: u64,
+    /// Ranges mostly stay among keys that share this many leading bytes. 0: no such pattern.
+    /// It changes how fast an answer comes, never the answer.
+    pub prefix_bytes: u32,
+}
+
+impl Settings {
+    /// Whether a row written at stream time `written` is gone at stream time `now`.
+    pub fn expired(&self, written: Timestamp, now: Timestamp) -> bool {
+        self.retention_ms != 0 && now.0.saturating_sub(written.0) >= self.retention_ms
+    }
+}
+
+impl From<wire::Settings> for Settings {
+    fn from(wire::Settings { retention_ms, prefix_bytes }: wire::Settings) -> Self {
+        Self { retention_ms, prefix_bytes }
+    }
+}
+
+impl From<Settings> for wire::Settings {
+    fn from(Settings { retention_ms, prefix_bytes }: Settings) -> Self {
+        Self { retention_ms, prefix_bytes }
+    }
+}

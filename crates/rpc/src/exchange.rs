@@ -1,0 +1,132 @@
+//! The node's side of one stream.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use prost::Message;
+use tidemark_env::Env;
+use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply};
+use tidemark_protocol::{Reason, Refusal, TARGET_MESSAGE_BYTES};
+use tokio::sync::mpsc;
+
+use crate::Session;
+
+/// The most requests or replies in one message.
+pub(crate) const MAX_BATCH_LEN: usize = 1024;
+/// With this many requests unanswered, a stream is not read any further.
+const MAX_UNANSWERED: usize = 16_384;
+
+/// Answers a stream of requests with a stream of replies, which ends after the last of them.
+///
+/// Requests are read only as fast as replies are taken, so a slow caller holds back only itself.
+pub fn exchange(
+    env: Env,
+    session: Arc<dyn Session>,
+    requests: BoxStream<'static, Requests>,
+) -> BoxStream<'static, Replies> {
+    let (finish, finished) = mpsc::unbounded_channel();
+    let (requests, unread) = (Some(requests), Vec::new().into_iter());
+    Exchange { env, session, requests, unread, unanswered: 0, finish, finished }.boxed()
+}
+
+struct Exchange {
+    env: Env,
+    session: Arc<dyn Session>,
+    requests: Option<BoxStream<'static, Requests>>,
+    /// What is left of the last message.
+    unread: std::vec::IntoIter<Request>,
+    /// Bounds the channel.
+    unanswered: usize,
+    finish: mpsc::UnboundedSender<Reply>,
+    finished: mpsc::UnboundedReceiver<Reply>,
+}
+
+impl Exchange {
+    fn next_reply(&mut self, cx: &mut Context<'_>) -> Option<Reply> {
+        loop {
+            if let Poll::Ready(Some(reply)) = self.finished.poll_recv(cx) {
+                self.unanswered -= 1;
+                return Some(reply);
+            }
+            if self.unanswered == MAX_UNANSWERED {
+                return None;
+            }
+            let request = self.next_request(cx)?;
+            if let Some(reply) = self.start(request) {
+                return Some(reply);
+            }
+        }
+    }
+
+    fn next_request(&mut self, cx: &mut Context<'_>) -> Option<Request> {
+        loop {
+            if let Some(request) = self.unread.next() {
+                return Some(request);
+            }
+            match self.requests.as_mut()?.poll_next_unpin(cx) {
+                Poll::Ready(Some(batch)) => self.unread = batch.requests.into_iter(),
+                Poll::Ready(None) => self.requests = None,
+                Poll::Pending => return None,
+            }
+        }
+    }
+
+    /// Most requests are answered from memory on the first poll, and never cost a task.
+    fn start(&mut self, request: Request) -> Option<Reply> {
+        let id = request.id;
+        let mut answer = answer(self.session.clone(), request);
+        if let Poll::Ready(answer) = answer.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+            return Some(reply(id, answer));
+        }
+        self.unanswered += 1;
+        let finish = self.finish.clone();
+        self.env.detach(answer.map(move |answer| drop(finish.send(reply(id, answer)))));
+        None
+    }
+}
+
+impl Stream for Exchange {
+    type Item = Replies;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Replies>> {
+        let (mut replies, mut batch_bytes) = (Vec::new(), 0);
+        while batch_bytes < TARGET_MESSAGE_BYTES
+            && replies.len() < MAX_BATCH_LEN
+            && let Some(reply) = self.next_reply(cx)
+        {
+            batch_bytes += reply.encoded_len();
+            replies.push(reply);
+        }
+        if !replies.is_empty() {
+            Poll::Ready(Some(Replies { replies }))
+        } else if self.requests.is_none() && self.unanswered == 0 {
+            Poll::Ready(None)
+        } else {
+            Poll::Pending
+        }
+    }
+}
+
+pub(crate) fn answer(
+    session: Arc<dyn Session>,
+    request: Request,
+) -> BoxFuture<'static, Result<reply::Body, Refusal>> {
+    match request.body {
+        Some(body) => session.answer(body),
+        None => {
+            let refusal = Refusal::new(
+                Reason::Invalid,
+                "the request is empty, or of a kind that this node does not know",
+            );
+            std::future::ready(Err(refusal)).boxed()
+        }
+    }
+}
+
+pub(crate) fn reply(id: u64, answer: Result<reply::Body, Refusal>) -> Reply {
+    Reply { id, body: Some(answer.unwrap_or_else(reply::Body::Refusal)) }
+}

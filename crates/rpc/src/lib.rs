@@ -1,0 +1,47 @@
+//! Batched calls to nodes, over gRPC or any other network.
+//!
+//! A caller's [`Peers`] keeps a few streams to each node and packs whatever calls are waiting into
+//! one message. The node's side of a stream is an [`exchange`]. Between the two lies a [`Network`]:
+//! [`Grpc`] in production, something crueller in the simulation.
+
+mod connection;
+mod exchange;
+mod grpc;
+mod peers;
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use tidemark_protocol::Refusal;
+use tidemark_protocol::wire::{Replies, Requests, reply, request};
+
+pub use crate::exchange::exchange;
+pub use crate::grpc::{Grpc, serve};
+pub use crate::peers::{CallError, Lane, Peers};
+
+/// Carries ordered streams of messages to nodes and back.
+pub trait Network: Send + Sync + 'static {
+    /// Opens a stream to the node at `address`. The replies end, or end in an error, once the
+    /// stream is broken; that includes a node that has been silent for some seconds.
+    fn connect(
+        &self,
+        address: &str,
+        requests: BoxStream<'static, Requests>,
+    ) -> BoxStream<'static, Result<Replies, String>>;
+}
+
+/// What answers requests.
+pub trait Service: Send + Sync + 'static {
+    /// The state of one new stream.
+    fn session(&self) -> Arc<dyn Session>;
+}
+
+/// Answers the requests of one stream.
+pub trait Session: Send + Sync + 'static {
+    /// Answers one request. The future is always run to its end, so it must have a deadline.
+    fn answer(
+        self: Arc<Self>,
+        request: request::Body,
+    ) -> BoxFuture<'static, Result<reply::Body, Refusal>>;
+}

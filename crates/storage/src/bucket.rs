@@ -1,0 +1,73 @@
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Names one version of an object.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tag {
+    /// The ETag, by which S3 and Azure compare.
+    pub etag: Option<String>,
+    /// The generation number, by which GCS compares.
+    pub version: Option<String>,
+}
+
+/// An object's bytes and their version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    /// The contents.
+    pub bytes: Bytes,
+    /// The version.
+    pub tag: Tag,
+}
+
+/// One line of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// The whole path.
+    pub path: String,
+    /// The object's size.
+    pub size_bytes: u64,
+    /// Changes whenever the contents do. Compare it only with other listings.
+    pub etag: Option<String>,
+}
+
+/// What must hold for a write to happen.
+#[derive(Clone, Copy, Debug)]
+pub enum Condition<'a> {
+    /// Nothing.
+    None,
+    /// There is no such object.
+    Absent,
+    /// The object is at this version.
+    Is(&'a Tag),
+}
+
+/// Why a request failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// There is no such object.
+    #[error("no such object")]
+    NotFound,
+    /// The request's condition did not hold.
+    #[error("the condition did not hold")]
+    ConditionFailed,
+    /// There was no good answer. A write may have been applied, or may yet be.
+    #[error("object storage is unavailable: {0}")]
+    Unavailable(String),
+}
+
+/// Single attempts at requests to object storage. Paths are relative, with `/` between steps.
+#[async_trait]
+pub trait Bucket: Send + Sync + 'static {
+    /// A whole object; [`Error::ConditionFailed`] if it has the tag `unless`.
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error>;
+    /// Part of an object; short or empty if the object ends first.
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error>;
+    /// Writes an object, atomically with checking `condition`.
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error>;
+    /// Every object under the folder `prefix`, at any depth, in order.
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error>;
+    /// Deletes those of `paths` that exist.
+    async fn delete(&self, paths: &[String]) -> Result<(), Error>;
+}

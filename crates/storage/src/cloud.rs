@@ -1,0 +1,184 @@
+//! S3, GCS and Azure, through the `object_store` crate.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::MicrosoftAzureBuilder;
+use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
+use tidemark_env::Env;
+use url::Url;
+
+use crate::{Bucket, Condition, Error, Listed, Object, Tag};
+
+/// A [`Bucket`] at a cloud provider, or at anything that speaks S3.
+pub struct Cloud {
+    store: Arc<dyn ObjectStore>,
+    io: Env,
+}
+
+/// The storage URL cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use this storage URL: {0}")]
+pub struct OpenError(String);
+
+impl Cloud {
+    /// Opens `s3://bucket/prefix`, `gs://bucket/prefix`, `az://container/prefix`, or
+    /// `http(s)://host:port/bucket/prefix` for another S3 server. Credentials and options come from
+    /// the provider's usual environment variables.
+    ///
+    /// Requests run on `io`, whoever makes them. Otherwise a connection that a low-priority merge
+    /// opened would go on running on its threads when a lease renewal reuses it.
+    pub fn open(url: &str, io: Env) -> Result<Self, OpenError> {
+        let url = Url::parse(url)
+            .map_err(|error| OpenError(format!("{error}; try s3://bucket/prefix")))?;
+        let (store, prefix) = connect(&url).map_err(|error| OpenError(error.to_string()))?;
+        let prefix = Path::from_url_path(prefix).map_err(|error| OpenError(error.to_string()))?;
+        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), io })
+    }
+
+    /// An empty bucket in this process's memory, for tests.
+    pub fn in_memory(io: Env) -> Self {
+        Self { store: Arc::new(InMemory::new()), io }
+    }
+
+    async fn request<T, F>(
+        &self,
+        request: impl FnOnce(Arc<dyn ObjectStore>) -> F,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        use object_store::Error::{AlreadyExists, NotFound, NotModified, Precondition};
+        self.io.spawn(request(self.store.clone()).boxed()).await.map_err(|error| match error {
+            NotFound { .. } => Error::NotFound,
+            AlreadyExists { .. } | NotModified { .. } | Precondition { .. } => {
+                Error::ConditionFailed
+            }
+            other => Error::Unavailable(other.to_string()),
+        })
+    }
+}
+
+fn connect(url: &Url) -> Result<(Box<dyn ObjectStore>, &str), Box<dyn std::error::Error>> {
+    // `Storage` retries, on the clock that it was given.
+    let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+    // Every object carries checksums of our own, so hashing each body again to sign it buys little.
+    let s3 = || AmazonS3Builder::from_env().with_retry(once.clone()).with_unsigned_payload(true);
+    let store: Box<dyn ObjectStore> = match url.scheme() {
+        "s3" => Box::new(s3().with_url(url.as_str()).build()?),
+        "gs" => Box::new(
+            GoogleCloudStorageBuilder::from_env()
+                .with_retry(once)
+                .with_url(url.as_str())
+                .build()?,
+        ),
+        "az" => Box::new(
+            MicrosoftAzureBuilder::from_env().with_retry(once).with_url(url.as_str()).build()?,
+        ),
+        "http" | "https" => {
+            let path = url.path().trim_start_matches('/');
+            let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+            if bucket.is_empty() {
+                return Err("it names no bucket; try http://host:port/bucket".into());
+            }
+            let endpoint = &url[..url::Position::BeforePath];
+            let builder = s3()
+                .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
+                .with_bucket_name(bucket)
+                .with_allow_http(true);
+            let anonymous = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none();
+            return Ok((Box::new(builder.with_skip_signature(anonymous).build()?), prefix));
+        }
+        other => return Err(format!("{other}:// is not one of s3, gs, az, http and https").into()),
+    };
+    Ok((store, url.path()))
+}
+
+#[async_trait]
+impl Bucket for Cloud {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        let path = Path::from(path);
+        let options = GetOptions::new().with_if_none_match(unless.and_then(|tag| tag.etag.clone()));
+        self.request(|store| async move {
+            let result = store.get_opts(&path, options).await?;
+            let tag = Tag { etag: result.meta.e_tag.clone(), version: result.meta.version.clone() };
+            Ok(Object { bytes: result.bytes().await?, tag })
+        })
+        .await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        let path = Path::from(path);
+        self.request(|store| async move {
+            let error = match store.get_range(&path, range.clone()).await {
+                Err(error @ object_store::Error::Generic { .. }) => error,
+                other => return other,
+            };
+            // A range beyond a truncated object's end has no error class of its own, and must not
+            // pass for an outage.
+            let text = error.to_string();
+            let beyond_end = ["416 Range Not Satisfiable", "InvalidRange", "Invalid range"];
+            if beyond_end.iter().any(|sign| text.contains(sign))
+                && store.head(&path).await?.size <= range.start
+            {
+                return Ok(Bytes::new());
+            }
+            Err(error)
+        })
+        .await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        let path = Path::from(path);
+        let mode = match condition {
+            Condition::None => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Is(tag) => PutMode::Update(UpdateVersion {
+                e_tag: tag.etag.clone(),
+                version: tag.version.clone(),
+            }),
+        };
+        let put = self
+            .request(|store| async move { store.put_opts(&path, bytes.into(), mode.into()).await });
+        put.await.map(|result| Tag { etag: result.e_tag, version: result.version })
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        let listing = |store: Arc<dyn ObjectStore>| {
+            let objects = store.list(Some(&Path::from(prefix)));
+            objects
+                .map_ok(|meta| Listed {
+                    path: meta.location.into(),
+                    size_bytes: meta.size,
+                    etag: meta.e_tag,
+                })
+                .try_collect::<Vec<_>>()
+        };
+        let mut listed = self.request(listing).await?;
+        listed.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(listed)
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        let paths: Vec<_> = paths.iter().map(|path| Ok(Path::from(path.as_str()))).collect();
+        self.request(|store| async move {
+            let mut results = store.delete_stream(futures::stream::iter(paths).boxed());
+            while let Some(result) = results.next().await {
+                if !matches!(result, Err(object_store::Error::NotFound { .. })) {
+                    result?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+}

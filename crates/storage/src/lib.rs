@@ -1,0 +1,138 @@
+//! Object storage as Tidemark needs it: deadlines, retries and compare-and-swap.
+//!
+//! A [`Bucket`] makes single attempts. [`Storage`] is what the rest of the store uses.
+
+mod bucket;
+mod cloud;
+mod probe;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_env::{Backoff, Env};
+
+pub use crate::bucket::{Bucket, Condition, Error, Listed, Object, Tag};
+pub use crate::cloud::{Cloud, OpenError};
+pub use crate::probe::ProbeError;
+
+/// An attempt is given up after this long, plus its size at [`SLOWEST_BYTES_PER_S`].
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(3);
+const SLOWEST_BYTES_PER_S: f64 = 2e6;
+/// Whole objects and listings have no known size; they are taken to be this large.
+const UNKNOWN_SIZE_BYTES: u64 = 4 << 20;
+const ATTEMPTS: u32 = 4;
+
+/// A bucket with a deadline on every request. [`Error::Unavailable`] comes only after a few
+/// attempts; callers that must succeed go on trying.
+#[derive(Clone)]
+pub struct Storage {
+    env: Env,
+    bucket: Arc<dyn Bucket>,
+}
+
+/// How a compare-and-swap ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Swap {
+    /// The object now holds our bytes, under this tag.
+    Won(Tag),
+    /// The object holds this instead, or is gone. Our write may have landed before it, but cannot
+    /// land after it.
+    Lost(Option<Object>),
+}
+
+impl Storage {
+    /// Wraps a bucket.
+    pub fn new(env: Env, bucket: Arc<dyn Bucket>) -> Self {
+        Self { env, bucket }
+    }
+
+    /// A whole object.
+    pub async fn get(&self, path: &str) -> Result<Object, Error> {
+        self.retry(UNKNOWN_SIZE_BYTES, || self.bucket.get(path, None)).await
+    }
+
+    /// A whole object, unless it still has the tag `known`.
+    pub async fn get_if_changed(&self, path: &str, known: &Tag) -> Result<Option<Object>, Error> {
+        match self.retry(UNKNOWN_SIZE_BYTES, || self.bucket.get(path, Some(known))).await {
+            Err(Error::ConditionFailed) => Ok(None),
+            other => other.map(Some),
+        }
+    }
+
+    /// Part of an object. Shorter than asked for if the object ends first.
+    pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        let size_bytes = range.end.saturating_sub(range.start);
+        self.retry(size_bytes, || self.bucket.get_range(path, range.clone())).await
+    }
+
+    /// Writes an object whose name is never used for other bytes.
+    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<(), Error> {
+        let attempt = || self.bucket.put(path, bytes.clone(), Condition::None);
+        self.retry(bytes.len() as u64, attempt).await.map(drop)
+    }
+
+    /// Replaces the object that has the tag `expected`, or creates it if that is `None`.
+    ///
+    /// A write whose answer was lost looks like a conflict when it is tried again, so every
+    /// conflict is read back. For that to tell, `bytes` must differ from every other write to
+    /// `path`, past or rival. After an error the write may still land at any time: call again with
+    /// the same arguments to find out.
+    pub async fn swap(
+        &self,
+        path: &str,
+        expected: Option<&Tag>,
+        bytes: Bytes,
+    ) -> Result<Swap, Error> {
+        let condition = expected.map_or(Condition::Absent, Condition::Is);
+        let attempt = || async {
+            match self.bucket.put(path, bytes.clone(), condition).await {
+                Err(Error::ConditionFailed | Error::NotFound) => {}
+                other => return other.map(Swap::Won),
+            }
+            let found = match self.bucket.get(path, None).await {
+                Err(Error::NotFound) => None,
+                other => Some(other?),
+            };
+            match found {
+                Some(object) if object.bytes == bytes => Ok(Swap::Won(object.tag)),
+                // S3 reports a conflict with a rival write that may itself go on to fail.
+                _ if found.as_ref().map(|object| &object.tag) == expected => {
+                    Err(Error::Unavailable("a conditional write conflicted with another".into()))
+                }
+                _ => Ok(Swap::Lost(found)),
+            }
+        };
+        self.retry(bytes.len() as u64, attempt).await
+    }
+
+    /// Every object under the folder `prefix`, at any depth, in order.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.retry(UNKNOWN_SIZE_BYTES * 8, || self.bucket.list(prefix)).await
+    }
+
+    /// Deletes objects. One that is gone already is no error.
+    pub async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.retry(UNKNOWN_SIZE_BYTES, || self.bucket.delete(paths)).await
+    }
+
+    async fn retry<T, F>(&self, size_bytes: u64, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let limit =
+            ATTEMPT_LIMIT + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
+        let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
+        let mut attempts_left = ATTEMPTS;
+        loop {
+            let timed_out = |_| Err(Error::Unavailable(format!("no answer in {limit:.0?}")));
+            let result = self.env.timeout(limit, attempt()).await.unwrap_or_else(timed_out);
+            attempts_left -= 1;
+            if attempts_left == 0 || !matches!(result, Err(Error::Unavailable(_))) {
+                return result;
+            }
+            backoff.wait(&self.env).await;
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The proof, at start, that storage honours conditional writes. All fencing rests on them.
+
+use bytes::Bytes;
+use futures::future::join_all;
+
+use crate::{Error, Storage, Swap, Tag};
+
+const RACERS: usize = 8;
+
+/// Why a node must not run on this storage.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProbeError {
+    /// It gave no answer. Trying later may help.
+    #[error("{0}")]
+    Storage(#[from] Error),
+    /// It gave a wrong one.
+    #[error(
+        "this storage does not honour conditional writes, so Tidemark would lose data on it: {0}"
+    )]
+    Unsafe(String),
+}
+
+impl Storage {
+    /// Races conditional writes for one new object, and checks that exactly the right ones win.
+    pub async fn probe(&self) -> Result<(), ProbeError> {
+        let path = format!("probes/{:016x}", self.env.random());
+        let rounds = async {
+            let created = self.race(&path, None, "create an object").await?;
+            self.race(&path, Some(&created), "replace an object").await?;
+            match self.swap(&path, Some(&created), Bytes::from_static(b"stale")).await? {
+                Swap::Won(_) => {
+                    Err(ProbeError::Unsafe("a write with an old ETag succeeded".into()))
+                }
+                Swap::Lost(_) => Ok(()),
+            }
+        };
+        let verdict = rounds.await;
+        // A probe that stays behind is a few bytes of litter, and no reason not to start.
+        let _ = self.delete(&[path]).await;
+        verdict
+    }
+
+    async fn race(
+        &self,
+        path: &str,
+        expected: Option<&Tag>,
+        what: &str,
+    ) -> Result<Tag, ProbeError> {
+        let racers =
+            (0..RACERS).map(|racer| self.swap(path, expected, format!("{what} {racer}").into()));
+        let mut winners = Vec::new();
+        for outcome in join_all(racers).await {
+            if let Swap::Won(tag) = outcome? {
+                winners.push(tag);
+            }
+        }
+        <[Tag; 1]>::try_from(winners).map(|[winner]| winner).map_err(|winners| {
+            ProbeError::Unsafe(format!(
+                "{} of {RACERS} writers won a race to {what}",
+                winners.len()
+            ))
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! Compare-and-swap and the probe, against buckets that misbehave.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidemark_env::Env;
+use tidemark_storage::{
+    Bucket, Cloud, Condition, Error, Listed, Object, ProbeError, Storage, Swap, Tag,
+};
+
+enum Flaw {
+    None,
+    LosesFirstAnswer(AtomicBool),
+    IgnoresIfMatch,
+    IgnoresIfNoneMatch,
+}
+
+struct Flawed(Cloud, Flaw);
+
+#[async_trait]
+impl Bucket for Flawed {
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        let condition = match (&self.1, condition) {
+            (Flaw::IgnoresIfMatch, Condition::Is(_)) => Condition::None,
+            (Flaw::IgnoresIfNoneMatch, Condition::Absent) => Condition::None,
+            _ => condition,
+        };
+        let answer = self.0.put(path, bytes, condition).await;
+        match &self.1 {
+            Flaw::LosesFirstAnswer(lost) if !lost.swap(true, Ordering::SeqCst) => {
+                Err(Error::Unavailable("lost".into()))
+            }
+            _ => answer,
+        }
+    }
+
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.0.get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.0.get_range(path, range).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.0.list(prefix).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.0.delete(paths).await
+    }
+}
+
+fn storage(flaw: Flaw) -> Storage {
+    let env = Env::seeded(1);
+    Storage::new(env.clone(), Arc::new(Flawed(Cloud::in_memory(env), flaw)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swap_whose_answer_was_lost_is_still_won() {
+    let storage = storage(Flaw::LosesFirstAnswer(AtomicBool::new(false)));
+    let swap = storage.swap("a", None, "mine".into()).await.unwrap();
+    assert_eq!(swap, Swap::Won(storage.get("a").await.unwrap().tag));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_swap_shows_the_winner() {
+    let storage = storage(Flaw::None);
+    storage.swap("a", None, "theirs".into()).await.unwrap();
+    let swap = storage.swap("a", None, "mine".into()).await.unwrap();
+    assert_eq!(swap, Swap::Lost(Some(storage.get("a").await.unwrap())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_beyond_the_end_is_short_and_no_outage() {
+    let storage = storage(Flaw::None);
+    storage.put("a", "12345".into()).await.unwrap();
+    assert_eq!(storage.get_range("a", 3..9).await.unwrap(), "45");
+    assert_eq!(storage.get_range("a", 7..9).await.unwrap(), "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_probe_accepts_only_storage_that_honours_both_conditions() {
+    let sound = storage(Flaw::None);
+    assert_eq!(sound.probe().await, Ok(()));
+    assert_eq!(sound.list("probes").await.unwrap(), []);
+    for flaw in [Flaw::IgnoresIfMatch, Flaw::IgnoresIfNoneMatch] {
+        assert!(matches!(storage(flaw).probe().await, Err(ProbeError::Unsafe(_))));
+    }
+}

@@ -1,0 +1,1 @@
+//! Starts, stops and watches a cluster of real processes on one machine.

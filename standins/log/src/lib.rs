@@ -1,0 +1,1 @@
+//! A stand-in for a transactional log with Kafka's meaning.

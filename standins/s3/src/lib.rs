@@ -1,0 +1,1 @@
+//! A stand-in for S3, with faults that can be set while it runs.
