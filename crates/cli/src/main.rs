@@ -25,6 +25,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    tidemark_harness::die_with_parent();
     let cli = Cli::parse();
     let filter =
         EnvFilter::try_from_env("TIDEMARK_LOG").unwrap_or_else(|_| "warn,tidemark=info".into());

@@ -1,0 +1,85 @@
+//! The ways in which the server can be told to misbehave.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+/// How the server misbehaves. The default is not at all. A rate is a chance from 0 to 1.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// How long each request takes, besides its bytes.
+    pub latency: Latency,
+    /// How fast each request's bytes travel.
+    pub bytes_per_s: Option<u64>,
+    /// Requests that fail with 500 and change nothing.
+    pub error_rate: f64,
+    /// No request is served.
+    pub outage: Option<Outage>,
+    /// Reads of one prefix past this many a second get 503 SlowDown.
+    pub prefix_reads_per_s: Option<u32>,
+    /// Writes to one prefix past this many a second get 503 SlowDown.
+    pub prefix_writes_per_s: Option<u32>,
+    /// Writes that are applied, but whose answer is lost.
+    pub lost_answer_rate: f64,
+    /// Puts that fail at once for their caller, and are carried out later all the same.
+    pub late_put_rate: f64,
+    /// The longest that such a put is held back.
+    #[serde(with = "humantime_serde")]
+    pub late_put_delay: Duration,
+}
+
+/// What a request meets during an outage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outage {
+    /// Its connection is closed.
+    Refuse,
+    /// It waits until the outage ends or its caller gives up.
+    Hang,
+}
+
+/// A range of delays, written `20ms..200ms`, or `20ms` for a fixed one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Latency {
+    /// The shortest.
+    pub min: Duration,
+    /// The longest.
+    pub max: Duration,
+}
+
+impl FromStr for Latency {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (min, max) = text.split_once("..").unwrap_or((text, text));
+        let (min, max) = (humantime::parse_duration(min)?, humantime::parse_duration(max)?);
+        ensure!(min <= max, "the shorter time comes first, as in 20ms..200ms");
+        Ok(Self { min, max })
+    }
+}
+
+impl fmt::Display for Latency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [min, max] = [self.min, self.max].map(humantime::format_duration);
+        write!(f, "{min}..{max}")
+    }
+}
+
+impl TryFrom<String> for Latency {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> anyhow::Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<Latency> for String {
+    fn from(latency: Latency) -> Self {
+        latency.to_string()
+    }
+}
