@@ -1,12 +1,27 @@
 //! `tidemark node`.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use humantime::parse_duration;
+use tidemark_env::Env;
+use tidemark_node::{Config, Node};
+use tidemark_rpc::Grpc;
+use tidemark_storage::{Cloud, ProbeError, Storage};
+use tidemark_tree::Warmth;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// A node that starts during an outage waits this long for storage before it gives up.
+const STORAGE_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,16 +57,121 @@ pub struct Args {
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     delete_grace: Duration,
     /// What to keep warm as a standby
-    #[arg(long, default_value = "everything", value_parser = ["none", "hot-set", "everything"])]
-    standby: String,
+    #[arg(long, default_value = "everything", value_name = "WHAT")]
+    standby: Standby,
     /// The most GETs a second for files
-    #[arg(long, default_value = "1000", value_name = "N")]
+    #[arg(long, default_value = "1000", value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
     get_budget: u32,
     /// Threads that answer requests [default: a quarter of the cores]
     #[arg(long, value_name = "N")]
-    threads: Option<usize>,
+    threads: Option<NonZeroUsize>,
 }
 
-pub fn run(_: Args) -> anyhow::Result<ExitCode> {
-    todo!()
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Standby {
+    /// Only manifests
+    None,
+    /// Indexes, filters and the hot set
+    HotSet,
+    /// Also every file, as far as the disk cache has room
+    Everything,
+}
+
+impl Args {
+    fn check(&self) -> anyhow::Result<()> {
+        ensure!(self.memory >= ByteSize::mib(1), "--memory must be at least 1MiB");
+        ensure!(self.flush_size.as_u64() > 0, "--flush-size must be above zero");
+        ensure!(self.lease >= Duration::from_millis(100), "--lease must be at least 100ms");
+        ensure!(
+            self.advertise.is_some() || !self.listen.ip().is_unspecified(),
+            "nobody can connect to {}: give --advertise too",
+            self.listen
+        );
+        Ok(())
+    }
+
+    fn config(&self, listening: SocketAddr) -> Config {
+        let mut config =
+            Config::new(self.advertise.clone().unwrap_or_else(|| listening.to_string()));
+        config.flush_bytes = self.flush_size.as_u64();
+        config.flush_age = self.flush_age;
+        config.cluster.lease = self.lease;
+        config.tree.memory_bytes = self.memory.as_u64();
+        config.tree.delete_grace = self.delete_grace;
+        config.tree.gets_per_s = self.get_budget;
+        config.tree.warmth = match self.standby {
+            Standby::None => Warmth::None,
+            Standby::HotSet => Warmth::HotSet,
+            Standby::Everything => Warmth::Everything,
+        };
+        config
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.check()?;
+    let quarter = std::thread::available_parallelism()?.get().div_ceil(4);
+    let serving = threads("serve", args.threads.map_or(quarter, NonZeroUsize::get))?;
+    // Copying whole files would otherwise hold up reads.
+    let storage = threads("storage", quarter.div_ceil(2))?;
+    let result = serving.block_on(serve(args, storage.block_on(async { Env::system() })));
+    serving.shutdown_background();
+    storage.shutdown_background();
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+fn threads(name: &str, count: usize) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()
+}
+
+async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
+    let env = Env::system();
+    let storage = Storage::new(env.clone(), Arc::new(Cloud::open(&args.storage, storage_env)?));
+    let listener = TcpListener::bind(args.listen)
+        .await
+        .with_context(|| format!("cannot listen on {}", args.listen))?;
+    let listening = listener.local_addr()?;
+
+    let give_up = env.now() + STORAGE_PATIENCE;
+    let node = loop {
+        match Node::start(
+            env.clone(),
+            storage.clone(),
+            None,
+            Arc::new(Grpc),
+            args.config(listening),
+        )
+        .await
+        {
+            Err(ProbeError::Storage(error)) if env.now() < give_up => {
+                tracing::warn!("waiting for storage: {error}")
+            }
+            started => break Arc::new(started?),
+        }
+        env.sleep(Duration::from_secs(1)).await;
+    };
+
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut server = env.spawn(tidemark_rpc::serve(env.clone(), node.clone(), listener));
+    let mut life = pin!(async {
+        node.joined().await;
+        println!("listening on {listening}");
+        node.drained().await;
+    });
+    let mut draining = false;
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut life => return Ok(()),
+            result = &mut server => return result.context("the server failed"),
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        // A second signal stops the node at once, which is safe, but makes its tasks wait out the lease.
+        if std::mem::replace(&mut draining, true) {
+            return Ok(());
+        }
+        node.drain();
+    }
 }

@@ -40,6 +40,10 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
     /// Random bits, not fit for secrets.
     fn random(&self) -> u64;
+    /// What the process has used of the machine, each name ending in its unit.
+    fn metrics(&self) -> Vec<(&'static str, u64)> {
+        Vec::new()
+    }
 }
 
 /// A cheap handle to a [`Platform`].
@@ -109,6 +113,11 @@ impl Env {
     /// Random bits, not fit for secrets.
     pub fn random(&self) -> u64 {
         self.0.random()
+    }
+
+    /// What the process has used of the machine, each name ending in its unit.
+    pub fn metrics(&self) -> Vec<(&'static str, u64)> {
+        self.0.metrics()
     }
 
     /// A random duration between half of `limit` and all of it.

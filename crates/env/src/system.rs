@@ -60,6 +60,15 @@ impl Platform for System {
         // The standard library seeds its hashers from the operating system.
         std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
     }
+
+    fn metrics(&self) -> Vec<(&'static str, u64)> {
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        let cpu_us = cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1000;
+        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+        let pages = statm.split(' ').nth(1).and_then(|pages| pages.parse::<u64>().ok());
+        let rss = pages.map(|pages| ("rss_bytes", pages * rustix::param::page_size() as u64));
+        [("cpu_us", cpu_us)].into_iter().chain(rss).collect()
+    }
 }
 
 struct Seeded {

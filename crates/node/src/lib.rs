@@ -1,13 +1,35 @@
-//! The Tidemark service: ingest, reads and standbys.
-#![allow(unused_variables)]
+//! The Tidemark service: ingest, reads and standbys. It joins the tree and the cluster.
+//!
+//! A request enters at `session`. A segment goes on to its partition's `holding`, is judged by the
+//! `ledger`, and leaves for the tree through `flush`; `followers` then tells the standby. A read
+//! goes through `read`.
+
+mod context;
+mod floor;
+mod flush;
+mod followers;
+mod holding;
+mod ingest;
+mod ledger;
+mod opening;
+mod partition;
+mod partitions;
+mod read;
+mod session;
+mod upkeep;
+mod views;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_env::Env;
-use tidemark_rpc::{Network, Service, Session};
+use tidemark_cluster::Member;
+use tidemark_env::{Env, Spawned};
+use tidemark_rpc::{Network, Peers, Service, Session};
 use tidemark_storage::{ProbeError, Storage};
-use tidemark_tree::FileCache;
+use tidemark_tree::{FileCache, Forest};
+
+use crate::context::{Context, Life};
+use crate::partitions::Partitions;
 
 /// How a node behaves.
 #[derive(Clone, Debug)]
@@ -38,7 +60,10 @@ impl Config {
 }
 
 /// A store node. Dropping it stops it, as a crash would.
-pub struct Node;
+pub struct Node {
+    context: Arc<Context>,
+    _upkeep: Spawned<()>,
+}
 
 impl Node {
     /// Proves that `storage` honours conditional writes, then starts to join the cluster there.
@@ -49,24 +74,47 @@ impl Node {
         network: Arc<dyn Network>,
         config: Config,
     ) -> Result<Self, ProbeError> {
-        todo!()
+        storage.probe().await?;
+        let partitions = Arc::new(Partitions::default());
+        let context = Arc::new(Context {
+            forest: Forest::new(env.clone(), storage.clone(), disk, config.tree.clone()),
+            member: Member::join(env.clone(), storage, config.cluster.clone(), partitions.clone()),
+            peers: Peers::new(env.clone(), network),
+            partitions,
+            counters: Default::default(),
+            memory_wanted: Default::default(),
+            memory_exhausted: Default::default(),
+            life: Default::default(),
+            env,
+            config,
+        });
+        Ok(Self { _upkeep: context.env.spawn(upkeep::run(context.clone())), context })
     }
+
     /// Completes once the node has a lease and is in the placement.
     pub async fn joined(&self) {
-        todo!()
+        self.context.member.joined().await;
     }
+
     /// Starts to hand over all that the node holds.
     pub fn drain(&self) {
-        todo!()
+        self.context.enter(Life::Draining);
     }
+
     /// Completes once a drain has finished, whoever asked for it.
     pub async fn drained(&self) {
-        todo!()
+        self.context.reached(Life::Drained).await;
     }
 }
 
 impl Service for Node {
     fn session(&self) -> Arc<dyn Session> {
-        todo!()
+        Arc::new(session::Session::new(&self.context))
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.context.enter(Life::Stopped);
     }
 }

@@ -68,7 +68,10 @@ impl Cloud {
     }
 }
 
-fn connect(url: &Url) -> Result<(Box<dyn ObjectStore>, &str), Box<dyn std::error::Error>> {
+type AnyError = Box<dyn std::error::Error>;
+
+/// The store, and the folder in it.
+fn connect(url: &Url) -> Result<(Box<dyn ObjectStore>, &str), AnyError> {
     // `Storage` retries, on the clock that it was given.
     let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
     // Every object carries checksums of our own, so hashing each body again to sign it buys little.

@@ -1,0 +1,136 @@
+//! What all parts of one node share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tidemark_cluster::Member;
+use tidemark_env::Env;
+use tidemark_protocol::{Reason, Refusal, TaskId, wire};
+use tidemark_rpc::Peers;
+use tidemark_tree::Forest;
+use tokio::sync::{Notify, watch};
+
+use crate::Config;
+use crate::partitions::Partitions;
+
+pub(crate) struct Context {
+    pub env: Env,
+    pub config: Config,
+    pub forest: Forest,
+    pub member: Member,
+    pub peers: Peers,
+    pub partitions: Arc<Partitions>,
+    pub counters: Counters,
+    /// Unflushed segments are filling their share of memory.
+    pub memory_wanted: Notify,
+    /// They have filled it, and a segment was refused.
+    pub memory_exhausted: Notify,
+    pub life: watch::Sender<Life>,
+}
+
+/// A node goes through these in order, though it may skip some.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Life {
+    #[default]
+    Serving,
+    Draining,
+    Drained,
+    Stopped,
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    /// Returns the count before.
+    pub fn add(&self, amount: usize) -> u64 {
+        self.0.fetch_add(amount as u64, Relaxed)
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub applied_segments: Counter,
+    pub applied_records: Counter,
+    pub fenced_segments: Counter,
+    pub busy_segments: Counter,
+    pub reads: Counter,
+    pub opens: Counter,
+    pub claims: Counter,
+    pub salvages: Counter,
+    pub flushes: Counter,
+}
+
+impl Context {
+    pub fn enter(&self, life: Life) {
+        self.life.send_modify(|present| *present = life.max(*present));
+    }
+
+    pub async fn reached(&self, life: Life) {
+        let _ = self.life.subscribe().wait_for(|present| *present >= life).await;
+    }
+
+    pub fn placement_version(&self) -> u64 {
+        *self.member.placement_version().borrow()
+    }
+
+    pub fn not_holder(&self, task: &TaskId) -> Refusal {
+        let message = format!("this node does not hold task {task}, or its lease has lapsed");
+        Refusal { route: Some(self.member.route(task)), ..Refusal::new(Reason::NotHolder, message) }
+    }
+
+    /// Gives `work` until `limit`. Only object storage can keep a request waiting for that long.
+    pub async fn within<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let late = |_| {
+            Err(Refusal::new(
+                Reason::Unavailable,
+                format!("object storage has not answered in {limit:.0?}"),
+            ))
+        };
+        self.env.timeout(limit, work).await.unwrap_or_else(late)
+    }
+
+    pub fn status(&self) -> wire::NodeStatus {
+        let (counters, partitions) = (&self.counters, self.partitions.all());
+        let holdings: Vec<_> =
+            partitions.iter().filter_map(|partition| partition.holding()).collect();
+        let cold = holdings.iter().filter(|holding| !holding.state().floor.standby_keeps_up());
+        let own = [
+            ("loaded_partitions", partitions.len() as u64),
+            ("held_partitions", holdings.len() as u64),
+            ("cold_standby_partitions", cold.count() as u64),
+            ("applied_segments", counters.applied_segments.get()),
+            ("applied_records", counters.applied_records.get()),
+            ("fenced_segments", counters.fenced_segments.get()),
+            ("busy_segments", counters.busy_segments.get()),
+            ("reads", counters.reads.get()),
+            ("opens", counters.opens.get()),
+            ("claims", counters.claims.get()),
+            ("salvages", counters.salvages.get()),
+            ("flushes", counters.flushes.get()),
+        ];
+        let metrics = own.into_iter().chain(self.forest.metrics()).chain(self.env.metrics());
+        let metrics = metrics.map(|(name, value)| (name.to_owned(), value)).collect();
+        wire::NodeStatus { metrics, ..self.member.status() }
+    }
+}
+
+/// Says a tree's error in the protocol's words.
+pub(crate) fn refusal(error: tidemark_tree::Error) -> Refusal {
+    use tidemark_tree::Error;
+    let reason = match error {
+        Error::Unavailable(_) | Error::Outdated => Reason::Unavailable,
+        Error::Damaged { .. } => Reason::Damaged,
+        Error::Superseded => Reason::NotHolder,
+    };
+    Refusal::new(reason, error.to_string())
+}

@@ -1,0 +1,109 @@
+//! Keeps a holding's standby, and the target of its move, up to date.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_env::Backoff;
+use tidemark_protocol::Offset;
+use tidemark_protocol::wire::{Follow, request};
+use tidemark_rpc::Lane;
+
+use crate::holding::{Holding, State};
+
+/// How long a follower works on one request. A cold one needs several, and keeps what it has loaded.
+pub(crate) const FOLLOW_LIMIT: Duration = Duration::from_secs(30);
+
+impl Holding {
+    /// Runs one feed for each follower that the placement names.
+    pub async fn keep_followers(self: &Arc<Self>) -> Infallible {
+        let context = &self.context;
+        let mut placement = context.member.placement_version();
+        let (mut feeds, mut named) = (BTreeMap::new(), Vec::new());
+        loop {
+            let followers = context.member.followers(&self.id.task);
+            if followers != named {
+                feeds.retain(|address, _| followers.contains(address));
+                for address in &followers {
+                    feeds
+                        .entry(address.clone())
+                        .or_insert_with(|| context.env.spawn(self.clone().feed(address.clone())));
+                }
+                let mut state = self.state();
+                state.followers.retain(|address, _| followers.contains(address));
+                if followers.first() != named.first() {
+                    self.give_up_on_standby(&mut state);
+                }
+                named = followers;
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = placement.changed() => {}
+                never = self.limit_floor_wait() => match never {},
+            }
+        }
+    }
+
+    async fn limit_floor_wait(&self) -> Infallible {
+        let env = &self.context.env;
+        loop {
+            let deadline = self.state().floor.deadline();
+            match deadline {
+                None => self.floor_waits.notified().await,
+                Some(deadline) if deadline > env.now() => env.sleep_until(deadline).await,
+                Some(_) => self.give_up_on_standby(&mut self.state()),
+            }
+        }
+    }
+
+    fn give_up_on_standby(&self, state: &mut State) {
+        state.floor.standby_lost();
+        self.changed.notify_waiters();
+    }
+
+    async fn feed(self: Arc<Self>, address: String) {
+        let context = &self.context;
+        let mut news = self.writer.news();
+        let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
+        loop {
+            let (latest, sent) = (news.borrow_and_update().clone(), context.env.now());
+            if !latest.bytes.is_empty() {
+                let follow = request::Body::Follow(Follow {
+                    partition: Some(self.id.to_wire()),
+                    news: latest.bytes,
+                });
+                if context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2).await.is_err()
+                {
+                    self.note_follower(&address, None, false);
+                    backoff.wait(&context.env).await;
+                    continue;
+                }
+                backoff.reset();
+                let quick = context.env.now() - sent < context.config.standby_patience;
+                self.note_follower(
+                    &address,
+                    Some(latest.offset),
+                    quick || !news.has_changed().unwrap_or(false),
+                );
+            }
+            if news.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn note_follower(&self, address: &str, loaded: Option<Offset>, caught_up: bool) {
+        let followers = self.context.member.followers(&self.id.task);
+        let Some(rank) = followers.iter().position(|follower| follower == address) else { return };
+        let mut state = self.state();
+        state.followers.insert(address.to_owned(), caught_up);
+        if rank == 0 {
+            match loaded {
+                Some(offset) => state.floor.standby_loaded(offset, self.context.env.now()),
+                None => state.floor.standby_lost(),
+            }
+            self.changed.notify_waiters();
+        }
+    }
+}

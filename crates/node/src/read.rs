@@ -1,0 +1,234 @@
+//! A read's way through a node: find each store's state, read from it, fill a reply.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use tidemark_protocol::{
+    Direction, Epoch, Incarnation, Invalid, KeyRange, MAX_KEY_BYTES, MAX_READS_PER_REQUEST, Offset,
+    PartitionId, Reason, Refusal, TARGET_MESSAGE_BYTES, wire,
+};
+use tidemark_tree::{Error, Snapshot};
+
+use crate::context::{Context, refusal};
+use crate::holding::LONGEST_WAIT;
+use crate::partition::IfDamaged;
+use crate::views::Views;
+
+/// A read gets this long beyond what it asked to wait.
+const READ_LIMIT: Duration = Duration::from_secs(30);
+/// A read that has taken this long starts no more lookups, and answers with what it has.
+const PARTIAL_AFTER: Duration = Duration::from_secs(1);
+const MAX_STORES: usize = 256;
+const MAX_PAGE_ROWS: usize = 16_384;
+const SMALLEST_PAGE_BYTES: usize = 32 << 10;
+/// How many lookups run side by side before anything is known of their sizes.
+const FIRST_ROUND_LEN: usize = 64;
+/// What a row or a lookup takes on the wire beside its key and value, at most.
+const FRAMING_BYTES: usize = 24;
+
+/// A partition's state at one offset.
+#[derive(Clone)]
+pub(crate) struct Source {
+    pub snapshot: Snapshot,
+    pub offset: Offset,
+    pub epoch: Epoch,
+    /// Whether keeping it keeps segments in memory.
+    pub holds_batches: bool,
+}
+
+pub(crate) fn behind(offset: Offset, needed: Offset) -> Refusal {
+    let message = format!("the partition is at offset {offset}, and the read needs {needed}");
+    Refusal { applied: offset.0, ..Refusal::new(Reason::Behind, message) }
+}
+
+pub(crate) async fn read(
+    context: &Arc<Context>,
+    views: &Arc<Views>,
+    read: &wire::Read,
+) -> Result<wire::Answers, Refusal> {
+    let count = check(read)?;
+    context.counters.reads.add(count);
+    let wait = Duration::from_millis(read.wait_ms.into()).min(LONGEST_WAIT);
+    let attempts = async {
+        loop {
+            let sources = read.stores.iter().map(|store| source(context, views, read, store, wait));
+            let sources = try_join_all(sources).await?;
+            match answer(context, &read.stores, &sources).await {
+                Ok(answers) => return pin(context, views, read, sources, answers),
+                Err(Error::Outdated) if read.stores.iter().any(|store| store.view != 0) => {
+                    return Err(Refusal::new(
+                        Reason::ViewLost,
+                        "the view's files have been deleted",
+                    ));
+                }
+                // The tree has moved on to the manifest that replaced those files.
+                Err(Error::Outdated) => context.env.sleep(Duration::from_millis(1)).await,
+                Err(other) => return Err(refusal(other)),
+            }
+        }
+    };
+    context.within(wait + READ_LIMIT, attempts).await
+}
+
+/// Returns how many keys and ranges the read has.
+fn check(read: &wire::Read) -> Result<usize, Invalid> {
+    let count = read.stores.iter().map(|store| store.keys.len() + store.ranges.len()).sum();
+    if count > MAX_READS_PER_REQUEST || read.stores.len() > MAX_STORES {
+        let limits = format!("{MAX_READS_PER_REQUEST} keys and ranges, of {MAX_STORES} stores");
+        return Err(Invalid::new(format!("a read holds at most {limits}")));
+    }
+    if read.stores.iter().flat_map(|store| &store.keys).any(|key| key.len() > MAX_KEY_BYTES) {
+        return Err(Invalid::new(format!("a key is over the limit of {MAX_KEY_BYTES} bytes")));
+    }
+    Ok(count)
+}
+
+async fn source(
+    context: &Arc<Context>,
+    views: &Views,
+    read: &wire::Read,
+    store: &wire::StoreRead,
+    wait: Duration,
+) -> Result<Source, Refusal> {
+    let partition = context.partitions.find(&context.forest, &read.job, &store.store, read.task)?;
+    partition.work.add(store.keys.len() + store.ranges.len());
+    let at_least = Offset(store.at_least);
+    if store.view != 0 {
+        let source = views.get(store.view, &partition.id, context.env.now())?;
+        if source.offset < at_least { Err(behind(source.offset, at_least)) } else { Ok(source) }
+    } else if store.incarnation != 0 {
+        partition.durable_state(Incarnation(store.incarnation), at_least).await
+    } else {
+        Box::pin(async {
+            partition.hold(context, IfDamaged::Refuse).await?.applied_state(at_least, wait).await
+        })
+        .await
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Query<'a> {
+    Key(&'a Bytes),
+    Range(&'a wire::Range),
+}
+
+enum Found {
+    Lookup(wire::Lookup),
+    Page(wire::Page),
+}
+
+/// Reads in rounds, side by side within each, until all is read or the reply is full.
+async fn answer(
+    context: &Context,
+    stores: &[wire::StoreRead],
+    sources: &[Source],
+) -> Result<Vec<wire::Answer>, Error> {
+    let empty = |source: &Source| wire::Answer {
+        offset: source.offset.0,
+        epoch: source.epoch.0,
+        ..Default::default()
+    };
+    let mut answers: Vec<_> = sources.iter().map(empty).collect();
+    let mut queries = Vec::new();
+    for (index, store) in stores.iter().enumerate() {
+        queries.extend(store.keys.iter().map(|key| (index, Query::Key(key))));
+        queries.extend(store.ranges.iter().map(|range| (index, Query::Range(range))));
+    }
+    let ranges = stores.iter().map(|store| store.ranges.len()).sum::<usize>();
+    let page_bytes = (TARGET_MESSAGE_BYTES / ranges.max(1)).max(SMALLEST_PAGE_BYTES);
+    let (started, mut done, mut reply_bytes, mut round_len) =
+        (context.env.now(), 0, 0, FIRST_ROUND_LEN);
+    loop {
+        let round = &queries[done..queries.len().min(done + round_len)];
+        let results = join_all(
+            round.iter().map(|&(index, query)| find(&sources[index].snapshot, query, page_bytes)),
+        );
+        for (&(index, _), result) in round.iter().zip(results.await) {
+            let found = result?;
+            reply_bytes += found.size_bytes();
+            match found {
+                Found::Lookup(lookup) => answers[index].lookups.push(lookup),
+                Found::Page(page) => answers[index].pages.push(page),
+            }
+            if reply_bytes >= TARGET_MESSAGE_BYTES {
+                return Ok(answers);
+            }
+        }
+        done += round.len();
+        if done == queries.len() || context.env.now() - started >= PARTIAL_AFTER {
+            return Ok(answers);
+        }
+        round_len =
+            ((TARGET_MESSAGE_BYTES - reply_bytes) * done / reply_bytes).clamp(1, round_len * 4);
+    }
+}
+
+async fn find(snapshot: &Snapshot, query: Query<'_>, page_bytes: usize) -> Result<Found, Error> {
+    match query {
+        Query::Key(key) => {
+            let row = snapshot.get(key).await?;
+            let lookup =
+                row.map(|row| wire::Lookup { value: Some(row.value), written_ms: row.written.0 });
+            Ok(Found::Lookup(lookup.unwrap_or_default()))
+        }
+        Query::Range(range) => {
+            let keys = KeyRange { start: range.start.clone(), end: range.end.clone() };
+            let direction = if range.reverse { Direction::Reverse } else { Direction::Forward };
+            let max_rows = if range.limit == 0 {
+                MAX_PAGE_ROWS
+            } else {
+                MAX_PAGE_ROWS.min(range.limit as usize)
+            };
+            let page = snapshot.page(&keys, direction, max_rows, page_bytes).await?;
+            let rows = page.rows.into_iter().map(|row| wire::Row {
+                key: row.key,
+                value: row.value,
+                written_ms: row.written.0,
+            });
+            Ok(Found::Page(wire::Page { rows: rows.collect(), more: page.more }))
+        }
+    }
+}
+
+impl Found {
+    fn size_bytes(&self) -> usize {
+        FRAMING_BYTES
+            + match self {
+                Self::Lookup(lookup) => lookup.value.as_ref().map_or(0, Bytes::len),
+                Self::Page(page) => page
+                    .rows
+                    .iter()
+                    .map(|row| FRAMING_BYTES + row.key.len() + row.value.len())
+                    .sum(),
+            }
+    }
+}
+
+/// Keeps the state behind each unfinished answer, for callers that want the rest at the same offset.
+fn pin(
+    context: &Arc<Context>,
+    views: &Arc<Views>,
+    read: &wire::Read,
+    sources: Vec<Source>,
+    mut answers: Vec<wire::Answer>,
+) -> Result<wire::Answers, Refusal> {
+    for ((store, source), answer) in read.stores.iter().zip(sources).zip(&mut answers) {
+        answer.view = store.view;
+        if store.pin && store.view == 0 && !is_complete(store, answer) {
+            let partition = PartitionId::new(&read.job, &store.store, read.task)?;
+            answer.view = views.pin(context, partition, source)?;
+        }
+    }
+    Ok(wire::Answers { stores: answers })
+}
+
+fn is_complete(store: &wire::StoreRead, answer: &wire::Answer) -> bool {
+    let whole = |(range, page): (&wire::Range, &wire::Page)| {
+        !page.more || page.rows.len() == range.limit as usize
+    };
+    answer.lookups.len() == store.keys.len()
+        && answer.pages.len() == store.ranges.len()
+        && store.ranges.iter().zip(&answer.pages).all(whole)
+}

@@ -1,0 +1,154 @@
+//! Where requests enter a node.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, TryFutureExt};
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Incarnation, Reason, Refusal, TaskId};
+
+use crate::context::{Context, Life, refusal};
+use crate::followers::FOLLOW_LIMIT;
+use crate::holding::Holding;
+use crate::ingest::Delivery;
+use crate::opening::Opening;
+use crate::partition::IfDamaged;
+use crate::read::read;
+use crate::views::Views;
+
+const VERIFY_LIMIT: Duration = Duration::from_secs(3600);
+const DONE: reply::Body = reply::Body::Done(wire::Done {});
+
+pub(crate) struct Session {
+    /// A stream that outlives the node must not keep its lease running.
+    context: Weak<Context>,
+    views: Arc<Views>,
+}
+
+impl Session {
+    pub fn new(context: &Arc<Context>) -> Self {
+        Self { context: Arc::downgrade(context), views: Arc::default() }
+    }
+}
+
+impl tidemark_rpc::Session for Session {
+    fn answer(
+        self: Arc<Self>,
+        request: request::Body,
+    ) -> BoxFuture<'static, Result<reply::Body, Refusal>> {
+        use request::Body;
+        let Some(context) = self.context.upgrade() else {
+            return ready(Err(Refusal::new(Reason::Unavailable, "the node has stopped"))).boxed();
+        };
+        let at_once = match request {
+            Body::Read(request) => {
+                return async move {
+                    read(&context, &self.views, &request).await.map(reply::Body::Answers)
+                }
+                .boxed();
+            }
+            Body::Append(request) => {
+                return append(context, request).map_ok(reply::Body::Progress).boxed();
+            }
+            Body::Watch(request) => {
+                return watch(context, request).map_ok(reply::Body::Progress).boxed();
+            }
+            Body::Open(request) => {
+                return open(context, request).map_ok(reply::Body::Description).boxed();
+            }
+            Body::Describe(request) => {
+                return describe(context, request).map_ok(reply::Body::Description).boxed();
+            }
+            Body::DropStore(request) => {
+                return drop_store(context, request).map_ok(|()| DONE).boxed();
+            }
+            Body::Verify(request) => {
+                return verify(context, request).map_ok(reply::Body::Verified).boxed();
+            }
+            Body::Follow(request) => return follow(context, request).map_ok(|()| DONE).boxed(),
+            Body::Locate(request) => locate(&context, &request).map(reply::Body::Route),
+            Body::Status(_) => Ok(reply::Body::Status(context.status())),
+            Body::Unpin(request) => {
+                self.views.unpin(request.view);
+                Ok(DONE)
+            }
+            Body::Drain(_) => {
+                context.enter(Life::Draining);
+                Ok(DONE)
+            }
+            Body::LimitMerges(request) => {
+                context.forest.limit_merges(request.bytes_per_s);
+                Ok(DONE)
+            }
+        };
+        ready(at_once).boxed()
+    }
+}
+
+async fn holding(
+    context: &Arc<Context>,
+    partition: Option<&wire::Partition>,
+) -> Result<Arc<Holding>, Refusal> {
+    context.partitions.named(&context.forest, partition)?.hold(context, IfDamaged::Refuse).await
+}
+
+async fn append(context: Arc<Context>, append: wire::Append) -> Result<wire::Progress, Refusal> {
+    let delivery = Delivery::from_wire(&append)?;
+    let partition = context.partitions.named(&context.forest, append.partition.as_ref())?;
+    drop(append);
+    let record_count = delivery.records.len();
+    let progress = partition.hold(&context, IfDamaged::Refuse).await?.append(delivery).await;
+    match progress.as_ref().map_err(Refusal::reason) {
+        Ok(_) => partition.work.add(record_count),
+        Err(Reason::Fenced) => context.counters.fenced_segments.add(1),
+        Err(Reason::Busy) => context.counters.busy_segments.add(1),
+        Err(_) => 0,
+    };
+    progress
+}
+
+async fn watch(context: Arc<Context>, watch: wire::Watch) -> Result<wire::Progress, Refusal> {
+    holding(&context, watch.partition.as_ref()).await?.watch(&watch).await
+}
+
+async fn open(context: Arc<Context>, open: wire::Open) -> Result<wire::Description, Refusal> {
+    let opening = Opening::from_wire(&open)?;
+    holding(&context, open.partition.as_ref()).await?.open(&opening).await
+}
+
+async fn describe(
+    context: Arc<Context>,
+    describe: wire::Describe,
+) -> Result<wire::Description, Refusal> {
+    holding(&context, describe.partition.as_ref()).await?.describe()
+}
+
+async fn drop_store(context: Arc<Context>, drop: wire::DropStore) -> Result<(), Refusal> {
+    let partition = context.partitions.named(&context.forest, drop.partition.as_ref())?;
+    partition.hold(&context, IfDamaged::Drop).await?.drop_store(Incarnation(drop.incarnation)).await
+}
+
+async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Verified, Refusal> {
+    let partition = context.partitions.named(&context.forest, verify.partition.as_ref())?;
+    partition.hold(&context, IfDamaged::Refuse).await?;
+    let check = async {
+        let snapshot = partition.tree.refresh().await.map_err(refusal)?;
+        let snapshot = snapshot
+            .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
+        Ok(wire::Verified {
+            files: snapshot.verify().await.map_err(refusal)?,
+            bytes: snapshot.stored_bytes(),
+        })
+    };
+    context.within(VERIFY_LIMIT, check).await
+}
+
+async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<(), Refusal> {
+    let partition = context.partitions.named(&context.forest, follow.partition.as_ref())?;
+    context.within(FOLLOW_LIMIT, partition.tree.follow(follow.news).map_err(refusal)).await
+}
+
+fn locate(context: &Context, locate: &wire::Locate) -> Result<wire::Route, Refusal> {
+    Ok(context.member.route(&TaskId::new(&locate.job, locate.task)?))
+}

@@ -1,0 +1,99 @@
+//! What a node does without being asked.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tidemark_cluster::Role;
+
+use crate::context::{Context, Life};
+use crate::ingest::CROWDED_SHARE;
+use crate::ledger::exists;
+use crate::partition::{IfDamaged, Partition};
+
+const SWEEP_EVERY: Duration = Duration::from_secs(10);
+const RELIEVE_EVERY: Duration = Duration::from_millis(20);
+const CLAIMS_AT_ONCE: usize = 64;
+/// A drain waits this long at most for its flushes. Owners still have what is left over.
+const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
+
+pub(crate) async fn run(context: Arc<Context>) {
+    tokio::join!(biased; promote(&context), forget_unused(&context), relieve_memory(&context), drain(&context));
+}
+
+/// Claims the copies that the placement has given to this node, without waiting for their owners.
+async fn promote(context: &Arc<Context>) {
+    let mut placement = context.member.placement_version();
+    loop {
+        let mut due = context.partitions.all();
+        due.retain(|partition| {
+            let given = matches!(context.member.role(&partition.id.task), Role::Holder(_));
+            given && partition.holding().is_none() && partition.tree.snapshot().is_some()
+        });
+        // A claim that fails is tried again by the next request, or the next round.
+        let claim = |partition: Arc<Partition>| async move {
+            drop(partition.hold(context, IfDamaged::Refuse).await)
+        };
+        futures::stream::iter(due).for_each_concurrent(CLAIMS_AT_ONCE, claim).await;
+        let _ = context.env.timeout(SWEEP_EVERY, placement.changed()).await;
+    }
+}
+
+/// Lets go of copies that belong elsewhere now, and of names that were only ever asked about.
+async fn forget_unused(context: &Context) {
+    loop {
+        context.env.sleep(SWEEP_EVERY).await;
+        for partition in context.partitions.all() {
+            let wanted = match partition.holding() {
+                Some(holding) => {
+                    holding.writer.snapshot().is_some() || exists(holding.state().ledger.applied())
+                }
+                None => {
+                    context.member.role(&partition.id.task) != Role::None
+                        && partition.tree.snapshot().is_some()
+                }
+            };
+            if !partition.used.swap(false, Relaxed) && !wanted {
+                context.partitions.forget(partition);
+            }
+        }
+    }
+}
+
+/// Flushes the largest holdings early, since they free the most memory for each PUT.
+async fn relieve_memory(context: &Context) {
+    loop {
+        context.memory_wanted.notified().await;
+        let (mut holdings, mut waiting_bytes, mut flushing_bytes) = (Vec::new(), 0, 0);
+        for holding in context.partitions.all().iter().filter_map(|partition| partition.holding()) {
+            let state = holding.state();
+            waiting_bytes += state.schedule.waiting_bytes;
+            flushing_bytes += state.schedule.flushing_bytes.unwrap_or(0);
+            holdings.push((state.schedule.waiting_bytes, holding.clone()));
+        }
+        let room_bytes = (waiting_bytes + flushing_bytes) as f64 / context.forest.unflushed_share();
+        holdings.sort_by_key(|(size_bytes, _)| Reverse(*size_bytes));
+        for (size_bytes, holding) in holdings {
+            if size_bytes == 0 || (waiting_bytes as f64) < room_bytes * CROWDED_SHARE {
+                break;
+            }
+            holding.flush_now(&mut holding.state());
+            waiting_bytes -= size_bytes;
+        }
+        context.env.sleep(RELIEVE_EVERY).await;
+    }
+}
+
+async fn drain(context: &Context) {
+    context.reached(Life::Draining).await;
+    tracing::info!("draining");
+    let holdings = context.partitions.all().into_iter().filter_map(|partition| partition.holding());
+    let flushes = futures::future::join_all(
+        holdings.map(|holding| async move { holding.flush_applied().await }),
+    );
+    let _ = context.env.timeout(LAST_FLUSH_LIMIT, flushes).await;
+    context.member.drain().await;
+    context.enter(Life::Drained);
+}
