@@ -1,6 +1,7 @@
 //! The one binary, `tidemark`: arguments and printing.
 
 mod node;
+mod s3;
 
 use std::process::ExitCode;
 
@@ -22,6 +23,8 @@ struct Cli {
 enum Command {
     /// Run a store node
     Node(node::Args),
+    /// Run a stand-in for S3, with faults that can be set while it runs
+    S3(s3::Args),
 }
 
 fn main() -> ExitCode {
@@ -38,6 +41,7 @@ fn main() -> ExitCode {
     // Each command starts the threads that suit it.
     let result = match cli.command {
         Command::Node(args) => node::run(args),
+        Command::S3(args) => s3::run(args),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -18,7 +18,7 @@ pub struct Counts {
     pub get: Count,
     /// GETs of ranges.
     pub ranged_get: Count,
-    /// PUTs of objects and of parts.
+    /// PUTs of objects, and the steps of multipart uploads.
     pub put: Count,
     /// HEADs of objects.
     pub head: Count,
@@ -26,7 +26,7 @@ pub struct Counts {
     pub list: Count,
     /// DELETEs; one in bulk counts once.
     pub delete: Count,
-    /// Requests about buckets, and the beginnings and ends of multipart uploads.
+    /// Requests about buckets, and those that make no sense.
     pub other: Count,
     /// Requests that got 503 SlowDown.
     pub throttled: u64,
@@ -38,11 +38,40 @@ pub struct Counts {
     pub stored_bytes: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Get,
+    RangedGet,
+    Put,
+    Head,
+    List,
+    Delete,
+    Other,
+}
+
+impl Kind {
+    pub fn writes(self) -> bool {
+        matches!(self, Self::Put | Self::Delete)
+    }
+}
+
 impl Counts {
     /// The requests made since `earlier`, and what is held now.
     pub fn since(&self, earlier: &Self) -> Self {
         let Self { stored_objects, stored_bytes, .. } = *self;
         Self { stored_objects, stored_bytes, ..self.combine(earlier, u64::saturating_sub) }
+    }
+
+    pub(crate) fn of(&mut self, kind: Kind) -> &mut Count {
+        match kind {
+            Kind::Get => &mut self.get,
+            Kind::RangedGet => &mut self.ranged_get,
+            Kind::Put => &mut self.put,
+            Kind::Head => &mut self.head,
+            Kind::List => &mut self.list,
+            Kind::Delete => &mut self.delete,
+            Kind::Other => &mut self.other,
+        }
     }
 
     pub(crate) fn combine(&self, other: &Self, with: fn(u64, u64) -> u64) -> Self {

@@ -7,6 +7,10 @@ use std::time::Duration;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
+use crate::counts::Kind;
+
+const DELAY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+
 /// How the server misbehaves. The default is not at all. A rate is a chance from 0 to 1.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -50,6 +54,60 @@ pub struct Latency {
     pub min: Duration,
     /// The longest.
     pub max: Duration,
+}
+
+/// What the faults have in store for one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Served,
+    Throttled,
+    Failed,
+    AnswerLost,
+    Late(Duration),
+}
+
+impl Faults {
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        let rates = [self.error_rate, self.lost_answer_rate, self.late_put_rate];
+        ensure!(rates.iter().all(|rate| (0.0..=1.0).contains(rate)), "a rate is from 0 to 1");
+        ensure!(self.bytes_per_s != Some(0), "the bandwidth cannot be 0");
+        ensure!(self.latency.max.max(self.late_put_delay) <= DELAY_MAX, "a delay is at most a day");
+        Ok(())
+    }
+
+    pub(crate) fn draw_fate(&self, kind: Kind) -> Fate {
+        let happens = |rate| fastrand::f64() < rate;
+        if happens(self.error_rate) {
+            Fate::Failed
+        } else if kind == Kind::Put && happens(self.late_put_rate) {
+            Fate::Late(self.late_put_delay.mul_f64(fastrand::f64()))
+        } else if kind.writes() && happens(self.lost_answer_rate) {
+            Fate::AnswerLost
+        } else {
+            Fate::Served
+        }
+    }
+
+    pub(crate) fn draw_latency(&self) -> Duration {
+        let Latency { min, max } = self.latency;
+        min + max.saturating_sub(min).mul_f64(fastrand::f64())
+    }
+
+    pub(crate) fn travel_time(&self, size_bytes: u64) -> Duration {
+        let seconds = self.bytes_per_s.map_or(0.0, |rate| size_bytes as f64 / rate as f64);
+        Duration::from_secs_f64(seconds)
+    }
+}
+
+impl FromStr for Faults {
+    type Err = anyhow::Error;
+
+    /// Reads JSON, as in `{"error_rate": 0.1}`.
+    fn from_str(json: &str) -> anyhow::Result<Self> {
+        let faults: Self = serde_json::from_str(json)?;
+        faults.check()?;
+        Ok(faults)
+    }
 }
 
 impl FromStr for Latency {
