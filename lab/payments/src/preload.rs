@@ -1,0 +1,69 @@
+use std::time::Duration;
+
+use crate::job::record;
+use crate::rows::Profile;
+use crate::{Input, State, Table};
+
+/// The most payments, or new cards, in one transaction.
+const TRANSACTION_ROWS: usize = 2048;
+
+/// Brings empty stores to where the job would be after a full retention window, without reading.
+pub struct Preload<'a, S> {
+    input: &'a Input,
+    state: &'a mut S,
+    /// For each card, how many payments it has made.
+    payments: Vec<u32>,
+}
+
+impl<'a, S: State> Preload<'a, S> {
+    /// Writes every card, then the payments before [`Input::window`]. It flushes after each
+    /// `flush_age` of stream time, so that the trees are built from the same flushes as under load.
+    pub async fn run(
+        input: &'a Input,
+        state: &'a mut S,
+        flush_age: Duration,
+    ) -> Result<(), S::Error> {
+        let mut preload = Self { input, state, payments: vec![0; input.cards() as usize] };
+        for first in (0..input.cards()).step_by(TRANSACTION_ROWS) {
+            preload.commit_cards((first..input.cards()).take(TRANSACTION_ROWS), 0).await?;
+        }
+        let slice = (flush_age.as_secs_f64() * input.payments_per_s() as f64).max(1.0) as usize;
+        for start in (0..input.window()).step_by(slice) {
+            let end = input.window().min(start + slice as u64);
+            for first in (start..end).step_by(TRANSACTION_ROWS) {
+                preload.commit_payments(first, end.min(first + TRANSACTION_ROWS as u64)).await?;
+            }
+            preload.state.flush().await?;
+        }
+        Ok(())
+    }
+
+    /// Writes each card once, since a flush would drop its earlier values anyway.
+    async fn commit_payments(&mut self, start: u64, end: u64) -> Result<(), S::Error> {
+        let mut cards = Vec::new();
+        for payment in (start..end).map(|position| self.input.payment(position)) {
+            if !payment.is_repeat() {
+                record(self.input, self.state, &payment)?;
+                self.payments[payment.card_index as usize] += 1;
+                cards.push(payment.card_index);
+            }
+        }
+        cards.sort_unstable();
+        cards.dedup();
+        self.commit_cards(cards, end).await
+    }
+
+    async fn commit_cards(
+        &mut self,
+        cards: impl IntoIterator<Item = u32>,
+        position: u64,
+    ) -> Result<(), S::Error> {
+        let time_ms = self.input.time_ms(position.saturating_sub(1));
+        for card_index in cards {
+            let profile = Profile { card_index, payments: self.payments[card_index as usize] };
+            let key = self.input.card_key(card_index);
+            self.state.put(Table::Profile, &key, &profile.value(self.input), time_ms)?;
+        }
+        self.state.commit(position).await?.await
+    }
+}

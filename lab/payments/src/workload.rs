@@ -1,0 +1,113 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Input;
+use crate::popularity::Popularity;
+
+/// The size and shape of the whole job's input. Times are stream time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    /// How many tasks share the input.
+    pub tasks: u32,
+    /// Cards, split evenly among the tasks.
+    pub cards: u64,
+    /// Payments in one second of stream time, all tasks together.
+    pub payments_per_s: u64,
+    /// How long ids and events are kept.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    /// The share of payments that repeat an earlier one.
+    pub repeat_share: f64,
+    /// The exponent of Zipf's law for a task's cards.
+    pub zipf: f64,
+    /// This often, one rank in a hundred goes to another card.
+    #[serde(with = "humantime_serde")]
+    pub drift_every: Duration,
+    /// The busiest task's load over the mean. No task gets more than a third of all the load.
+    pub busiest: f64,
+}
+
+impl Workload {
+    /// Says what is wrong with a workload that came from outside.
+    pub fn check(&self) -> Result<(), &'static str> {
+        let rules = [
+            ((1..=1_000_000).contains(&self.tasks), "tasks must be 1 to 1,000,000"),
+            ((1..=1 << 31).contains(&self.cards), "cards must be 1 to 2^31"),
+            ((1..=1 << 30).contains(&self.payments_per_s), "payments_per_s must be 1 to 2^30"),
+            (self.retention >= Duration::from_secs(1), "retention must be a second or more"),
+            (
+                self.retention.as_secs().saturating_mul(self.payments_per_s) <= 1 << 31,
+                "retention must hold at most 2^31 payments",
+            ),
+            ((0.0..=0.5).contains(&self.repeat_share), "repeat_share must be 0 to 0.5"),
+            ((0.0..=4.0).contains(&self.zipf), "zipf must be 0 to 4"),
+            (self.drift_every >= Duration::from_millis(1), "drift_every must be 1ms or more"),
+            (self.busiest >= 1.0, "busiest must be 1 or more"),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
+    }
+
+    /// Every task's input, the busiest first.
+    pub fn inputs(&self, seed: u64) -> Vec<Input> {
+        let cards = self.cards.div_ceil(self.tasks.into());
+        let popularity = Arc::new(Popularity::new(cards, self.zipf));
+        let input = |(task, rate)| Input::new(self, seed, task, rate, popularity.clone());
+        (0..).zip(self.rates()).map(input).collect()
+    }
+
+    /// Load falls by a power law, just steep enough to give the first task its share.
+    fn rates(&self) -> impl Iterator<Item = u64> {
+        let tasks = f64::from(self.tasks);
+        let first_share = (self.busiest / tasks).min(1.0 / 3.0);
+        let weights = |slope: f64| (1..=self.tasks).map(move |rank| f64::from(rank).powf(-slope));
+        let (mut flatter, mut steeper) = (0.0, 4.0);
+        for _ in 0..40 {
+            let slope = f64::midpoint(flatter, steeper);
+            if 1.0 / weights(slope).sum::<f64>() < first_share {
+                flatter = slope;
+            } else {
+                steeper = slope;
+            }
+        }
+        let unit = self.payments_per_s as f64 / weights(flatter).sum::<f64>();
+        weights(flatter).map(move |weight| (weight * unit).round().max(1.0) as u64)
+    }
+}
+
+#[cfg(test)]
+impl Workload {
+    pub(crate) fn peak() -> Self {
+        Self {
+            tasks: 600,
+            cards: 20_000_000,
+            payments_per_s: 505_100,
+            retention: Duration::from_secs(200),
+            repeat_share: 0.01,
+            zipf: 0.99,
+            drift_every: Duration::from_secs(10),
+            busiest: 10.0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_busiest_task_has_ten_times_the_mean_load() {
+        let rates: Vec<_> = Workload::peak().rates().collect();
+        assert_eq!(rates[0], 8418);
+        assert!(rates.iter().sum::<u64>().abs_diff(505_100) < 50);
+    }
+
+    #[test]
+    fn among_few_tasks_the_busiest_has_a_third_of_the_load() {
+        let few = |tasks| Workload { tasks, payments_per_s: 3000, ..Workload::peak() };
+        assert_eq!(few(8).rates().next(), Some(1000));
+        assert!(few(2).rates().eq([1500, 1500]));
+    }
+}
