@@ -35,12 +35,21 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Opens every connection. The first one fixes the shard's place for good.
-    Join { roster: Roster, index: usize },
-    Fence { task: TaskId, stores: Vec<Name> },
+    Join {
+        roster: Roster,
+        index: usize,
+    },
+    Fence {
+        task: TaskId,
+        stores: Vec<Name>,
+    },
     Write(Write),
     /// The log's own request, when a transaction has timed out.
     Expire(TaskId),
-    Trim { partition: PartitionId, below: Offset },
+    Trim {
+        partition: PartitionId,
+        below: Offset,
+    },
     Delete(Name),
 }
 
@@ -86,7 +95,11 @@ pub type Answer = Result<Reply, Refusal>;
 pub enum Reply {
     Done,
     Identity(ShardId, Option<Roster>),
-    Owned { epoch: LogEpoch, position: Option<u64>, bounds: Vec<Bounds> },
+    Owned {
+        epoch: LogEpoch,
+        position: Option<u64>,
+        bounds: Vec<Bounds>,
+    },
     Ends(Vec<Offset>),
     Extent(Bounds),
     Partitions(Vec<(PartitionId, Bounds)>),
@@ -136,7 +149,8 @@ impl Batch {
     /// Takes the records that this describes off the front of `payload`, if they are there.
     pub fn take(self, payload: &mut Bytes) -> Option<Records> {
         let len = self.len_bytes as usize;
-        let records = Records::parse((len <= payload.len()).then(|| payload.split_to(len))?).ok()?;
+        let records =
+            Records::parse((len <= payload.len()).then(|| payload.split_to(len))?).ok()?;
         (!records.is_empty() && Self::of(&records) == self).then_some(records)
     }
 }

@@ -87,7 +87,7 @@ async fn drive(mut stream: TcpStream, mut unsent: mpsc::Receiver<Call>) -> io::R
             frame::write(&mut writer, &parts).await?;
             parts.clear();
         }
-        Ok(())
+        io::Result::Ok(())
     };
     let receive = async {
         let mut reader = BufReader::new(reader);

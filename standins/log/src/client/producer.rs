@@ -27,7 +27,17 @@ pub struct LogProducer {
 impl LogProducer {
     pub fn new(client: LogClient, task: TaskId, epoch: LogEpoch, stores: usize) -> Self {
         let (batches, payload, health) = (Vec::new(), Vec::new(), Ok(()));
-        Self { client, task, epoch, stores, sequence: 0, batches, payload, payload_bytes: 0, health }
+        Self {
+            client,
+            task,
+            epoch,
+            stores,
+            sequence: 0,
+            batches,
+            payload,
+            payload_bytes: 0,
+            health,
+        }
     }
 
     /// Sends the buffer, and waits until it is synced.

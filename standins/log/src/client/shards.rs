@@ -14,8 +14,6 @@ use super::connection::Connection;
 use super::unexpected;
 use crate::message::{Change, Outcome, Query, Reply, Request, Roster, ShardId, Write};
 
-/// How long one silent shard may hold up the first use of the others.
-const SURVEY_PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
@@ -62,7 +60,7 @@ impl Shards {
             let limit = deadline.min(Instant::now() + patience / 2);
             let mut used = None;
             let attempt = async {
-                let connection = used.insert(self.connect(index).await?);
+                let connection = used.insert(self.connect(index, patience / 4).await?);
                 sends += 1;
                 connection.call(request, payload).await
             };
@@ -73,7 +71,8 @@ impl Shards {
             match result {
                 Err(LogError::Unavailable(why)) => {
                     // A second deletion could take what was written after the first.
-                    let deleted = sends > 0 && matches!(request, Request::Change(Change::Delete(_)));
+                    let deleted =
+                        sends > 0 && matches!(request, Request::Change(Change::Delete(_)));
                     if deleted || Instant::now() + pause >= deadline {
                         return Err(LogError::Unavailable(format!("{address}: {why}")));
                     }
@@ -92,21 +91,22 @@ impl Shards {
         }
     }
 
-    async fn connect(&self, index: usize) -> Result<Arc<Connection>, LogError> {
+    /// At first use, a silent shard holds up the others for `wait`.
+    async fn connect(&self, index: usize, wait: Duration) -> Result<Arc<Connection>, LogError> {
         let shard = &self.shards[index];
         let mut slot = shard.connection.lock().await;
         if let Some(connection) = slot.as_ref().filter(|connection| !connection.is_closed()) {
             return Ok(connection.clone());
         }
-        let roster = self.roster.get_or_try_init(|| self.survey()).await?;
+        let roster = self.roster.get_or_try_init(|| self.survey(wait)).await?;
         let connection = Connection::open(&shard.address).await?;
         join(&connection, roster, index).await?;
         Ok(slot.insert(Arc::new(connection)).clone())
     }
 
     /// Learns the roster from the shards that answer, or makes one if the log is new.
-    async fn survey(&self) -> Result<Roster, LogError> {
-        let asked = self.shards.iter().map(|shard| identify(&shard.address));
+    async fn survey(&self, wait: Duration) -> Result<Roster, LogError> {
+        let asked = self.shards.iter().map(|shard| identify(&shard.address, wait));
         let answers = join_all(asked).await;
         let identities: Vec<_> = answers.iter().map(|it| Some(it.as_ref()?.1.clone())).collect();
         let roster = agree(&identities)?;
@@ -124,7 +124,7 @@ fn commits(request: &Request) -> bool {
     matches!(outcome, Some(Outcome::Commit { .. }))
 }
 
-async fn identify(address: &str) -> Option<(Connection, Identity)> {
+async fn identify(address: &str, wait: Duration) -> Option<(Connection, Identity)> {
     let ask = async {
         let connection = Connection::open(address).await?;
         match connection.call(&Request::Query(Query::Identify), &[]).await?.0 {
@@ -132,7 +132,7 @@ async fn identify(address: &str) -> Option<(Connection, Identity)> {
             _ => Err(unexpected()),
         }
     };
-    timeout(SURVEY_PATIENCE, ask).await.ok()?.ok()
+    timeout(wait, ask).await.ok()?.ok()
 }
 
 async fn join(connection: &Connection, roster: &Roster, index: usize) -> Result<(), LogError> {
@@ -143,7 +143,8 @@ async fn join(connection: &Connection, roster: &Roster, index: usize) -> Result<
 /// The one roster that fits what each address said. A silent one is `None`.
 fn agree(identities: &[Option<Identity>]) -> Result<Roster, LogError> {
     let known = identities.iter().flatten().find_map(|(_, roster)| roster.clone());
-    let new = || identities.iter().map(|it| Some(it.as_ref()?.0)).collect::<Option<_>>().map(Roster);
+    let new =
+        || identities.iter().map(|it| Some(it.as_ref()?.0)).collect::<Option<_>>().map(Roster);
     let roster = known.or_else(new).ok_or_else(|| {
         LogError::Unavailable("no answer, or the log is new and not all of it is up".into())
     })?;

@@ -140,9 +140,8 @@ impl Ledger {
     /// The tasks whose transactions have timed out. A transaction's time runs from the first call
     /// that sees it.
     pub fn overdue(&mut self, now: Duration, timeout: Duration) -> Vec<TaskId> {
-        let late = |(id, task): (&TaskId, &mut Task)| {
-            (task.open_for(now)? >= timeout).then(|| id.clone())
-        };
+        let late =
+            |(id, task): (&TaskId, &mut Task)| (task.open_for(now)? >= timeout).then(|| id.clone());
         self.tasks.iter_mut().filter_map(late).collect()
     }
 
@@ -165,7 +164,8 @@ impl Ledger {
             let same_log = earlier.deletions.get(&id.job) == self.deletions.get(&id.job);
             let mut heir = self.tasks.get_mut(&id).filter(|_| same_log);
             for mut partition in task.partitions {
-                if let Some(heir) = heir.as_mut().and_then(|it| it.partition_mut(&partition.store)) {
+                if let Some(heir) = heir.as_mut().and_then(|it| it.partition_mut(&partition.store))
+                {
                     heir.inherit(&mut partition, &mut self.pins);
                 }
                 partition.release(&mut self.pins);

@@ -94,7 +94,8 @@ impl Partition {
     pub fn trim(&mut self, below: Offset, pins: &mut Pins) {
         self.start = self.start.max(below);
         let start = self.start;
-        while let Some((_, entry)) = self.index.pop_front_if(|(at, entry)| entry.end(*at) <= start) {
+        while let Some((_, entry)) = self.index.pop_front_if(|(at, entry)| entry.end(*at) <= start)
+        {
             pins.remove(entry.file());
         }
         if self.index.capacity() > 4 * self.index.len() {

@@ -81,7 +81,8 @@ fn run(
                     }
                     Command::Tick => journal.expire(started.elapsed()),
                 }
-                let has_room = journal.unsynced_bytes() < GROUP_BYTES && answers.len() < MAX_WAITING;
+                let has_room =
+                    journal.unsynced_bytes() < GROUP_BYTES && answers.len() < MAX_WAITING;
                 next = has_room.then(|| waiting.try_recv().ok()).flatten();
             }
             // Reads and refusals wait too, since they may tell of a change in this group.

@@ -49,7 +49,8 @@ async fn receive(
             _ => payload.len(),
         };
         let cost_bytes = cost_bytes.max(BUDGET_BYTES / MAX_UNANSWERED) as u32;
-        let share = budget.clone().acquire_many_owned(cost_bytes).await.map_err(io::Error::other)?;
+        let share =
+            budget.clone().acquire_many_owned(cost_bytes).await.map_err(io::Error::other)?;
         let (caller, decided) = oneshot::channel();
         match request.check(&payload) {
             Ok(()) => {
@@ -75,7 +76,10 @@ async fn with_records(answer: Answer, dir: Arc<Path>) -> Option<(Answer, Option<
     tokio::task::spawn_blocking(load).await.ok()
 }
 
-async fn send(mut writer: OwnedWriteHalf, mut outgoing: mpsc::Receiver<Outgoing>) -> io::Result<()> {
+async fn send(
+    mut writer: OwnedWriteHalf,
+    mut outgoing: mpsc::Receiver<Outgoing>,
+) -> io::Result<()> {
     let mut frames = Vec::new();
     while outgoing.recv_many(&mut frames, MAX_UNANSWERED).await > 0 {
         let parts: Vec<_> = frames.iter_mut().flat_map(|(parts, _)| parts.drain(..)).collect();
