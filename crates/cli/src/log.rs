@@ -30,10 +30,12 @@ pub fn run(Args { dir, listen, transaction_timeout, file_size }: Args) -> anyhow
     anyhow::ensure!(file_size >= ByteSize::kib(64), "--file-size must be at least 64KiB");
     let config = Config { dir: dir.clone(), transaction_timeout, file_bytes: file_size.as_u64() };
     // One thread writes the journal, and two keep it fed.
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     runtime.block_on(async {
         let server = Server::start(config, listen).await;
-        let server = server.with_context(|| format!("cannot serve {} on {listen}", dir.display()))?;
+        let server =
+            server.with_context(|| format!("cannot serve {} on {listen}", dir.display()))?;
         println!("listening on {}", server.address());
         server.run().await.with_context(|| format!("cannot write to {}", dir.display()))?;
         Ok(ExitCode::SUCCESS)

@@ -1,5 +1,6 @@
 //! The one binary, `tidemark`: arguments and printing.
 
+mod log;
 mod node;
 mod s3;
 
@@ -25,6 +26,8 @@ enum Command {
     Node(node::Args),
     /// Run a stand-in for S3, with faults that can be set while it runs
     S3(s3::Args),
+    /// Run a stand-in for a transactional log
+    Log(log::Args),
 }
 
 fn main() -> ExitCode {
@@ -42,6 +45,7 @@ fn main() -> ExitCode {
     let result = match cli.command {
         Command::Node(args) => node::run(args),
         Command::S3(args) => s3::run(args),
+        Command::Log(args) => log::run(args),
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -73,7 +73,7 @@ impl Drop for Connection {
     }
 }
 
-async fn drive(mut stream: TcpStream, mut unsent: mpsc::Receiver<Call>) -> io::Result<((), ())> {
+async fn drive(mut stream: TcpStream, mut unsent: mpsc::Receiver<Call>) -> io::Result<()> {
     let (reader, mut writer) = stream.split();
     // The log stops reading when it has too much to answer, which bounds this.
     let callers = Mutex::new(BTreeMap::<u64, Caller>::new());
@@ -87,7 +87,7 @@ async fn drive(mut stream: TcpStream, mut unsent: mpsc::Receiver<Call>) -> io::R
             frame::write(&mut writer, &parts).await?;
             parts.clear();
         }
-        io::Result::Ok(())
+        Ok(())
     };
     let receive = async {
         let mut reader = BufReader::new(reader);
@@ -98,5 +98,8 @@ async fn drive(mut stream: TcpStream, mut unsent: mpsc::Receiver<Call>) -> io::R
             let _ = caller.send((answer, payload));
         }
     };
-    tokio::try_join!(send, receive)
+    tokio::select! {
+     ended = send => ended,
+     ended = receive => ended,
+    }
 }
