@@ -1,0 +1,145 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_env::Env;
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Offset, PartitionId, TaskId};
+use tidemark_rpc::{CallError, Grpc, Lane, Network};
+use tokio::sync::Semaphore;
+
+use crate::cache::Cache;
+use crate::hedge::MAX_SLOW_HEDGES;
+use crate::metrics::Metrics;
+use crate::nodes::Nodes;
+use crate::router::Router;
+use crate::{Changelog, Config, Error, Reader, StoreSpec, Task};
+
+/// Beyond this many routes, those that nobody is using are forgotten.
+const MAX_ROUTES: usize = 1 << 16;
+
+/// A worker's connections, routes and cache. Clones share them.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub(crate) env: Env,
+    pub(crate) config: Config,
+    pub(crate) cache: Arc<Cache>,
+    pub(crate) metrics: Metrics,
+    pub(crate) slow_hedges: Semaphore,
+    nodes: Arc<Nodes>,
+    routers: Mutex<BTreeMap<TaskId, Arc<Router>>>,
+}
+
+impl Shared {
+    pub(crate) fn router(&self, task: &TaskId) -> Arc<Router> {
+        let mut routers = self.routers.lock();
+        if let Some(router) = routers.get(task) {
+            return router.clone();
+        }
+        if routers.len() >= MAX_ROUTES {
+            routers.retain(|_, router| Arc::strong_count(router) > 1);
+        }
+        let router = Arc::new(Router::new(self.nodes.clone(), task.clone()));
+        routers.insert(task.clone(), router.clone());
+        router
+    }
+
+    /// Sends an `Open` or a `Describe` to the holder of `task`.
+    pub(crate) async fn description(
+        &self,
+        task: &TaskId,
+        body: request::Body,
+    ) -> Result<wire::Description, Error> {
+        match self.router(task).request(body, self.config.patience).await? {
+            reply::Body::Description(description) => Ok(description),
+            _ => Err(Error::malformed("it is not a description")),
+        }
+    }
+
+    pub(crate) async fn describe(
+        &self,
+        partition: &PartitionId,
+    ) -> Result<wire::Description, Error> {
+        let describe = wire::Describe { partition: Some(partition.to_wire()) };
+        self.description(&partition.task, request::Body::Describe(describe)).await
+    }
+}
+
+impl Client {
+    /// Over gRPC, on the current Tokio runtime. Connects on first use.
+    pub fn new(config: Config) -> Self {
+        Self::on(Env::system(), Arc::new(Grpc), config)
+    }
+
+    /// On any platform and network.
+    pub fn on(env: Env, network: Arc<dyn Network>, config: Config) -> Self {
+        Self(Arc::new(Shared {
+            cache: Arc::new(Cache::new(config.cache_bytes, env.random())),
+            metrics: Metrics::default(),
+            slow_hedges: Semaphore::new(MAX_SLOW_HEDGES),
+            nodes: Arc::new(Nodes::new(env.clone(), network, config.seeds.clone())),
+            routers: Mutex::default(),
+            env,
+            config,
+        }))
+    }
+
+    /// Makes the caller the task's owner: fences the log, opens the stores and replays what they lack.
+    pub async fn open(
+        &self,
+        task: TaskId,
+        log: Arc<dyn Changelog>,
+        stores: &[StoreSpec],
+    ) -> Result<Task, Error> {
+        crate::open::open(&self.0, task, &*log, stores).await
+    }
+
+    /// Reads a partition from outside, at offset `at_least` or later, waiting up to `wait` for it.
+    pub fn reader(&self, partition: PartitionId, at_least: Offset, wait: Duration) -> Reader {
+        Reader::new(&self.0, partition, at_least, wait)
+    }
+
+    /// The partition's offsets and epoch, from its holder.
+    pub async fn describe(&self, partition: &PartitionId) -> Result<wire::Description, Error> {
+        self.0.describe(partition).await
+    }
+
+    /// Deletes the partition's rows and fences its owner.
+    pub async fn drop_store(&self, partition: &PartitionId) -> Result<(), Error> {
+        let body =
+            request::Body::DropStore(wire::DropStore { partition: Some(partition.to_wire()) });
+        self.0.router(&partition.task).request(body, self.0.config.patience).await?;
+        Ok(())
+    }
+
+    /// Where the task lives.
+    pub async fn locate(&self, task: &TaskId) -> Result<wire::Route, Error> {
+        let Shared { env, nodes, config, .. } = &*self.0;
+        let router = self.0.router(task);
+        let attempt = |left| async move {
+            env.timeout(left, nodes.locate(task, None)).await.unwrap_or(Err(CallError::TimedOut))
+        };
+        let route = router.persist(config.patience, attempt).await?;
+        router.learn(&route);
+        Ok(route)
+    }
+
+    /// The state of the node at `address`.
+    pub async fn status(&self, address: &str) -> Result<wire::NodeStatus, Error> {
+        let (node, body) = (self.0.nodes.node(address), request::Body::Status(wire::Status {}));
+        match self.0.nodes.call(&node, Lane::Bulk, body, self.0.config.patience).await? {
+            reply::Body::Status(status) => Ok(status),
+            _ => Err(Error::malformed("it is not a status")),
+        }
+    }
+
+    /// Counters and gauges over all tasks, each name ending in its unit.
+    pub fn metrics(&self) -> Vec<(&'static str, u64)> {
+        let mut metrics = self.0.metrics.list();
+        metrics.push(("cache_bytes", self.0.cache.size_bytes()));
+        metrics
+    }
+}

@@ -1,0 +1,66 @@
+use std::time::Duration;
+
+use tidemark_protocol::Settings;
+
+/// How a worker uses the store.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The addresses of any nodes.
+    pub seeds: Vec<String>,
+    /// The cache that all tasks of this client share.
+    pub cache_bytes: u64,
+    /// A task blocks while its tails hold this much.
+    pub tail_bytes: u64,
+    /// Writes go to the log, uncommitted, whenever a store has this much unsent, or a megabyte.
+    pub send_bytes: usize,
+    /// An owner's read goes to the standby too once the holder has been silent for this long. A
+    /// holder that is slow with one read and answers others is not silent.
+    pub hedge_after: Duration,
+    /// A read, an open or an outside call gives up with [`Error::Retry`](crate::Error::Retry) after
+    /// this long.
+    pub patience: Duration,
+}
+
+impl Config {
+    /// The defaults.
+    pub fn new(seeds: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            seeds: seeds.into_iter().map(Into::into).collect(),
+            cache_bytes: 64 << 20,
+            tail_bytes: 128 << 20,
+            send_bytes: 512 << 10,
+            hedge_after: Duration::from_millis(10),
+            patience: Duration::from_secs(30),
+        }
+    }
+}
+
+/// A store to open.
+#[derive(Clone, Debug)]
+pub struct StoreSpec {
+    pub(crate) name: String,
+    pub(crate) settings: Settings,
+}
+
+impl StoreSpec {
+    /// A store whose rows never expire.
+    pub fn new(name: &str) -> Self {
+        Self { name: name.into(), settings: Settings::default() }
+    }
+
+    /// Rows expire once stream time is this far past the time at which they were written.
+    #[must_use]
+    pub fn retention(mut self, retention: Duration) -> Self {
+        // Rounded up, since 0 means never.
+        let retention_ms = retention.as_nanos().div_ceil(1_000_000).max(1);
+        self.settings.retention_ms = retention_ms.try_into().unwrap_or(u64::MAX);
+        self
+    }
+
+    /// Ranges mostly stay among keys that share this many leading bytes. Only those are cached.
+    #[must_use]
+    pub fn prefix_bytes(mut self, len: u32) -> Self {
+        self.settings.prefix_bytes = len;
+        self
+    }
+}

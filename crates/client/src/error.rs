@@ -1,0 +1,83 @@
+use tidemark_protocol::{Invalid, Reason};
+use tidemark_rpc::CallError;
+
+use crate::LogError;
+
+/// What went wrong, by what the caller should do next.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// A newer owner has the task. Drop it; open it again only if it is still assigned here.
+    #[error("fenced: {0}")]
+    Fenced(String),
+    /// A commit's outcome is unknown, or the log is away. Drop the task and open it again: the log decides.
+    #[error("open the task again: {0}")]
+    Reopen(String),
+    /// Nothing changed. Try the same call again.
+    #[error("try again: {0}")]
+    Retry(String),
+    /// Nothing changed. Fix the input.
+    #[error("{0}")]
+    Invalid(String),
+    /// The store or the log is damaged, or they do not belong together. Call an operator.
+    #[error("corrupt: {0}")]
+    Corrupt(String),
+}
+
+impl Error {
+    /// A node's reply breaks the protocol.
+    pub(crate) fn malformed(what: &str) -> Self {
+        Self::Corrupt(format!("a node's reply is malformed: {what}"))
+    }
+
+    /// As `From`, for an owner: a store that it opened is unknown only if it has been dropped.
+    pub(crate) fn for_owner(error: CallError) -> Self {
+        match reason(&error) {
+            Some(Reason::UnknownStore) => Self::Fenced(format!("the store was dropped: {error}")),
+            _ => error.into(),
+        }
+    }
+}
+
+/// Why the node refused, if it did.
+pub(crate) fn reason(error: &CallError) -> Option<Reason> {
+    match error {
+        CallError::Refused(refusal) => Some(refusal.reason()),
+        CallError::Unreachable(_) | CallError::TimedOut => None,
+    }
+}
+
+/// Whether sending the same request again cannot help.
+pub(crate) fn is_final(error: &CallError) -> bool {
+    use Reason::{Damaged, Fenced, Invalid, Mismatch, UnknownStore};
+    matches!(reason(error), Some(Invalid | UnknownStore | Fenced | Damaged | Mismatch))
+}
+
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Self {
+        let message = error.to_string();
+        match reason(&error) {
+            Some(Reason::Invalid | Reason::UnknownStore) => Self::Invalid(message),
+            Some(Reason::Fenced) => Self::Fenced(message),
+            Some(Reason::Damaged | Reason::Mismatch) => Self::Corrupt(message),
+            _ => Self::Retry(message),
+        }
+    }
+}
+
+impl From<LogError> for Error {
+    fn from(error: LogError) -> Self {
+        let message = error.to_string();
+        match error {
+            LogError::Fenced => Self::Fenced(message),
+            LogError::Unavailable(_) => Self::Reopen(message),
+            LogError::Lost(_) => Self::Corrupt(message),
+            LogError::Invalid(_) => Self::Invalid(message),
+        }
+    }
+}
+
+impl From<Invalid> for Error {
+    fn from(invalid: Invalid) -> Self {
+        Self::Invalid(invalid.to_string())
+    }
+}

@@ -1,0 +1,158 @@
+//! Which node an owner's read goes to. Any copy at or above the floor will do, so the standby
+//! stands in for a holder that is dead or stalled.
+//!
+//! A slow read alone proves little: it may be waiting for object storage, as the standby's would.
+//! So a late node is first probed, and is passed over only if it answers nothing at all.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Reason, Refusal};
+use tidemark_rpc::{CallError, Lane};
+use tokio::sync::SemaphorePermit;
+
+use crate::client::Shared;
+use crate::error::{is_final, reason};
+use crate::nodes::Node;
+use crate::router::{DOUBT_AFTER, Route, Router};
+
+/// A read that a live node has left unanswered for this many rounds of probing is hedged after all.
+const SLOW_ROUNDS: u32 = 12;
+/// The most such hedges that a client has under way.
+pub(crate) const MAX_SLOW_HEDGES: usize = 2;
+/// How long a node that failed a probe is left alone.
+const PROBE_PAUSE: Duration = Duration::from_millis(200);
+
+/// One try at one read.
+pub(crate) struct Attempt<'a, R> {
+    pub(crate) client: &'a Shared,
+    pub(crate) router: &'a Arc<Router>,
+    pub(crate) lane: Lane,
+    /// Makes the request, with the floors as they are at that moment.
+    pub(crate) request: &'a R,
+    pub(crate) limit: Duration,
+}
+
+impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
+    pub(crate) async fn run(self) -> Result<reply::Body, CallError> {
+        let route = self.router.route();
+        let (first, second) = match (&route.holder, &route.standby) {
+            (Some(holder), Some(standby)) if holder.is_suspect() && !standby.is_suspect() => {
+                self.client.metrics.standby_reads.add(1);
+                self.probe(holder);
+                self.router.refresh_in_background();
+                (standby, Some(holder))
+            }
+            (Some(holder), standby) => (holder, standby.as_ref()),
+            (None, Some(standby)) => {
+                self.router.refresh_in_background();
+                (standby, None)
+            }
+            (None, None) => return Err(CallError::Unreachable("no node holds the task".into())),
+        };
+        // What follows a delay is boxed, to keep the future of the usual case small.
+        let late = self.client.env.sleep(self.client.config.hedge_after / 2);
+        let seen = first.replies();
+        let late = late.then(|()| Box::pin(self.stand_in(&route, first, seen, second)));
+        let error = tokio::select! {
+            biased;
+            reply = self.ask(&route, first) => match reply {
+                Ok(reply) => return Ok(reply),
+                Err(error) => error,
+            },
+            reply = late => return reply,
+        };
+        let curable = !is_final(&error) || reason(&error) == Some(Reason::Damaged);
+        let Some(second) = second.filter(|second| curable && !second.is_suspect()) else {
+            return Err(error);
+        };
+        self.router.refresh_in_background();
+        self.client.metrics.hedged_reads.add(1);
+        let reply = Box::pin(async {
+            tokio::select! {
+                biased;
+                reply = self.ask(&route, second) => reply,
+                _ = self.overdue(second, second.replies()) => Err(CallError::TimedOut),
+            }
+        });
+        reply.await.map_err(|other| if is_final(&other) { other } else { error })
+    }
+
+    async fn ask(&self, route: &Route, node: &Arc<Node>) -> Result<reply::Body, CallError> {
+        let body = request::Body::Read((self.request)());
+        let reply = self.router.nodes.call(node, self.lane, body, self.limit).await;
+        let is_holder = route.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, node));
+        reply.map_err(|error| match reason(&error) {
+            // Only the holder's word on the store's fate is final.
+            Some(Reason::UnknownStore | Reason::Damaged) if !is_holder => {
+                CallError::Refused(Refusal::new(Reason::Unavailable, error.to_string()).into())
+            }
+            _ => error,
+        })
+    }
+
+    /// Runs beside a request that `first` is late with. Completes with an answer from `second`, or
+    /// when the task has moved.
+    async fn stand_in(
+        &self,
+        route: &Route,
+        first: &Arc<Node>,
+        seen: u64,
+        second: Option<&Arc<Node>>,
+    ) -> Result<reply::Body, CallError> {
+        let hedge = async {
+            let second = second?;
+            let _permit = self.overdue(first, seen).await;
+            self.client.metrics.hedged_reads.add(1);
+            self.ask(route, second).await.ok()
+        };
+        tokio::select! {
+            biased;
+            Some(reply) = hedge => Ok(reply),
+            () = self.router.moved(route.holder.as_ref(), DOUBT_AFTER) => Err(CallError::TimedOut),
+        }
+    }
+
+    /// Completes once it is time to turn from `node`, whose count of replies stood at `seen` when
+    /// it was asked. Gives a permit if the node is alive and merely slow.
+    async fn overdue(&self, node: &Arc<Node>, mut seen: u64) -> Option<SemaphorePermit<'_>> {
+        let (env, hedge_after) = (&self.client.env, self.client.config.hedge_after);
+        let mut rounds = 0;
+        loop {
+            if node.replies() == seen {
+                self.probe(node);
+                env.sleep(hedge_after / 2).await;
+                if node.replies() == seen {
+                    node.suspect();
+                    return None;
+                }
+            }
+            rounds += 1;
+            if rounds > SLOW_ROUNDS
+                && let Ok(permit) = self.client.slow_hedges.try_acquire()
+            {
+                return Some(permit);
+            }
+            seen = node.replies();
+            env.sleep(hedge_after.saturating_mul(rounds.min(4))).await;
+        }
+    }
+
+    /// Asks `node` something that it answers from memory, unless that is under way.
+    fn probe(&self, node: &Arc<Node>) {
+        if node.probed.swap(true, Relaxed) {
+            return;
+        }
+        let (router, node) = (self.router.clone(), node.clone());
+        self.client.env.detach(async move {
+            match router.nodes.ask(&node, &router.task).await {
+                Ok(route) => _ = router.learn(&route),
+                Err(_) => router.env().sleep(PROBE_PAUSE).await,
+            }
+            node.probed.store(false, Relaxed);
+        });
+    }
+}

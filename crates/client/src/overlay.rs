@@ -1,0 +1,200 @@
+//! All that a store's owner has written above its floor: the tail, the pending commit and the open
+//! transaction, as one sequence of packed batches with one index.
+
+use std::collections::VecDeque;
+
+use tidemark_protocol::{
+    Direction, Invalid, KeyRange, Record, Records, RecordsBuilder, Settings, Timestamp,
+};
+
+use crate::index::Index;
+use crate::version::{Home, Version};
+
+/// Where a record lies, and when it was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Slot {
+    /// Batches are numbered in order, and the numbers wrap around.
+    batch: u32,
+    /// The position in the batch, and [`Slot::HOT`].
+    bits: u32,
+    written: Timestamp,
+}
+
+impl Slot {
+    /// The key has been read from the overlay, where the cache could not see it being used.
+    const HOT: u32 = 1 << 31;
+
+    fn new(batch: u32, position: usize, written: Timestamp) -> Self {
+        assert!(position < Self::HOT as usize, "a batch is a few megabytes at most");
+        Self { batch, bits: position as u32, written }
+    }
+
+    pub(crate) fn is_hot(self) -> bool {
+        self.bits & Self::HOT != 0
+    }
+
+    pub(crate) fn is_before(self, batch: u32) -> bool {
+        self.batch.wrapping_sub(batch).cast_signed() < 0
+    }
+
+    /// Gives way to another record of the same key, which inherits its heat.
+    pub(crate) fn replace(&mut self, mut other: Self) -> Self {
+        other.bits |= self.bits & Self::HOT;
+        std::mem::replace(self, other)
+    }
+}
+
+/// The records, oldest first.
+#[derive(Default)]
+pub(crate) struct Batches {
+    first: u32,
+    sealed: VecDeque<Records>,
+    growing: RecordsBuilder,
+}
+
+impl Batches {
+    fn growing_number(&self) -> u32 {
+        self.first.wrapping_add(self.sealed.len() as u32)
+    }
+
+    pub(crate) fn version(&self, slot: Slot) -> Version<'_> {
+        let position = (slot.bits & !Slot::HOT) as usize;
+        if slot.batch == self.growing_number() {
+            return Version::new(self.growing.at(position), slot.written, Home::Growing);
+        }
+        let records = &self.sealed[slot.batch.wrapping_sub(self.first) as usize];
+        Version::new(records.at(position), slot.written, Home::Packed(records.bytes()))
+    }
+
+    pub(crate) fn key(&self, slot: Slot) -> &[u8] {
+        self.version(slot).key
+    }
+}
+
+pub(crate) struct Overlay {
+    batches: Batches,
+    index: Index,
+    /// Stream time, the open transaction included.
+    time: Timestamp,
+    /// What an abort goes back to.
+    undo: Undo,
+    /// The size of the last batch, as a guess at the next.
+    usual_bytes: usize,
+}
+
+struct Undo {
+    /// The open transaction's first batch.
+    batch: u32,
+    time: Timestamp,
+    /// The earlier records that the open transaction hides.
+    hidden: Vec<Slot>,
+}
+
+impl Overlay {
+    pub(crate) fn new(settings: Settings, time: Timestamp, seed: u64) -> Self {
+        // The numbers wrap around early on, so that the tests see it happen.
+        let batches = Batches { first: u32::MAX - 2, ..Batches::default() };
+        let undo = Undo { batch: batches.first, time, hidden: Vec::new() };
+        Self { batches, index: Index::new(settings.prefix_bytes, seed), time, undo, usual_bytes: 0 }
+    }
+
+    /// Stream time, the open transaction included.
+    pub(crate) fn time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Stream time that no abort can take back.
+    pub(crate) fn settled_time(&self) -> Timestamp {
+        self.undo.time
+    }
+
+    /// Adds a record to the open transaction, and gives the size of the batch that it joined.
+    pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
+        if self.batches.growing.len_bytes() == 0 {
+            self.batches.growing = RecordsBuilder::with_capacity(self.usual_bytes * 5 / 4);
+        }
+        let position = self.batches.growing.push(record)?;
+        self.note(record, self.batches.growing_number(), position);
+        Ok(self.batches.growing.len_bytes())
+    }
+
+    /// Adds a batch from the log, while no transaction is open.
+    pub(crate) fn replay(&mut self, records: &Records) {
+        let batch = self.batches.growing_number();
+        self.batches.sealed.push_back(records.clone());
+        for (position, record) in records.positioned() {
+            self.note(record, batch, position);
+        }
+        self.settle();
+    }
+
+    fn note(&mut self, record: Record<'_>, batch: u32, position: usize) {
+        self.time = self.time.max(record.timestamp);
+        let slot = Slot::new(batch, position, self.time);
+        let hidden = self.index.insert(record.key, slot, &self.batches);
+        self.undo.hidden.extend(hidden.filter(|slot| slot.is_before(self.undo.batch)));
+    }
+
+    /// Closes the batch that is growing, if there is one, so that it can go to the log.
+    pub(crate) fn seal(&mut self) -> Option<Records> {
+        if self.batches.growing.len_bytes() == 0 {
+            return None;
+        }
+        let records = std::mem::take(&mut self.batches.growing).finish();
+        self.usual_bytes = records.bytes().len();
+        self.batches.sealed.push_back(records.clone());
+        Some(records)
+    }
+
+    /// Puts the open transaction, all sealed, beyond the reach of an abort.
+    pub(crate) fn settle(&mut self) {
+        assert_eq!(self.batches.growing.len_bytes(), 0, "a transaction is sealed before it ends");
+        self.undo.batch = self.batches.growing_number();
+        self.undo.time = self.time;
+        self.undo.hidden.clear();
+    }
+
+    /// Forgets the open transaction.
+    pub(crate) fn abort(&mut self) {
+        self.seal();
+        let settled = self.undo.batch.wrapping_sub(self.batches.first) as usize;
+        for record in self.batches.sealed.range(settled..).flat_map(Records::iter) {
+            self.index.remove(record.key, &self.batches);
+        }
+        self.batches.sealed.truncate(settled);
+        for slot in self.undo.hidden.drain(..) {
+            self.index.insert(self.batches.key(slot), slot, &self.batches);
+        }
+        self.time = self.undo.time;
+    }
+
+    /// The newest record of `key`.
+    pub(crate) fn get(&mut self, key: &[u8]) -> Option<Version<'_>> {
+        let slot = self.index.get(key, &self.batches)?;
+        slot.bits |= Slot::HOT;
+        Some(self.batches.version(*slot))
+    }
+
+    /// The newest record of each of `keys`, which is not empty, in `direction`.
+    pub(crate) fn range<'a>(
+        &'a mut self,
+        keys: &KeyRange,
+        direction: Direction,
+    ) -> impl Iterator<Item = Version<'a>> + use<'a> {
+        let batches = &self.batches;
+        self.index.range(keys, direction, batches).map(|slot| batches.version(slot))
+    }
+
+    /// Forgets the oldest `count` batches. `leave` sees each record among them that is its key's
+    /// newest, or that an abort would make so. In one call, the keys of a prefix come together and
+    /// ascending.
+    pub(crate) fn trim(&mut self, count: usize, mut leave: impl FnMut(&[Slot], &Batches)) {
+        let cut = self.batches.first.wrapping_add(count as u32);
+        leave(&self.index.remove_before(cut, &self.batches), &self.batches);
+        for slot in self.undo.hidden.extract_if(.., |slot| slot.is_before(cut)) {
+            leave(&[slot], &self.batches);
+        }
+        self.batches.sealed.drain(..count);
+        self.batches.first = cut;
+    }
+}

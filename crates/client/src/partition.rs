@@ -1,0 +1,125 @@
+//! What the owner knows of one store: its overlay, laid over its cache or a node's answer. It does
+//! no I/O.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_protocol::{Offset, Records, Settings, TARGET_MESSAGE_BYTES, Timestamp, wire};
+
+use crate::cache::{Cache, StoreCache};
+use crate::overlay::Overlay;
+use crate::tail::Tail;
+use crate::version::{Version, lay_over};
+use crate::{Answer, Error, Query, Range, Row};
+
+/// Room that an answer to a range starts with, at most.
+const USUAL_ROWS: usize = 16;
+
+pub(crate) struct Partition {
+    pub(crate) overlay: Overlay,
+    pub(crate) tail: Tail,
+    pub(crate) cache: StoreCache,
+    settings: Settings,
+}
+
+impl Partition {
+    /// For a store that was opened at offset `durable` and stream time `time`.
+    pub(crate) fn new(
+        settings: Settings,
+        durable: Offset,
+        time: Timestamp,
+        cache: Arc<Cache>,
+        seed: u64,
+    ) -> Self {
+        Self {
+            overlay: Overlay::new(settings, time, seed),
+            tail: Tail::new(durable),
+            cache: StoreCache::new(cache, settings),
+            settings,
+        }
+    }
+
+    /// Takes in the committed records up to `end`, read back from the log.
+    pub(crate) fn replay(&mut self, end: Offset, mut records: Records) -> Result<(), Error> {
+        let mut batches = Vec::new();
+        while !records.is_empty() {
+            batches.push(records.split_front(TARGET_MESSAGE_BYTES));
+        }
+        self.tail.confirm(end, batches.clone())?;
+        batches.iter().for_each(|batch| self.overlay.replay(batch));
+        Ok(())
+    }
+
+    /// Takes in the holder's report. What is below the new floor moves from the overlay to the cache.
+    pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<(), Error> {
+        let count = self.tail.progress(progress)?;
+        if count > 0 {
+            let time = self.overlay.settled_time();
+            self.overlay.trim(count, |slots, batches| self.cache.absorb(slots, batches, time));
+        }
+        Ok(())
+    }
+
+    /// The whole answer, if it needs no node.
+    pub(crate) fn answer(&mut self, query: &Query) -> Option<Answer> {
+        match query {
+            Query::Get(_, key) => self.get(key).map(Answer::Get),
+            Query::Range(_, range) => self.range(range).map(Answer::Range),
+        }
+    }
+
+    pub(crate) fn get(&mut self, key: &[u8]) -> Option<Option<Bytes>> {
+        let time = self.overlay.time();
+        if let Some(version) = self.overlay.get(key) {
+            let expired = self.settings.expired(version.written, time);
+            return Some(if expired { None } else { version.to_value() });
+        }
+        let lookup = self.cache.row(key)?;
+        Some(self.value(lookup))
+    }
+
+    fn range(&mut self, range: &Range) -> Option<Vec<Row>> {
+        if range.is_empty() {
+            return Some(Vec::new());
+        }
+        let span = self.cache.span(range)?;
+        let (cached, more) = span.page(&range.keys)?;
+        let mut rows = Vec::new();
+        self.collect(range, cached, more, &mut rows);
+        (!more || rows.len() == range.limit).then_some(rows)
+    }
+
+    /// The value now of a key that the overlay does not hold, given its row at the floor or above.
+    pub(crate) fn value(&self, lookup: wire::Lookup) -> Option<Bytes> {
+        let written = Timestamp(lookup.written_ms);
+        lookup.value.filter(|_| !self.settings.expired(written, self.overlay.time()))
+    }
+
+    /// Adds to `rows` what `range` holds now, as far as `page` reaches, which was read at the floor
+    /// or above. Gives what is left to read.
+    pub(crate) fn read_page(
+        &mut self,
+        range: &Range,
+        page: &wire::Page,
+        rows: &mut Vec<Row>,
+    ) -> Option<Range> {
+        let len_before = rows.len();
+        self.collect(range, page.rows.iter().map(Version::from), page.more, rows);
+        range.after(page, rows.len() - len_before)
+    }
+
+    fn collect<'a>(
+        &'a mut self,
+        range: &Range,
+        stored: impl Iterator<Item = Version<'a>>,
+        more: bool,
+        rows: &mut Vec<Row>,
+    ) {
+        let (settings, time) = (self.settings, self.overlay.time());
+        let written = self.overlay.range(&range.keys, range.direction);
+        let live = lay_over(written, stored, more, range.direction)
+            .filter(|version| !settings.expired(version.written, time));
+        rows.reserve(range.limit.min(USUAL_ROWS));
+        rows.extend(live.filter_map(Version::to_row).take(range.limit));
+    }
+}

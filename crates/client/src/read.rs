@@ -1,0 +1,149 @@
+//! An owner's read, from its queries to their answers.
+//!
+//! Nothing here changes what the task would read next, so a read may be dropped at any point.
+
+use std::borrow::Cow;
+
+use crate::fetch::{Fetched, Found, fetch};
+use crate::owner::{Owner, State};
+use crate::{Answer, Error, Query, Range, Row, Store};
+
+/// Each further page of a range is this much longer than the last, so that a long stretch of
+/// deleted or expired rows takes few round trips.
+const PAGE_GROWTH: usize = 4;
+
+/// A query that needs a node, or needs more from one.
+struct Want<'a> {
+    /// Which answer it goes to.
+    index: usize,
+    /// What to ask next.
+    query: Cow<'a, Query>,
+    /// What is left of a range once a page of it has been read. `query` asks for more rows than this.
+    rest: Option<Range>,
+}
+
+impl Want<'_> {
+    /// Takes in a node's answer, and says whether `answer` is now whole.
+    fn take(
+        &mut self,
+        owner: &Owner,
+        state: &mut State,
+        fetched: Fetched,
+        answer: &mut Answer,
+    ) -> bool {
+        let partition = &mut state.partitions[self.query.store().0];
+        // The records between the two have left the overlay, so nothing would make up for them.
+        if fetched.offset < partition.tail.offsets().floor {
+            owner.client.metrics.discarded_answers.add(1);
+            return false;
+        }
+        match (&*self.query, fetched.found, answer) {
+            (Query::Get(_, key), Found::Lookup(lookup), Answer::Get(value)) => {
+                partition.cache.admit_row(key, &lookup);
+                *value = partition.value(lookup);
+                true
+            }
+            (Query::Range(store, asked), Found::Page(page), Answer::Range(rows)) => {
+                if self.rest.is_none() {
+                    partition.cache.admit_page(asked, &page);
+                }
+                self.rest = partition.read_page(self.rest.as_ref().unwrap_or(asked), &page, rows);
+                let Some(rest) = self.rest.clone() else { return true };
+                let longer = rest.limit.max(page.rows.len().saturating_mul(PAGE_GROWTH));
+                self.query = Cow::Owned(Query::Range(*store, rest.limit(longer)));
+                false
+            }
+            _ => unreachable!("a query, its reply and its answer are of one kind"),
+        }
+    }
+}
+
+/// One read under way.
+pub(crate) struct Read<'a> {
+    owner: &'a Owner,
+    answers: Vec<Answer>,
+    wants: Vec<Want<'a>>,
+}
+
+impl<'a> Read<'a> {
+    /// Answers all that the overlay and the cache can.
+    pub(crate) fn start(owner: &'a Owner, queries: &'a [Query]) -> Result<Self, Error> {
+        let mut state = owner.lock()?;
+        let (mut answers, mut wants) = (Vec::with_capacity(queries.len()), Vec::new());
+        for (index, query) in queries.iter().enumerate() {
+            if let Some(answer) = state.partitions[query.store().0].answer(query) {
+                state.prefetched.claim(query);
+                answers.push(answer);
+                continue;
+            }
+            wants.reserve(queries.len() - index);
+            wants.push(Want { index, query: Cow::Borrowed(query), rest: None });
+            answers.push(match query {
+                Query::Get(..) => Answer::Get(None),
+                Query::Range(..) => Answer::Range(Vec::new()),
+            });
+        }
+        Ok(Self { owner, answers, wants })
+    }
+
+    /// How many of the queries need a node.
+    pub(crate) fn node_reads(&self) -> usize {
+        self.wants.len()
+    }
+
+    pub(crate) async fn finish(mut self) -> Result<Vec<Answer>, Error> {
+        if !self.wants.is_empty() && !self.owner.lock()?.prefetched.is_empty() {
+            let is_awaited =
+                |state: &State, want: &Want<'_>| state.prefetched.is_on_its_way(&want.query);
+            self.owner
+                .until(|state| !self.wants.iter().any(|want| is_awaited(state, want)))
+                .await?;
+            self.take(|state, query| state.prefetched.claim(query))?;
+        }
+        while !self.wants.is_empty() {
+            let mut fetched = fetch(self.owner, self.wants.iter().map(query_of)).await?.into_iter();
+            self.take(|_, _| fetched.next().flatten())?;
+        }
+        Ok(self.answers)
+    }
+
+    fn take(
+        &mut self,
+        mut source: impl FnMut(&mut State, &Query) -> Option<Fetched>,
+    ) -> Result<(), Error> {
+        let mut state = self.owner.lock()?;
+        self.wants.retain_mut(|want| {
+            let Some(fetched) = source(&mut state, &want.query) else { return true };
+            !want.take(self.owner, &mut state, fetched, &mut self.answers[want.index])
+        });
+        Ok(())
+    }
+}
+
+fn query_of<'a>(want: &'a Want<'_>) -> &'a Query {
+    &want.query
+}
+
+/// The first rows of `range`, which is not empty, and what is left of it. It leaves the cache alone.
+///
+/// Each page may come from another offset: with the overlay laid over them, all show one state.
+pub(crate) async fn scan_page(
+    owner: &Owner,
+    store: Store,
+    range: &Range,
+    page_rows: usize,
+) -> Result<(Vec<Row>, Option<Range>), Error> {
+    let query = [Query::Range(store, range.clone().limit(page_rows))];
+    loop {
+        let fetched = fetch(owner, query.iter()).await?.pop().flatten();
+        let partition = &mut owner.lock()?.partitions[store.0];
+        if let Some(Fetched { offset, found: Found::Page(page) }) = fetched
+            && offset >= partition.tail.offsets().floor
+        {
+            let mut rows = Vec::new();
+            let rest = partition.read_page(range, &page, &mut rows);
+            return Ok((rows, rest));
+        }
+        owner.client.metrics.discarded_answers.add(1);
+    }
+}

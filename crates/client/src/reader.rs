@@ -1,0 +1,205 @@
+//! Reads from outside a task. Only the holder answers them, from what it has applied.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tidemark_env::Instant;
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason};
+use tidemark_rpc::{CallError, Lane};
+
+use crate::client::Shared;
+use crate::error::reason;
+use crate::fetch::checked;
+use crate::nodes::Node;
+use crate::query::check_key;
+use crate::router::Router;
+use crate::{Error, Range, Row};
+
+const UNPIN_LIMIT: Duration = Duration::from_secs(5);
+
+/// A result, and the one offset at which all of it was read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct At<T> {
+    /// The offset.
+    pub offset: Offset,
+    /// The result.
+    pub value: T,
+}
+
+/// Reads one partition from outside its task.
+#[derive(Clone)]
+pub struct Reader {
+    router: Arc<Router>,
+    store: Name,
+    at_least: Offset,
+    wait: Duration,
+    patience: Duration,
+}
+
+impl Reader {
+    pub(crate) fn new(client: &Shared, id: PartitionId, at_least: Offset, wait: Duration) -> Self {
+        let (router, patience) = (client.router(&id.task), client.config.patience);
+        Self { router, store: id.store, at_least, wait, patience }
+    }
+
+    /// One value.
+    pub async fn get(&self, key: &[u8]) -> Result<At<Option<Bytes>>, Error> {
+        let At { offset, mut value } = self.multi_get(&[Bytes::copy_from_slice(key)]).await?;
+        Ok(At { offset, value: value.pop().flatten() })
+    }
+
+    /// Several values: as many as one request may ask for, which is 4,096.
+    pub async fn multi_get(&self, keys: &[Bytes]) -> Result<At<Vec<Option<Bytes>>>, Error> {
+        keys.iter().try_for_each(|key| check_key(key))?;
+        if keys.len() > MAX_READS_PER_REQUEST {
+            let message =
+                format!("{} keys are over the limit of {MAX_READS_PER_REQUEST}", keys.len());
+            return Err(Error::Invalid(message));
+        }
+        let read = |keys: &[Bytes]| wire::StoreRead { keys: keys.to_vec(), ..Default::default() };
+        let (mut answer, view) = self.first(Lane::Quick, read(keys)).await?;
+        let mut values = Vec::with_capacity(keys.len());
+        loop {
+            let (found, left) = (answer.lookups.len(), keys.len() - values.len());
+            if found > left || (found == 0 && left > 0) {
+                return Err(Error::malformed("it does not answer what was asked"));
+            }
+            values.extend(answer.lookups.into_iter().map(|lookup| lookup.value));
+            if found == left {
+                return Ok(At { offset: view.offset, value: values });
+            }
+            answer = view.read(read(&keys[values.len()..])).await?;
+        }
+    }
+
+    /// The rows of a range of any length, a page in memory at a time. If the holder is lost on
+    /// the way, the stream ends in [`Error::Retry`].
+    pub async fn scan(
+        &self,
+        range: Range,
+    ) -> Result<At<BoxStream<'static, Result<Row, Error>>>, Error> {
+        range.check()?;
+        if range.is_empty() {
+            let offset = self.multi_get(&[]).await?.offset;
+            return Ok(At { offset, value: stream::empty().boxed() });
+        }
+        let read =
+            |range: &Range| wire::StoreRead { ranges: vec![range.to_wire()], ..Default::default() };
+        let (answer, view) = self.first(Lane::Bulk, read(&range)).await?;
+        let offset = view.offset;
+        let pages = stream::try_unfold(Some((view, range, Some(answer))), move |next| async move {
+            let Some((view, range, answer)) = next else { return Ok::<_, Error>(None) };
+            let answer = match answer {
+                Some(answer) => answer,
+                None => view.read(read(&range)).await?,
+            };
+            let page = checked(&range, only(answer.pages)?)?;
+            let next = range.after(&page, page.rows.len()).map(|rest| (view, rest, None));
+            let rows = page.rows.into_iter().map(|row| Ok(Row { key: row.key, value: row.value }));
+            Ok(Some((stream::iter(rows), next)))
+        });
+        Ok(At { offset, value: pages.try_flatten().boxed() })
+    }
+
+    fn request(&self, read: wire::StoreRead, wait: Duration) -> request::Body {
+        let (task, store) = (&self.router.task, self.store.as_str().into());
+        request::Body::Read(wire::Read {
+            job: task.job.as_str().into(),
+            task: task.index,
+            stores: vec![wire::StoreRead { store, at_least: self.at_least.0, pin: true, ..read }],
+            wait_ms: wait.as_millis().try_into().unwrap_or(u32::MAX),
+        })
+    }
+
+    /// The first answer, and the view from which to read what it leaves out.
+    async fn first(
+        &self,
+        lane: Lane,
+        read: wire::StoreRead,
+    ) -> Result<(wire::Answer, View), Error> {
+        let until = self.router.env().now() + self.wait;
+        let attempt = |left| self.attempt(lane, read.clone(), until, left);
+        let patience = self.wait.saturating_add(self.patience);
+        let (holder, reply) = self.router.persist(patience, attempt).await?;
+        let answer = only_answer(reply?)?;
+        let offset = Offset(answer.offset);
+        let view = View { reader: self.clone(), holder, lane, id: answer.view, offset };
+        if offset < self.at_least {
+            return Err(Error::malformed("it is below the offset that was named"));
+        }
+        Ok((answer, view))
+    }
+
+    /// The outer error is worth another try. The inner one says that the wait is over.
+    async fn attempt(
+        &self,
+        lane: Lane,
+        read: wire::StoreRead,
+        until: Instant,
+        limit: Duration,
+    ) -> Result<(Arc<Node>, Result<reply::Body, CallError>), CallError> {
+        let (env, holder) = (self.router.env(), self.router.holder(limit).await?);
+        let body = self.request(read, until - env.now());
+        match self.router.call(&holder, lane, body, limit).await {
+            Err(error) if reason(&error) != Some(Reason::Behind) || env.now() < until => Err(error),
+            reply => Ok((holder, reply)),
+        }
+    }
+}
+
+/// The state that an answer was read from. The holder keeps it until this is dropped.
+struct View {
+    reader: Reader,
+    holder: Arc<Node>,
+    /// A view belongs to one stream.
+    lane: Lane,
+    /// 0 if the answer left nothing out.
+    id: u64,
+    offset: Offset,
+}
+
+impl View {
+    async fn read(&self, read: wire::StoreRead) -> Result<wire::Answer, Error> {
+        let Reader { router, patience, .. } = &self.reader;
+        let body = self.reader.request(wire::StoreRead { view: self.id, ..read }, Duration::ZERO);
+        let answer =
+            only_answer(router.nodes.call(&self.holder, self.lane, body, *patience).await?)?;
+        if answer.offset != self.offset.0 {
+            return Err(Error::Retry(
+                "the holder no longer has the state that was being read".into(),
+            ));
+        }
+        Ok(answer)
+    }
+}
+
+impl Drop for View {
+    fn drop(&mut self) {
+        if self.id == 0 {
+            return;
+        }
+        let (nodes, holder, lane) =
+            (self.reader.router.nodes.clone(), self.holder.clone(), self.lane);
+        let unpin = request::Body::Unpin(wire::Unpin { view: self.id });
+        // If this is lost, the holder lets the view go after a while.
+        let unpin = async move { _ = nodes.call(&holder, lane, unpin, UNPIN_LIMIT).await };
+        self.reader.router.env().detach(unpin);
+    }
+}
+
+fn only_answer(reply: reply::Body) -> Result<wire::Answer, Error> {
+    match reply {
+        reply::Body::Answers(answers) => only(answers.stores),
+        _ => Err(Error::malformed("it does not answer a read")),
+    }
+}
+
+fn only<T>(items: Vec<T>) -> Result<T, Error> {
+    let [item] =
+        items.try_into().map_err(|_| Error::malformed("it does not answer what was asked"))?;
+    Ok(item)
+}

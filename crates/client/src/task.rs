@@ -1,0 +1,253 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use tidemark_env::Spawned;
+use tidemark_protocol::{Epoch, Invalid, Record, TARGET_MESSAGE_BYTES, Timestamp};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::committer::{Command, Ending};
+use crate::owner::{Owner, State};
+use crate::prefetch::prefetch;
+use crate::query::check_key;
+use crate::read::{Read, scan_page};
+use crate::{Answer, Error, Offsets, Query, Range, Row, Store};
+
+/// A scan's first page has this many rows, in case the caller soon has enough. Then they double.
+const FIRST_PAGE_ROWS: usize = 128;
+
+/// A commit that the log has not confirmed yet. It goes on whether or not it is awaited.
+pub type PendingCommit = BoxFuture<'static, Result<(), Error>>;
+
+/// The owner of one task's stores. It sees its own writes, committed or not. Dropping it is like a
+/// crash: nothing committed is lost, and the next owner replays it.
+///
+/// Any call may be dropped before it completes. A commit has then either not begun, and the
+/// transaction is still open, or it goes on as after [`Task::start_commit`].
+pub struct Task {
+    owner: Arc<Owner>,
+    committer: mpsc::UnboundedSender<Command>,
+    _senders: Vec<Spawned<()>>,
+    /// Some of the open transaction has gone to the log.
+    has_sent: bool,
+    node_reads: u64,
+}
+
+impl Task {
+    pub(crate) fn new(
+        committer: mpsc::UnboundedSender<Command>,
+        senders: Vec<Spawned<()>>,
+        owner: Arc<Owner>,
+    ) -> Self {
+        Self { owner, committer, _senders: senders, has_sent: false, node_reads: 0 }
+    }
+
+    /// The input position of the last confirmed commit, by this owner or an earlier one.
+    pub fn position(&self) -> Option<u64> {
+        self.owner.state.lock().position
+    }
+
+    /// The epoch that the store issued to this owner.
+    ///
+    /// # Panics
+    /// If the task has no such store.
+    pub fn epoch(&self, store: Store) -> Epoch {
+        self.owner.stores[store.0].epoch
+    }
+
+    /// How far the store has come.
+    ///
+    /// # Panics
+    /// If the task has no such store.
+    pub fn offsets(&self, store: Store) -> Offsets {
+        self.owner.state.lock().partitions[store.0].tail.offsets()
+    }
+
+    /// How many of this task's queries so far have needed a node's answer, prefetched or not.
+    pub fn node_reads(&self) -> u64 {
+        self.node_reads
+    }
+
+    /// One value.
+    pub async fn get(&mut self, store: Store, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        match self.read(&[Query::Get(store, Bytes::copy_from_slice(key))]).await?.pop() {
+            Some(Answer::Get(value)) => Ok(value),
+            _ => unreachable!("each query has an answer of its kind"),
+        }
+    }
+
+    /// The rows of a range, all at once.
+    pub async fn range(&mut self, store: Store, range: Range) -> Result<Vec<Row>, Error> {
+        match self.read(&[Query::Range(store, range)]).await?.pop() {
+            Some(Answer::Range(rows)) => Ok(rows),
+            _ => unreachable!("each query has an answer of its kind"),
+        }
+    }
+
+    /// The rows of a range of any length, a page in memory at a time.
+    pub fn scan(&mut self, store: Store, range: Range) -> BoxStream<'_, Result<Row, Error>> {
+        if let Err(invalid) = self.check_store(store).and_then(|()| range.check()) {
+            return stream::iter([Err(invalid.into())]).boxed();
+        }
+        self.node_reads += self.count_reads(1, 1);
+        let owner = &*self.owner;
+        let first = ((!range.is_empty()).then_some(range), FIRST_PAGE_ROWS);
+        let pages = stream::try_unfold(first, move |(range, page_rows)| async move {
+            let Some(range) = range else { return Ok::<_, Error>(None) };
+            let (rows, rest) = scan_page(owner, store, &range, page_rows).await?;
+            Ok(Some((stream::iter(rows).map(Ok), (rest, page_rows.saturating_mul(2)))))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    /// Several reads in one round trip.
+    pub async fn read(&mut self, queries: &[Query]) -> Result<Vec<Answer>, Error> {
+        queries.iter().try_for_each(|query| self.check(query))?;
+        let read = Read::start(&self.owner, queries)?;
+        self.node_reads += self.count_reads(queries.len(), read.node_reads());
+        read.finish().await
+    }
+
+    fn count_reads(&self, reads: usize, node_reads: usize) -> u64 {
+        self.owner.client.metrics.reads.add(reads as u64);
+        self.owner.client.metrics.node_reads.add(node_reads as u64);
+        node_reads as u64
+    }
+
+    /// Starts to fetch what these reads will need, for input that is polled but not yet processed,
+    /// and returns at once. Later reads wait for it rather than ask again, and see any writes made
+    /// in between. It changes how fast answers come, never the answers.
+    pub fn prefetch(&mut self, queries: &[Query]) {
+        prefetch(&self.owner, queries.iter().filter(|query| self.check(query).is_ok()));
+    }
+
+    fn check(&self, query: &Query) -> Result<(), Invalid> {
+        self.check_store(query.store())?;
+        match query {
+            Query::Get(_, key) => check_key(key),
+            Query::Range(_, range) => range.check(),
+        }
+    }
+
+    fn check_store(&self, Store(store): Store) -> Result<(), Invalid> {
+        let count = self.owner.stores.len();
+        if store >= count {
+            return Err(Invalid::new(format!("there is no store {store}: the task has {count}")));
+        }
+        Ok(())
+    }
+
+    /// Writes a row in the open transaction.
+    pub fn put(
+        &mut self,
+        store: Store,
+        key: &[u8],
+        value: &[u8],
+        timestamp: Timestamp,
+    ) -> Result<(), Error> {
+        self.write(store, Record { key, value: Some(value), timestamp })
+    }
+
+    /// Deletes a row in the open transaction.
+    pub fn delete(&mut self, store: Store, key: &[u8], timestamp: Timestamp) -> Result<(), Error> {
+        self.write(store, Record { key, value: None, timestamp })
+    }
+
+    fn write(&mut self, store: Store, record: Record<'_>) -> Result<(), Error> {
+        self.check_store(store)?;
+        let overlay = &mut self.owner.lock()?.partitions[store.0].overlay;
+        let send_bytes = self.owner.client.config.send_bytes.min(TARGET_MESSAGE_BYTES);
+        if overlay.write(record)? >= send_bytes
+            && let Some(records) = overlay.seal()
+        {
+            self.has_sent = true;
+            _ = self.committer.send(Command::Send(store.0, records));
+        }
+        Ok(())
+    }
+
+    /// Commits the open transaction with the input position. Once this returns, it is saved.
+    /// Blocks first while the tail is full.
+    pub async fn commit(&mut self, position: u64) -> Result<(), Error> {
+        self.start_commit(position).await?.await
+    }
+
+    /// As [`Task::commit`], but the task can go on to its next transaction while the log syncs.
+    /// Waits for the commit before this one. If a commit fails, so does every later call.
+    pub async fn start_commit(&mut self, position: u64) -> Result<PendingCommit, Error> {
+        self.settled().await?;
+        self.owner.room().await?;
+        let mut state = self.owner.lock()?;
+        for (store, partition) in state.partitions.iter_mut().enumerate() {
+            if let Some(records) = partition.overlay.seal() {
+                _ = self.committer.send(Command::Send(store, records));
+            }
+            partition.overlay.settle();
+        }
+        self.has_sent = false;
+        Ok(self.end(&mut state, Ending::Commit { position }))
+    }
+
+    /// Discards the open transaction.
+    pub async fn abort(&mut self) -> Result<(), Error> {
+        let pending = {
+            let mut state = self.owner.lock()?;
+            state.partitions.iter_mut().for_each(|partition| partition.overlay.abort());
+            if !std::mem::take(&mut self.has_sent) {
+                return Ok(());
+            }
+            self.end(&mut state, Ending::Abort)
+        };
+        pending.await
+    }
+
+    fn end(&self, state: &mut State, ending: Ending) -> PendingCommit {
+        let (done, outcome) = oneshot::channel();
+        state.unanswered += 1;
+        _ = self.committer.send(Command::End(ending, done));
+        let stopped = |_| Err(Error::Reopen("the runtime stopped before the log answered".into()));
+        outcome.map(move |outcome| outcome.unwrap_or_else(stopped)).boxed()
+    }
+
+    async fn settled(&self) -> Result<(), Error> {
+        self.owner.until(|state| state.unanswered == 0).await
+    }
+
+    /// Waits until everything committed is durable in the store, so that the next owner replays nothing.
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        self.settled().await?;
+        self.owner.flush().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Changelog, Client, Offset, PartitionId};
+
+    /// Fails to compile otherwise.
+    #[test]
+    fn every_future_can_move_between_threads() {
+        fn is_send<F: Future + Send + 'static>(_: impl Fn(Client, Arc<dyn Changelog>) -> F) {}
+        is_send(|client, log| async move {
+            let partition = PartitionId::new("job", "store", 0)?;
+            let mut task = client.open(partition.task.clone(), log, &[]).await?;
+            task.get(Store(0), b"key").await?;
+            task.range(Store(0), Range::all()).await?;
+            task.commit(0).await?;
+            task.abort().await?;
+            task.flush().await?;
+            let reader = client.reader(partition.clone(), Offset::ZERO, Duration::ZERO);
+            reader.get(b"key").await?;
+            reader.scan(Range::all()).await?;
+            client.locate(&partition.task).await?;
+            client.describe(&partition).await?;
+            client.status("node").await?;
+            client.drop_store(&partition).await
+        });
+    }
+}
