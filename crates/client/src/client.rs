@@ -109,9 +109,16 @@ impl Client {
 
     /// Deletes the partition's rows and fences its owner.
     pub async fn drop_store(&self, partition: &PartitionId) -> Result<(), Error> {
-        let body =
-            request::Body::DropStore(wire::DropStore { partition: Some(partition.to_wire()) });
-        self.0.router(&partition.task).request(body, self.0.config.patience).await?;
+        // Naming the incarnation keeps a late copy of the request from dropping the next one.
+        let incarnation = match self.0.describe(partition).await {
+            Ok(description) if !description.exists => return Ok(()),
+            Ok(description) => description.incarnation,
+            Err(Error::Corrupt(_)) => 0,
+            Err(error) => return Err(error),
+        };
+        let drop = wire::DropStore { partition: Some(partition.to_wire()), incarnation };
+        let router = self.0.router(&partition.task);
+        router.request(request::Body::DropStore(drop), self.0.config.patience).await?;
         Ok(())
     }
 
