@@ -14,7 +14,7 @@ use humantime::parse_duration;
 use tidemark_env::Env;
 use tidemark_node::{Config, Node};
 use tidemark_rpc::Grpc;
-use tidemark_storage::{Cloud, ProbeError, Storage};
+use tidemark_storage::{Bucket, Cloud, ProbeError, Storage, Striped};
 use tidemark_tree::Warmth;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -26,7 +26,8 @@ const STORAGE_PATIENCE: Duration = Duration::from_secs(120);
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the cluster keeps everything: s3://bucket/prefix, gs://..., az://..., or
-    /// http://host:port/bucket for another S3 server
+    /// http://host:port/bucket for another S3 server. Objects spread over several URLs with commas
+    /// between; that list is fixed for the cluster's life
     #[arg(long, env = "TIDEMARK_STORAGE", value_name = "URL")]
     storage: String,
     /// The address to serve on; port 0 picks a free one
@@ -126,23 +127,23 @@ fn threads(name: &str, count: usize) -> std::io::Result<Runtime> {
 
 async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let env = Env::system();
-    let storage = Storage::new(env.clone(), Arc::new(Cloud::open(&args.storage, storage_env)?));
+    let mut buckets = Vec::<Arc<dyn Bucket>>::new();
+    for url in args.storage.split(',') {
+        buckets.push(Arc::new(Cloud::open(url, storage_env.clone())?));
+    }
     let listener = TcpListener::bind(args.listen)
         .await
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let listening = listener.local_addr()?;
 
+    let start = async || {
+        let bucket = Arc::new(Striped::join(&env, buckets.clone()).await?);
+        let storage = Storage::new(env.clone(), bucket);
+        Node::start(env.clone(), storage, None, Arc::new(Grpc), args.config(listening)).await
+    };
     let give_up = env.now() + STORAGE_PATIENCE;
     let node = loop {
-        match Node::start(
-            env.clone(),
-            storage.clone(),
-            None,
-            Arc::new(Grpc),
-            args.config(listening),
-        )
-        .await
-        {
+        match start().await {
             Err(ProbeError::Storage(error)) if env.now() < give_up => {
                 tracing::warn!("waiting for storage: {error}")
             }

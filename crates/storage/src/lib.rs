@@ -5,6 +5,7 @@
 mod bucket;
 mod cloud;
 mod probe;
+mod striped;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tidemark_env::{Backoff, Env};
 pub use crate::bucket::{Bucket, Condition, Error, Listed, Object, Tag};
 pub use crate::cloud::{Cloud, OpenError};
 pub use crate::probe::ProbeError;
+pub use crate::striped::Striped;
 
 /// An attempt is given up after this long, plus its size at [`SLOWEST_BYTES_PER_S`].
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(3);

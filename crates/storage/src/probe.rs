@@ -18,6 +18,9 @@ pub enum ProbeError {
         "this storage does not honour conditional writes, so Tidemark would lose data on it: {0}"
     )]
     Unsafe(String),
+    /// It is not what the cluster was made with.
+    #[error("name the buckets that this cluster was made with, all and in the same order: {0}")]
+    Mismatch(String),
 }
 
 impl Storage {

@@ -1,0 +1,121 @@
+//! One bucket made of several, for when a single server would be the bottleneck.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tidemark_env::Env;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Bucket, Condition, Error, Listed, Object, ProbeError, Storage, Swap, Tag};
+
+/// In each stripe: `CLUSTER stripe 2 of 3`.
+const PLACE: &str = "stripes/place";
+/// In each stripe, once every stripe has its place. From then on an empty bucket is not a new
+/// stripe but a lost one, whose objects must not read as absent.
+const COMPLETE: &str = "stripes/complete";
+
+/// Spreads objects over buckets by the hash of their paths.
+pub struct Striped {
+    stripes: Vec<Arc<dyn Bucket>>,
+}
+
+impl Striped {
+    /// Joins one or more buckets. They must be new, or those of one cluster in their first order,
+    /// since any other list would look for objects in the wrong place. Their addresses may change.
+    pub async fn join(env: &Env, stripes: Vec<Arc<dyn Bucket>>) -> Result<Self, ProbeError> {
+        assert!(!stripes.is_empty());
+        let each: Vec<_> =
+            stripes.iter().map(|stripe| Storage::new(env.clone(), stripe.clone())).collect();
+        // In this order, so that a node that is marking them now does not look like a loss.
+        let complete = try_join_all(each.iter().map(|stripe| read(stripe, COMPLETE))).await?;
+        let mut places = try_join_all(each.iter().map(|stripe| read(stripe, PLACE))).await?;
+        check(&places)?;
+        while let Some(index) = places.iter().position(Option::is_none) {
+            if complete.iter().any(Option::is_some) {
+                let lost = format!("bucket {} of the list is not one of them", index + 1);
+                return Err(ProbeError::Mismatch(lost));
+            }
+            each[index].probe().await?;
+            let cluster = cluster_of(&places).map_or_else(|| env.random().to_string(), Into::into);
+            let wanted = place(&cluster, index, places.len());
+            places[index] = match each[index].swap(PLACE, None, wanted.clone().into()).await? {
+                Swap::Won(_) => Some(wanted),
+                Swap::Lost(found) => found.map(text),
+            };
+            check(&places)?;
+        }
+        if complete.contains(&None) {
+            try_join_all(each.iter().map(|stripe| stripe.put(COMPLETE, Bytes::new()))).await?;
+        }
+        Ok(Self { stripes })
+    }
+
+    fn index_of(&self, path: &str) -> usize {
+        (xxh3_64(path.as_bytes()) % self.stripes.len() as u64) as usize
+    }
+}
+
+async fn read(stripe: &Storage, path: &str) -> Result<Option<String>, Error> {
+    match stripe.get(path).await {
+        Err(Error::NotFound) => Ok(None),
+        other => other.map(text).map(Some),
+    }
+}
+
+fn text(object: Object) -> String {
+    String::from_utf8_lossy(&object.bytes).into_owned()
+}
+
+fn place(cluster: &str, index: usize, count: usize) -> String {
+    format!("{cluster} stripe {} of {count}", index + 1)
+}
+
+fn cluster_of(places: &[Option<String>]) -> Option<&str> {
+    places.iter().flatten().next()?.split(' ').next()
+}
+
+fn check(places: &[Option<String>]) -> Result<(), ProbeError> {
+    let cluster = cluster_of(places).unwrap_or_default();
+    for (index, found) in places.iter().enumerate() {
+        let wanted = place(cluster, index, places.len());
+        if let Some(found) = found.as_ref().filter(|found| **found != wanted) {
+            let which = format!("{PLACE} should say \"{wanted}\", and says \"{found:.80}\"");
+            return Err(ProbeError::Mismatch(which));
+        }
+    }
+    Ok(())
+}
+
+#[async_trait]
+impl Bucket for Striped {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.stripes[self.index_of(path)].get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.stripes[self.index_of(path)].get_range(path, range).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.stripes[self.index_of(path)].put(path, bytes, condition).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        let each = try_join_all(self.stripes.iter().map(|stripe| stripe.list(prefix))).await?;
+        let mut listed: Vec<_> = each.into_iter().flatten().collect();
+        listed.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(listed)
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        let mut shares = vec![Vec::new(); self.stripes.len()];
+        for path in paths {
+            shares[self.index_of(path)].push(path.clone());
+        }
+        let asked = self.stripes.iter().zip(&shares).filter(|(_, share)| !share.is_empty());
+        try_join_all(asked.map(|(stripe, share)| stripe.delete(share))).await.map(drop)
+    }
+}
