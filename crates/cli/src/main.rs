@@ -1,5 +1,6 @@
 //! The one binary, `tidemark`: arguments and printing.
 
+mod dev;
 mod log;
 mod node;
 mod s3;
@@ -22,6 +23,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster on this machine, with the stand-ins, until Ctrl-C
+    Dev(dev::Args),
     /// Run a store node
     Node(node::Args),
     /// Run a stand-in for S3, with faults that can be set while it runs
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
         .init();
     // Each command starts the threads that suit it.
     let result = match cli.command {
+        Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
         Command::S3(args) => s3::run(args),
         Command::Log(args) => log::run(args),

@@ -36,6 +36,8 @@ pub struct ClusterSpec {
     pub log_args: Vec<String>,
     /// More arguments for `tidemark node`.
     pub node_args: Vec<String>,
+    /// Environment variables for every process.
+    pub env: Vec<(String, String)>,
 }
 
 impl ClusterSpec {
@@ -50,6 +52,7 @@ impl ClusterSpec {
             s3_args: Vec::new(),
             log_args: Vec::new(),
             node_args: Vec::new(),
+            env: Vec::new(),
         }
     }
 
@@ -60,6 +63,7 @@ impl ClusterSpec {
             name: name.to_owned(),
             binary: self.binary.clone(),
             args: args.into_iter().map(|arg| arg.as_ref().replace("{dir}", &dir)).collect(),
+            env: self.env.clone(),
             log: self.dir.join(format!("{name}.log")),
             ..ProcessSpec::default()
         }

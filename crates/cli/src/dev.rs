@@ -1,0 +1,145 @@
+//! `tidemark dev`.
+
+use std::fs::{self, File};
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidemark_harness::{Cluster, ClusterSpec, Process};
+use tidemark_s3::Latency;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// How long the nodes have to stop by themselves. Killing them loses nothing.
+const STOP_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder for the cluster's state, its logs and cluster.json
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// How many store nodes to run
+    #[arg(long, default_value = "3", value_name = "N")]
+    nodes: NonZeroUsize,
+    /// How long each request to object storage takes, as in 20ms..200ms [default: no delay]
+    #[arg(long, value_name = "MIN..MAX")]
+    latency: Option<Latency>,
+    /// More arguments for each node. In them, {dir} stands for a folder of the node's own
+    #[arg(last = true)]
+    node_args: Vec<String>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let mut signals = Signals::new()?;
+    let folder = Folder::claim(&args.dir)?;
+    let spec = ClusterSpec {
+        node_count: args.nodes.get(),
+        node_args: args.node_args,
+        s3_args: args.latency.iter().map(|latency| format!("--latency={latency}")).collect(),
+        ..ClusterSpec::new(std::env::current_exe()?, std::path::absolute(&args.dir)?)
+    };
+    let cluster = tokio::select! {
+        biased;
+        () = signals.next() => return Ok(ExitCode::SUCCESS),
+        cluster = Cluster::start(spec) => cluster?,
+    };
+    folder.publish(&cluster).context("cannot write cluster.json")?;
+    print(&cluster, &folder.description);
+    tokio::select! {
+        biased;
+        () = signals.next() => {}
+        _ = join_all(cluster.processes().map(report_death)) => anyhow::bail!("nothing is left running"),
+    }
+    // A second signal does not wait for the nodes.
+    tokio::select! {
+        biased;
+        () = signals.next() => {}
+        () = cluster.stop(STOP_PATIENCE) => {}
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print(cluster: &Cluster, description: &Path) {
+    for process in cluster.processes() {
+        let (spec, address, pid) = (process.spec(), process.address(), process.pid());
+        println!("{:<8} {address:<16} pid {pid:<8} {}", spec.name, spec.log.display());
+    }
+    println!("storage  {}", cluster.storage_url());
+    println!("ready: the addresses are in {}. Ctrl-C stops the cluster.", description.display());
+}
+
+/// The rest keep running, so that a user can kill a process and watch what follows.
+async fn report_death(process: &Process) {
+    let status = process.wait().await;
+    let (spec, address) = (process.spec(), process.address());
+    eprintln!("{} has ended ({status}); its log is {}", spec.name, spec.log.display());
+    eprintln!("  to start it again: tidemark {} --listen {address}", spec.args.join(" "));
+}
+
+/// The cluster's folder, which one `dev` uses at a time.
+struct Folder {
+    description: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    fn claim(dir: &Path) -> Result<Self> {
+        let lock = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("lock")));
+        let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
+        lock.try_lock()
+            .with_context(|| format!("another `tidemark dev` is using {}", dir.display()))?;
+        let folder = Self { description: dir.join("cluster.json"), _lock: lock };
+        // One that was killed has left its addresses behind.
+        folder.withdraw()?;
+        Ok(folder)
+    }
+
+    fn publish(&self, cluster: &Cluster) -> io::Result<()> {
+        let entry = |process: &Process| json!({"address": process.address(), "pid": process.pid()});
+        let description = json!({
+            "s3": entry(&cluster.s3[0]),
+            "log": entry(&cluster.logs[0]),
+            "nodes": Value::from_iter(cluster.nodes.iter().map(entry)),
+        });
+        let draft = self.description.with_extension("json.new");
+        fs::write(&draft, format!("{description:#}\n"))?;
+        fs::rename(draft, &self.description)
+    }
+
+    fn withdraw(&self) -> io::Result<()> {
+        match fs::remove_file(&self.description) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            other => other,
+        }
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        if let Err(error) = self.withdraw() {
+            tracing::warn!("cannot remove {}: {error}", self.description.display());
+        }
+    }
+}
+
+/// Ctrl-C and SIGTERM.
+struct Signals(Signal, Signal);
+
+impl Signals {
+    fn new() -> io::Result<Self> {
+        Ok(Self(signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
+    }
+
+    async fn next(&mut self) {
+        tokio::select! {
+            biased;
+            _ = self.0.recv() => {}
+            _ = self.1.recv() => {}
+        }
+    }
+}
