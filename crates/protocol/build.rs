@@ -3,6 +3,9 @@
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let schema = protox::compile(["tidemark/v1/tidemark.proto"], ["proto"])?;
-    tonic_prost_build::configure().bytes(".").compile_fds(schema)?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .codec_path("crate::codec::Codec")
+        .compile_fds(schema)?;
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! The words that all of Tidemark shares, and the gRPC schema.
 
+mod codec;
 mod counters;
 mod names;
 mod range;
@@ -7,6 +8,7 @@ mod records;
 mod refusal;
 mod settings;
 
+pub use crate::codec::Parcel;
 pub use crate::counters::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};
 pub use crate::names::{ChangelogId, Name, PartitionId, TaskId};
 pub use crate::range::{Direction, KeyRange};
@@ -28,5 +30,7 @@ pub const MAX_VALUE_BYTES: usize = 8 << 20;
 pub const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// The largest gRPC message: room for a full batch, a full reply and the largest row on top.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// The most requests, stores, keys and ranges in one gRPC message, all together.
+pub const MAX_ENTRIES_PER_MESSAGE: usize = 128 << 10;
 /// The most keys and ranges in one read, all its stores together.
 pub const MAX_READS_PER_REQUEST: usize = 4096;

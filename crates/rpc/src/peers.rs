@@ -6,13 +6,17 @@ use parking_lot::Mutex;
 use prost::Message;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{Request, reply, request};
-use tidemark_protocol::{MAX_MESSAGE_BYTES, Reason, Refusal, TARGET_MESSAGE_BYTES};
+use tidemark_protocol::{
+    MAX_ENTRIES_PER_MESSAGE, MAX_MESSAGE_BYTES, Reason, Refusal, TARGET_MESSAGE_BYTES,
+};
 
 use crate::Network;
 use crate::connection::Connection;
 
 /// A request must fit a message even behind a nearly full batch.
 const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - 2 * TARGET_MESSAGE_BYTES;
+/// With each entry counted as this large, what keeps to the limit on bytes keeps to that on entries.
+const ENTRY_BYTES: usize = MAX_MESSAGE_BYTES / MAX_ENTRIES_PER_MESSAGE;
 
 /// Each lane has its own connection, so that a small read never queues behind a large segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +64,7 @@ impl Peers {
         limit: Duration,
     ) -> Result<reply::Body, CallError> {
         let request = Request { id: 0, body: Some(body) };
-        let size_bytes = request.encoded_len();
+        let size_bytes = request.encoded_len() + request.entries() * ENTRY_BYTES;
         if size_bytes > MAX_REQUEST_BYTES {
             let message =
                 format!("a request of {size_bytes} bytes is over the limit of {MAX_REQUEST_BYTES}");

@@ -96,3 +96,16 @@ async fn a_bad_address_is_named_in_the_error() {
         peers.call("not an address", Lane::Bulk, locate(0, "".into()), PATIENCE).await.unwrap_err();
     assert!(matches!(error, CallError::Unreachable(why) if why.contains("not an address")));
 }
+
+#[tokio::test]
+async fn reads_of_many_empty_keys_never_add_up_to_a_message_that_the_node_rejects() {
+    let (peers, address) = start().await;
+    let read = |keys| {
+        let store = wire::StoreRead { keys: vec![Default::default(); keys], ..Default::default() };
+        let read = wire::Read { stores: vec![store], ..Default::default() };
+        peers.call(&address, Lane::Quick, request::Body::Read(read), PATIENCE)
+    };
+    for reply in join_all([4096; 100].into_iter().chain([1 << 20]).map(read)).await {
+        assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
+    }
+}

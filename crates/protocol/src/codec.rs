@@ -1,0 +1,151 @@
+//! Protobuf for gRPC, with a limit on what a message of requests may decode into.
+//!
+//! An empty entry of a list takes two bytes on the wire and up to a hundred times that in memory, so
+//! a limit on bytes alone is none. The entries are counted before anything is allocated for them.
+
+use std::marker::PhantomData;
+
+use bytes::Buf;
+use prost::Message;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use tonic::Status;
+use tonic::codec::{DecodeBuf, Decoder};
+use tonic_prost::ProstEncoder;
+
+use crate::wire::{Replies, Reply, Request, Requests, request};
+use crate::{Invalid, MAX_ENTRIES_PER_MESSAGE};
+
+/// A message that is sent by itself.
+pub trait Parcel: Message + Default + 'static {
+    /// How many entries the encoded message holds. `None` if it is malformed.
+    fn count_entries(bytes: &[u8]) -> Option<usize>;
+
+    /// Decodes bytes that came off the network, and are contiguous.
+    fn unpack(bytes: impl Buf) -> Result<Self, Invalid> {
+        assert_eq!(bytes.chunk().len(), bytes.remaining(), "the message is in pieces");
+        let malformed = || Invalid::new("the message is not well-formed protobuf");
+        if Self::count_entries(bytes.chunk()).ok_or_else(malformed)? > MAX_ENTRIES_PER_MESSAGE {
+            return Err(Invalid::new(format!(
+                "a message holds at most {MAX_ENTRIES_PER_MESSAGE} requests, stores, keys and ranges"
+            )));
+        }
+        Self::decode(bytes).map_err(|error| Invalid::new(error.to_string()))
+    }
+}
+
+impl Request {
+    /// What it counts for toward [`MAX_ENTRIES_PER_MESSAGE`].
+    pub fn entries(&self) -> usize {
+        let Some(request::Body::Read(read)) = &self.body else { return 1 };
+        1 + read.stores.iter().map(|it| 1 + it.keys.len() + it.ranges.len()).sum::<usize>()
+    }
+}
+
+impl Parcel for Requests {
+    fn count_entries(bytes: &[u8]) -> Option<usize> {
+        const REQUESTS: u32 = 1;
+        sum(bytes, &[REQUESTS], Request::count_entries)
+    }
+}
+
+impl Parcel for Request {
+    fn count_entries(bytes: &[u8]) -> Option<usize> {
+        const READ: u32 = 2;
+        const STORES: u32 = 3;
+        const KEYS: u32 = 4;
+        const RANGES: u32 = 5;
+        let store = |bytes: &[u8]| Some(1 + sum(bytes, &[KEYS, RANGES], |_| Some(1))?);
+        Some(1 + sum(bytes, &[READ], |read| sum(read, &[STORES], store))?)
+    }
+}
+
+// A caller trusts the node that it chose with its data, and so with the size of its replies.
+impl Parcel for Replies {
+    fn count_entries(_: &[u8]) -> Option<usize> {
+        Some(0)
+    }
+}
+
+impl Parcel for Reply {
+    fn count_entries(_: &[u8]) -> Option<usize> {
+        Some(0)
+    }
+}
+
+/// Adds up `count` over the contents of the fields that have one of these tags.
+fn sum(mut bytes: &[u8], tags: &[u32], count: impl Fn(&[u8]) -> Option<usize>) -> Option<usize> {
+    let mut total = 0;
+    while !bytes.is_empty() {
+        match decode_key(&mut bytes).ok()? {
+            (tag, WireType::LengthDelimited) if tags.contains(&tag) => {
+                let len = decode_varint(&mut bytes).ok()?.try_into().ok()?;
+                total += count(bytes.split_off(..len)?)?;
+            }
+            (tag, kind) => skip_field(kind, tag, &mut bytes, DecodeContext::default()).ok()?,
+        }
+    }
+    Some(total)
+}
+
+/// What the generated service sends `E` and receives `D` with.
+#[derive(Default)]
+pub(crate) struct Codec<E, D>(PhantomData<(E, D)>);
+
+impl<E: Parcel, D: Parcel> tonic::codec::Codec for Codec<E, D> {
+    type Encode = E;
+    type Decode = D;
+    type Encoder = ProstEncoder<E>;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> ProstEncoder<E> {
+        ProstEncoder::default()
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self::default()
+    }
+}
+
+impl<E, D: Parcel> Decoder for Codec<E, D> {
+    type Item = D;
+    type Error = Status;
+
+    fn decode(&mut self, bytes: &mut DecodeBuf<'_>) -> Result<Option<D>, Status> {
+        D::unpack(bytes).map(Some).map_err(|why| Status::invalid_argument(why.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{Read, StoreRead};
+
+    fn read(stores: usize, keys: usize, ranges: usize) -> Request {
+        let (keys, ranges) = (vec![Default::default(); keys], vec![Default::default(); ranges]);
+        let stores = vec![StoreRead { keys, ranges, ..Default::default() }; stores];
+        Request { id: 1, body: Some(request::Body::Read(Read { stores, ..Default::default() })) }
+    }
+
+    #[test]
+    fn sender_and_receiver_count_alike() {
+        let request = read(2, 3, 5);
+        assert_eq!(request.entries(), 19);
+        assert_eq!(Request::count_entries(&request.encode_to_vec()), Some(19));
+    }
+
+    #[test]
+    fn too_many_empty_entries_of_any_list_are_refused() {
+        for (extra, fits) in [(0, true), (1, false)] {
+            let len = MAX_ENTRIES_PER_MESSAGE + extra;
+            for requests in [
+                vec![Request::default(); len],
+                vec![read(len - 1, 0, 0)],
+                vec![read(1, len - 2, 0)],
+                vec![read(1, 0, len - 2)],
+            ] {
+                let bytes = Requests { requests }.encode_to_vec();
+                assert_eq!(Requests::unpack(&bytes[..]).is_ok(), fits);
+            }
+        }
+    }
+}
