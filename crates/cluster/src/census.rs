@@ -1,0 +1,143 @@
+//! Who has been silent, and for how long, from one node's listings of the leases. No I/O.
+//!
+//! Silence is counted only while storage is seen to work, so that an outage, a pause of the
+//! observer or a jump of its clock never looks like deaths.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_env::Instant;
+use tidemark_storage::{Listed, Object, Tag};
+
+use crate::format::unseal;
+use crate::lease::{Lease, MemberId, PLANNER_SHARE};
+use crate::placement::Placement;
+
+/// A shorter gap between listings is never taken for an outage, however short the lease.
+const MIN_OUTAGE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Census {
+    /// The observer's own.
+    lease: Duration,
+    listed_at: Instant,
+    pub entries: BTreeMap<MemberId, Entry>,
+}
+
+#[derive(Default)]
+pub(crate) struct Entry {
+    /// The ETag in the last listing. `None` if the object was not there.
+    listed: Option<Option<String>>,
+    /// Never more than the time since that version was first listed.
+    silence: Duration,
+    duration: Duration,
+    reading: Reading,
+    /// Of the object as last read. `None` if it was not there.
+    pub tag: Option<Tag>,
+    /// The last contents that could be read.
+    pub lease: Option<Lease>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Reading {
+    /// The object has changed since it was read.
+    #[default]
+    Stale,
+    /// It was read after the last listing, so what was read may be newer than what was listed.
+    Fresh,
+    /// It was read between two listings that agree: `tag` is of the version that has been silent.
+    Confirmed,
+}
+
+impl Census {
+    pub fn new(lease: Duration) -> Self {
+        Self { lease, listed_at: Instant::default(), entries: BTreeMap::new() }
+    }
+
+    /// Takes in a listing that was asked for after every reading so far, and answered at `now`.
+    pub fn observe(
+        &mut self,
+        now: Instant,
+        listing: Vec<Listed>,
+        placement: &Placement,
+        me: MemberId,
+    ) {
+        let gap = now - std::mem::replace(&mut self.listed_at, now);
+        let mut found: BTreeMap<_, _> =
+            placement.seats.iter().map(|seat| (seat.id, (None, Some(seat.lease())))).collect();
+        for Listed { path, etag, .. } in listing {
+            if let Some(id) = MemberId::from_path(&path) {
+                found.entry(id).or_default().0 = Some(etag);
+            }
+        }
+        self.entries.retain(|id, _| found.contains_key(id));
+        for (id, (listed, seated_for)) in found {
+            let is_new = !self.entries.contains_key(&id);
+            let entry = self.entries.entry(id).or_default();
+            let declared = seated_for.or(entry.lease.as_ref().map(Lease::duration));
+            entry.duration = declared.unwrap_or(self.lease);
+            if is_new || entry.listed != listed {
+                (entry.listed, entry.silence) = (listed, Duration::ZERO);
+                entry.reading = Reading::Stale;
+            } else {
+                entry.silence += gap.min(self.lease / 4);
+                if entry.reading == Reading::Fresh {
+                    entry.reading = Reading::Confirmed;
+                }
+            }
+        }
+        // Our own lease shows whether writes get through; reads may work while they do not.
+        let writes_fail = self.entries.get(&me).is_none_or(Entry::is_late);
+        if writes_fail || gap > (self.lease / 2).max(MIN_OUTAGE) {
+            let others = self.entries.iter_mut().filter(|(id, _)| **id != me);
+            others.for_each(|(_, entry)| entry.silence = Duration::ZERO);
+        }
+    }
+
+    /// Takes in what a lease's object was found to hold.
+    pub fn record(&mut self, id: MemberId, object: Option<Object>) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.is_revoked()) else {
+            return;
+        };
+        match object.as_ref().map(|object| unseal(&object.bytes)) {
+            Some(Ok(lease)) => entry.lease = Some(lease),
+            Some(Err(damage)) => tracing::warn!(path = id.path(), %damage, "a lease is damaged"),
+            None => {}
+        }
+        (entry.tag, entry.reading) = (object.map(|object| object.tag), Reading::Fresh);
+    }
+
+    /// Whether `me` is the most senior member alive. Those with seats rank above the rest.
+    pub fn elects(&self, me: MemberId, placement: &Placement) -> bool {
+        let waiting = self.entries.keys().copied().filter(|id| id.born >= placement.admits_from);
+        let mut ranked = placement.seats.iter().map(|seat| seat.id).chain(waiting);
+        let is_gone = |entry: &Entry| entry.is_revoked() || entry.is_overdue();
+        ranked.find(|id| !self.entries.get(id).is_some_and(is_gone)) == Some(me)
+    }
+}
+
+impl Entry {
+    pub fn is_revoked(&self) -> bool {
+        self.lease.as_ref().is_some_and(|lease| lease.revoked)
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.reading == Reading::Stale && !self.is_revoked()
+    }
+
+    /// It has missed a renewal.
+    pub fn is_late(&self) -> bool {
+        self.silence > self.duration.mul_f64(0.6)
+    }
+
+    /// The lease under `tag` has run out by any sound clock.
+    pub fn is_overdue(&self) -> bool {
+        self.reading == Reading::Confirmed
+            && self.silence >= self.duration.mul_f64(PLANNER_SHARE)
+            && !self.is_revoked()
+    }
+
+    /// A planner that works would have dealt with it by now.
+    pub fn is_neglected(&self) -> bool {
+        self.silence >= self.duration * 2
+    }
+}

@@ -1,0 +1,47 @@
+//! How leases and the placement are stored: a format byte, a protobuf message, and a checksum of both.
+
+use bytes::Bytes;
+use prost::Message;
+use xxhash_rust::xxh3::xxh3_64;
+
+const FORMAT: u8 = 1;
+
+/// An object is not what any member wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Damaged(pub &'static str);
+
+pub(crate) fn seal(message: &impl Message) -> Bytes {
+    let mut bytes = vec![FORMAT];
+    message.encode(&mut bytes).expect("a vector grows");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes.into()
+}
+
+pub(crate) fn unseal<M: Message + Default>(bytes: &[u8]) -> Result<M, Damaged> {
+    let (body, checksum) = bytes.split_last_chunk().ok_or(Damaged("it is too short"))?;
+    if xxh3_64(body) != u64::from_le_bytes(*checksum) {
+        return Err(Damaged("its checksum does not match"));
+    }
+    match body.split_first() {
+        Some((&FORMAT, message)) => M::decode(message).map_err(|_| Damaged("it does not parse")),
+        _ => Err(Damaged("its format is unknown to this version")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_or_missing_byte_is_noticed() {
+        let sealed = seal(&"a message".to_owned());
+        assert_eq!(unseal::<String>(&sealed).unwrap(), "a message");
+        for at in 0..sealed.len() {
+            let mut flipped = sealed.to_vec();
+            flipped[at] ^= 1;
+            assert!(unseal::<String>(&flipped).is_err());
+            assert!(unseal::<String>(&sealed[..at]).is_err());
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The object that each member renews.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+pub(crate) const FOLDER: &str = "cluster/leases";
+
+/// A member stops at this share of its lease, and a planner waits for this share of it. So their
+/// clocks may run at rates that are a sixth apart.
+pub(crate) const HOLDER_SHARE: f64 = 0.9;
+pub(crate) const PLANNER_SHARE: f64 = 1.05;
+
+/// Names one life of a node. It is admitted to the placement at most once.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub(crate) struct MemberId {
+    /// The newest placement version that the node had seen when it drew the id.
+    #[prost(uint64, tag = "1")]
+    pub born: u64,
+    #[prost(fixed64, tag = "2")]
+    pub random: u64,
+}
+
+impl MemberId {
+    pub fn path(self) -> String {
+        format!("{FOLDER}/{self}")
+    }
+
+    pub fn from_path(path: &str) -> Option<Self> {
+        let (born, random) = path.rsplit_once('/')?.1.split_once('-')?;
+        let id = Self { born: born.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? };
+        (id.path() == path).then_some(id)
+    }
+}
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016x}", self.born, self.random)
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Lease {
+    /// Random, so that no two writes are alike.
+    #[prost(fixed64, tag = "1")]
+    pub nonce: u64,
+    #[prost(string, tag = "2")]
+    pub address: String,
+    #[prost(uint64, tag = "3")]
+    pub duration_ms: u64,
+    /// The member acts on no placement older than this. That is how it releases a slot.
+    #[prost(uint64, tag = "4")]
+    pub acted_on: u64,
+    #[prost(bool, tag = "5")]
+    pub draining: bool,
+    /// The lease has ended for good, by a planner's hand or by the member's own.
+    #[prost(bool, tag = "6")]
+    pub revoked: bool,
+    /// The smoothed load of each slot that the member holds and that is in use.
+    #[prost(btree_map = "uint32, uint64", tag = "7")]
+    pub loads: BTreeMap<u32, u64>,
+    /// The slots whose move need wait no longer for its target to warm up, in order.
+    #[prost(uint32, repeated, tag = "8")]
+    pub warm: Vec<u32>,
+}
+
+impl Lease {
+    pub fn duration(&self) -> Duration {
+        Duration::from_millis(self.duration_ms)
+    }
+}

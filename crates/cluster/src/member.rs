@@ -1,0 +1,142 @@
+//! A node's handle on its cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_env::{Env, Spawned};
+use tidemark_protocol::{TaskId, wire};
+use tidemark_storage::Storage;
+use tokio::sync::{Notify, watch};
+
+use crate::planner::Planner;
+use crate::view::{Shared, View};
+use crate::{Role, Tenant, Tenure, renewal};
+
+const MEMBERS_IN_A_ROUTE: usize = 8;
+
+/// How a node takes part in its cluster.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where clients and other nodes reach it.
+    pub address: String,
+    /// How long each renewal lets it accept segments, and so how long its death goes unanswered.
+    /// It should be several times as long as a slow request to storage.
+    pub lease: Duration,
+    /// How many slots tasks are hashed into. Only the node that creates the cluster decides.
+    pub slots: u32,
+}
+
+impl Config {
+    /// The defaults, for a node at `address`.
+    pub fn new(address: String) -> Self {
+        Self { address, lease: Duration::from_secs(4), slots: 4096 }
+    }
+}
+
+/// This node's membership. It renews the lease, follows the placement, plans when elected, and
+/// joins again as a new member if it is revoked. Dropping it stops all that, as a crash would.
+pub struct Member {
+    shared: Arc<Shared>,
+    _background: Spawned<()>,
+}
+
+impl Member {
+    /// Starts joining, in the background.
+    ///
+    /// # Panics
+    /// If `config` has no slots, or a lease of under a millisecond.
+    pub fn join(env: Env, storage: Storage, config: Config, tenant: Arc<dyn Tenant>) -> Self {
+        assert!(config.slots > 0 && config.lease.as_millis() > 0, "unusable: {config:?}");
+        let (changed, renew_now) = (watch::Sender::new(0), Notify::new());
+        let view = View::default().into();
+        let shared = Arc::new(Shared { env, storage, config, view, changed, renew_now });
+        let background = shared.env.spawn({
+            let shared = shared.clone();
+            async move {
+                tokio::select! {
+                    biased;
+                    () = renewal::until_drained(&shared, &*tenant) => {}
+                    () = shared.poll() => {}
+                    () = Planner::new(&shared).run() => {}
+                }
+                shared.update(|view| (view.left, view.planning) = (true, false));
+            }
+        });
+        Self { shared, _background: background }
+    }
+
+    /// Completes once the node has a lease and is in the placement.
+    pub async fn joined(&self) {
+        self.shared.wait_for(|view| view.seat.is_some() && self.lease_runs(view)).await;
+    }
+
+    /// By the newest placement seen, whether or not the lease runs.
+    pub fn role(&self, task: &TaskId) -> Role {
+        role(&self.shared.view.read(), task)
+    }
+
+    /// Rule 5: the tenure goes on and the lease runs, by the clock at this moment. On every segment's path.
+    pub fn may_write(&self, task: &TaskId, tenure: Tenure) -> bool {
+        let view = self.shared.view.read();
+        role(&view, task) == Role::Holder(tenure) && self.lease_runs(&view)
+    }
+
+    /// Where the task lives, and a few members.
+    pub fn route(&self, task: &TaskId) -> wire::Route {
+        let placement = self.shared.view.read().placement.clone();
+        let Some(slot) = placement.slot(task) else { return wire::Route::default() };
+        // Starting from the holder spreads the clients' fallbacks over a large cluster.
+        let (before, after) = placement.seats.split_at(slot.holder as usize);
+        let members = after.iter().chain(before).take(MEMBERS_IN_A_ROUTE);
+        wire::Route {
+            holder: placement.address(slot.holder).into(),
+            standby: slot.standby.map_or("", |seat| placement.address(seat)).into(),
+            version: placement.version,
+            members: members.map(|seat| seat.address.clone()).collect(),
+        }
+    }
+
+    /// The addresses that the holder keeps warm: the standby first, then the target of a move.
+    pub fn followers(&self, task: &TaskId) -> Vec<String> {
+        let placement = &self.shared.view.read().placement;
+        let Some(slot) = placement.slot(task) else { return Vec::new() };
+        let target = slot.target().filter(|&to| to != slot.holder && Some(to) != slot.standby);
+        slot.standby.into_iter().chain(target).map(|seat| placement.address(seat).into()).collect()
+    }
+
+    /// The version of the newest placement seen. Wakes whenever a role or a route may have changed,
+    /// and when a lease that had lapsed runs again.
+    pub fn placement_version(&self) -> watch::Receiver<u64> {
+        self.shared.changed.subscribe()
+    }
+
+    /// Asks for everything to be moved away, and completes once the node has left. The last node
+    /// has nobody to hand over to, and just releases.
+    pub async fn drain(&self) {
+        self.shared.view.write().draining = true;
+        self.shared.renew_now.notify_one();
+        self.shared.wait_for(|view| view.left).await;
+    }
+
+    /// Everything but `metrics`.
+    pub fn status(&self) -> wire::NodeStatus {
+        let view = self.shared.view.read();
+        wire::NodeStatus {
+            member: view.id.map(|id| id.to_string()).unwrap_or_default(),
+            lease_running: self.lease_runs(&view),
+            planner: view.planning,
+            draining: view.draining,
+            placement_version: view.placement.version,
+            members: view.placement.seats.iter().map(|seat| seat.address.clone()).collect(),
+            metrics: Default::default(),
+        }
+    }
+
+    fn lease_runs(&self, view: &View) -> bool {
+        self.shared.env.now() < view.lease_ends
+    }
+}
+
+fn role(view: &View, task: &TaskId) -> Role {
+    view.placement.slot(task).zip(view.seat).map_or(Role::None, |(slot, seat)| slot.role(seat))
+}

@@ -1,0 +1,108 @@
+//! From a node's reports on its tasks to what its lease says of its slots. No I/O.
+//!
+//! Holders do all the smoothing and all the waiting, so that a planner needs no memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_env::Instant;
+use tidemark_protocol::TaskId;
+
+use crate::TaskReport;
+use crate::placement::{Move, Placement, Slot};
+
+/// What a task weighs for being loaded, in work a second. So idle tasks spread out too.
+pub(crate) const TASK_LOAD: u64 = 100;
+const SMOOTHING: Duration = Duration::from_secs(10);
+/// A slot keeps its load this long with no task loaded. Otherwise a new holder would call it unused
+/// before its owners have come back, and it would be moved off the node that is warm for it.
+const LINGER: Duration = Duration::from_secs(30);
+/// A move goes ahead after this long, warm or not.
+const WARMING_PATIENCE: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    measured: Instant,
+    work: BTreeMap<TaskId, u64>,
+    gauges: BTreeMap<u32, Gauge>,
+}
+
+#[derive(Clone, Copy)]
+struct Gauge {
+    tenure: u64,
+    load: f64,
+    last_loaded: Instant,
+    /// The slot's move, and when it was first seen.
+    moving: Option<(Move, Instant)>,
+    warm: bool,
+}
+
+impl Meter {
+    pub fn measure(
+        &mut self,
+        now: Instant,
+        placement: &Placement,
+        seat: u32,
+        tasks: Vec<TaskReport>,
+    ) {
+        let elapsed = now - std::mem::replace(&mut self.measured, now);
+        let mut by_slot = BTreeMap::<_, Vec<_>>::new();
+        for report in &tasks {
+            by_slot.entry(placement.slot_number(&report.task)).or_default().push(report);
+        }
+        let measure = |(number, slot): (u32, &Slot)| {
+            let known = self.gauges.get(&number).filter(|gauge| gauge.tenure == slot.since);
+            let mut gauge = known.copied().unwrap_or_else(|| Gauge::new(now, slot));
+            let tasks = by_slot.get(&Some(number)).map_or(&[][..], Vec::as_slice);
+            let work = tasks.iter().map(|report| self.new_work(report) as f64).sum();
+            gauge.weigh(now, elapsed, tasks.len(), work);
+            gauge.watch_move(now, slot.moving, |target| {
+                let address = placement.address(target);
+                tasks.iter().all(|report| report.warm_on.iter().any(|warm| warm == address))
+            });
+            (number, gauge)
+        };
+        self.gauges = placement.held_by(seat).map(measure).collect();
+        self.work = tasks.into_iter().map(|report| (report.task, report.work)).collect();
+    }
+
+    fn new_work(&self, report: &TaskReport) -> u64 {
+        let before = self.work.get(&report.task).copied().unwrap_or(0);
+        report.work.checked_sub(before).unwrap_or(report.work)
+    }
+
+    pub fn loads(&self) -> BTreeMap<u32, u64> {
+        let in_use = self.gauges.iter().filter(|(_, gauge)| gauge.load > 0.0);
+        in_use.map(|(&number, gauge)| (number, gauge.load.ceil() as u64)).collect()
+    }
+
+    pub fn warm(&self) -> Vec<u32> {
+        self.gauges.iter().filter(|(_, gauge)| gauge.warm).map(|(&number, _)| number).collect()
+    }
+}
+
+impl Gauge {
+    fn new(now: Instant, slot: &Slot) -> Self {
+        let load = slot.load as f64;
+        Self { tenure: slot.since, load, last_loaded: now, moving: None, warm: false }
+    }
+
+    fn weigh(&mut self, now: Instant, elapsed: Duration, tasks: usize, work: f64) {
+        if tasks > 0 {
+            let floor = (tasks as u64 * TASK_LOAD) as f64;
+            let (past_s, new_s) = (SMOOTHING.as_secs_f64(), elapsed.as_secs_f64());
+            let rate = ((self.load - floor).max(0.0) * past_s + work) / (past_s + new_s);
+            (self.load, self.last_loaded) = (floor + rate, now);
+        } else if now - self.last_loaded > LINGER {
+            self.load = 0.0;
+        }
+    }
+
+    fn watch_move(&mut self, now: Instant, moving: Option<Move>, is_warm: impl Fn(u32) -> bool) {
+        let known = self.moving.filter(|&(known, _)| Some(known) == moving);
+        self.moving = known.or(moving.map(|moving| (moving, now)));
+        self.warm = self
+            .moving
+            .is_some_and(|(moving, began)| is_warm(moving.to) || now - began > WARMING_PATIENCE);
+    }
+}

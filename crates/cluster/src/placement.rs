@@ -1,0 +1,161 @@
+//! The one object that says where every task lives.
+
+use std::time::Duration;
+
+use tidemark_protocol::TaskId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::format::{Damaged, unseal};
+use crate::lease::MemberId;
+use crate::{Role, Tenure};
+
+pub(crate) const PATH: &str = "cluster/placement";
+
+/// The default, version 0, stands for a cluster that has no placement yet.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Placement {
+    #[prost(uint64, tag = "1")]
+    pub version: u64,
+    /// Random, so that no two writes are alike.
+    #[prost(fixed64, tag = "2")]
+    pub nonce: u64,
+    /// The version of the last departure. No id born before it is admitted, so none comes back.
+    #[prost(uint64, tag = "3")]
+    pub admits_from: u64,
+    /// The members, most senior first. Slots name them by their position here.
+    #[prost(message, repeated, tag = "4")]
+    pub seats: Vec<Seat>,
+    #[prost(message, repeated, tag = "5")]
+    pub slots: Vec<Slot>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Seat {
+    #[prost(message, required, tag = "1")]
+    pub id: MemberId,
+    #[prost(string, tag = "2")]
+    pub address: String,
+    /// Kept here too, so that the lease can be waited out even if its object is lost.
+    #[prost(uint64, tag = "3")]
+    pub lease_ms: u64,
+    #[prost(bool, tag = "4")]
+    pub draining: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Slot {
+    #[prost(uint32, tag = "1")]
+    pub holder: u32,
+    /// The version in which the holder's tenure began.
+    #[prost(uint64, tag = "2")]
+    pub since: u64,
+    #[prost(uint32, optional, tag = "3")]
+    pub standby: Option<u32>,
+    /// The load when the tenure began. It stands in until the holder has measured its own.
+    #[prost(uint64, tag = "4")]
+    pub load: u64,
+    #[prost(message, optional, tag = "5")]
+    pub moving: Option<Move>,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Move {
+    #[prost(uint32, tag = "1")]
+    pub to: u32,
+    #[prost(enumeration = "Phase", tag = "2")]
+    pub phase: i32,
+    /// The version in which the phase began.
+    #[prost(uint64, tag = "3")]
+    pub since: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub(crate) enum Phase {
+    /// The target warms up, to become the holder.
+    WarmingHolder = 0,
+    /// The target warms up, to become the standby.
+    WarmingStandby = 1,
+    /// The holder's tenure is over. The target's begins once the holder has said so.
+    Releasing = 2,
+}
+
+impl Move {
+    pub fn new(to: u32, phase: Phase, since: u64) -> Self {
+        Self { to, phase: phase as i32, since }
+    }
+}
+
+impl Seat {
+    pub fn lease(&self) -> Duration {
+        Duration::from_millis(self.lease_ms)
+    }
+}
+
+impl Slot {
+    pub fn target(&self) -> Option<u32> {
+        self.moving.map(|moving| moving.to)
+    }
+
+    pub fn release(&self) -> Option<Move> {
+        self.moving.filter(|moving| moving.phase() == Phase::Releasing)
+    }
+
+    pub fn role(&self, seat: u32) -> Role {
+        if self.holder == seat && self.release().is_none() {
+            Role::Holder(Tenure(self.since))
+        } else if [Some(self.holder), self.standby, self.target()].contains(&Some(seat)) {
+            Role::Standby
+        } else {
+            Role::None
+        }
+    }
+}
+
+impl Placement {
+    pub fn read(bytes: &[u8]) -> Result<Self, Damaged> {
+        let placement: Self = unseal(bytes)?;
+        placement.check().map(|()| placement)
+    }
+
+    pub fn check(&self) -> Result<(), Damaged> {
+        let seated = |seat: u32| (seat as usize) < self.seats.len();
+        let sound = |slot: &Slot| {
+            [Some(slot.holder), slot.standby, slot.target()].into_iter().flatten().all(seated)
+                && slot.standby != Some(slot.holder)
+                && slot.moving.is_none_or(|moving| Phase::is_valid(moving.phase))
+        };
+        match !self.slots.is_empty() && self.slots.iter().all(sound) {
+            true => Ok(()),
+            false => Err(Damaged("its slots do not agree with its members")),
+        }
+    }
+
+    /// A job's tasks take consecutive slots.
+    pub fn slot_number(&self, task: &TaskId) -> Option<u32> {
+        let first = xxh3_64(task.job.as_str().as_bytes()) >> 1;
+        let number = (first + u64::from(task.index)).checked_rem(self.slots.len() as u64)?;
+        Some(number as u32)
+    }
+
+    pub fn slot(&self, task: &TaskId) -> Option<&Slot> {
+        self.slot_number(task).map(|number| &self.slots[number as usize])
+    }
+
+    pub fn seat_of(&self, id: MemberId) -> Option<u32> {
+        self.seats.iter().position(|seat| seat.id == id).map(|seat| seat as u32)
+    }
+
+    pub fn address(&self, seat: u32) -> &str {
+        &self.seats[seat as usize].address
+    }
+
+    /// Whether `id` has no seat and can never get one.
+    pub fn bars(&self, id: MemberId) -> bool {
+        id.born < self.admits_from && self.seat_of(id).is_none()
+    }
+
+    /// The slots that `seat` holds or is releasing, with their numbers.
+    pub fn held_by(&self, seat: u32) -> impl Iterator<Item = (u32, &Slot)> {
+        (0..).zip(&self.slots).filter(move |(_, slot)| slot.holder == seat)
+    }
+}

@@ -1,0 +1,183 @@
+//! The next placement, as a pure function of the present one and the leases.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::balance::{Side, balance};
+use crate::lease::{Lease, MemberId};
+use crate::placement::{Move, Phase, Placement, Seat, Slot};
+use crate::stripe::Stripe;
+
+/// Far above any real load, and low enough that sums cannot overflow.
+const MAX_LOAD: u64 = 1 << 32;
+
+/// What a planner knows of one member. It may be out of date.
+#[derive(Clone, Copy)]
+pub(crate) struct Report<'a> {
+    pub lease: &'a Lease,
+    /// It may be dying, so it is given nothing new.
+    pub late: bool,
+}
+
+pub(crate) type Reports<'a> = BTreeMap<MemberId, Report<'a>>;
+
+/// `None` if nothing is to change. `slots` matters only to the first placement.
+pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option<Placement> {
+    // A member may be acting on a placement that we have not seen, or one that was deleted.
+    if reports.values().any(|report| report.lease.acted_on > present.version) {
+        return None;
+    }
+    let seats = next_seats(present, reports);
+    if seats.is_empty() {
+        return None;
+    }
+    let is_fit = |at: usize| reports.get(&seats[at].id).is_some_and(|report| !report.late);
+    let seat_of: BTreeMap<_, _> = seats.iter().map(|seat| seat.id).zip(0..).collect();
+    let step = Step {
+        version: present.version + 1,
+        seats: &seats,
+        stripe: Stripe::new(&seats, is_fit),
+        calm: (0..seats.len()).all(is_fit),
+        renumbered: present.seats.iter().map(|seat| seat_of.get(&seat.id).copied()).collect(),
+    };
+    let leases: Vec<_> =
+        present.seats.iter().map(|seat| reports.get(&seat.id).map(|report| report.lease)).collect();
+    let (mut next_slots, loads): (Vec<_>, Vec<_>) = match present.slots.is_empty() {
+        true => (0..slots as usize).map(|number| (step.deal(number, 0), 0)).unzip(),
+        false => (present.slots.iter().enumerate())
+            .map(|(number, slot)| step.advance(number, slot, leases[slot.holder as usize]))
+            .unzip(),
+    };
+    for side in [Side::Holder, Side::Standby] {
+        balance(side, &step, &mut next_slots, &loads);
+    }
+    let departure = reports.iter().any(|(&id, report)| report.lease.revoked && !present.bars(id));
+    let version = step.version;
+    let admits_from = if departure { version } else { present.admits_from };
+    let changed = departure || seats != present.seats || next_slots != present.slots;
+    changed.then_some(Placement { version, nonce: 0, admits_from, seats, slots: next_slots })
+}
+
+fn next_seats(present: &Placement, reports: &Reports) -> Vec<Seat> {
+    let seated: BTreeSet<_> = present.seats.iter().map(|seat| seat.id).collect();
+    let staying = present.seats.iter().filter_map(|seat| match reports.get(&seat.id) {
+        Some(Report { lease, .. }) if lease.revoked => None,
+        Some(Report { lease, .. }) if lease.draining => {
+            Some(Seat { draining: true, ..seat.clone() })
+        }
+        _ => Some(seat.clone()),
+    });
+    let joining = reports.iter().filter_map(|(&id, &Report { lease, late })| {
+        let admitted =
+            id.born >= present.admits_from && !seated.contains(&id) && !lease.revoked && !late;
+        let (lease_ms, draining) = (lease.duration_ms, lease.draining);
+        admitted.then(|| Seat { id, address: lease.address.clone(), lease_ms, draining })
+    });
+    staying.chain(joining).collect()
+}
+
+/// What holds for all slots in one step from a placement to the next.
+pub(crate) struct Step<'a> {
+    pub version: u64,
+    pub seats: &'a [Seat],
+    pub stripe: Stripe<'a>,
+    /// No member is late. Otherwise the members may be about to change, and evening out can wait.
+    pub calm: bool,
+    /// The next position of each present seat, unless it has left.
+    renumbered: Vec<Option<u32>>,
+}
+
+impl Step<'_> {
+    pub fn is_draining(&self, seat: u32) -> bool {
+        self.seats[seat as usize].draining
+    }
+
+    /// The slot's next state, and its load. `lease` is its holder's.
+    fn advance(&self, number: usize, slot: &Slot, lease: Option<&Lease>) -> (Slot, u64) {
+        let since = |version| lease.filter(|lease| lease.acted_on >= version);
+        let measured = |lease: &Lease| lease.loads.get(&(number as u32)).copied().unwrap_or(0);
+        let load = since(slot.since).map_or(slot.load, measured).min(MAX_LOAD);
+        let answer = slot.moving.and_then(|moving| since(moving.since));
+        let warm = answer.is_some_and(|lease| lease.warm.binary_search(&(number as u32)).is_ok());
+
+        let mut next = self.survive(number, slot, load);
+        self.carry_on(&mut next, load, answer.is_some(), warm);
+        if load == 0 && (self.calm || self.is_draining(next.holder)) {
+            self.restripe(number, &mut next);
+        }
+        // Nothing is warm for an unused slot, so its standby can change at once.
+        let dealt = self.stripe.standby(number, next.holder);
+        let is_kept = |&standby: &u32| {
+            let draining = self.is_draining(standby);
+            let replaced =
+                if load == 0 { self.calm || draining } else { draining && dealt.is_none() };
+            self.stripe.are_apart(standby, next.holder) && !replaced
+        };
+        next.standby = next.standby.filter(is_kept).or(dealt);
+        (next, load)
+    }
+
+    /// The slot without the members that have left. Only here does a holder lose it unasked.
+    fn survive(&self, number: usize, slot: &Slot, load: u64) -> Slot {
+        let renumber = |seat: u32| self.renumbered[seat as usize];
+        let standby = slot.standby.and_then(renumber);
+        let moving =
+            slot.moving.and_then(|moving| Some(Move { to: renumber(moving.to)?, ..moving }));
+        let target = moving.map(|moving| moving.to);
+        let releasing = slot.release().is_some();
+        let (heir, second) = match renumber(slot.holder) {
+            // The target is gone. The holder may have released, so its tenure starts over.
+            Some(holder) if releasing && moving.is_none() => (Some(holder), standby),
+            Some(holder) => {
+                // A target is at least partly warm, so it is the best stand-in for a lost standby.
+                let standby = standby.or(target.filter(|&target| target != holder));
+                return Slot { holder, standby, moving, ..*slot };
+            }
+            None if releasing => (target.or(standby), standby),
+            None => (standby.or(target), target),
+        };
+        match heir {
+            Some(heir) => self.tenure(heir, second, load),
+            None => self.deal(number, load),
+        }
+    }
+
+    /// Takes the slot's move one phase on, if the holder has `answered` the present one.
+    fn carry_on(&self, slot: &mut Slot, load: u64, answered: bool, warm: bool) {
+        let Some(moving @ Move { to, .. }) = slot.moving else { return };
+        match moving.phase() {
+            Phase::Releasing if answered => {
+                let standby =
+                    if slot.standby == Some(to) { Some(slot.holder) } else { slot.standby };
+                *slot = self.tenure(to, standby, load);
+            }
+            Phase::Releasing => {}
+            _ if self.is_draining(to) => slot.moving = None,
+            _ if !warm => {}
+            Phase::WarmingHolder => {
+                slot.moving = Some(Move::new(to, Phase::Releasing, self.version))
+            }
+            Phase::WarmingStandby => (slot.standby, slot.moving) = (Some(to), None),
+        }
+    }
+
+    /// Sends an unused slot to its place in the stripe. A task may open in it at any moment, so
+    /// this needs a release like any other move.
+    fn restripe(&self, number: usize, slot: &mut Slot) {
+        let Some(home) = self.stripe.holder(number) else { return };
+        slot.moving = match slot.release() {
+            Some(release) => Some(Move { to: home, ..release }),
+            None => (home != slot.holder).then(|| Move::new(home, Phase::Releasing, self.version)),
+        };
+    }
+
+    /// A slot that nobody holds or is warm for.
+    fn deal(&self, number: usize, load: u64) -> Slot {
+        let holder = self.stripe.holder(number).unwrap_or((number % self.seats.len()) as u32);
+        self.tenure(holder, self.stripe.standby(number, holder), load)
+    }
+
+    fn tenure(&self, holder: u32, standby: Option<u32>, load: u64) -> Slot {
+        let standby = standby.filter(|&standby| standby != holder);
+        Slot { holder, since: self.version, standby, load, moving: None }
+    }
+}

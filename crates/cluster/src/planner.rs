@@ -1,0 +1,164 @@
+//! Watching the leases and, when elected, revoking them and writing the placement.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tidemark_storage::{Object, Swap, Tag};
+
+use crate::census::{Census, Entry};
+use crate::format::seal;
+use crate::hedge::{if_found, persist};
+use crate::lease::{self, Lease, MemberId};
+use crate::placement::{self, Placement, Seat};
+use crate::plan::{Report, plan};
+use crate::view::Shared;
+
+/// The planner and its deputies watch all the time. So when it dies, its successor has been
+/// counting from the start.
+const WATCHERS: usize = 3;
+const MAX_READS_IN_FLIGHT: usize = 512;
+const MIN_STEP_LIMIT: Duration = Duration::from_millis(500);
+
+pub(crate) struct Planner<'a> {
+    shared: &'a Shared,
+    census: Census,
+    /// The first seat's lease, as last seen by a member that does not watch.
+    senior: Option<Tag>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(shared: &'a Shared) -> Self {
+        Self { shared, census: Census::new(shared.config.lease), senior: None }
+    }
+
+    pub async fn run(mut self) {
+        let Shared { env, config, view, .. } = self.shared;
+        loop {
+            self.shared.wait_for(|view| view.id.is_some()).await;
+            let began = env.now();
+            let (id, seat, placement) = {
+                let view = view.read();
+                (view.id, view.seat, view.placement.clone())
+            };
+            let watches = seat.is_none_or(|seat| (seat as usize) < WATCHERS);
+            let period = match id {
+                Some(id) if watches || self.senior_is_silent(&placement.seats[0]).await => {
+                    self.round(id).await
+                }
+                _ => {
+                    view.write().planning = false;
+                    config.lease.max(placement.seats.first().map_or(Duration::ZERO, Seat::lease))
+                        / 2
+                }
+            };
+            env.sleep_until(began + period).await;
+        }
+    }
+
+    /// One cheap request, so that the cluster outlives all its watchers dying together.
+    async fn senior_is_silent(&mut self, senior: &Seat) -> bool {
+        let tag = self.get(senior.id).await.map(|object| object.tag);
+        std::mem::replace(&mut self.senior, tag) == self.senior
+    }
+
+    /// Returns how long after its start the next round is due.
+    async fn round(&mut self, me: MemberId) -> Duration {
+        let Shared { env, storage, config, view, .. } = self.shared;
+        let listing = persist(env, config.lease, || storage.list(lease::FOLDER)).await;
+        let (placement, tag) = {
+            let view = view.read();
+            (view.placement.clone(), view.tag.clone())
+        };
+        self.census.observe(env.now(), listing, &placement, me);
+        let neglect = |(&id, entry): (_, &Entry)| entry.is_neglected() && !placement.bars(id);
+        let elected = self.census.elects(me, &placement) || self.census.entries.iter().any(neglect);
+        view.write().planning = elected;
+        self.read_leases(&placement, elected).await;
+        if !elected {
+            return config.lease / 16;
+        }
+        self.revoke_overdue(&placement).await;
+        let reports = self.census.entries.iter().filter_map(|(&id, entry)| {
+            Some((id, Report { lease: entry.lease.as_ref()?, late: entry.is_late() }))
+        });
+        match plan(&placement, &reports.collect(), config.slots) {
+            Some(next) => self.publish(next, tag).await,
+            None => self.collect_garbage(&placement).await,
+        }
+        // Segments stall while a slot is being released.
+        let releasing = view.read().placement.slots.iter().any(|slot| slot.release().is_some());
+        config.lease / if releasing { 64 } else { 16 }
+    }
+
+    /// A deputy reads only what it needs to tell whether its turn has come.
+    async fn read_leases(&mut self, placement: &Placement, elected: bool) {
+        let is_senior = |id| placement.seats.iter().take(WATCHERS).any(|seat| seat.id == id);
+        let wanted = self.census.entries.iter().filter(|&(&id, entry)| {
+            entry.is_stale() && (elected || entry.is_late() || is_senior(id)) && !placement.bars(id)
+        });
+        let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
+        let this = &*self;
+        let limit = (self.shared.config.lease / 4).max(MIN_STEP_LIMIT);
+        let readings: Vec<_> = stream::iter(wanted)
+            .map(|id| async move { (id, this.get(id).await) })
+            .buffer_unordered(MAX_READS_IN_FLIGHT)
+            .take_until(self.shared.env.sleep(limit))
+            .collect()
+            .await;
+        for (id, object) in readings {
+            self.census.record(id, object);
+        }
+    }
+
+    async fn revoke_overdue(&mut self, placement: &Placement) {
+        let this = &*self;
+        let entries = self.census.entries.iter();
+        let overdue = entries.filter(|&(&id, entry)| entry.is_overdue() && !placement.bars(id));
+        let revocations = overdue.map(|(&id, entry)| async move {
+            tracing::warn!(member = %id, "revoking a lease that was not renewed");
+            // The last loads stay in it, for the heirs.
+            let last = entry.lease.clone().unwrap_or_default();
+            let revoked = Lease { nonce: this.shared.env.random(), revoked: true, ..last };
+            (id, this.swap(&id.path(), entry.tag.as_ref(), seal(&revoked)).await)
+        });
+        for (id, object) in join_all(revocations).await {
+            self.census.record(id, object);
+        }
+    }
+
+    async fn publish(&self, mut next: Placement, expected: Option<Tag>) {
+        assert_eq!(next.check(), Ok(()));
+        next.nonce = self.shared.env.random();
+        tracing::debug!(version = next.version, members = next.seats.len(), "writing a placement");
+        if let Some(object) = self.swap(placement::PATH, expected.as_ref(), seal(&next)).await {
+            self.shared.adopt(object);
+        }
+    }
+
+    /// What is missed is still listed in the next round.
+    async fn collect_garbage(&self, placement: &Placement) {
+        let barred = self.census.entries.keys().filter(|&&id| placement.bars(id));
+        let paths: Vec<_> = barred.map(|id| id.path()).collect();
+        if !paths.is_empty() {
+            let Shared { env, storage, .. } = self.shared;
+            let _ = env.timeout(MIN_STEP_LIMIT, storage.delete(&paths)).await;
+        }
+    }
+
+    async fn get(&self, id: MemberId) -> Option<Object> {
+        let Shared { env, storage, config, .. } = self.shared;
+        let path = id.path();
+        persist(env, config.lease, || async { if_found(storage.get(&path).await) }).await
+    }
+
+    /// Returns what the object holds afterwards, whoever won.
+    async fn swap(&self, path: &str, expected: Option<&Tag>, bytes: Bytes) -> Option<Object> {
+        let Shared { env, storage, config, .. } = self.shared;
+        match persist(env, config.lease, || storage.swap(path, expected, bytes.clone())).await {
+            Swap::Won(tag) => Some(Object { bytes, tag }),
+            Swap::Lost(found) => found,
+        }
+    }
+}

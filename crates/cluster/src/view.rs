@@ -1,0 +1,115 @@
+//! What one node knows of its cluster, shared by its background tasks and its callers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tidemark_env::{Env, Instant};
+use tidemark_storage::{Object, Storage, Tag};
+use tokio::sync::{Notify, watch};
+
+use crate::Config;
+use crate::hedge::{if_found, persist};
+use crate::lease::MemberId;
+use crate::placement::{self, Placement};
+
+pub(crate) struct Shared {
+    pub env: Env,
+    pub storage: Storage,
+    pub config: Config,
+    pub view: RwLock<View>,
+    /// The placement's version. Also sent, unchanged, when the node's standing changes.
+    pub changed: watch::Sender<u64>,
+    /// Brings the next renewal forward.
+    pub renew_now: Notify,
+}
+
+#[derive(Default)]
+pub(crate) struct View {
+    /// The newest seen. It never goes back.
+    pub placement: Arc<Placement>,
+    pub tag: Option<Tag>,
+    /// Set while the node has a lease object that it has not lost.
+    pub id: Option<MemberId>,
+    pub seat: Option<u32>,
+    pub lease_ends: Instant,
+    /// The node is the holder or the target of a slot that is being moved.
+    pub moving: bool,
+    pub planning: bool,
+    pub draining: bool,
+    pub left: bool,
+}
+
+impl Shared {
+    /// Changes the view, and wakes those who wait for it.
+    pub fn update(&self, change: impl FnOnce(&mut View)) {
+        let mut view = self.view.write();
+        change(&mut view);
+        let seat = view.id.and_then(|id| view.placement.seat_of(id));
+        let mut moving = view.placement.slots.iter().filter(|slot| slot.moving.is_some());
+        let involved = moving.any(|slot| Some(slot.holder) == seat || slot.target() == seat);
+        (view.seat, view.moving) = (seat, involved);
+        self.changed.send_replace(view.placement.version);
+    }
+
+    pub async fn wait_for(&self, condition: impl Fn(&View) -> bool) {
+        let mut changed = self.changed.subscribe();
+        while !condition(&self.view.read()) {
+            changed.changed().await.expect("the sender is a part of self");
+        }
+    }
+
+    /// Acts on a stored placement, if it is the newest seen. False if it is damaged.
+    pub fn adopt(&self, object: Object) -> bool {
+        let placement = match Placement::read(&object.bytes) {
+            Ok(placement) => placement,
+            Err(damage) => {
+                tracing::error!(path = placement::PATH, %damage, "the placement is damaged");
+                return false;
+            }
+        };
+        self.update(|view| {
+            if placement.version >= view.placement.version {
+                (view.placement, view.tag) = (Arc::new(placement), Some(object.tag));
+            }
+        });
+        let view = self.view.read();
+        if view.moving || view.draining || view.seat.is_none() {
+            self.renew_now.notify_one();
+        }
+        true
+    }
+
+    /// Reads the placement. True if the view is then at least as new as storage was at the call.
+    pub async fn refresh(&self) -> bool {
+        let known = self.view.read().tag.clone();
+        let get = || async {
+            if_found(match &known {
+                Some(tag) => self.storage.get_if_changed(placement::PATH, tag).await,
+                None => self.storage.get(placement::PATH).await.map(Some),
+            })
+        };
+        match persist(&self.env, self.config.lease, get).await {
+            Some(Some(object)) => self.adopt(object),
+            None if known.is_some() => {
+                tracing::error!(path = placement::PATH, "the placement has been deleted");
+                false
+            }
+            Some(None) | None => true,
+        }
+    }
+
+    /// Follows the placement, more closely while a move or a join waits for this node.
+    pub async fn poll(&self) {
+        loop {
+            let asked = self.env.now();
+            self.refresh().await;
+            self.env.sleep_until(asked + self.poll_period()).await;
+        }
+    }
+
+    fn poll_period(&self) -> Duration {
+        let view = self.view.read();
+        self.config.lease / if view.moving || view.seat.is_none() { 32 } else { 8 }
+    }
+}
