@@ -16,6 +16,17 @@ use crate::placement::Placement;
 /// A shorter gap between listings is never taken for an outage, however short the lease.
 const MIN_OUTAGE: Duration = Duration::from_secs(1);
 
+/// The planner and its deputies watch all the time. So when it dies, its successor has been
+/// counting from the start.
+pub(crate) const WATCHERS: usize = 3;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Duty {
+    Planner,
+    Deputy,
+    None,
+}
+
 pub(crate) struct Census {
     /// The observer's own.
     lease: Duration,
@@ -75,7 +86,7 @@ impl Census {
             let entry = self.entries.entry(id).or_default();
             let declared = seated_for.or(entry.lease.as_ref().map(Lease::duration));
             entry.duration = declared.unwrap_or(self.lease);
-            if is_new || entry.listed != listed {
+            if is_new || entry.listed != listed || listed == Some(None) {
                 (entry.listed, entry.silence) = (listed, Duration::ZERO);
                 entry.reading = Reading::Stale;
             } else {
@@ -106,17 +117,31 @@ impl Census {
         (entry.tag, entry.reading) = (object.map(|object| object.tag), Reading::Fresh);
     }
 
-    /// Whether `me` is the most senior member alive. Those with seats rank above the rest.
-    pub fn elects(&self, me: MemberId, placement: &Placement) -> bool {
-        let waiting = self.entries.keys().copied().filter(|id| id.born >= placement.admits_from);
-        let mut ranked = placement.seats.iter().map(|seat| seat.id).chain(waiting);
-        let is_gone = |entry: &Entry| entry.is_revoked() || entry.is_overdue();
-        ranked.find(|id| !self.entries.get(id).is_some_and(is_gone)) == Some(me)
+    /// The most senior member alive plans. Those with seats rank above those that wait for one.
+    pub fn duty(&self, me: MemberId, placement: &Placement) -> Duty {
+        let seated: Vec<_> = placement.seats.iter().map(|seat| seat.id).collect();
+        let waits = |id: &&MemberId| id.born >= placement.admits_from && !seated.contains(id);
+        let ranked = seated.iter().chain(self.entries.keys().filter(waits));
+        let entry = |id| self.entries.get(id);
+        let is_alive = |senior: &&Entry| !senior.is_revoked() && !senior.is_overdue();
+        let seniors = ranked.clone().take_while(|&&id| id != me);
+        // The first of those that wait watch too: all the seats may be a past cluster's.
+        let peers = seniors.clone().skip(if seated.contains(&me) { 0 } else { seated.len() });
+        let watchers = peers.filter_map(entry).filter(is_alive).filter(|peer| !peer.is_late());
+        if watchers.take(WATCHERS).count() == WATCHERS {
+            return Duty::None;
+        }
+        let mut seniors = seniors.filter_map(entry).filter(is_alive);
+        let mut others = ranked.filter(|&&id| id != me).filter_map(entry);
+        match seniors.next().is_none() || others.any(Entry::is_neglected) {
+            true => Duty::Planner,
+            false => Duty::Deputy,
+        }
     }
 }
 
 impl Entry {
-    pub fn is_revoked(&self) -> bool {
+    fn is_revoked(&self) -> bool {
         self.lease.as_ref().is_some_and(|lease| lease.revoked)
     }
 
@@ -137,7 +162,7 @@ impl Entry {
     }
 
     /// A planner that works would have dealt with it by now.
-    pub fn is_neglected(&self) -> bool {
+    fn is_neglected(&self) -> bool {
         self.silence >= self.duration * 2
     }
 }

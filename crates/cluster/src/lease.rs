@@ -62,6 +62,9 @@ pub(crate) struct Lease {
     /// The slots whose move need wait no longer for its target to warm up, in order.
     #[prost(uint32, repeated, tag = "8")]
     pub warm: Vec<u32>,
+    /// The slots whose load is new or still climbing, in order.
+    #[prost(uint32, repeated, tag = "9")]
+    pub unsteady: Vec<u32>,
 }
 
 impl Lease {

@@ -29,7 +29,8 @@ pub struct Config {
 impl Config {
     /// The defaults, for a node at `address`.
     pub fn new(address: String) -> Self {
-        Self { address, lease: Duration::from_secs(4), slots: 4096 }
+        // A multiple of n × (n - 1) up to ten nodes, so the stripe has no seam where a job wraps around.
+        Self { address, lease: Duration::from_secs(4), slots: 5040 }
     }
 }
 

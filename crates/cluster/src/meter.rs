@@ -17,6 +17,10 @@ const SMOOTHING: Duration = Duration::from_secs(10);
 /// A slot keeps its load this long with no task loaded. Otherwise a new holder would call it unused
 /// before its owners have come back, and it would be moved off the node that is warm for it.
 const LINGER: Duration = Duration::from_secs(30);
+/// A slot is steady once its load has not grown by this factor for [`STEADY_AFTER`]. Members report
+/// at different moments, so while load climbs everywhere the latest to report looks the heaviest.
+const CLIMB: f64 = 1.25;
+const STEADY_AFTER: Duration = Duration::from_secs(5);
 /// A move goes ahead after this long, warm or not.
 const WARMING_PATIENCE: Duration = Duration::from_secs(300);
 
@@ -32,6 +36,9 @@ struct Gauge {
     tenure: u64,
     load: f64,
     last_loaded: Instant,
+    last_climbed: Instant,
+    /// The lowest load since then.
+    lowest: f64,
     /// The slot's move, and when it was first seen.
     moving: Option<(Move, Instant)>,
     warm: bool,
@@ -77,14 +84,30 @@ impl Meter {
     }
 
     pub fn warm(&self) -> Vec<u32> {
-        self.gauges.iter().filter(|(_, gauge)| gauge.warm).map(|(&number, _)| number).collect()
+        self.slots(|gauge| gauge.warm)
+    }
+
+    pub fn unsteady(&self) -> Vec<u32> {
+        self.slots(|gauge| gauge.load > 0.0 && self.measured - gauge.last_climbed < STEADY_AFTER)
+    }
+
+    fn slots(&self, wanted: impl Fn(&Gauge) -> bool) -> Vec<u32> {
+        self.gauges.iter().filter(|(_, gauge)| wanted(gauge)).map(|(&number, _)| number).collect()
     }
 }
 
 impl Gauge {
     fn new(now: Instant, slot: &Slot) -> Self {
         let load = slot.load as f64;
-        Self { tenure: slot.since, load, last_loaded: now, moving: None, warm: false }
+        Self {
+            tenure: slot.since,
+            load,
+            last_loaded: now,
+            last_climbed: now,
+            lowest: load,
+            moving: None,
+            warm: false,
+        }
     }
 
     fn weigh(&mut self, now: Instant, elapsed: Duration, tasks: usize, work: f64) {
@@ -95,6 +118,10 @@ impl Gauge {
             (self.load, self.last_loaded) = (floor + rate, now);
         } else if now - self.last_loaded > LINGER {
             self.load = 0.0;
+        }
+        self.lowest = self.lowest.min(self.load);
+        if self.load > self.lowest * CLIMB {
+            (self.last_climbed, self.lowest) = (now, self.load);
         }
     }
 

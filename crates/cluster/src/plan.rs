@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::balance::{Side, balance};
+use crate::balance::{Side, Usage, balance};
 use crate::lease::{Lease, MemberId};
 use crate::placement::{Move, Phase, Placement, Seat, Slot};
 use crate::stripe::Stripe;
@@ -41,14 +41,14 @@ pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option
     };
     let leases: Vec<_> =
         present.seats.iter().map(|seat| reports.get(&seat.id).map(|report| report.lease)).collect();
-    let (mut next_slots, loads): (Vec<_>, Vec<_>) = match present.slots.is_empty() {
-        true => (0..slots as usize).map(|number| (step.deal(number, 0), 0)).unzip(),
+    let (mut next_slots, usage): (Vec<_>, Vec<_>) = match present.slots.is_empty() {
+        true => (0..slots as usize).map(|number| (step.deal(number, 0), Usage::default())).unzip(),
         false => (present.slots.iter().enumerate())
             .map(|(number, slot)| step.advance(number, slot, leases[slot.holder as usize]))
             .unzip(),
     };
     for side in [Side::Holder, Side::Standby] {
-        balance(side, &step, &mut next_slots, &loads);
+        balance(side, &step, &mut next_slots, &usage);
     }
     let departure = reports.iter().any(|(&id, report)| report.lease.revoked && !present.bars(id));
     let version = step.version;
@@ -91,13 +91,15 @@ impl Step<'_> {
         self.seats[seat as usize].draining
     }
 
-    /// The slot's next state, and its load. `lease` is its holder's.
-    fn advance(&self, number: usize, slot: &Slot, lease: Option<&Lease>) -> (Slot, u64) {
+    /// The slot's next state, and how it is used. `lease` is its holder's.
+    fn advance(&self, number: usize, slot: &Slot, lease: Option<&Lease>) -> (Slot, Usage) {
         let since = |version| lease.filter(|lease| lease.acted_on >= version);
         let measured = |lease: &Lease| lease.loads.get(&(number as u32)).copied().unwrap_or(0);
         let load = since(slot.since).map_or(slot.load, measured).min(MAX_LOAD);
         let answer = slot.moving.and_then(|moving| since(moving.since));
-        let warm = answer.is_some_and(|lease| lease.warm.binary_search(&(number as u32)).is_ok());
+        let is_among = |numbers: &[u32]| numbers.binary_search(&(number as u32)).is_ok();
+        let warm = answer.is_some_and(|lease| is_among(&lease.warm));
+        let steady = since(slot.since).is_some_and(|lease| !is_among(&lease.unsteady));
 
         let mut next = self.survive(number, slot, load);
         self.carry_on(&mut next, load, answer.is_some(), warm);
@@ -112,8 +114,12 @@ impl Step<'_> {
                 if load == 0 { self.calm || draining } else { draining && dealt.is_none() };
             self.stripe.are_apart(standby, next.holder) && !replaced
         };
-        next.standby = next.standby.filter(is_kept).or(dealt);
-        (next, load)
+        let kept = next.standby.filter(is_kept);
+        next.standby = kept.or(dealt);
+        (
+            next,
+            Usage { load, steady: steady && next.since == slot.since, new_standby: kept.is_none() },
+        )
     }
 
     /// The slot without the members that have left. Only here does a holder lose it unasked.
@@ -181,3 +187,6 @@ impl Step<'_> {
         Slot { holder, since: self.version, standby, load, moving: None }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidemark_storage::{Object, Swap, Tag};
 
-use crate::census::{Census, Entry};
+use crate::census::{Census, Duty, WATCHERS};
 use crate::format::seal;
 use crate::hedge::{if_found, persist};
 use crate::lease::{self, Lease, MemberId};
@@ -15,52 +15,52 @@ use crate::placement::{self, Placement, Seat};
 use crate::plan::{Report, plan};
 use crate::view::Shared;
 
-/// The planner and its deputies watch all the time. So when it dies, its successor has been
-/// counting from the start.
-const WATCHERS: usize = 3;
 const MAX_READS_IN_FLIGHT: usize = 512;
 const MIN_STEP_LIMIT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Planner<'a> {
     shared: &'a Shared,
     census: Census,
-    /// The first seat's lease, as last seen by a member that does not watch.
-    senior: Option<Tag>,
+    /// The first seat's lease as last seen by a member that does not watch, and how many times since.
+    senior: (Option<Tag>, u32),
 }
 
 impl<'a> Planner<'a> {
     pub fn new(shared: &'a Shared) -> Self {
-        Self { shared, census: Census::new(shared.config.lease), senior: None }
+        Self { shared, census: Census::new(shared.config.lease), senior: (None, 0) }
     }
 
     pub async fn run(mut self) {
-        let Shared { env, config, view, .. } = self.shared;
+        let Shared { env, view, .. } = self.shared;
         loop {
             self.shared.wait_for(|view| view.id.is_some()).await;
             let began = env.now();
-            let (id, seat, placement) = {
+            let (id, seat, senior) = {
                 let view = view.read();
-                (view.id, view.seat, view.placement.clone())
+                (view.id, view.seat, view.placement.seats.first().cloned())
             };
-            let watches = seat.is_none_or(|seat| (seat as usize) < WATCHERS);
-            let period = match id {
-                Some(id) if watches || self.senior_is_silent(&placement.seats[0]).await => {
-                    self.round(id).await
+            let period = match (id, seat.zip(senior)) {
+                (Some(id), Some((seat, senior))) if seat as usize >= WATCHERS => {
+                    self.stand_by(id, seat, &senior).await
                 }
-                _ => {
-                    view.write().planning = false;
-                    config.lease.max(placement.seats.first().map_or(Duration::ZERO, Seat::lease))
-                        / 2
-                }
+                (Some(id), _) => self.round(id).await,
+                (None, _) => continue,
             };
             env.sleep_until(began + period).await;
         }
     }
 
-    /// One cheap request, so that the cluster outlives all its watchers dying together.
-    async fn senior_is_silent(&mut self, senior: &Seat) -> bool {
+    /// One cheap request, so that the cluster outlives all its watchers dying together. The further
+    /// back its seat, the longer a member waits, so that only a few ever start to watch.
+    async fn stand_by(&mut self, me: MemberId, seat: u32, senior: &Seat) -> Duration {
         let tag = self.get(senior.id).await.map(|object| object.tag);
-        std::mem::replace(&mut self.senior, tag) == self.senior
+        let unchanged = if tag == self.senior.0 { self.senior.1.saturating_add(1) } else { 0 };
+        self.senior = (tag, unchanged);
+        if unchanged >= 2 * seat.ilog2() {
+            return self.round(me).await;
+        }
+        self.shared.view.write().planning = false;
+        senior.lease() / 2
     }
 
     /// Returns how long after its start the next round is due.
@@ -72,14 +72,16 @@ impl<'a> Planner<'a> {
             (view.placement.clone(), view.tag.clone())
         };
         self.census.observe(env.now(), listing, &placement, me);
-        let neglect = |(&id, entry): (_, &Entry)| entry.is_neglected() && !placement.bars(id);
-        let elected = self.census.elects(me, &placement) || self.census.entries.iter().any(neglect);
-        view.write().planning = elected;
-        self.read_leases(&placement, elected).await;
-        if !elected {
+        let duty = self.census.duty(me, &placement);
+        view.write().planning = duty == Duty::Planner;
+        if duty == Duty::None {
+            return config.lease / 4;
+        }
+        self.read_leases(&placement, duty).await;
+        if duty == Duty::Deputy {
             return config.lease / 16;
         }
-        self.revoke_overdue(&placement).await;
+        self.revoke_overdue(me, &placement).await;
         let reports = self.census.entries.iter().filter_map(|(&id, entry)| {
             Some((id, Report { lease: entry.lease.as_ref()?, late: entry.is_late() }))
         });
@@ -92,11 +94,13 @@ impl<'a> Planner<'a> {
         config.lease / if releasing { 64 } else { 16 }
     }
 
-    /// A deputy reads only what it needs to tell whether its turn has come.
-    async fn read_leases(&mut self, placement: &Placement, elected: bool) {
+    /// A deputy reads only what it needs to tell when its turn has come, and to act at once then.
+    async fn read_leases(&mut self, placement: &Placement, duty: Duty) {
         let is_senior = |id| placement.seats.iter().take(WATCHERS).any(|seat| seat.id == id);
         let wanted = self.census.entries.iter().filter(|&(&id, entry)| {
-            entry.is_stale() && (elected || entry.is_late() || is_senior(id)) && !placement.bars(id)
+            let is_news = entry.lease.is_none() || entry.is_late();
+            let matters = duty == Duty::Planner || is_news || is_senior(id);
+            entry.is_stale() && matters && !placement.bars(id)
         });
         let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
         let this = &*self;
@@ -112,10 +116,11 @@ impl<'a> Planner<'a> {
         }
     }
 
-    async fn revoke_overdue(&mut self, placement: &Placement) {
+    async fn revoke_overdue(&mut self, me: MemberId, placement: &Placement) {
         let this = &*self;
         let entries = self.census.entries.iter();
-        let overdue = entries.filter(|&(&id, entry)| entry.is_overdue() && !placement.bars(id));
+        let overdue =
+            entries.filter(|&(&id, entry)| entry.is_overdue() && id != me && !placement.bars(id));
         let revocations = overdue.map(|(&id, entry)| async move {
             tracing::warn!(member = %id, "revoking a lease that was not renewed");
             // The last loads stay in it, for the heirs.

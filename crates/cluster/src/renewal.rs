@@ -50,7 +50,8 @@ impl Life<'_> {
         }
         self.step_down();
         // This spares the planner the wait. If it loses, the lease has ended already.
-        self.write(&Lease { revoked: true, ..self.next_lease() }).await;
+        let revoked = Lease { revoked: true, ..self.next_lease() };
+        self.write(&revoked).await;
         tracing::info!(member = %self.id, "gave up the lease");
     }
 
@@ -82,6 +83,7 @@ impl Life<'_> {
             revoked: false,
             loads: self.meter.loads(),
             warm: self.meter.warm(),
+            unsteady: self.meter.unsteady(),
         }
     }
 

@@ -1,0 +1,233 @@
+//! Whole clusters under faults. Time is virtual, so the limits here do not depend on the machine.
+
+mod world;
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidemark_cluster::Role;
+use world::{Faults, World};
+
+const TAKEOVER: Duration = Duration::from_secs(6);
+const RELEASE: Duration = Duration::from_millis(1500);
+
+fn assert_stalls_within(world: &World, limit: Duration) {
+    println!("the longest stall: {:?}", world.longest_stall());
+    assert!(world.longest_stall() <= limit, "a task stalled for {:?}", world.longest_stall());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_together_share_a_new_job_evenly() {
+    for seed in 0..10 {
+        let mut world = World::new(seed);
+        world.start(4);
+        world.run(4).await;
+        world.open(40);
+        world.run(1).await;
+        assert_eq!(world.held(), [10; 4]);
+        world.assert_settled();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_death_costs_one_lease_even_if_it_is_the_planners() {
+    for seed in 0..20 {
+        let mut world = World::running(seed, 4, 24).await;
+        let victim =
+            world.nodes.iter().position(|node| node.member.status().planner == (seed < 10));
+        world.nodes.remove(victim.unwrap());
+        world.run(15).await;
+        assert_stalls_within(&world, TAKEOVER);
+        assert_eq!((world.held(), world.cold_starts()), (vec![8; 3], 0));
+        world.assert_settled();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarting_every_node_costs_one_lease() {
+    for seed in 0..10 {
+        let mut world = World::running(seed, 4, 24).await;
+        std::mem::take(&mut world.nodes).into_iter().for_each(|node| world.start_at(node.address));
+        world.run(15).await;
+        assert_stalls_within(&world, TAKEOVER + Duration::from_secs(1));
+        assert_eq!(world.held(), [6; 4]);
+        world.assert_settled();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_member_takes_over_when_all_its_seniors_die() {
+    let mut world = World::running(1, 6, 24).await;
+    let junior = world.nodes[0].member.status().members.pop().unwrap();
+    world.nodes.retain(|node| node.address == junior);
+    world.run(20).await;
+    world.assert_settled();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_revokes_nobody_and_moves_nothing() {
+    let cut = Faults { cut: true, ..Faults::default() };
+    let writes_fail = Faults { writes_fail: true, ..Faults::default() };
+    for (seed, seconds) in (0..).zip([1, 2, 3, 4, 5, 6, 9, 60]) {
+        for faults in [cut, writes_fail] {
+            let mut world = World::running(seed, 5, 10).await;
+            let members = world.members();
+            world.set_faults(faults);
+            world.run(seconds).await;
+            world.set_faults(Faults::default());
+            world.run(10).await;
+            assert_eq!(world.members(), members);
+            assert!(world.tasks.iter().all(|task| task.writers.len() == 1));
+            world.assert_settled();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_requests_that_hang_lapse_no_lease() {
+    let mut world = World::running(1, 4, 8).await;
+    world.set_faults(Faults { flaky_percent: 5, ..Faults::default() });
+    world.run(300).await;
+    assert_stalls_within(&world, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_planner_that_wakes_from_a_pause_revokes_nobody_and_joins_anew() {
+    let mut world = World::running(1, 3, 12).await;
+    let members = world.members();
+    let planner = world.nodes.iter().position(|node| node.member.status().planner).unwrap();
+    world.nodes[planner].paused.send_replace(true);
+    world.run(30).await;
+    world.nodes[planner].paused.send_replace(false);
+    world.run(30).await;
+    for (node, (before, after)) in members.iter().zip(world.members()).enumerate() {
+        assert_eq!(*before != after, node == planner);
+    }
+    assert_eq!(world.held(), [4; 3]);
+    world.assert_settled();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_lease_that_late_writes_bring_back_does_not_run() {
+    let mut world = World::running(1, 3, 12).await;
+    world.nodes[0].paused.send_replace(true);
+    world.run(1).await;
+    let path = format!("cluster/leases/{}", world.members()[0]);
+    let lease = world.store.lock().objects[&path].clone();
+    world.run(15).await;
+    assert!(!world.store.lock().objects.contains_key(&path));
+    // Only its lease is within the node's reach, so that it cannot learn the truth another way.
+    world.nodes[1..].iter().for_each(|node| _ = node.paused.send_replace(true));
+    let placement = world.store.lock().objects.remove("cluster/placement").unwrap();
+    world.store.lock().objects.insert(path, lease);
+    world.nodes[0].paused.send_replace(false);
+    world.run(3).await;
+    assert_eq!(world.held()[0], 0);
+    world.store.lock().objects.insert("cluster/placement".into(), placement);
+    world.nodes[1..].iter().for_each(|node| _ = node.paused.send_replace(false));
+    world.run(30).await;
+    world.assert_settled();
+}
+
+#[tokio::test(start_paused = true)]
+async fn joining_and_draining_warm_the_target_first_and_stall_briefly() {
+    for seed in 0..5 {
+        let mut world = World::running(seed, 2, 48).await;
+        world.start(2);
+        world.run(30).await;
+        assert!(world.held().iter().all(|held| (11..=13).contains(held)), "{:?}", world.held());
+        for _ in 0..3 {
+            let member = world.nodes[0].member.clone();
+            while member.drain().now_or_never().is_none() {
+                world.tick().await;
+                assert!(world.env.now() < tidemark_env::Instant::at(Duration::from_secs(150)));
+            }
+            assert!(world.tasks.iter().all(|task| member.role(&task.id) == Role::None));
+            world.nodes.remove(0);
+        }
+        world.run(3).await;
+        assert_stalls_within(&world, RELEASE);
+        assert_eq!(world.cold_starts(), 0);
+        world.assert_settled();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_was_drained_starts_again_without_waiting_out_a_lease() {
+    let mut world = World::running(1, 3, 12).await;
+    let drained = futures::future::join_all(world.nodes.iter().map(|node| node.member.drain()));
+    assert!(world.env.timeout(Duration::from_secs(3), drained).await.is_ok());
+    world.nodes.clear();
+    world.start(3);
+    world.run(3).await;
+    assert_eq!(world.held().iter().sum::<usize>(), 12);
+}
+
+fn strike(world: &mut World) {
+    let at = world.env.random() as usize % world.nodes.len();
+    let node = &world.nodes[at];
+    let flaky = Faults { flaky_percent: world.env.random() % 30, ..Faults::default() };
+    match world.env.random() % 11 {
+        0 if world.nodes.len() > 1 => drop(world.nodes.remove(at)),
+        1 => {
+            let address = world.nodes.remove(at).address;
+            world.start_at(address);
+        }
+        2 | 3 if world.nodes.len() < 7 => world.start(1),
+        4 => node.link.faults.lock().cut = true,
+        5 => node.link.faults.lock().writes_fail = true,
+        6 => _ = node.paused.send_replace(true),
+        7 => _ = node.member.drain().now_or_never(),
+        8 => world.set_faults(Faults { cut: true, ..flaky }),
+        9 => {
+            let path = format!("cluster/leases/{}", node.member.status().member);
+            world.store.lock().objects.remove(&path);
+        }
+        _ => heal(world, flaky),
+    }
+}
+
+fn heal(world: &World, faults: Faults) {
+    world.set_faults(faults);
+    world.nodes.iter().for_each(|node| _ = node.paused.send_replace(false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_task_ever_has_two_writers_and_the_cluster_settles_after_any_faults() {
+    for seed in 0..25 {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        (world.slots, world.drift_percent) = (16, 7);
+        world.start(4);
+        world.open(10);
+        for _ in 0..60 {
+            strike(&mut world);
+            world.run((world.env.random() % 6) as u32).await;
+        }
+        heal(&world, Faults::default());
+        world.start(1);
+        world.run(60).await;
+        let has_left = |node: &world::Node| node.member.drain().now_or_never().is_some();
+        world.nodes.retain(|node| !(node.member.status().draining && has_left(node)));
+        world.assert_settled();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thousand_nodes_make_a_few_requests_a_second_each() {
+    let mut world = World::new(1);
+    world.slots = 1024;
+    world.start(1000);
+    world.run(8).await;
+    world.assert_settled();
+    for death in [false, true] {
+        world.nodes.retain(|node| !(death && node.member.status().planner));
+        world.store.lock().requests.clear();
+        world.run(10).await;
+        let requests = world.store.lock().requests.clone();
+        println!("in 10 s: {requests:?}");
+        assert!(requests.values().sum::<u64>() <= 10 * 1000 * if death { 8 } else { 5 });
+        assert!(requests["LIST"] <= 200);
+        world.assert_settled();
+    }
+}

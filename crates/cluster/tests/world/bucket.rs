@@ -1,0 +1,128 @@
+//! Object storage that takes 20 to 200 ms a request, and fails as told.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_env::Env;
+use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
+use xxhash_rust::xxh3::xxh3_64;
+
+#[derive(Clone, Copy, Default)]
+pub struct Faults {
+    /// No request is answered.
+    pub cut: bool,
+    pub writes_fail: bool,
+    /// This many requests in a hundred hang, lose their answer, or are applied again much later.
+    pub flaky_percent: u64,
+}
+
+#[derive(Default)]
+pub struct Store {
+    pub objects: BTreeMap<String, Object>,
+    pub requests: BTreeMap<&'static str, u64>,
+}
+
+/// One node's way to the store.
+pub struct Link {
+    pub env: Env,
+    pub store: Arc<Mutex<Store>>,
+    pub faults: Mutex<Faults>,
+}
+
+impl Link {
+    async fn request<T: Send>(
+        &self,
+        kind: &'static str,
+        apply: impl Fn(&mut Store) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        *self.store.lock().requests.entry(kind).or_default() += 1;
+        let one_way = || self.env.sleep(Duration::from_millis(10 + self.env.random() % 91));
+        one_way().await;
+        let faults = *self.faults.lock();
+        let flaw = (self.env.random() % 100 < faults.flaky_percent).then(|| self.env.random() % 3);
+        if faults.cut || flaw == Some(0) {
+            std::future::pending::<()>().await;
+        }
+        if faults.writes_fail && kind == "PUT" {
+            return Err(Error::Unavailable("writes fail".into()));
+        }
+        let answer = apply(&mut self.store.lock());
+        if flaw == Some(1) {
+            let delay = self.env.sleep(Duration::from_millis(self.env.random() % 20_000));
+            let store = self.store.clone();
+            self.env.detach(async move {
+                delay.await;
+                let _ = apply(&mut store.lock());
+            });
+        }
+        one_way().await;
+        if flaw == Some(2) { Err(Error::Unavailable("the answer was lost".into())) } else { answer }
+    }
+}
+
+#[async_trait]
+impl Bucket for Link {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        let (path, unless) = (path.to_owned(), unless.cloned());
+        let get = move |store: &mut Store| match store.objects.get(&path) {
+            Some(object) if Some(&object.tag) == unless.as_ref() => Err(Error::ConditionFailed),
+            found => found.cloned().ok_or(Error::NotFound),
+        };
+        self.request("GET", get).await
+    }
+
+    async fn get_range(&self, _: &str, _: Range<u64>) -> Result<Bytes, Error> {
+        unreachable!("leases and placements are read whole")
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        let expected = match condition {
+            Condition::Is(tag) => Some(tag.clone()),
+            Condition::Absent => None,
+            Condition::None => unreachable!("leases and placements change only by swap"),
+        };
+        // As in S3, the same bytes get the same tag.
+        let tag = Tag { etag: Some(xxh3_64(&bytes).to_string()), version: None };
+        let (path, object) = (path.to_owned(), Object { bytes, tag });
+        let put = move |store: &mut Store| {
+            if store.objects.get(&path).map(|object| &object.tag) != expected.as_ref() {
+                return Err(Error::ConditionFailed);
+            }
+            store.objects.insert(path.clone(), object.clone());
+            Ok(object.tag.clone())
+        };
+        self.request("PUT", put).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        let prefix = prefix.to_owned();
+        let line = |(path, object): (&String, &Object)| Listed {
+            path: path.clone(),
+            size_bytes: object.bytes.len() as u64,
+            etag: object.tag.etag.clone(),
+        };
+        let list = move |store: &mut Store| {
+            Ok(store
+                .objects
+                .iter()
+                .filter(|(path, _)| path.starts_with(&prefix))
+                .map(line)
+                .collect())
+        };
+        self.request("LIST", list).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        let paths = paths.to_vec();
+        let delete = move |store: &mut Store| {
+            store.objects.retain(|path, _| !paths.contains(path));
+            Ok(())
+        };
+        self.request("DELETE", delete).await
+    }
+}

@@ -1,0 +1,229 @@
+//! Members on machines that pause and whose clocks drift, with a check that no task has two writers.
+
+mod bucket;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidemark_cluster::{Config, Member, Role, TaskReport, Tenant, Tenure};
+use tidemark_env::{Env, Instant, Platform, Pool};
+use tidemark_protocol::TaskId;
+use tidemark_storage::Storage;
+use tokio::sync::watch;
+
+pub use self::bucket::{Faults, Link, Store};
+
+pub const TICK: Duration = Duration::from_millis(10);
+pub const WARMING: Duration = Duration::from_secs(3);
+
+struct Machine {
+    env: Env,
+    clock_rate: f64,
+    paused: watch::Receiver<bool>,
+}
+
+impl Platform for Machine {
+    fn now(&self) -> Instant {
+        Instant::at((self.env.now() - Instant::default()).mul_f64(self.clock_rate))
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.env.sleep(duration.div_f64(self.clock_rate))
+    }
+
+    fn spawn(&self, _: Pool, mut task: BoxFuture<'static, ()>) {
+        let mut paused = self.paused.clone();
+        self.env.detach(async move {
+            while paused.wait_for(|paused| !paused).await.is_ok() {
+                tokio::select! {
+                    biased;
+                    changed = paused.changed() => if changed.is_err() { return },
+                    () = &mut task => return,
+                }
+            }
+        });
+    }
+
+    fn random(&self) -> u64 {
+        self.env.random()
+    }
+}
+
+#[derive(Default)]
+struct Reports(Mutex<Vec<TaskReport>>);
+
+impl Tenant for Reports {
+    fn report(&self) -> Vec<TaskReport> {
+        self.0.lock().clone()
+    }
+}
+
+pub struct Node {
+    pub address: String,
+    pub member: Arc<Member>,
+    pub link: Arc<Link>,
+    pub paused: watch::Sender<bool>,
+    reports: Arc<Reports>,
+}
+
+pub struct Task {
+    pub id: TaskId,
+    /// Every writer so far, in order.
+    pub writers: Vec<(String, Tenure)>,
+    pub stalled: Duration,
+    pub longest_stall: Duration,
+    /// Since when each address has been a follower or the writer.
+    warming: BTreeMap<String, Instant>,
+    pub cold_starts: usize,
+    work: u64,
+}
+
+pub struct World {
+    pub env: Env,
+    pub store: Arc<Mutex<Store>>,
+    pub nodes: Vec<Node>,
+    pub tasks: Vec<Task>,
+    pub slots: u32,
+    /// Clocks run up to this much fast or slow.
+    pub drift_percent: u64,
+    started: usize,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let (store, nodes, tasks) = Default::default();
+        let (env, slots) = (Env::seeded(seed), Config::new(String::new()).slots);
+        Self { env, store, nodes, tasks, slots, drift_percent: 0, started: 0 }
+    }
+
+    /// A cluster that has settled, and then opened its tasks.
+    pub async fn running(seed: u64, nodes: usize, tasks: u32) -> Self {
+        let mut world = Self::new(seed);
+        world.start(nodes);
+        world.run(5).await;
+        world.open(tasks);
+        world.run(5).await;
+        world
+    }
+
+    pub fn start(&mut self, nodes: usize) {
+        for _ in 0..nodes {
+            self.started += 1;
+            self.start_at(format!("node-{}", self.started));
+        }
+    }
+
+    pub fn start_at(&mut self, address: String) {
+        let paused = watch::Sender::new(false);
+        let percent = 100 - self.drift_percent + self.env.random() % 2 * 2 * self.drift_percent;
+        let (env, clock_rate) = (self.env.clone(), percent as f64 / 100.0);
+        let link = Link { env: env.clone(), store: self.store.clone(), faults: Mutex::default() };
+        let (link, reports) = (Arc::new(link), Arc::new(Reports::default()));
+        let env = Env::new(Arc::new(Machine { env, clock_rate, paused: paused.subscribe() }));
+        let storage = Storage::new(env.clone(), link.clone());
+        let config = Config { slots: self.slots, ..Config::new(address.clone()) };
+        let member = Arc::new(Member::join(env, storage, config, reports.clone()));
+        self.nodes.push(Node { address, member, link, paused, reports });
+    }
+
+    pub fn open(&mut self, tasks: u32) {
+        self.tasks.extend((0..tasks).map(|index| Task {
+            id: TaskId::new("job", index).unwrap(),
+            writers: Vec::new(),
+            stalled: Duration::ZERO,
+            longest_stall: Duration::ZERO,
+            warming: BTreeMap::new(),
+            cold_starts: 0,
+            work: 0,
+        }));
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        self.nodes.iter().for_each(|node| *node.link.faults.lock() = faults);
+    }
+
+    pub async fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds * 100 {
+            self.tick().await;
+        }
+    }
+
+    pub async fn tick(&mut self) {
+        self.env.sleep(TICK).await;
+        self.nodes.iter().for_each(|node| node.reports.0.lock().clear());
+        for task in &mut self.tasks {
+            task.tick(self.env.now(), &self.nodes);
+        }
+    }
+
+    pub fn held(&self) -> Vec<usize> {
+        let held =
+            |node: &Node| self.tasks.iter().filter(|task| task.tenure(node).is_some()).count();
+        self.nodes.iter().map(held).collect()
+    }
+
+    pub fn members(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.member.status().member).collect()
+    }
+
+    pub fn longest_stall(&self) -> Duration {
+        self.tasks.iter().map(|task| task.longest_stall).max().unwrap()
+    }
+
+    pub fn cold_starts(&self) -> usize {
+        self.tasks.iter().map(|task| task.cold_starts).sum()
+    }
+
+    /// Every node is seated, every task has a writer and a standby, and no litter is left.
+    pub fn assert_settled(&self) {
+        let statuses: Vec<_> = self.nodes.iter().map(|node| node.member.status()).collect();
+        assert!(statuses.iter().all(|status| status.members.len() == self.nodes.len()));
+        assert_eq!(statuses.iter().filter(|status| status.planner).count(), 1);
+        assert_eq!(self.held().iter().sum::<usize>(), self.tasks.len());
+        assert_eq!(self.store.lock().objects.len(), self.nodes.len() + 1);
+        let followers = self.nodes.len().min(2) - 1;
+        for task in &self.tasks {
+            assert_eq!(self.nodes[0].member.followers(&task.id).len(), followers);
+        }
+    }
+}
+
+impl Task {
+    fn tenure(&self, node: &Node) -> Option<Tenure> {
+        let Role::Holder(tenure) = node.member.role(&self.id) else { return None };
+        node.member.may_write(&self.id, tenure).then_some(tenure)
+    }
+
+    fn tick(&mut self, now: Instant, nodes: &[Node]) {
+        let writers: Vec<_> =
+            nodes.iter().filter_map(|node| Some((node, self.tenure(node)?))).collect();
+        assert!(writers.len() <= 1, "{} has two writers at {now:?}", self.id);
+        let Some(&(node, tenure)) = writers.first() else {
+            self.stalled += TICK;
+            self.longest_stall = self.longest_stall.max(self.stalled);
+            return;
+        };
+        self.stalled = Duration::ZERO;
+        let writer = (node.address.clone(), tenure);
+        let is_warm = |since: &Instant| now - *since >= WARMING;
+        if self.writers.last() != Some(&writer) {
+            assert!(!self.writers.contains(&writer), "a former writer of {} is back", self.id);
+            let cold = !self.warming.get(&node.address).is_some_and(is_warm);
+            self.cold_starts += usize::from(cold && !self.writers.is_empty());
+            self.writers.push(writer);
+            self.work = 0;
+        }
+        let followers = node.member.followers(&self.id);
+        assert!(!followers.contains(&node.address), "{} follows itself", node.address);
+        let since = |address: &String| self.warming.get(address).copied().unwrap_or(now);
+        let warm_on =
+            followers.iter().filter(|&address| is_warm(&since(address))).cloned().collect();
+        let copies = followers.iter().chain([&node.address]);
+        self.warming = copies.map(|address| (address.clone(), since(address))).collect();
+        self.work += 10;
+        node.reports.0.lock().push(TaskReport { task: self.id.clone(), work: self.work, warm_on });
+    }
+}
