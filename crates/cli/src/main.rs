@@ -1,5 +1,8 @@
 //! The one binary, `tidemark`: arguments and printing.
 
+mod bench;
+mod bench_worker;
+mod demo;
 mod dev;
 mod log;
 mod node;
@@ -23,6 +26,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a job survive a move, a dead node and a stale owner, in under a minute
+    Demo(demo::Args),
+    /// Run the payments job on a cluster of real processes, check every answer and report
+    Bench(Box<bench::Args>),
+    /// Run one worker of a benchmark that is spread over several machines
+    BenchWorker(bench_worker::Args),
     /// Run a cluster on this machine, with the stand-ins, until Ctrl-C
     Dev(dev::Args),
     /// Run a store node
@@ -46,6 +55,9 @@ fn main() -> ExitCode {
         .init();
     // Each command starts the threads that suit it.
     let result = match cli.command {
+        Command::Demo(args) => demo::run(args),
+        Command::Bench(args) => bench::run(*args),
+        Command::BenchWorker(args) => bench_worker::run(args),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
         Command::S3(args) => s3::run(args),

@@ -14,6 +14,13 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// What the caller has used.
+    pub fn of_this_process() -> Self {
+        let mut usage = Self::default();
+        usage.refresh(std::process::id());
+        usage
+    }
+
     /// Reads what is new. A dead process that is not yet reaped still shows its CPU time.
     pub(crate) fn refresh(&mut self, pid: u32) {
         let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();

@@ -1,0 +1,208 @@
+//! Checks every read against the model, and the final state against the committed log.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tidemark_client::{Changelog, Client, LogError, Offset, Range, TaskId};
+use tidemark_log::LogClient;
+use tidemark_payments::{Findings, Input, Ledger, Model, Receipt, Table, Verdict};
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::stores;
+
+const FOLLOW_EVERY: Duration = Duration::from_secs(2);
+const READ_BYTES: usize = 1 << 20;
+/// How many tasks' state is scanned at once.
+const SCANS: usize = 32;
+/// How long the last segments may take to reach their holder.
+const SCAN_WAIT: Duration = Duration::from_secs(60);
+/// Only this many wrong reads are described.
+const SHOWN: u64 = 10;
+
+/// What all the checks found.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Checked {
+    pub reads: ReadCounts,
+    pub log: Findings,
+    pub state: Findings,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ReadCounts {
+    pub checked: u64,
+    /// Their receipts came too late for the model.
+    pub unchecked: u64,
+    /// Counts once for each batch and table.
+    pub wrong: u64,
+}
+
+/// Checks receipts, from any thread.
+pub(crate) struct Models {
+    models: Vec<Mutex<Model>>,
+    counts: Mutex<ReadCounts>,
+}
+
+impl Models {
+    /// Takes a while: it goes through the whole preload.
+    pub fn new(inputs: Vec<Input>) -> Self {
+        let models = inputs.into_iter().map(|input| Mutex::new(Model::new(input))).collect();
+        Self { models, counts: Mutex::default() }
+    }
+
+    pub fn check(&self, task: u32, receipt: &Receipt) {
+        let verdict = self.models[task as usize].lock().check(receipt);
+        let reads = u64::from(receipt.payments) * Table::ALL.len() as u64;
+        let mut counts = self.counts.lock();
+        match verdict {
+            Verdict::TooLate => counts.unchecked += reads,
+            Verdict::Right => counts.checked += reads,
+            Verdict::Wrong(tables) => {
+                if counts.wrong < SHOWN {
+                    let Receipt { start, payments, .. } = receipt;
+                    tracing::error!(task, start, payments, "a wrong answer from {tables:?}");
+                }
+                counts.checked += reads;
+                counts.wrong += tables.len() as u64;
+            }
+        }
+    }
+
+    pub fn counts(&self) -> ReadCounts {
+        *self.counts.lock()
+    }
+}
+
+/// Follows every task's log from its first record, and trims what is both checked and durable.
+pub(crate) struct Followers {
+    followers: JoinSet<Result<(Findings, Findings)>>,
+    /// Each task's last committed position, once the load is over.
+    positions: watch::Sender<Option<Vec<u64>>>,
+    followed_bytes: Arc<AtomicU64>,
+}
+
+impl Followers {
+    pub fn start(client: &Client, log: &LogClient, tasks: &[TaskId], inputs: &[Input]) -> Self {
+        let (positions, followed_bytes) = (watch::Sender::default(), Arc::<AtomicU64>::default());
+        let scans = Arc::new(Semaphore::new(SCANS));
+        let mut followers = JoinSet::new();
+        for (task, input) in tasks.iter().zip(inputs) {
+            let follower = Follower {
+                client: client.clone(),
+                log: log.clone(),
+                task: task.clone(),
+                ledger: Ledger::new(input.clone()),
+                offsets: Default::default(),
+                followed_bytes: followed_bytes.clone(),
+            };
+            let stagger = FOLLOW_EVERY * task.index / tasks.len() as u32;
+            followers.spawn(follower.run(stagger, positions.subscribe(), scans.clone()));
+        }
+        Self { followers, positions, followed_bytes }
+    }
+
+    pub fn followed_bytes(&self) -> u64 {
+        self.followed_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Until the load is over, a follower ends only if it fails.
+    pub fn check_alive(&mut self) -> Result<()> {
+        self.followers.try_join_next().transpose()?.transpose().map(drop)
+    }
+
+    /// Reads the rest of the log and all of the state. Gives the findings of each.
+    pub async fn finish(mut self, positions: Vec<u64>) -> Result<(Findings, Findings)> {
+        self.positions.send_replace(Some(positions));
+        let (mut log, mut state) = Default::default();
+        while let Some(findings) = self.followers.join_next().await {
+            let findings = findings??;
+            log += findings.0;
+            state += findings.1;
+        }
+        Ok((log, state))
+    }
+}
+
+struct Follower {
+    client: Client,
+    log: LogClient,
+    task: TaskId,
+    ledger: Ledger,
+    offsets: [Offset; 3],
+    followed_bytes: Arc<AtomicU64>,
+}
+
+impl Follower {
+    async fn run(
+        mut self,
+        stagger: Duration,
+        mut positions: watch::Receiver<Option<Vec<u64>>>,
+        scans: Arc<Semaphore>,
+    ) -> Result<(Findings, Findings)> {
+        sleep(stagger).await;
+        while timeout(FOLLOW_EVERY, positions.changed()).await.is_err() {
+            for table in Table::ALL {
+                match self.catch_up(table).await {
+                    Err(LogError::Unavailable(reason)) => {
+                        tracing::warn!("the log is away: {reason}")
+                    }
+                    other => other.with_context(|| format!("cannot follow {}", self.task))?,
+                }
+                // A holder that is slow or dead only puts the trimming off.
+                drop(timeout(FOLLOW_EVERY, self.trim(table)).await);
+            }
+        }
+        let position = positions.borrow().as_ref().map(|all| all[self.task.index as usize]);
+        let position = position.context("the run was abandoned")?;
+        let _scan = scans.acquire().await?;
+        let mut state = Findings::default();
+        for table in Table::ALL {
+            let partition = stores::partition(&self.task, table);
+            self.catch_up(table).await.with_context(|| format!("cannot follow {partition}"))?;
+            state += self.audit(table).await.with_context(|| format!("cannot scan {partition}"))?;
+        }
+        let log = self.ledger.findings(position);
+        if log.wrong + log.lost + state.wrong + state.lost > 0 {
+            tracing::error!("{} is wrong. In the log: {log:?}. In the state: {state:?}", self.task);
+        }
+        Ok((log, state))
+    }
+
+    async fn catch_up(&mut self, table: Table) -> Result<(), LogError> {
+        let partition = stores::partition(&self.task, table);
+        let end = self.log.extent(&partition).await?.end;
+        let offset = &mut self.offsets[table as usize];
+        while *offset < end {
+            let segment = self.log.read(&partition, *offset, end, READ_BYTES).await?;
+            for record in segment.records.iter() {
+                self.ledger.record(table, record.key, record.value.unwrap_or_default());
+            }
+            self.followed_bytes.fetch_add(segment.records.bytes().len() as u64, Ordering::Relaxed);
+            *offset = segment.end;
+        }
+        Ok(())
+    }
+
+    async fn trim(&self, table: Table) -> Result<()> {
+        let partition = stores::partition(&self.task, table);
+        let durable = Offset(self.client.describe(&partition).await?.durable);
+        Ok(self.log.trim(&partition, durable.min(self.offsets[table as usize])).await?)
+    }
+
+    async fn audit(&self, table: Table) -> Result<Findings> {
+        let (partition, end) = (stores::partition(&self.task, table), self.offsets[table as usize]);
+        let mut rows = self.client.reader(partition, end, SCAN_WAIT).scan(Range::all()).await?;
+        let mut audit = self.ledger.audit(table);
+        while let Some(row) = rows.value.try_next().await? {
+            audit.row(&row.key, &row.value);
+        }
+        let mut findings = audit.finish();
+        findings.wrong += u64::from(rows.offset != end);
+        Ok(findings)
+    }
+}

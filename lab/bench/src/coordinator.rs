@@ -1,0 +1,296 @@
+//! A run from start to finish.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_client::{Client, Config, TaskId};
+use tidemark_log::LogClient;
+use tidemark_payments::Table;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::checker::{Checked, Followers, Models};
+use crate::crew::Crew;
+use crate::message::{Briefing, Order};
+use crate::probe::Probe;
+use crate::progress::{Narrator, Progress};
+use crate::report::{Outcome, Report};
+use crate::scenario::{Action, Event};
+use crate::site::{Place, Site};
+use crate::timeline::{Second, Timeline};
+use crate::{Scenario, stores};
+
+const POLL: Duration = Duration::from_millis(250);
+/// A phase that makes no progress for this long has failed.
+const STUCK: Duration = Duration::from_secs(180);
+
+/// Runs a scenario. Dropping the future ends every process that it started and deletes their files.
+pub async fn run(
+    scenario: &Scenario,
+    seed: u64,
+    place: &Place,
+    narrator: &(dyn Fn(Progress) + Sync),
+) -> Result<Report> {
+    scenario.check()?;
+    let step = |text| narrator(Progress::Step(text));
+    let (nodes, workers) = (scenario.nodes.count, scenario.workers.count);
+    step(match place {
+        Place::Local(_) => {
+            format!("Starting object storage, the log, {nodes} nodes and {workers} workers.")
+        }
+        Place::Existing(existing) => {
+            format!("Waiting for {workers} workers at {}.", existing.listen)
+        }
+    });
+    let mut site = Site::set_up(place, scenario).await?;
+    let report = async {
+        let mut run = Run::begin(scenario, seed, &mut site, narrator).await?;
+        let (size, tasks) = (ByteSize(scenario.state_bytes()), scenario.workload.tasks);
+        step(format!("Loading {} of state into {tasks} tasks.", size.display().si()));
+        run.preload().await?;
+        run.settle().await?;
+        let rate = scenario.workload.payments_per_s as f64 * scenario.load;
+        step(format!("Running {rate:.0} payments a second, and checking every read."));
+        run.load().await?;
+        step("Checking all state against the log.".into());
+        run.finish(seed).await
+    };
+    let report = report.await;
+    if report.is_err() {
+        // A process that has died explains more than whoever noticed.
+        sleep(POLL).await;
+        site.check_alive()?;
+    }
+    report
+}
+
+struct Run<'a> {
+    scenario: &'a Scenario,
+    site: &'a mut Site,
+    narrator: Narrator<'a>,
+    tasks: Vec<TaskId>,
+    client: Client,
+    log: LogClient,
+    probe: Probe,
+    crew: Crew<'a>,
+    models: Arc<Models>,
+    followers: Followers,
+    timeline: Timeline,
+    preload: Duration,
+}
+
+impl<'a> Run<'a> {
+    async fn begin(
+        scenario: &'a Scenario,
+        seed: u64,
+        site: &'a mut Site,
+        narrator: Narrator<'a>,
+    ) -> Result<Self> {
+        // Not the seed: a cluster that is not ours may hold what is left of a run with the same.
+        let job = format!("payments-{:08x}", fastrand::u32(..));
+        let tasks = (0..scenario.workload.tasks).map(|index| TaskId::new(&job, index));
+        let tasks: Vec<_> = tasks.collect::<Result<_, _>>()?;
+        let inputs = scenario.workload.inputs(seed);
+        let models = tokio::task::spawn_blocking({
+            let inputs = inputs.clone();
+            || Arc::new(Models::new(inputs))
+        });
+        let (client, log) = (Client::new(Config::new(&site.nodes)), LogClient::new(&site.logs));
+        let probe = Probe::new(client.clone(), site);
+        await_nodes(site, &probe).await?;
+        let workers = accept_workers(site, scenario.workers.count).await?;
+        let briefing = Briefing {
+            worker: 0,
+            job,
+            seed,
+            load: scenario.load,
+            workload: scenario.workload.clone(),
+            workers: scenario.workers.clone(),
+            flush_age: scenario.nodes.flush_age,
+            nodes: site.nodes.clone(),
+            logs: site.logs.clone(),
+        };
+        let models = models.await?;
+        let crew = Crew::brief(workers, briefing, &models, narrator).await?;
+        let followers = Followers::start(&client, &log, &tasks, &inputs);
+        let warm_up_s = scenario.warm_up.as_secs() as usize;
+        let seconds = vec![Second::default(); warm_up_s + scenario.duration.as_secs() as usize];
+        let timeline = Timeline { seconds, warm_up_s, ..Timeline::default() };
+        let preload = Duration::ZERO;
+        Ok(Self {
+            scenario,
+            site,
+            narrator,
+            tasks,
+            client,
+            log,
+            probe,
+            crew,
+            models,
+            followers,
+            timeline,
+            preload,
+        })
+    }
+
+    async fn preload(&mut self) -> Result<()> {
+        let began = Instant::now();
+        let (mut bytes, mut progressed) = (0, began);
+        while self.crew.ready_tasks() < self.tasks.len() {
+            self.attend(Instant::now() + POLL).await?;
+            if self.followers.followed_bytes() > bytes {
+                (bytes, progressed) = (self.followers.followed_bytes(), Instant::now());
+            }
+            ensure!(progressed.elapsed() < STUCK, "the preload is stuck");
+            let (ready, logged) = (self.crew.ready_tasks(), ByteSize(bytes).display().si());
+            self.status(format!("{logged} logged, {ready} of {} tasks ready", self.tasks.len()));
+        }
+        self.preload = began.elapsed();
+        Ok(())
+    }
+
+    /// Waits until no merge is left to do.
+    async fn settle(&mut self) -> Result<()> {
+        let (mut least, mut progressed) = (u64::MAX, Instant::now());
+        loop {
+            let debt = self.probe.read(self.site).await.gauges.get("merge_debt_bytes");
+            if debt == 0 {
+                return Ok(());
+            }
+            if debt < least {
+                (least, progressed) = (debt, Instant::now());
+            }
+            ensure!(progressed.elapsed() < STUCK, "compaction does not settle");
+            self.status(format!("{} left to merge", ByteSize(debt).display().si()));
+            self.attend(Instant::now() + POLL).await?;
+        }
+    }
+
+    async fn load(&mut self) -> Result<()> {
+        let mut reading = self.probe.read(self.site).await;
+        let origin = Instant::now();
+        self.crew.tell_all(Order::Start).await?;
+        let warm_up = Duration::from_secs(self.timeline.warm_up_s as u64);
+        let mut events = self.scenario.events.iter().peekable();
+        for index in 0..self.timeline.seconds.len() {
+            let end = Duration::from_secs(index as u64 + 1);
+            while let Some(event) = events.next_if(|event| warm_up + event.at < end) {
+                self.attend(origin + warm_up + event.at).await?;
+                self.timeline.events.push((origin.elapsed(), event.say.clone()));
+                self.carry_out(event).await?;
+            }
+            self.attend(origin + end).await?;
+            let second = &mut self.timeline.seconds[index];
+            second.start = std::mem::replace(&mut reading, self.probe.read(self.site).await);
+            second.end = reading.clone();
+            self.show_second(index);
+        }
+        Ok(())
+    }
+
+    async fn carry_out(&mut self, event: &Event) -> Result<()> {
+        (self.narrator)(Progress::Step(event.say.clone()));
+        match event.action {
+            Action::MoveTasks { share } => self.crew.move_tasks(share).await,
+            Action::PauseWorkers { share, duration } => {
+                self.crew.pause_workers(share, duration).await
+            }
+            Action::KillNode => {
+                let holder = self.client.locate(&self.tasks[0]).await?.holder;
+                let processes = self.site.local.as_mut().context("the nodes are not ours")?;
+                processes.kill_node(&holder).await?;
+                (self.narrator)(Progress::Outcome(format!("killed the node at {holder}")));
+                Ok(())
+            }
+        }
+    }
+
+    /// Shows the second before `index`, for which the workers have had time to report.
+    fn show_second(&self, index: usize) {
+        let Some(before) = index.checked_sub(1) else { return };
+        let (work, reads) = (&self.timeline.seconds[before].work, self.models.counts());
+        self.status(format!(
+            "{index} of {} s: {} payments/s, read p99 {:.1} ms, {} reads checked, {} wrong",
+            self.timeline.seconds.len(),
+            work.commits.count(),
+            work.reads.ms(0.99).unwrap_or_default(),
+            reads.checked,
+            reads.wrong,
+        ));
+    }
+
+    async fn finish(mut self, seed: u64) -> Result<Report> {
+        self.crew.tell_all(Order::Finish).await?;
+        let began = Instant::now();
+        let positions = loop {
+            self.attend(Instant::now() + POLL).await?;
+            let all = |last: &Second| last.workers == self.scenario.workers.count;
+            let heard = self.timeline.seconds.last().is_some_and(all) && !self.crew.any_paused();
+            match self.crew.final_positions() {
+                Some(positions) if heard => break positions,
+                _ => ensure!(began.elapsed() < STUCK, "some tasks cannot finish"),
+            }
+        };
+        let (log, state) = self.followers.finish(positions).await?;
+        self.site.check_alive()?;
+        self.crew.tell_all(Order::Exit).await?;
+        if self.site.local.is_none() {
+            delete_job(&self.client, &self.log, &self.tasks).await?;
+        }
+        Ok(Report::new(&Outcome {
+            scenario: self.scenario,
+            seed,
+            site: self.site,
+            preload: self.preload,
+            timeline: &self.timeline,
+            checked: Checked { reads: self.models.counts(), log, state },
+        }))
+    }
+
+    async fn attend(&mut self, deadline: Instant) -> Result<()> {
+        self.site.check_alive()?;
+        self.followers.check_alive()?;
+        self.crew.attend(deadline, &mut self.timeline).await
+    }
+
+    fn status(&self, text: String) {
+        (self.narrator)(Progress::Status(text));
+    }
+}
+
+/// Waits until every node knows of all, so that tasks are spread from the start.
+async fn await_nodes(site: &Site, probe: &Probe) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let statuses = probe.statuses(site).await;
+        let joined = statuses.iter().flatten().filter(|node| node.members.len() >= statuses.len());
+        if joined.count() == statuses.len() {
+            return Ok(());
+        }
+        site.check_alive()?;
+        ensure!(began.elapsed() < STUCK, "the nodes do not form one cluster");
+        sleep(POLL).await;
+    }
+}
+
+async fn accept_workers(site: &Site, count: u32) -> Result<Vec<TcpStream>> {
+    let mut workers = Vec::new();
+    while workers.len() < count as usize {
+        match timeout(POLL, site.listener.accept()).await {
+            Ok(accepted) => workers.push(accepted?.0),
+            Err(_) => site.check_alive()?,
+        }
+    }
+    Ok(workers)
+}
+
+async fn delete_job(client: &Client, log: &LogClient, tasks: &[TaskId]) -> Result<()> {
+    let partitions =
+        tasks.iter().flat_map(|id| Table::ALL.map(|table| stores::partition(id, table)));
+    let drop_store = |partition| async move { client.drop_store(&partition).await };
+    stream::iter(partitions).map(drop_store).buffer_unordered(256).try_collect::<()>().await?;
+    Ok(log.delete(&tasks[0].job).await?)
+}

@@ -1,0 +1,28 @@
+//! Runs the payments job on a cluster of real processes, checks every answer and reports.
+//!
+//! A [`Scenario`] says what happens. [`run`] is the coordinator: it sets up a site, gives orders to
+//! a crew of workers, checks what they read and wrote, and turns its timeline into a [`Report`].
+//! [`work`] is a worker. The two talk over TCP, so they may be on different machines.
+
+mod checker;
+mod coordinator;
+mod crew;
+mod latencies;
+mod link;
+mod message;
+mod pace;
+mod probe;
+mod progress;
+mod report;
+mod scenario;
+mod site;
+mod stores;
+mod timeline;
+mod worker;
+
+pub use crate::coordinator::run;
+pub use crate::progress::Progress;
+pub use crate::report::Report;
+pub use crate::scenario::Scenario;
+pub use crate::site::{Existing, Local, Place};
+pub use crate::worker::work;

@@ -1,0 +1,62 @@
+//! What the coordinator and a worker tell each other. No message names a moment by either's clock.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_payments::{Receipt, Workload};
+
+use crate::scenario::Workers;
+use crate::timeline::Work;
+
+/// All that a worker needs to know of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Briefing {
+    pub worker: u32,
+    pub job: String,
+    pub seed: u64,
+    pub load: f64,
+    pub workload: Workload,
+    pub workers: Workers,
+    pub flush_age: Duration,
+    pub nodes: Vec<String>,
+    pub logs: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Comes first, and once.
+    Brief(Box<Briefing>),
+    /// Open the task, preload it if it is new, and run it once the load has started.
+    Take(u32),
+    /// Drop the task at once.
+    Release(u32),
+    /// The load starts as this arrives.
+    Start,
+    /// Freeze for this long, with each task's last commit confirmed and its segments unsent.
+    Pause(Duration),
+    /// Take no more input, and commit.
+    Finish,
+    Exit,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// The task is preloaded, and waits for the load.
+    Ready(u32),
+    /// The task has made its first commit here.
+    Running(u32),
+    /// The task was fenced, or must be opened again. Only the coordinator knows whose it is now.
+    Dropped { task: u32, reason: String },
+    /// The task has stopped, and the log has confirmed this position.
+    Finished { task: u32, position: u64 },
+    /// What was read, by task.
+    Receipts(Vec<(u32, Receipt)>),
+    /// What was done in one second of the load.
+    Second { index: usize, work: Box<Work> },
+    /// The worker is about to freeze.
+    Paused,
+    /// It has woken, and all its tasks have been fenced. These are the answers to its segments.
+    Woke { refused: u64, applied: u64 },
+    /// The run cannot go on.
+    Failed(String),
+}

@@ -1,0 +1,58 @@
+//! Reads the nodes, the storage and the CPU clocks.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
+use tidemark_client::Client;
+use tidemark_protocol::wire::NodeStatus;
+use tokio::time::timeout;
+
+use crate::site::Site;
+use crate::timeline::{Metrics, Reading};
+
+/// A dead or stopped node must not hold up the next reading.
+const ANSWER_LIMIT: Duration = Duration::from_millis(700);
+
+pub(crate) struct Probe {
+    client: Client,
+    /// The last that each node said.
+    known: Vec<Metrics>,
+}
+
+impl Probe {
+    pub fn new(client: Client, site: &Site) -> Self {
+        Self { client, known: vec![Metrics::default(); site.nodes.len()] }
+    }
+
+    /// One for each node, if it answers.
+    pub async fn statuses(&self, site: &Site) -> Vec<Option<NodeStatus>> {
+        let ask = async |node| timeout(ANSWER_LIMIT, self.client.status(node)).await.ok()?.ok();
+        join_all(site.nodes.iter().map(|node| ask(node.as_str()))).await
+    }
+
+    pub async fn read(&mut self, site: &Site) -> Reading {
+        let mut reading = Reading {
+            stand_in_cpu_s: site.local.as_ref().map(|local| local.stand_in_cpu_s()),
+            coordinator_cpu_s: process_cpu().as_secs_f64(),
+            ..Reading::default()
+        };
+        let counts = async { site.storage.as_ref()?.counts().await.ok() };
+        let (statuses, counts) = tokio::join!(self.statuses(site), counts);
+        reading.storage = counts;
+        for (known, status) in self.known.iter_mut().zip(statuses) {
+            if let Some(status) = status {
+                *known = status.metrics.into_iter().collect();
+                reading.gauges.add(known);
+            }
+            reading.counters.add(known);
+        }
+        reading
+    }
+}
+
+/// The operating system's count for this process.
+pub(crate) fn process_cpu() -> Duration {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

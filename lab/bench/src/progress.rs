@@ -1,0 +1,12 @@
+/// What a run tells the person who watches it.
+#[derive(Clone, Debug)]
+pub enum Progress {
+    /// A phase or an event begins.
+    Step(String),
+    /// What came of the last step.
+    Outcome(String),
+    /// How things stand. It replaces the last status.
+    Status(String),
+}
+
+pub(crate) type Narrator<'a> = &'a (dyn Fn(Progress) + Sync);

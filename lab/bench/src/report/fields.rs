@@ -1,0 +1,194 @@
+//! The figures of a run. All but the checks cover only the seconds after the warm-up.
+
+use serde_json::{Map, Value};
+use tidemark_s3::Counts;
+
+use super::Outcome;
+use crate::checker::Checked;
+use crate::latencies::Latencies;
+use crate::timeline::{Reading, Second, Work};
+
+const GET_USD: f64 = 0.40 / 1e6;
+const PUT_USD: f64 = 5.0 / 1e6;
+const MONTH_S: f64 = 30.0 * 86_400.0;
+const READS_PER_PAYMENT: f64 = 3.0;
+/// Merges come in bursts, so debt is compared between stretches of this many seconds.
+const DEBT_STRETCH_S: usize = 30;
+
+/// By name. What was not measured is left out.
+#[derive(Default)]
+pub(super) struct Fields(Map<String, Value>);
+
+/// The measured seconds.
+struct Span<'a> {
+    seconds: &'a [Second],
+    len_s: f64,
+    work: Work,
+    start: &'a Reading,
+    end: &'a Reading,
+}
+
+impl Span<'_> {
+    /// How far a counter of the nodes rose.
+    fn rise(&self, name: &str) -> f64 {
+        self.end.counters.get(name).saturating_sub(self.start.counters.get(name)) as f64
+    }
+
+    fn peak(&self, of: impl Fn(&Second) -> u64) -> Option<u64> {
+        self.seconds.iter().map(of).max()
+    }
+}
+
+impl Fields {
+    pub fn measure(outcome: &Outcome<'_>) -> Self {
+        let seconds = outcome.timeline.measured();
+        let span = Span {
+            seconds,
+            len_s: seconds.len() as f64,
+            work: Work::total(seconds),
+            start: &seconds[0].start,
+            end: &seconds[seconds.len() - 1].end,
+        };
+        let mut fields = Self::default();
+        fields.set_up(outcome);
+        fields.speed(outcome, &span);
+        fields.cpu(&span);
+        fields.checks(&outcome.checked);
+        fields.trees(&outcome.checked, &span);
+        fields.storage(&span);
+        let timeline = outcome.timeline;
+        fields.set("moves", Some(timeline.moves.count()).filter(|&moves| moves > 0));
+        fields.set("move_p99_s", timeline.moves.ms(0.99).map(|ms| ms / 1000.0));
+        fields.set("stale_tried", timeline.stale.map(|(tried, _)| tried));
+        fields.set("stale_applied", timeline.stale.map(|(_, applied)| applied));
+        fields.set("reopens", timeline.reopens);
+        fields
+    }
+
+    /// Leaves out `None`, and the result of a division by zero.
+    pub fn set(&mut self, name: &str, value: impl Into<Value>) {
+        let value = value.into();
+        if !value.is_null() {
+            self.0.insert(name.into(), value);
+        }
+    }
+
+    pub fn number(&self, name: &str) -> Option<f64> {
+        self.0.get(name)?.as_f64()
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Value> {
+        self.0.get(name)
+    }
+
+    pub fn to_value(&self) -> Value {
+        Value::Object(self.0.clone())
+    }
+
+    fn set_up(&mut self, Outcome { scenario, seed, site, preload, .. }: &Outcome<'_>) {
+        self.set("scenario", scenario.name.as_str());
+        self.set("scale", scenario.scale);
+        self.set("seed", *seed);
+        self.set("tasks", scenario.workload.tasks);
+        self.set("workers", scenario.workers.count);
+        self.set("nodes", site.nodes.len());
+        self.set("seconds", scenario.duration.as_secs());
+        self.set("warm_up_s", scenario.warm_up.as_secs());
+        self.set("preload_s", preload.as_secs_f64());
+        if let Some(local) = &site.local {
+            self.set("stand_ins_on_tmpfs", local.folders.stand_ins_on_tmpfs());
+            let caches = scenario.nodes.disk_cache.map(|_| local.folders.caches_on_tmpfs());
+            self.set("disk_cache_on_tmpfs", caches);
+        }
+    }
+
+    fn speed(&mut self, Outcome { scenario, seed, .. }: &Outcome<'_>, span: &Span<'_>) {
+        let inputs = scenario.workload.inputs(*seed);
+        let nominal: u64 = inputs.iter().map(|input| input.payments_per_s()).sum();
+        let (offered, work) = (nominal as f64 * scenario.load, &span.work);
+        let committed = work.commits.count() as f64 / span.len_s;
+        self.set("offered_payments_per_s", offered);
+        self.set("payments_per_s", committed);
+        self.set("rate_held", committed / offered);
+        self.set("updates_per_s", work.updates as f64 / span.len_s);
+        self.set("aborts", work.aborts);
+        self.latencies("read", &work.reads);
+        self.latencies("node_read", &work.node_reads);
+        self.latencies("commit", &work.commits);
+        let windows = span.seconds.windows(5).filter_map(|five| Work::total(five).reads.ms(0.99));
+        self.set("worst_5s_read_p99_ms", windows.reduce(f64::max));
+        self.set("longest_pause_s", work.reads.ms(1.0).map(|ms| ms / 1000.0));
+    }
+
+    fn latencies(&mut self, kind: &str, latencies: &Latencies) {
+        for (name, quantile) in [("p50", 0.5), ("p99", 0.99), ("p999", 0.999)] {
+            self.set(&format!("{kind}_{name}_ms"), latencies.ms(quantile));
+        }
+    }
+
+    fn cpu(&mut self, span: &Span<'_>) {
+        let Span { start, end, work, len_s, .. } = span;
+        let nodes_s = span.rise("cpu_us") / 1e6;
+        let (workers_s, rig_s) = (work.cpu.as_secs_f64(), work.rig_cpu.as_secs_f64());
+        let payments = work.commits.count() as f64;
+        self.set("payments_per_core_s", payments / (nodes_s + workers_s));
+        self.set("net_payments_per_core_s", payments / (nodes_s + workers_s - rig_s));
+        self.set("node_cores", nodes_s / len_s);
+        self.set("worker_cores", workers_s / len_s);
+        self.set("rig_cores", rig_s / len_s);
+        self.set("checker_cores", (end.coordinator_cpu_s - start.coordinator_cpu_s) / len_s);
+        let stand_ins = start.stand_in_cpu_s.zip(end.stand_in_cpu_s);
+        self.set("stand_in_cores", stand_ins.map(|(start, end)| (end - start) / len_s));
+    }
+
+    fn checks(&mut self, Checked { reads, log, state }: &Checked) {
+        self.set("reads_checked", reads.checked);
+        self.set("reads_unchecked", reads.unchecked);
+        self.set("log_records_checked", log.rows);
+        self.set("rows_checked", state.rows);
+        self.set("wrong_answers", reads.wrong + log.wrong + state.wrong);
+        self.set("lost_updates", log.lost + state.lost);
+    }
+
+    fn trees(&mut self, checked: &Checked, span: &Span<'_>) {
+        let (state_bytes, row_memory) = (checked.state.bytes, span.peak(Second::row_memory_bytes));
+        self.set("state_bytes", state_bytes);
+        self.set("row_memory_bytes", row_memory);
+        self.set("state_to_memory", row_memory.map(|bytes| state_bytes as f64 / bytes as f64));
+        self.set("peak_rss_bytes", span.peak(Second::rss_bytes));
+        let gauge = |name| span.end.gauges.get(name) as f64;
+        self.set("metadata_bytes_per_row", gauge("metadata_bytes") / gauge("metadata_rows"));
+        self.set("max_runs", span.peak(|second| second.end.gauges.get("max_runs")));
+        let flushed = span.rise("flushed_bytes");
+        self.set("write_amplification", (flushed + span.rise("merged_bytes")) / flushed);
+        let least_debt = |stretch: &[Second]| {
+            stretch.iter().map(|second| second.end.gauges.get("merge_debt_bytes")).min()
+        };
+        let stretch_s = DEBT_STRETCH_S.min(span.seconds.len().div_ceil(2));
+        let first = least_debt(&span.seconds[..stretch_s]);
+        let last = least_debt(&span.seconds[span.seconds.len() - stretch_s..]);
+        self.set(
+            "debt_growth_bytes",
+            first.zip(last).map(|(first, last)| last as i64 - first as i64),
+        );
+        let reads = span.work.reads.count() as f64 * READS_PER_PAYMENT;
+        self.set("miss_gets_per_read", span.rise("miss_gets") / reads);
+    }
+
+    fn storage(&mut self, span: &Span<'_>) {
+        let Some((start, end)) = span.start.storage.zip(span.end.storage) else { return };
+        let counts = end.since(&start);
+        let cheap = gets(&counts) + counts.head.requests;
+        let dear = counts.put.requests + counts.list.requests + counts.other.requests;
+        let usd = cheap as f64 * GET_USD + dear as f64 * PUT_USD;
+        self.set("stored_bytes", counts.stored_bytes);
+        self.set("gets_per_s", gets(&counts) as f64 / span.len_s);
+        self.set("peak_gets_per_s", span.peak(|second| second.requests().map_or(0, |c| gets(&c))));
+        self.set("puts_per_s", counts.put.requests as f64 / span.len_s);
+        self.set("request_usd_per_month", usd / span.len_s * MONTH_S);
+    }
+}
+
+pub(super) fn gets(counts: &Counts) -> u64 {
+    counts.get.requests + counts.ranged_get.requests
+}

@@ -1,0 +1,125 @@
+//! What a run measured, for people and for programs.
+
+mod fields;
+mod html;
+mod series;
+mod summary;
+
+use std::time::Duration;
+
+use serde_json::Value;
+
+use self::fields::Fields;
+use self::series::Point;
+use crate::Scenario;
+use crate::checker::Checked;
+use crate::scenario::Target;
+use crate::site::Site;
+use crate::timeline::Timeline;
+
+/// All that a finished run knows.
+pub(crate) struct Outcome<'a> {
+    pub scenario: &'a Scenario,
+    pub seed: u64,
+    pub site: &'a Site,
+    pub preload: Duration,
+    pub timeline: &'a Timeline,
+    pub checked: Checked,
+}
+
+/// The result of a run. It displays as a summary.
+pub struct Report {
+    fields: Fields,
+    judgements: Vec<Judgement>,
+    /// Where the run departs from the rules, or a figure needs care.
+    notes: Vec<String>,
+    points: Vec<Point>,
+    events: Vec<(Duration, String)>,
+}
+
+struct Judgement {
+    field: String,
+    target: Target,
+    measured: Option<f64>,
+}
+
+impl Judgement {
+    fn met(&self) -> Option<bool> {
+        self.measured.map(|measured| match self.target {
+            Target::AtLeast(limit) => measured >= limit,
+            Target::AtMost(limit) => measured <= limit,
+        })
+    }
+}
+
+impl Report {
+    pub(crate) fn new(outcome: &Outcome<'_>) -> Self {
+        let mut fields = Fields::measure(outcome);
+        let judge = |(field, &target): (&String, _)| Judgement {
+            field: field.clone(),
+            target,
+            measured: fields.number(field),
+        };
+        let judgements: Vec<_> = outcome.scenario.targets.iter().map(judge).collect();
+        for (name, met) in [("targets_missed", Some(false)), ("targets_not_measured", None)] {
+            let such = judgements.iter().filter(|judgement| judgement.met() == met);
+            fields.set(name, such.map(|judgement| judgement.field.clone()).collect::<Value>());
+        }
+        let notes = notes(outcome, &fields);
+        fields.set("notes", notes.clone());
+        let points = outcome.timeline.seconds.iter().enumerate().map(Point::new).collect();
+        Self { fields, judgements, notes, points, events: outcome.timeline.events.clone() }
+    }
+
+    /// Whether no answer was wrong, no update was lost and no stale segment was applied.
+    pub fn is_correct(&self) -> bool {
+        let faults = ["wrong_answers", "lost_updates", "stale_applied"];
+        faults.iter().all(|name| self.fields.number(name).unwrap_or(0.0) == 0.0)
+    }
+
+    /// One flat object.
+    pub fn json(&self) -> String {
+        format!("{:#}\n", self.fields.to_value())
+    }
+
+    /// One JSON object on a line for each second, with every metric of the nodes and the clients.
+    pub fn series(&self) -> String {
+        self.points.iter().map(|point| format!("{}\n", serde_json::json!(point))).collect()
+    }
+}
+
+fn notes(outcome: &Outcome<'_>, fields: &Fields) -> Vec<String> {
+    let Outcome { scenario, site, checked, timeline, .. } = outcome;
+    let mut notes = vec![
+        "A payment's three reads share one round trip, so each kind has the same latency.".into(),
+    ];
+    let folders = site.local.as_ref().map(|local| &local.folders);
+    if folders.is_some_and(|folders| folders.caches_on_tmpfs()) {
+        notes.push(match scenario.scale < 1.0 {
+            true => {
+                "The disk caches were on tmpfs, which the rules allow only at full scale.".into()
+            }
+            false => {
+                "The disk caches were on tmpfs: give the rate on a real disk beside this.".into()
+            }
+        });
+    }
+    if folders.is_none() {
+        notes
+            .push("The run did not start the cluster, so it cannot vouch for its settings.".into());
+    }
+    if let Some(ratio) = fields.number("state_to_memory").filter(|&ratio| ratio < 8.0) {
+        notes.push(format!("State was only {ratio:.1} times the memory that held rows, not 8."));
+    }
+    let third = f64::from(scenario.workload.tasks) / 3.0;
+    if third < scenario.workload.busiest {
+        notes.push(format!("The busiest task had only {:.1} times the mean load.", third.max(1.0)));
+    }
+    if checked.reads.unchecked > 0 {
+        notes.push(format!("{} reads came too late to be checked.", checked.reads.unchecked));
+    }
+    if timeline.reopens > 0 {
+        notes.push(format!("{} times a task failed and was opened again.", timeline.reopens));
+    }
+    notes
+}

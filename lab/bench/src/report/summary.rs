@@ -1,0 +1,134 @@
+//! The report as text.
+
+use std::fmt;
+
+use bytesize::ByteSize;
+
+use super::{Judgement, Report};
+use crate::scenario::Target;
+
+/// A label, and a sentence with the names of fields in braces. It is left out if one is missing.
+type Line = (&'static str, &'static str);
+
+const BRIEF: [Line; 5] = [
+    (
+        "committed",
+        "{payments_per_s} payments/s of {offered_payments_per_s} offered; {updates_per_s} updates/s",
+    ),
+    (
+        "reads",
+        "p50 {read_p50_ms} ms, p99 {read_p99_ms} ms, p99.9 {read_p999_ms} ms; the longest wait {longest_pause_s} s",
+    ),
+    ("moves", "{moves}, p99 {move_p99_s} s"),
+    ("stale", "{stale_tried} segments sent by stale owners, {stale_applied} applied"),
+    (
+        "checked",
+        "{reads_checked} reads, {log_records_checked} log records, {rows_checked} rows: {wrong_answers} wrong, {lost_updates} lost",
+    ),
+];
+
+const DETAIL: [Line; 7] = [
+    ("commits", "p50 {commit_p50_ms} ms, p99 {commit_p99_ms} ms from when due; {aborts} aborts"),
+    (
+        "per core",
+        "{payments_per_core_s} payments a core-second; {net_payments_per_core_s} without input and receipts",
+    ),
+    ("cores", "nodes {node_cores}, workers {worker_cores} (input and receipts {rig_cores})"),
+    ("apart", "checker {checker_cores} cores, stand-ins {stand_in_cores}"),
+    ("sizes", "state {state_bytes}, rows in memory {row_memory_bytes}, resident {peak_rss_bytes}"),
+    (
+        "trees",
+        "at most {max_runs} runs, write amplification {write_amplification}, metadata {metadata_bytes_per_row} bytes a row",
+    ),
+    (
+        "storage",
+        "{stored_bytes}, {gets_per_s} GET/s (peak {peak_gets_per_s}), {puts_per_s} PUT/s, ${request_usd_per_month} a month",
+    ),
+];
+
+const TITLE: &str = "{scenario} at scale {scale}, seed {seed}: \
+    {tasks} tasks, {workers} workers, {nodes} nodes, {seconds} s";
+
+impl Report {
+    /// The few lines that say whether all went well.
+    pub fn brief(&self) -> String {
+        self.lines(&BRIEF)
+    }
+
+    pub(super) fn title(&self) -> String {
+        self.fill(TITLE).expect("every report has these fields")
+    }
+
+    fn lines(&self, lines: &[Line]) -> String {
+        let line = |(label, text): &Line| Some(format!("  {label:<10} {}\n", self.fill(text)?));
+        lines.iter().filter_map(line).collect()
+    }
+
+    fn fill(&self, template: &str) -> Option<String> {
+        let mut parts = template.split(['{', '}']);
+        let mut text = parts.next()?.to_owned();
+        while let Some((name, after)) = parts.next().zip(parts.next()) {
+            let value = self.fields.get(name)?;
+            text += &match (value.as_str(), value.as_f64()) {
+                (Some(word), _) => word.to_owned(),
+                (_, Some(number)) if name != "seed" => show(name, number),
+                _ => value.to_string(),
+            };
+            text += after;
+        }
+        Some(text)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}\n{}{}", self.title(), self.brief(), self.lines(&DETAIL))?;
+        if !self.judgements.is_empty() {
+            writeln!(f, "targets")?;
+        }
+        self.judgements.iter().try_for_each(|judgement| writeln!(f, "  {judgement}"))?;
+        writeln!(f, "notes")?;
+        self.notes.iter().try_for_each(|note| writeln!(f, "  {note}"))
+    }
+}
+
+impl fmt::Display for Judgement {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = match self.met() {
+            Some(true) => "met",
+            Some(false) => "MISSED",
+            None => "unknown",
+        };
+        let target = match self.target {
+            Target::AtLeast(limit) => format!("at least {}", show(&self.field, limit)),
+            Target::AtMost(limit) => format!("at most {}", show(&self.field, limit)),
+        };
+        let measured = self.measured.map_or("not measured".into(), |one| show(&self.field, one));
+        write!(f, "{verdict:<10} {:<20} {measured:>12}   {target}", self.field)
+    }
+}
+
+/// A field's value: a size with its unit, and any other number with three digits or more.
+fn show(name: &str, number: f64) -> String {
+    if name.ends_with("_bytes") && number >= 0.0 {
+        return ByteSize(number as u64).display().si().to_string();
+    }
+    significant(number)
+}
+
+pub(super) fn significant(number: f64) -> String {
+    let decimals = (2.0 - number.abs().log10().floor()).clamp(0.0, 9.0) as usize;
+    let text = format!("{number:.decimals$}");
+    if decimals == 0 { text } else { text.trim_end_matches('0').trim_end_matches('.').into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_keep_three_digits_and_no_trailing_zeros() {
+        let shown = [0.0, 0.000_123_4, 0.05, 8.0, 9.996, 10.04, 250.0, 505_100.4].map(significant);
+        assert_eq!(shown, ["0", "0.000123", "0.05", "8", "10", "10", "250", "505100"]);
+    }
+}

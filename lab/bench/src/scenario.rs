@@ -1,0 +1,211 @@
+//! What a run does, as data.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use tidemark_payments::Workload;
+use tidemark_s3::Latency;
+
+const BUILT_IN: [(&str, &str); 2] = [
+    ("peak", include_str!("../scenarios/peak.toml")),
+    ("demo", include_str!("../scenarios/demo.toml")),
+];
+
+/// A load, a cluster, what happens to them, and what counts as good.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub(crate) name: String,
+    /// How long the job runs before it is measured.
+    #[serde(with = "humantime_serde")]
+    pub warm_up: Duration,
+    /// How long it is measured.
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+    /// Seconds of stream time that are offered in one second.
+    pub(crate) load: f64,
+    pub(crate) workload: Workload,
+    pub(crate) workers: Workers,
+    pub(crate) nodes: Nodes,
+    pub(crate) storage: Storage,
+    #[serde(default)]
+    pub(crate) events: Vec<Event>,
+    /// By the name of a field of the report.
+    #[serde(default)]
+    pub(crate) targets: BTreeMap<String, Target>,
+    #[serde(skip, default = "full_scale")]
+    pub(crate) scale: f64,
+}
+
+fn full_scale() -> f64 {
+    1.0
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Workers {
+    pub count: u32,
+    /// All tasks of a worker poll their input together, this often.
+    #[serde(with = "humantime_serde")]
+    pub tick: Duration,
+    #[serde(with = "humantime_serde")]
+    pub commit_every: Duration,
+    pub abort_share: f64,
+    /// Of all workers together.
+    pub cache: ByteSize,
+    /// The most for each task.
+    pub tail: ByteSize,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Nodes {
+    pub count: u32,
+    /// Of all nodes together.
+    pub memory: ByteSize,
+    /// Of all nodes together.
+    pub disk_cache: Option<ByteSize>,
+    pub standby: String,
+    #[serde(with = "humantime_serde")]
+    pub flush_age: Duration,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Storage {
+    pub latency: Latency,
+    /// In one second, for each request.
+    pub bandwidth: ByteSize,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Event {
+    /// From the end of the warm-up.
+    #[serde(with = "humantime_serde")]
+    pub at: Duration,
+    /// What the user is told.
+    pub say: String,
+    #[serde(rename = "do")]
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub(crate) enum Action {
+    /// Gives this share of the tasks, the busiest first, to other workers.
+    MoveTasks { share: f64 },
+    /// Freezes this share of the workers between a commit and its segments, and moves their tasks.
+    PauseWorkers {
+        share: f64,
+        #[serde(rename = "for", with = "humantime_serde")]
+        duration: Duration,
+    },
+    /// Kills the node that holds the busiest task.
+    KillNode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Target {
+    AtLeast(f64),
+    AtMost(f64),
+}
+
+impl Scenario {
+    /// The built-in scenario of this name, or else the one in the file at this path.
+    pub fn find(name: &str) -> Result<Self> {
+        let text = match BUILT_IN.iter().find(|built_in| built_in.0 == name) {
+            Some((_, text)) => (*text).to_owned(),
+            None => std::fs::read_to_string(name).with_context(|| {
+                let names = BUILT_IN.map(|(name, _)| name).join(", ");
+                format!("{name} is neither a built-in scenario ({names}) nor a readable file")
+            })?,
+        };
+        let scenario: Self = toml::from_str(&text).with_context(|| format!("in {name}"))?;
+        scenario.check().with_context(|| format!("in {name}"))?;
+        Ok(scenario)
+    }
+
+    /// Multiplies tasks, workers, nodes, data, memory and rate. A task stays the same size.
+    pub fn scaled(mut self, scale: f64) -> Result<Self> {
+        ensure!(scale > 0.0 && scale <= 1000.0, "the scale must be above 0 and at most 1000");
+        let times = |number: u64| ((number as f64 * scale).round() as u64).max(1);
+        // Two are the fewest among which anything can move or stand by.
+        let count = |count: u32| (times(count.into()) as u32).max(count.min(2));
+        let Self { workload, workers, nodes, .. } = &mut self;
+        workload.tasks = count(workload.tasks);
+        workload.cards = times(workload.cards);
+        workload.payments_per_s = times(workload.payments_per_s);
+        workers.count = count(workers.count);
+        workers.cache.0 = times(workers.cache.0);
+        nodes.count = count(nodes.count);
+        nodes.memory.0 = times(nodes.memory.0);
+        nodes.disk_cache = nodes.disk_cache.map(|size| ByteSize(times(size.0)));
+        self.scale *= scale;
+        Ok(self)
+    }
+
+    /// Offers this many payments a second. Stream time speeds up or slows down to match, so the
+    /// state stays the same size.
+    pub fn offer(&mut self, payments_per_s: u64) {
+        self.load = payments_per_s as f64 / self.workload.payments_per_s as f64;
+    }
+
+    /// The keys and values of all rows that are live at one time, roughly.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        let Workload { cards, payments_per_s, retention, .. } = self.workload;
+        cards * 350 + payments_per_s * retention.as_secs() * 250
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        self.workload.check().map_err(|rule| anyhow!(rule))?;
+        let Self { workers, nodes, .. } = self;
+        ensure!(self.load > 0.0 && self.load <= 1e6, "the load must be above 0 and at most 1e6");
+        let times = [self.warm_up, self.duration, workers.commit_every, nodes.flush_age];
+        ensure!(times.iter().all(|time| time.as_secs() <= 86_400), "no time may be over a day");
+        ensure!(self.duration.as_secs() >= 1, "the duration must be a second or more");
+        ensure!((1..=10_000).contains(&workers.count), "there must be 1 to 10,000 workers");
+        ensure!((1..=10_000).contains(&nodes.count), "there must be 1 to 10,000 nodes");
+        ensure!(
+            (Duration::from_millis(1)..=workers.commit_every).contains(&workers.tick),
+            "the tick must be from 1ms up to commit_every"
+        );
+        ensure!((0.0..=1.0).contains(&workers.abort_share), "abort_share must be 0 to 1");
+        ensure!(self.events.is_sorted_by_key(|event| event.at), "events must be in order of time");
+        for Event { at, action, .. } in &self.events {
+            ensure!(*at < self.duration, "the event at {at:?} comes after the end");
+            if let Action::MoveTasks { share } | Action::PauseWorkers { share, .. } = action {
+                ensure!(*share > 0.0 && *share <= 1.0, "a share must be above 0 and at most 1");
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_built_in_scenario_is_sound_at_any_scale() {
+        for (name, _) in BUILT_IN {
+            for scale in [1e-6, 0.05, 1.0, 10.0] {
+                let scenario = Scenario::find(name).unwrap().scaled(scale).unwrap();
+                scenario.check().unwrap();
+                assert_eq!(scenario.name, name);
+            }
+        }
+    }
+
+    #[test]
+    fn scaling_keeps_the_ratio_of_state_to_memory() {
+        let small = Scenario::find("peak").unwrap().scaled(0.05).unwrap();
+        assert_eq!((small.workload.tasks, small.workers.count, small.nodes.count), (30, 8, 2));
+        assert_eq!(small.state_bytes() / 100_000_000, 16);
+        assert_eq!(small.nodes.memory.0 * 20, Scenario::find("peak").unwrap().nodes.memory.0);
+    }
+}

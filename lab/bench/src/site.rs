@@ -1,0 +1,249 @@
+//! Where a run takes place: processes that it starts here, or ones that are running already.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use futures::future::try_join_all;
+use tempfile::TempDir;
+use tidemark_harness::{Cluster, ClusterSpec, Process};
+use tidemark_s3::Control;
+use tokio::net::TcpListener;
+
+use crate::Scenario;
+use crate::scenario::Action;
+
+const TMPFS: &str = "/dev/shm";
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+/// A node needs this much whatever the scale.
+const LEAST_NODE_MEMORY: ByteSize = ByteSize::mib(64);
+/// One process of each stand-in is started for this much load.
+const PAYMENTS_PER_S_PER_STAND_IN: f64 = 130_000.0;
+
+/// Who starts the processes.
+#[derive(Clone, Debug)]
+pub enum Place {
+    /// The run does, on this machine.
+    Local(Local),
+    /// Someone else does.
+    Existing(Existing),
+}
+
+/// How to start everything on this machine.
+#[derive(Clone, Debug)]
+pub struct Local {
+    /// The `tidemark` binary.
+    pub binary: PathBuf,
+    /// A folder on a real disk. The run makes one of its own in it.
+    pub dir: PathBuf,
+    /// Puts the nodes' disk caches in memory.
+    pub cache_on_tmpfs: bool,
+    /// Where to copy the processes' logs at the end.
+    pub keep_logs: Option<PathBuf>,
+}
+
+/// A cluster that is running already.
+#[derive(Clone, Debug)]
+pub struct Existing {
+    /// Where to wait for the workers.
+    pub listen: SocketAddr,
+    /// All nodes.
+    pub nodes: Vec<String>,
+    /// The log's processes, in order.
+    pub logs: Vec<String>,
+    /// The S3 stand-ins, if that is the storage.
+    pub s3: Vec<SocketAddr>,
+}
+
+pub(crate) struct Site {
+    pub listener: TcpListener,
+    pub nodes: Vec<String>,
+    pub logs: Vec<String>,
+    pub storage: Option<Control>,
+    pub local: Option<Processes>,
+}
+
+/// Dropping it ends the processes and deletes their files.
+pub(crate) struct Processes {
+    cluster: Cluster,
+    workers: Vec<Process>,
+    killed: Vec<SocketAddr>,
+    // Last, so that nothing is still writing when they go.
+    pub folders: Folders,
+}
+
+pub(crate) struct Folders {
+    stand_ins: TempDir,
+    caches: TempDir,
+    keep_logs: Option<PathBuf>,
+}
+
+impl Site {
+    pub async fn set_up(place: &Place, scenario: &Scenario) -> Result<Self> {
+        match place {
+            Place::Local(local) => {
+                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+                let processes = Processes::start(local, scenario, listener.local_addr()?).await?;
+                let cluster = &processes.cluster;
+                let text = |all: Vec<SocketAddr>| all.iter().map(ToString::to_string).collect();
+                Ok(Self {
+                    listener,
+                    nodes: text(cluster.node_addresses()),
+                    logs: text(cluster.log_addresses()),
+                    storage: Some(cluster.control()),
+                    local: Some(processes),
+                })
+            }
+            Place::Existing(Existing { listen, nodes, logs, s3 }) => {
+                let kills = scenario.events.iter().any(|event| event.action == Action::KillNode);
+                ensure!(!kills, "this scenario kills a node, so it must start the nodes itself");
+                let listener = TcpListener::bind(listen).await;
+                Ok(Self {
+                    listener: listener.with_context(|| format!("cannot listen on {listen}"))?,
+                    nodes: nodes.clone(),
+                    logs: logs.clone(),
+                    storage: (!s3.is_empty()).then(|| Control::new(s3.iter().copied())),
+                    local: None,
+                })
+            }
+        }
+    }
+
+    /// Fails if a process has ended that nobody killed.
+    pub fn check_alive(&self) -> Result<()> {
+        let Some(Processes { cluster, workers, killed, .. }) = &self.local else { return Ok(()) };
+        let spared = cluster.nodes.iter().filter(|node| !killed.contains(&node.address()));
+        for process in spared.chain(&cluster.logs).chain(&cluster.s3).chain(workers) {
+            if let Some(status) = process.exit_status() {
+                bail!("{} ended ({status}). Its log:\n{}", process.spec().name, process.log_end());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Processes {
+    async fn start(local: &Local, scenario: &Scenario, coordinator: SocketAddr) -> Result<Self> {
+        let folders = Folders::make(local, scenario)?;
+        let rate = scenario.workload.payments_per_s as f64 * scenario.load.max(1.0);
+        let stand_ins = (rate / PAYMENTS_PER_S_PER_STAND_IN).ceil().min(32.0) as usize;
+        let storage = &scenario.storage;
+        let spec = ClusterSpec {
+            s3_count: stand_ins,
+            log_count: stand_ins,
+            node_count: 0,
+            s3_args: vec![
+                format!("--latency={}", storage.latency),
+                format!("--bandwidth={}", storage.bandwidth.0),
+            ],
+            ..ClusterSpec::new(&local.binary, folders.stand_ins.path())
+        };
+        let mut cluster = Cluster::start(spec).await?;
+        let nodes = (0..scenario.nodes.count as usize).map(|index| {
+            let mut node = cluster.spec.node(index, &cluster.storage_url());
+            node.args.extend(node_args(scenario, &folders.caches.path().join(&node.name)));
+            Process::start(node)
+        });
+        cluster.nodes = try_join_all(nodes).await?;
+        let workers = (0..scenario.workers.count).map(|index| {
+            let args = ["bench-worker", &coordinator.to_string()];
+            Process::start(cluster.spec.process(&format!("worker-{index}"), args))
+        });
+        let workers = try_join_all(workers).await?;
+        Ok(Self { cluster, workers, killed: Vec::new(), folders })
+    }
+
+    pub async fn kill_node(&mut self, address: &str) -> Result<()> {
+        let node = self.cluster.nodes.iter().find(|node| node.address().to_string() == address);
+        let node = node.with_context(|| format!("there is no node at {address:?} to kill"))?;
+        self.killed.push(node.address());
+        node.kill().await;
+        Ok(())
+    }
+
+    pub fn stand_in_cpu_s(&self) -> f64 {
+        let stand_ins = self.cluster.s3.iter().chain(&self.cluster.logs);
+        stand_ins.map(|process| process.usage().cpu_seconds).sum()
+    }
+}
+
+fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
+    let nodes = &scenario.nodes;
+    let share = |size: ByteSize| size.0 / u64::from(nodes.count);
+    let mut args = vec![
+        format!("--memory={}", share(nodes.memory).max(LEAST_NODE_MEMORY.0)),
+        format!("--flush-age={}", humantime::format_duration(nodes.flush_age)),
+        format!("--standby={}", nodes.standby),
+    ];
+    if let Some(size) = nodes.disk_cache {
+        args.push(format!("--cache-dir={}", cache_dir.display()));
+        args.push(format!("--cache-size={}", share(size)));
+    }
+    args
+}
+
+impl Folders {
+    /// The stand-ins go on tmpfs if it has room. Fails if something fits nowhere.
+    fn make(local: &Local, scenario: &Scenario) -> Result<Self> {
+        let (disk, tmpfs) = (local.dir.as_path(), Path::new(TMPFS));
+        // Files that merges have replaced and the untrimmed log come on top of the state.
+        let stand_in_bytes = scenario.state_bytes() * 3 / 2 + ByteSize::mib(256).0;
+        let cache_bytes = scenario.nodes.disk_cache.map_or(0, |size| size.0);
+        let caches = if local.cache_on_tmpfs { tmpfs } else { disk };
+        let caches_in = |parent| if parent == caches { cache_bytes } else { 0 };
+        let fits = check_room(tmpfs, stand_in_bytes + caches_in(tmpfs)).is_ok();
+        let stand_ins = if fits { tmpfs } else { disk };
+        check_room(stand_ins, stand_in_bytes + caches_in(stand_ins))?;
+        check_room(caches, cache_bytes)?;
+        let make = |parent: &Path| {
+            let made = TempDir::with_prefix_in("tidemark-bench-", parent);
+            made.with_context(|| format!("cannot make a folder in {}", parent.display()))
+        };
+        let keep_logs = local.keep_logs.clone();
+        Ok(Self { stand_ins: make(stand_ins)?, caches: make(caches)?, keep_logs })
+    }
+
+    pub fn stand_ins_on_tmpfs(&self) -> bool {
+        is_tmpfs(self.stand_ins.path())
+    }
+
+    pub fn caches_on_tmpfs(&self) -> bool {
+        is_tmpfs(self.caches.path())
+    }
+
+    fn copy_logs(&self, to: &Path) -> std::io::Result<()> {
+        std::fs::create_dir_all(to)?;
+        for entry in std::fs::read_dir(self.stand_ins.path())? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                std::fs::copy(entry.path(), to.join(entry.file_name()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Folders {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.keep_logs.as_deref().map(|to| self.copy_logs(to)) {
+            tracing::warn!("cannot keep the logs: {error}");
+        }
+    }
+}
+
+fn check_room(dir: &Path, bytes: u64) -> Result<()> {
+    let space =
+        rustix::fs::statvfs(dir).with_context(|| format!("cannot use {}", dir.display()))?;
+    let (needed, free) = (ByteSize(bytes), ByteSize(space.f_bavail * space.f_frsize));
+    ensure!(
+        needed <= free,
+        "the run needs {needed} in {}, which has {free} free: lower the scale",
+        dir.display()
+    );
+    Ok(())
+}
+
+fn is_tmpfs(dir: &Path) -> bool {
+    rustix::fs::statfs(dir).is_ok_and(|system| system.f_type as u64 == TMPFS_MAGIC)
+}

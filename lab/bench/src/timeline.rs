@@ -1,0 +1,143 @@
+//! What happened in each second of the load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_s3::Counts;
+
+use crate::latencies::Latencies;
+
+/// Counters and gauges by name, over several processes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Metrics(pub BTreeMap<String, u64>);
+
+impl Metrics {
+    pub fn get(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
+    /// Takes in another process's: the higher of two maxima, and the sum of anything else.
+    pub fn add(&mut self, other: &Self) {
+        for (name, &value) in &other.0 {
+            let total = self.0.entry(name.clone()).or_default();
+            *total = if name.contains("max") { value.max(*total) } else { *total + value };
+        }
+    }
+}
+
+impl<N: Into<String>> FromIterator<(N, u64)> for Metrics {
+    fn from_iter<I: IntoIterator<Item = (N, u64)>>(metrics: I) -> Self {
+        Self(metrics.into_iter().map(|(name, value)| (name.into(), value)).collect())
+    }
+}
+
+/// What one or more workers did in some time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Work {
+    /// For each payment, from when it was due until its three reads were first answered.
+    pub reads: Latencies,
+    /// The same, for those that had to wait for a node.
+    pub node_reads: Latencies,
+    /// For each payment, from when it was due until its commit was confirmed.
+    pub commits: Latencies,
+    /// Committed.
+    pub updates: u64,
+    pub aborts: u64,
+    /// All that the processes used.
+    pub cpu: Duration,
+    /// The part of it that went into making input and receipts.
+    pub rig_cpu: Duration,
+    /// At the end.
+    pub rss_bytes: u64,
+    /// At the end.
+    pub client: Metrics,
+}
+
+impl Work {
+    /// Takes in the counts and the times of `other`, but not how things stood at its end.
+    pub fn add(&mut self, other: &Self) {
+        self.reads.add(&other.reads);
+        self.node_reads.add(&other.node_reads);
+        self.commits.add(&other.commits);
+        self.updates += other.updates;
+        self.aborts += other.aborts;
+        self.cpu += other.cpu;
+        self.rig_cpu += other.rig_cpu;
+    }
+
+    pub fn total(seconds: &[Second]) -> Self {
+        let mut total = Self::default();
+        seconds.iter().for_each(|second| total.add(&second.work));
+        total
+    }
+}
+
+/// How all but the workers stood at one moment. Counters run from each process's start.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Reading {
+    /// The last that each node said, dead ones too.
+    pub counters: Metrics,
+    /// Only from the nodes that answered.
+    pub gauges: Metrics,
+    /// Unknown if the storage is not the stand-in.
+    pub storage: Option<Counts>,
+    /// Unknown if they are on other machines.
+    pub stand_in_cpu_s: Option<f64>,
+    pub coordinator_cpu_s: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Second {
+    pub work: Work,
+    /// How many workers `work` covers so far.
+    pub workers: u32,
+    pub start: Reading,
+    pub end: Reading,
+}
+
+impl Second {
+    pub fn add_worker(&mut self, work: &Work) {
+        self.workers += 1;
+        self.work.add(work);
+        self.work.rss_bytes += work.rss_bytes;
+        self.work.client.add(&work.client);
+    }
+
+    /// The memory that held rows.
+    pub fn row_memory_bytes(&self) -> u64 {
+        let in_nodes = ["cache_bytes", "unflushed_bytes"].map(|name| self.end.gauges.get(name));
+        let in_workers = ["cache_bytes", "tail_bytes"].map(|name| self.work.client.get(name));
+        in_nodes.iter().chain(&in_workers).sum()
+    }
+
+    pub fn rss_bytes(&self) -> u64 {
+        self.work.rss_bytes + self.end.gauges.get("rss_bytes")
+    }
+
+    /// The requests to object storage.
+    pub fn requests(&self) -> Option<Counts> {
+        Some(self.end.storage?.since(&self.start.storage?))
+    }
+}
+
+/// The whole load, warm-up included.
+#[derive(Debug, Default)]
+pub(crate) struct Timeline {
+    pub seconds: Vec<Second>,
+    pub warm_up_s: usize,
+    /// When each event began, and what the user was told.
+    pub events: Vec<(Duration, String)>,
+    /// For each move, from the order until the first commit.
+    pub moves: Latencies,
+    /// Segments of stale owners that a node answered, and how many of them it applied.
+    pub stale: Option<(u64, u64)>,
+    /// Tasks that had to be opened again, though nobody had moved them.
+    pub reopens: u64,
+}
+
+impl Timeline {
+    pub fn measured(&self) -> &[Second] {
+        &self.seconds[self.warm_up_s..]
+    }
+}

@@ -1,0 +1,103 @@
+//! Catches tasks at the worst moment for a pause: the log has confirmed a commit, and its segments
+//! have not left.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tidemark_client::{Changelog, Extent, LogError, Ownership, Producer};
+use tidemark_log::LogClient;
+use tidemark_protocol::{Name, Offset, PartitionId, Records, Segment, TaskId};
+use tokio::sync::watch;
+
+/// A task that is idle or blocked may not come to the gate at all.
+const GATHERING_LIMIT: Duration = Duration::from_secs(1);
+
+/// By task, where each store's unsent segment ends.
+type Caught = BTreeMap<u32, Vec<Offset>>;
+
+/// While it is closed, it holds back the log's confirmations.
+#[derive(Default)]
+pub(super) struct Gate(watch::Sender<Option<Caught>>);
+
+impl Gate {
+    /// Returns once this many tasks are caught.
+    pub async fn close(&self, tasks: usize) {
+        self.0.send_replace(Some(Caught::new()));
+        let mut caught = self.0.subscribe();
+        let all_caught = caught.wait_for(|caught| caught.as_ref().map(Caught::len) >= Some(tasks));
+        drop(tokio::time::timeout(GATHERING_LIMIT, all_caught).await);
+    }
+
+    pub fn open(&self) -> Caught {
+        self.0.send_replace(None).unwrap_or_default()
+    }
+
+    async fn pass(&self, task: u32, ends: &[Offset]) {
+        let catch = |caught: &mut Caught| caught.insert(task, ends.to_vec());
+        if self.0.send_if_modified(|caught| caught.as_mut().map(catch).is_some()) {
+            drop(self.0.subscribe().wait_for(Option::is_none).await);
+        }
+    }
+}
+
+/// The log, with every confirmation passing a [`Gate`].
+pub(super) struct GatedLog {
+    pub log: LogClient,
+    pub gate: Arc<Gate>,
+}
+
+struct GatedProducer {
+    task: u32,
+    producer: Box<dyn Producer>,
+    gate: Arc<Gate>,
+}
+
+#[async_trait]
+impl Changelog for GatedLog {
+    async fn fence(&self, task: &TaskId, stores: &[Name]) -> Result<Ownership, LogError> {
+        let ownership = self.log.fence(task, stores).await?;
+        let producer = GatedProducer {
+            task: task.index,
+            producer: ownership.producer,
+            gate: self.gate.clone(),
+        };
+        Ok(Ownership { producer: Box::new(producer), ..ownership })
+    }
+
+    async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError> {
+        self.log.extent(partition).await
+    }
+
+    async fn read(
+        &self,
+        partition: &PartitionId,
+        from: Offset,
+        until: Offset,
+        max_bytes: usize,
+    ) -> Result<Segment, LogError> {
+        self.log.read(partition, from, until, max_bytes).await
+    }
+}
+
+#[async_trait]
+impl Producer for GatedProducer {
+    async fn send(&mut self, store: usize, records: Records) -> Result<(), LogError> {
+        self.producer.send(store, records).await
+    }
+
+    async fn commit(&mut self, position: u64) -> Result<Vec<Offset>, LogError> {
+        let ends = self.producer.commit(position).await?;
+        self.gate.pass(self.task, &ends).await;
+        Ok(ends)
+    }
+
+    async fn abort(&mut self) -> Result<Vec<Offset>, LogError> {
+        self.producer.abort().await
+    }
+
+    async fn confirm(&mut self) -> Result<(), LogError> {
+        self.producer.confirm().await
+    }
+}

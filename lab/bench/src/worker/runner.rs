@@ -1,0 +1,199 @@
+//! One task under load: poll, read, process, commit.
+
+use std::future::poll_fn;
+use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tidemark_payments::{Input, Job, Payment, Receipt, State};
+use tokio::task::{JoinHandle, spawn_local, yield_now};
+use tokio::time::timeout;
+
+use super::desk::Desk;
+use crate::message::News;
+use crate::pace::{Beat, Pace};
+
+const MAX_BATCH: u64 = 512;
+/// A read that takes this long is taken to wait for object storage, and later input is prefetched.
+const STALL: Duration = Duration::from_millis(15);
+const MAX_PREFETCH: u64 = 2 * MAX_BATCH;
+/// Making input or a receipt takes far less than this for each payment, unless the thread lost its
+/// core on the way. Such a span is not counted as the rig's, so the deduction errs low.
+const RIG_LIMIT: Duration = Duration::from_micros(10);
+
+pub(super) struct Runner<'a, S: State> {
+    desk: Rc<Desk>,
+    task: u32,
+    input: &'a Input,
+    state: &'a mut S,
+    job: Job,
+    pace: Pace,
+    random: fastrand::Rng,
+    batch: Vec<Payment>,
+    /// The positions that the open transaction has processed.
+    open: Range<u64>,
+    open_updates: u64,
+    /// Payments below this have had their first answer. A rerun is not timed as a read again.
+    answered: u64,
+    prefetched: u64,
+    confirming: Option<JoinHandle<Result<(), S::Error>>>,
+}
+
+impl<'a, S: State<Error: 'static>> Runner<'a, S> {
+    pub fn new(desk: Rc<Desk>, task: u32, input: &'a Input, state: &'a mut S, from: u64) -> Self {
+        Self {
+            task,
+            input,
+            state,
+            job: Job::new(input.clone()),
+            pace: Pace::new(input, desk.briefing.load),
+            random: fastrand::Rng::with_seed(desk.briefing.seed ^ (u64::from(task) << 32) ^ from),
+            batch: Vec::new(),
+            open: from..from,
+            open_updates: 0,
+            answered: from,
+            prefetched: from,
+            confirming: None,
+            desk,
+        }
+    }
+
+    /// Runs until the worker finishes. Gives the position that is then committed.
+    pub async fn run(mut self) -> Result<u64, S::Error> {
+        let briefing = &self.desk.briefing;
+        let ticks = self.desk.beat(briefing.workers.tick);
+        let commits =
+            Beat::staggered(briefing.workers.commit_every, self.task, briefing.workload.tasks);
+        let mut commit_at = commits.after(self.desk.now());
+        while !self.desk.finishing.get() {
+            let now = self.desk.now();
+            let due = self.pace.due_by(now);
+            self.process(due).await?;
+            if now >= commit_at {
+                self.end_transaction().await?;
+                commit_at = commits.after(now);
+            }
+            if self.open.end < due {
+                yield_now().await;
+            } else {
+                self.desk.sleep_until(ticks.after(now)).await;
+            }
+        }
+        self.commit().await?;
+        self.confirmed().await?;
+        Ok(self.open.end)
+    }
+
+    /// Processes one batch of the payments below `due`.
+    async fn process(&mut self, due: u64) -> Result<(), S::Error> {
+        let positions = self.open.end..due.min(self.open.end + MAX_BATCH);
+        if positions.is_empty() {
+            return Ok(());
+        }
+        let began = Instant::now();
+        self.batch.clear();
+        self.batch.extend(positions.clone().map(|position| self.input.payment(position)));
+        self.charge_rig(began);
+
+        let (answers, reached_node) = self.read().await?;
+        self.time_reads(positions.end, reached_node);
+
+        let began = Instant::now();
+        let receipt = Receipt::new(&self.batch, &answers);
+        self.charge_rig(began);
+        self.desk.file(self.task, receipt).await;
+
+        self.open_updates += self.job.process(self.state, &self.batch, &answers)?;
+        self.open.end = positions.end;
+        Ok(())
+    }
+
+    /// Reads the batch, and says whether that took a node.
+    async fn read(&mut self) -> Result<(S::Answers, bool), S::Error> {
+        let mut waited = self.open.end < self.prefetched;
+        loop {
+            {
+                let mut read = pin!(self.state.read(&self.batch));
+                let watched = poll_fn(|context| {
+                    let poll = read.as_mut().poll(context);
+                    waited |= poll.is_pending();
+                    poll
+                });
+                if let Ok(answers) = timeout(STALL, watched).await {
+                    return Ok((answers?, waited));
+                }
+            }
+            // The batch is prefetched too, so that the next try waits for it and does not ask again.
+            let end = self.pace.due_by(self.desk.now()).min(self.open.end + MAX_PREFETCH);
+            let ahead = self.prefetched.max(self.open.end)..end;
+            let payments: Vec<_> = ahead.map(|position| self.input.payment(position)).collect();
+            self.state.prefetch(&payments);
+            self.prefetched = self.prefetched.max(end);
+        }
+    }
+
+    fn time_reads(&mut self, end: u64, reached_node: bool) {
+        let (now, mut work) = (self.desk.now(), self.desk.work.borrow_mut());
+        for position in self.answered..end {
+            let latency = now.saturating_sub(self.pace.due_at(position));
+            work.reads.record(latency);
+            if reached_node {
+                work.node_reads.record(latency);
+            }
+        }
+        self.answered = self.answered.max(end);
+    }
+
+    fn charge_rig(&self, began: Instant) {
+        let took = began.elapsed();
+        if took <= RIG_LIMIT * self.batch.len() as u32 {
+            self.desk.work.borrow_mut().rig_cpu += took;
+        }
+    }
+
+    async fn end_transaction(&mut self) -> Result<(), S::Error> {
+        if !self.open.is_empty() && self.random.f64() < self.desk.briefing.workers.abort_share {
+            self.state.abort().await?;
+            self.desk.work.borrow_mut().aborts += 1;
+            let end = std::mem::replace(&mut self.open.end, self.open.start);
+            self.open_updates = 0;
+            while self.open.end < end {
+                self.process(end).await?;
+            }
+        }
+        self.commit().await
+    }
+
+    async fn commit(&mut self) -> Result<(), S::Error> {
+        if self.open.is_empty() {
+            return Ok(());
+        }
+        let first = self.confirming.is_none();
+        self.confirmed().await?;
+        let commit = self.state.commit(self.open.end).await?;
+        let (positions, updates) = (self.open.clone(), std::mem::take(&mut self.open_updates));
+        self.open.start = self.open.end;
+        let (desk, pace, task) = (self.desk.clone(), self.pace, self.task);
+        self.confirming = Some(spawn_local(async move {
+            commit.await?;
+            let now = desk.now();
+            desk.work.borrow_mut().updates += updates;
+            for position in positions {
+                desk.work.borrow_mut().commits.record(now.saturating_sub(pace.due_at(position)));
+            }
+            if first {
+                desk.send(News::Running(task)).await;
+            }
+            Ok(())
+        }));
+        Ok(())
+    }
+
+    async fn confirmed(&mut self) -> Result<(), S::Error> {
+        match self.confirming.take() {
+            Some(confirming) => confirming.await.expect("nothing aborts it"),
+            None => Ok(()),
+        }
+    }
+}
