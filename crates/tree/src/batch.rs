@@ -1,0 +1,132 @@
+//! Records that are applied but in no manifest yet.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use tidemark_protocol::{Generation, Records, Timestamp};
+
+use crate::forest::Charge;
+use crate::format::{Entry, key};
+use crate::version::Run;
+
+/// A segment's records, applied but not yet in a manifest. Cheap to make and to clone.
+#[derive(Clone)]
+pub struct Batch(pub(crate) Arc<Contents>);
+
+pub(crate) enum Contents {
+    Held(Held),
+    Spilled {
+        /// Oldest first.
+        runs: Vec<Arc<Run>>,
+        /// Later holders take the files for orphans.
+        generation: Generation,
+        size_bytes: u64,
+    },
+}
+
+impl Batch {
+    /// The size of its records.
+    pub fn size_bytes(&self) -> u64 {
+        match &*self.0 {
+            Contents::Held(held) => held.bytes().len() as u64,
+            Contents::Spilled { size_bytes, .. } => *size_bytes,
+        }
+    }
+}
+
+/// Records in memory, in log order. Only an outside reader makes it sort them.
+pub(crate) struct Held {
+    records: Records,
+    before: Timestamp,
+    charge: Charge,
+    sorted: OnceLock<(Box<[Slot]>, Charge)>,
+}
+
+/// A key's last record.
+#[derive(Clone, Copy)]
+pub(crate) struct Slot {
+    position: usize,
+    written: Timestamp,
+}
+
+impl Held {
+    pub fn new(records: Records, before: Timestamp, charge: Charge) -> Self {
+        Self { records, before, charge, sorted: OnceLock::new() }
+    }
+
+    /// What its keys and values are slices of.
+    pub fn bytes(&self) -> &Bytes {
+        self.records.bytes()
+    }
+
+    pub fn records(&self) -> usize {
+        self.records.len()
+    }
+
+    /// In log order, each with its position.
+    pub fn entries(&self) -> impl Iterator<Item = (usize, Entry<'_>)> {
+        let mut written = self.before;
+        self.records.positioned().map(move |(position, record)| {
+            written = written.max(record.timestamp);
+            (position, Entry { key: record.key, value: record.value, written })
+        })
+    }
+
+    pub fn entry(&self, slot: Slot) -> Entry<'_> {
+        let record = self.records.at(slot.position);
+        Entry { key: record.key, value: record.value, written: slot.written }
+    }
+
+    /// In key order.
+    pub fn slots(&self) -> &[Slot] {
+        let sort = || {
+            let (positions, entries): (Vec<_>, Vec<_>) = self.entries().unzip();
+            let slot =
+                |index: usize| Slot { position: positions[index], written: entries[index].written };
+            let slots: Box<[Slot]> = latest_by_key(&entries).map(slot).collect();
+            let charge = self.charge.more(size_of_val(&*slots) as u64);
+            (slots, charge)
+        };
+        &self.sorted.get_or_init(sort).0
+    }
+
+    /// How many of its keys are lower.
+    pub fn slots_below(&self, key: &[u8]) -> usize {
+        self.slots().partition_point(|&slot| self.entry(slot).key < key)
+    }
+
+    pub fn find(&self, key: &[u8]) -> Option<Entry<'_>> {
+        let slot = self.slots().get(self.slots_below(key))?;
+        Some(self.entry(*slot)).filter(|entry| entry.key == key)
+    }
+}
+
+/// The index of each key's last entry, in key order.
+pub(crate) fn latest_by_key(entries: &[Entry<'_>]) -> impl Iterator<Item = usize> + use<> {
+    /// Stands for every length that is more than a lead holds.
+    const LONG: u32 = 17;
+    assert!(u32::try_from(entries.len()).is_ok(), "too many records in one flush");
+    // Keys that all start alike would tie in their leads.
+    let first = entries.first().map_or(&[][..], |entry| entry.key);
+    let common =
+        entries.iter().fold(first, |common, entry| &common[..key::shared_bytes(common, entry.key)]);
+    let item = |(index, entry): (u32, &Entry<'_>)| {
+        let rest = &entry.key[common.len()..];
+        let lead = key::lead(rest);
+        (((lead >> 64) as u64, lead as u64, (rest.len() as u32).min(LONG)), index)
+    };
+    let mut items: Vec<_> = (0..).zip(entries).map(item).collect();
+    items.sort_unstable_by_key(|&(short, _)| short);
+    let key_of = |index: u32| entries[index as usize].key;
+    for tied in items.chunk_by_mut(|a, b| a.0 == b.0).filter(|tied| tied[0].0.2 == LONG) {
+        tied.sort_unstable_by_key(|&(_, index)| key_of(index));
+    }
+    items.dedup_by(|next, kept| {
+        let same = next.0 == kept.0 && (kept.0.2 < LONG || key_of(next.1) == key_of(kept.1));
+        if same {
+            kept.1 = kept.1.max(next.1);
+        }
+        same
+    });
+    items.into_iter().map(|(_, index)| index as usize)
+}

@@ -1,0 +1,42 @@
+use std::time::Duration;
+
+/// How a node's trees behave.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// One budget for all trees: unflushed batches, metadata, merge buffers and the cache.
+    pub memory_bytes: u64,
+    /// A file is closed once it is this large.
+    pub file_bytes: usize,
+    /// A block is closed once it is this large, before compression.
+    pub block_bytes: usize,
+    /// How long a dead file stays, for the sake of copies that still read it.
+    pub delete_grace: Duration,
+    /// The most GETs a second for files.
+    pub gets_per_s: u32,
+    /// What a standby loads before it switches to a manifest.
+    pub warmth: Warmth,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 1 << 30,
+            file_bytes: 32 << 20,
+            block_bytes: 4 << 10,
+            delete_grace: Duration::from_secs(10),
+            gets_per_s: 1000,
+            warmth: Warmth::Everything,
+        }
+    }
+}
+
+/// What a standby keeps loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Warmth {
+    /// Nothing but the manifest.
+    None,
+    /// Indexes, filters and the hot set.
+    HotSet,
+    /// Also every file, as far as the disk cache has room.
+    Everything,
+}

@@ -1,0 +1,38 @@
+/// Why a tree could not do what it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Object storage did not answer. Try again.
+    #[error("{0}")]
+    Unavailable(String),
+    /// An object that the newest manifest needs is damaged or missing.
+    #[error("object {object} is damaged: {problem}")]
+    Damaged {
+        /// Its path.
+        object: String,
+        /// What is wrong with it.
+        problem: String,
+    },
+    /// The snapshot is old, and its files have been deleted. The tree has loaded a newer one.
+    #[error("the snapshot is too old")]
+    Outdated,
+    /// Another holder has claimed the tree, or the permit has ended. Drop the writer.
+    #[error("another holder has claimed the partition")]
+    Superseded,
+}
+
+/// What is wrong with some bytes. It never quotes them.
+pub(crate) type Problem = &'static str;
+
+impl Error {
+    pub(crate) fn damaged(object: &str, problem: Problem) -> Self {
+        Self::Damaged { object: object.into(), problem: problem.into() }
+    }
+
+    /// For a request about an object that has to exist.
+    pub(crate) fn from_storage(object: &str, error: tidemark_storage::Error) -> Self {
+        match error {
+            tidemark_storage::Error::NotFound => Self::damaged(object, "it is missing"),
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}

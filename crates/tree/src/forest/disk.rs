@@ -1,0 +1,20 @@
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Whole files on a local disk. It may forget or damage anything, and never makes a caller wait
+/// for room.
+#[async_trait]
+pub trait FileCache: Send + Sync + 'static {
+    /// Part of a file, if it is cached. The caller checks the bytes.
+    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes>;
+    /// Offers a file, evicting colder ones if need be. Returns once it is readable or declined.
+    async fn insert(&self, path: &str, bytes: Bytes);
+    /// Whether the file is cached.
+    fn contains(&self, path: &str) -> bool;
+    /// How much more fits without evicting anything.
+    fn free_bytes(&self) -> u64;
+    /// Forgets a file that is dead or damaged.
+    fn remove(&self, path: &str);
+}

@@ -1,0 +1,94 @@
+//! Bounds on bulk work, by the memory that it takes.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use tidemark_env::{Env, Instant};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+
+use crate::Config;
+
+/// Even the smallest job counts as this large, which bounds their number.
+const UNIT_BYTES: u64 = 64 << 10;
+/// Each lane takes merges this many times as large as the one before.
+const LANE_RATIO: u64 = 8;
+/// Makes up for timers that fire late.
+const PACE_SLACK: Duration = Duration::from_millis(20);
+
+/// Admits jobs in turn while their memory fits. One that is too large runs alone.
+pub struct Lane {
+    room: Arc<Semaphore>,
+    units: u32,
+}
+
+impl Lane {
+    pub fn new(bytes: u64) -> Self {
+        let units = (bytes / UNIT_BYTES).clamp(1, 1 << 24) as u32;
+        Self { room: Arc::new(Semaphore::new(units as usize)), units }
+    }
+
+    pub async fn enter(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let entered = self.room.clone().acquire_many_owned(self.units_for(bytes));
+        entered.await.expect("a lane is never closed")
+    }
+
+    fn units_for(&self, bytes: u64) -> u32 {
+        bytes.div_ceil(UNIT_BYTES).clamp(1, self.units.into()) as u32
+    }
+}
+
+/// A node's merges. Each size has a lane of its own, so a small merge never waits for a large one.
+pub struct MergeQueue {
+    env: Env,
+    lanes: [Lane; 4],
+    file_bytes: u64,
+    bytes_per_s: watch::Sender<Option<u64>>,
+    /// When the bytes written so far are paid for, plus [`PACE_SLACK`].
+    paid: Mutex<Instant>,
+    /// The input of the merges that are waiting or running.
+    pub debt_bytes: AtomicU64,
+}
+
+impl MergeQueue {
+    pub fn new(env: Env, config: &Config) -> Self {
+        Self {
+            env,
+            lanes: [8, 16, 32, 32].map(|part| Lane::new(config.memory_bytes / part)),
+            file_bytes: config.file_bytes as u64,
+            bytes_per_s: watch::Sender::new(None),
+            paid: Mutex::default(),
+            debt_bytes: AtomicU64::default(),
+        }
+    }
+
+    pub async fn enter(&self, input_bytes: u64, buffer_bytes: u64) -> OwnedSemaphorePermit {
+        let files = input_bytes / self.file_bytes.max(1);
+        let lane = files.checked_ilog(LANE_RATIO).map_or(0, |size| size as usize + 1);
+        self.lanes[lane.min(self.lanes.len() - 1)].enter(buffer_bytes).await
+    }
+
+    pub fn limit(&self, bytes_per_s: Option<u64>) {
+        self.bytes_per_s.send_replace(bytes_per_s);
+    }
+
+    /// Waits until the limit, if there is one, allows for `bytes` more.
+    pub async fn pace(&self, bytes: u64) {
+        if bytes == 0 || self.bytes_per_s.borrow().is_none() {
+            return;
+        }
+        let mut paid = self.paid.lock().await;
+        let mut limit = self.bytes_per_s.subscribe();
+        loop {
+            let Some(bytes_per_s) = *limit.borrow_and_update() else { return };
+            let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
+            let now = self.env.now();
+            let due = now.max(*paid) + cost;
+            let wait = due - (now + PACE_SLACK);
+            if wait.is_zero() || self.env.timeout(wait, limit.changed()).await.is_err() {
+                *paid = due;
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The one memory budget. The block cache has whatever the other purposes leave.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+
+use crate::format::Block;
+
+const UNFLUSHED_SHARE: f64 = 0.375;
+const METADATA_SHARE: f64 = 0.5;
+/// The cache is resized in steps of this part of the budget, and never shrinks below one.
+const STEPS: u64 = 32;
+const SHARD_BYTES: u64 = 16 << 20;
+/// What the cache and the allocator add to a block.
+const BLOCK_OVERHEAD_BYTES: u64 = 128;
+
+/// What memory is held for, beside the block cache.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Unflushed,
+    Metadata,
+    /// Files on their way to or from object storage.
+    Buffers,
+}
+
+/// A file's serial number, and a block's number in it.
+type BlockKey = (u64, u32);
+
+#[derive(Clone)]
+pub struct BySize;
+
+impl Weighter<BlockKey, Block> for BySize {
+    fn weight(&self, _: &BlockKey, block: &Block) -> u64 {
+        block.bytes().len() as u64 + BLOCK_OVERHEAD_BYTES
+    }
+}
+
+pub struct Memory {
+    pub blocks: Cache<BlockKey, Block, BySize, FixedState>,
+    budget_bytes: u64,
+    held_bytes: [AtomicU64; 3],
+    cache_bytes: AtomicU64,
+    resizing: Mutex<()>,
+    serials: AtomicU64,
+}
+
+impl Memory {
+    pub fn new(budget_bytes: u64) -> Self {
+        let budget_bytes = budget_bytes.max(STEPS);
+        let options = OptionsBuilder::new()
+            .shards((budget_bytes / SHARD_BYTES).clamp(1, 256) as usize)
+            .estimated_items_capacity((budget_bytes >> 13).max(64) as usize)
+            .weight_capacity(budget_bytes)
+            .build()
+            .expect("the cache's options are complete");
+        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
+        Self {
+            blocks: Cache::with_options(options, BySize, hasher, lifecycle),
+            budget_bytes,
+            held_bytes: Default::default(),
+            cache_bytes: budget_bytes.into(),
+            resizing: Mutex::default(),
+            serials: AtomicU64::default(),
+        }
+    }
+
+    /// A number that nothing else on this node has.
+    pub fn serial(&self) -> u64 {
+        self.serials.fetch_add(1, Relaxed)
+    }
+
+    /// Counts `bytes` against the budget until the result is dropped.
+    pub fn charge(self: &Arc<Self>, purpose: Purpose, bytes: u64) -> Charge {
+        self.held_bytes[purpose as usize].fetch_add(bytes, Relaxed);
+        self.resize_cache();
+        Charge { memory: self.clone(), purpose, bytes }
+    }
+
+    pub fn held_bytes(&self, purpose: Purpose) -> u64 {
+        self.held_bytes[purpose as usize].load(Relaxed)
+    }
+
+    pub fn unflushed_share(&self) -> f64 {
+        self.held_bytes(Purpose::Unflushed) as f64 / (self.budget_bytes as f64 * UNFLUSHED_SHARE)
+    }
+
+    /// Memory held by metadata, as a share of what the budget allows it.
+    pub fn metadata_share(&self) -> f64 {
+        self.held_bytes(Purpose::Metadata) as f64 / (self.budget_bytes as f64 * METADATA_SHARE)
+    }
+
+    fn resize_cache(&self) {
+        let held_bytes: u64 = self.held_bytes.iter().map(|bytes| bytes.load(Relaxed)).sum();
+        let step_bytes = self.budget_bytes / STEPS;
+        let left_bytes = self.budget_bytes.saturating_sub(held_bytes).max(2 * step_bytes);
+        let fitting = left_bytes - 2 * step_bytes..=left_bytes;
+        if !fitting.contains(&self.cache_bytes.load(Relaxed))
+            && let Some(_resizing) = self.resizing.try_lock()
+        {
+            self.cache_bytes.store(left_bytes - step_bytes, Relaxed);
+            self.blocks.set_capacity(left_bytes - step_bytes);
+        }
+    }
+}
+
+/// Memory that counts against the budget.
+pub struct Charge {
+    memory: Arc<Memory>,
+    purpose: Purpose,
+    bytes: u64,
+}
+
+impl Charge {
+    /// Another charge for the same purpose.
+    pub fn more(&self, bytes: u64) -> Self {
+        self.memory.charge(self.purpose, bytes)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.memory.held_bytes[self.purpose as usize].fetch_sub(self.bytes, Relaxed);
+        self.memory.resize_cache();
+    }
+}

@@ -1,0 +1,76 @@
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{Purpose, Shared};
+
+const STRIPES: usize = 32;
+
+#[derive(Clone, Copy)]
+pub enum Counter {
+    FlushedBytes,
+    MergedBytes,
+    CacheHits,
+    CacheMisses,
+    DiskHits,
+    DamagedDiskReads,
+    /// GETs that a read waited for.
+    MissGets,
+    BackgroundGets,
+    MetadataEvictions,
+    FailedMerges,
+}
+
+/// In the order of [`Counter`].
+const NAMES: [&str; 10] = [
+    "flushed_bytes",
+    "merged_bytes",
+    "cache_hits",
+    "cache_misses",
+    "disk_hits",
+    "damaged_disk_reads",
+    "miss_gets",
+    "background_gets",
+    "metadata_evictions",
+    "failed_merges",
+];
+
+/// Striped, so that cores that read different trees seldom write the same cache line.
+#[derive(Default)]
+pub struct Counters([Stripe; STRIPES]);
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Stripe([AtomicU64; NAMES.len()]);
+
+impl Counters {
+    pub fn add(&self, stripe: u64, counter: Counter, amount: u64) {
+        self.0[stripe as usize % STRIPES].0[counter as usize].fetch_add(amount, Relaxed);
+    }
+
+    pub fn total(&self, counter: Counter) -> u64 {
+        self.sum(counter as usize)
+    }
+
+    fn sum(&self, counter: usize) -> u64 {
+        self.0.iter().map(|stripe| stripe.0[counter].load(Relaxed)).sum()
+    }
+}
+
+/// Rows and stored bytes are those of every copy, standbys included.
+pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
+    let versions: Vec<_> = forest.trees.all().iter().filter_map(|tree| tree.version()).collect();
+    let runs = || versions.iter().flat_map(|version| &version.runs);
+    let max_runs = versions.iter().map(|version| version.runs.len()).max().unwrap_or(0);
+    let gauges = [
+        ("max_runs", max_runs as u64),
+        ("rows", runs().map(|run| run.shape.rows).sum()),
+        ("stored_bytes", runs().map(|run| run.shape.bytes).sum()),
+        ("merge_debt_bytes", forest.merges.debt_bytes.load(Relaxed)),
+        ("metadata_bytes", forest.memory.held_bytes(Purpose::Metadata)),
+        ("unflushed_bytes", forest.memory.held_bytes(Purpose::Unflushed)),
+        ("buffer_bytes", forest.memory.held_bytes(Purpose::Buffers)),
+        ("cache_bytes", forest.memory.blocks.weight()),
+    ];
+    let counters = (0..).zip(NAMES).map(|(counter, name)| (name, forest.counters.sum(counter)));
+    gauges.into_iter().chain(counters).collect()
+}

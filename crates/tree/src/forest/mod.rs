@@ -1,0 +1,98 @@
+//! What all trees of a node share.
+
+mod disk;
+mod gets;
+mod lanes;
+mod memory;
+mod metrics;
+mod reaper;
+mod registry;
+
+use std::sync::Arc;
+
+use tidemark_env::Env;
+use tidemark_protocol::PartitionId;
+use tidemark_storage::Storage;
+
+pub use self::disk::FileCache;
+use self::gets::GetBudget;
+pub(crate) use self::lanes::{Lane, MergeQueue};
+use self::memory::Memory;
+pub(crate) use self::memory::{Charge, Purpose};
+pub(crate) use self::metrics::Counter;
+use self::metrics::Counters;
+use self::reaper::Reaper;
+use self::registry::Registry;
+use crate::file::File;
+use crate::format::FileId;
+use crate::home::Home;
+use crate::tree::Local;
+use crate::warmer::WarmingLanes;
+use crate::{Config, Tree};
+
+/// What all trees of a node share: storage, caches, budgets and the merge queue.
+#[derive(Clone)]
+pub struct Forest(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub env: Env,
+    pub storage: Storage,
+    pub disk: Option<Arc<dyn FileCache>>,
+    pub config: Config,
+    pub memory: Arc<Memory>,
+    pub gets: GetBudget,
+    pub merges: MergeQueue,
+    pub warming: WarmingLanes,
+    pub reaper: Reaper,
+    pub counters: Counters,
+    /// One [`File`] stands for each object, however many manifests and trees name it. The number is
+    /// the hash of the partition.
+    pub files: Registry<(u64, FileId), File>,
+    pub trees: Registry<u64, Local>,
+}
+
+impl Forest {
+    /// Makes no request.
+    pub fn new(
+        env: Env,
+        storage: Storage,
+        disk: Option<Arc<dyn FileCache>>,
+        config: Config,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            memory: Arc::new(Memory::new(config.memory_bytes)),
+            gets: GetBudget::new(env.clone(), config.gets_per_s),
+            merges: MergeQueue::new(env.clone(), &config),
+            warming: WarmingLanes::new(&config),
+            reaper: Reaper::new(env.clone(), storage.clone(), config.delete_grace),
+            counters: Counters::default(),
+            files: Registry::default(),
+            trees: Registry::default(),
+            env,
+            storage,
+            disk,
+            config,
+        }))
+    }
+
+    /// A new copy of a partition, with nothing loaded. Makes no request.
+    pub fn tree(&self, partition: PartitionId) -> Tree {
+        Tree::new(Arc::new(Home::new(self.0.clone(), partition)))
+    }
+
+    /// Memory held by all live [`Batch`](crate::Batch)es, as a share of what the budget allows
+    /// them. May pass 1.
+    pub fn unflushed_share(&self) -> f64 {
+        self.0.memory.unflushed_share()
+    }
+
+    /// Holds merges, but not flushes, to this rate. `None` lifts the limit.
+    pub fn limit_merges(&self, bytes_per_s: Option<u64>) {
+        self.0.merges.limit(bytes_per_s);
+    }
+
+    /// Counters and gauges, each name ending in its unit.
+    pub fn metrics(&self) -> Vec<(&'static str, u64)> {
+        metrics::gather(&self.0)
+    }
+}

@@ -1,0 +1,190 @@
+//! A few kilobytes of rows in key order.
+//!
+//! ```text
+//! row:    written u64, key length u16 (top bit: a tombstone), key, value
+//! block:  rows, the start of each u16, their count u16
+//! packed: the block in lz4 or as it is, its length u32 (0: as it is), seal
+//! ```
+//!
+//! Keys are whole, so rows are searched, read backwards and handed out without copying. What they
+//! have in common is left to lz4.
+
+use bytes::Bytes;
+use lz4_flex::block::{
+    CompressTable, compress_into_with_table, decompress_into, get_maximum_output_size,
+};
+use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp};
+
+use super::seal::{seal, unseal};
+use crate::error::Problem;
+
+/// A block is closed at this size at the latest, so that every row's start fits 16 bits.
+pub const MAX_TARGET_BYTES: usize = 60 << 10;
+const MAX_BLOCK_BYTES: usize = 2 * MAX_TARGET_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES;
+const HEADER_BYTES: usize = 10;
+const TOMBSTONE: u16 = 1 << 15;
+const MALFORMED: Problem = "a block is malformed";
+
+/// A row or a tombstone.
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub key: &'a [u8],
+    pub value: Option<&'a [u8]>,
+    pub written: Timestamp,
+}
+
+/// A well-formed block with at least one row. Cloning shares the bytes.
+#[derive(Clone)]
+pub struct Block {
+    bytes: Bytes,
+    /// Where the rows end and the table of their starts begins.
+    table: usize,
+}
+
+impl Block {
+    fn parse(bytes: Bytes) -> Result<Self, Problem> {
+        let (rest, count) = bytes.split_last_chunk().ok_or(MALFORMED)?;
+        let count = usize::from(u16::from_le_bytes(*count));
+        let table = rest.len().checked_sub(2 * count).filter(|_| count > 0).ok_or(MALFORMED)?;
+        let block = Self { bytes, table };
+        let mut end = table;
+        for row in (0..count).rev() {
+            let start = block.start(row);
+            if start + HEADER_BYTES > end || start + HEADER_BYTES + block.key_bytes(start) > end {
+                return Err(MALFORMED);
+            }
+            end = start;
+        }
+        Ok(block)
+    }
+
+    /// What its keys and values are slices of.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn rows(&self) -> usize {
+        (self.bytes.len() - self.table) / 2 - 1
+    }
+
+    pub fn key(&self, row: usize) -> &[u8] {
+        let start = self.start(row);
+        &self.bytes[start + HEADER_BYTES..][..self.key_bytes(start)]
+    }
+
+    pub fn entry(&self, row: usize) -> Entry<'_> {
+        let end = if row + 1 < self.rows() { self.start(row + 1) } else { self.table };
+        let (header, rest) = self.bytes[self.start(row)..end]
+            .split_first_chunk::<HEADER_BYTES>()
+            .expect("the block was checked");
+        let [written @ .., low, high] = *header;
+        let length = u16::from_le_bytes([low, high]);
+        let (key, value) = rest.split_at(usize::from(length & !TOMBSTONE));
+        let value = (length & TOMBSTONE == 0).then_some(value);
+        Entry { key, value, written: Timestamp(u64::from_le_bytes(written)) }
+    }
+
+    /// How many rows have a lower key.
+    pub fn rows_below(&self, key: &[u8]) -> usize {
+        let (mut low, mut high) = (0, self.rows());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.key(middle) < key {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        low
+    }
+
+    pub fn find(&self, key: &[u8]) -> Option<Entry<'_>> {
+        let row = self.rows_below(key);
+        (row < self.rows()).then(|| self.entry(row)).filter(|entry| entry.key == key)
+    }
+
+    fn start(&self, row: usize) -> usize {
+        self.u16_at(self.table + 2 * row).into()
+    }
+
+    fn key_bytes(&self, start: usize) -> usize {
+        (self.u16_at(start + HEADER_BYTES - 2) & !TOMBSTONE).into()
+    }
+
+    fn u16_at(&self, position: usize) -> u16 {
+        u16::from_le_bytes([self.bytes[position], self.bytes[position + 1]])
+    }
+}
+
+/// A block as it is in a file, with its seal checked and removed.
+pub struct Packed(Bytes);
+
+impl Packed {
+    pub fn check(mut sealed: Bytes, seed: u32) -> Result<Self, Problem> {
+        sealed.truncate(unseal(&sealed, seed)?.len());
+        Ok(Self(sealed))
+    }
+
+    /// Always copies, so that a cached block never keeps a larger buffer alive.
+    pub fn unpack(&self) -> Result<Block, Problem> {
+        let (payload, length) = self.0.split_last_chunk().ok_or(MALFORMED)?;
+        match u32::from_le_bytes(*length) as usize {
+            0 => Block::parse(Bytes::copy_from_slice(payload)),
+            length @ ..=MAX_BLOCK_BYTES => {
+                let mut bytes = vec![0; length];
+                match decompress_into(payload, &mut bytes) {
+                    Ok(written) if written == length => Block::parse(bytes.into()),
+                    _ => Err(MALFORMED),
+                }
+            }
+            _ => Err(MALFORMED),
+        }
+    }
+}
+
+/// Builds one block after another in the same buffers.
+#[derive(Default)]
+pub struct BlockBuilder {
+    rows: Vec<u8>,
+    starts: Vec<u16>,
+    compressed: Vec<u8>,
+    matches: CompressTable,
+}
+
+impl BlockBuilder {
+    pub fn push(&mut self, entry: Entry<'_>) {
+        self.starts.push(u16::try_from(self.rows.len()).expect("a full block was not closed"));
+        let length = entry.key.len() as u16 | if entry.value.is_none() { TOMBSTONE } else { 0 };
+        self.rows.extend_from_slice(&entry.written.0.to_le_bytes());
+        self.rows.extend_from_slice(&length.to_le_bytes());
+        self.rows.extend_from_slice(entry.key);
+        self.rows.extend_from_slice(entry.value.unwrap_or_default());
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Appends the packed block to `out` and starts the next. Returns the block too, if `keep`.
+    pub fn finish(&mut self, out: &mut Vec<u8>, seed: u32, keep: bool) -> Option<Block> {
+        let (table, count) = (self.rows.len(), self.starts.len() as u16);
+        self.rows.extend(self.starts.drain(..).chain([count]).flat_map(u16::to_le_bytes));
+        let room = get_maximum_output_size(self.rows.len()).max(self.compressed.len());
+        self.compressed.resize(room, 0);
+        let compressed_bytes =
+            compress_into_with_table(&self.rows, &mut self.compressed, &mut self.matches)
+                .expect("there is room for the worst case");
+        let (payload, length) = if compressed_bytes < self.rows.len() - self.rows.len() / 8 {
+            (&self.compressed[..compressed_bytes], self.rows.len() as u32)
+        } else {
+            (&self.rows[..], 0)
+        };
+        let start = out.len();
+        out.extend_from_slice(payload);
+        out.extend_from_slice(&length.to_le_bytes());
+        seal(out, start, seed);
+        let block = keep.then(|| Block { bytes: Bytes::copy_from_slice(&self.rows), table });
+        self.rows.clear();
+        block
+    }
+}

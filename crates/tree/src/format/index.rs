@@ -1,0 +1,205 @@
+//! Finds a key's block, at about six bytes a block.
+//!
+//! Each block has a separator: the shortest string above the keys of the block before, and not
+//! above its own. An entry is three varints and some bytes: what the separator shares with the one
+//! before, the length of the rest, the rest, and the block's packed size. The first entry of each
+//! group shares nothing, so a search can start there.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use prost::encoding::{decode_varint, encode_varint};
+
+use super::key::shared_bytes;
+use crate::error::Problem;
+
+const GROUP_BLOCKS: u32 = 16;
+
+/// Where a block is in its file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub number: u32,
+    pub start: u32,
+    pub end: u32,
+}
+
+impl Place {
+    pub fn range(&self) -> Range<u64> {
+        self.start.into()..self.end.into()
+    }
+}
+
+struct Separator<'a> {
+    shared_bytes: usize,
+    rest: &'a [u8],
+    block_bytes: u32,
+}
+
+impl<'a> Separator<'a> {
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        let number = |bytes: &mut &[u8]| u32::try_from(decode_varint(bytes).ok()?).ok();
+        let (shared_bytes, rest_bytes) = (number(bytes)? as usize, number(bytes)? as usize);
+        let rest = bytes.split_off(..rest_bytes)?;
+        Some(Self { shared_bytes, rest, block_bytes: number(bytes)? })
+    }
+}
+
+struct Group {
+    entry: u32,
+    block_start: u32,
+}
+
+/// A well-formed index of at least one block.
+pub struct Index {
+    entries: Box<[u8]>,
+    groups: Box<[Group]>,
+    blocks: u32,
+}
+
+impl Index {
+    /// Checks `entries`, which must describe `blocks_bytes` of blocks.
+    pub fn parse(entries: &[u8], blocks_bytes: u32) -> Result<Self, Problem> {
+        const MALFORMED: Problem = "the index is malformed";
+        let (mut rest, mut groups, mut blocks, mut block_start) = (entries, Vec::new(), 0, 0u32);
+        while !rest.is_empty() {
+            if blocks % GROUP_BLOCKS == 0 {
+                groups.push(Group { entry: (entries.len() - rest.len()) as u32, block_start });
+            }
+            let separator = Separator::take(&mut rest).ok_or(MALFORMED)?;
+            block_start = block_start.checked_add(separator.block_bytes).ok_or(MALFORMED)?;
+            blocks += 1;
+        }
+        if blocks == 0 || block_start != blocks_bytes {
+            return Err(MALFORMED);
+        }
+        Ok(Self { entries: entries.into(), groups: groups.into(), blocks })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.entries.len() + size_of_val(&*self.groups)
+    }
+
+    pub fn blocks(&self) -> u32 {
+        self.blocks
+    }
+
+    /// The only block that can hold `key`. No block before it holds a higher key.
+    pub fn block_of(&self, key: &[u8]) -> Place {
+        self.search(key, Ordering::is_le)
+    }
+
+    /// The last block that can hold a key below `end`.
+    pub fn block_below(&self, end: Option<&[u8]>) -> Place {
+        end.map_or_else(|| self.place(self.blocks - 1), |end| self.search(end, Ordering::is_lt))
+    }
+
+    pub fn place(&self, number: u32) -> Place {
+        self.places(number).next().expect("there is no such block")
+    }
+
+    /// The blocks from `number` on.
+    pub fn places(&self, number: u32) -> impl Iterator<Item = Place> {
+        let group = (number / GROUP_BLOCKS) as usize;
+        self.walk(group).map(|(_, place)| place).skip((number % GROUP_BLOCKS) as usize)
+    }
+
+    /// The last block whose separator compares with `key` as `fits` wants, or else the first.
+    fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> Place {
+        let group = self.groups[1..].partition_point(|group| {
+            let first = Separator::take(&mut &self.entries[group.entry as usize..]);
+            first.is_some_and(|separator| fits(separator.rest.cmp(key)))
+        });
+        let mut entries = self.walk(group).take(GROUP_BLOCKS as usize);
+        let (first, mut found) = entries.next().expect("no group is empty");
+        let mut matched_bytes = shared_bytes(first.rest, key);
+        for (separator, place) in entries {
+            // One that shares more keeps the byte that put its predecessor below the key.
+            if separator.shared_bytes <= matched_bytes {
+                let key = &key[separator.shared_bytes..];
+                let same_bytes = shared_bytes(separator.rest, key);
+                if !fits(separator.rest.get(same_bytes).cmp(&key.get(same_bytes))) {
+                    break;
+                }
+                matched_bytes = separator.shared_bytes + same_bytes;
+            }
+            found = place;
+        }
+        found
+    }
+
+    fn walk(&self, group: usize) -> impl Iterator<Item = (Separator<'_>, Place)> {
+        let mut rest = &self.entries[self.groups[group].entry as usize..];
+        let mut end = self.groups[group].block_start;
+        (group as u32 * GROUP_BLOCKS..self.blocks).map(move |number| {
+            let separator = Separator::take(&mut rest).expect("the index was checked");
+            let start = end;
+            end += separator.block_bytes;
+            (separator, Place { number, start, end })
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct IndexBuilder {
+    entries: Vec<u8>,
+    separator: Vec<u8>,
+    blocks: u32,
+}
+
+impl IndexBuilder {
+    /// Starts the entry of a block whose first key is `first`, after one that ended with `last`.
+    pub fn open(&mut self, last: &[u8], first: &[u8]) {
+        let length = if self.blocks == 0 { 0 } else { shared_bytes(last, first) + 1 };
+        let separator = &first[..length];
+        let starts_group = self.blocks.is_multiple_of(GROUP_BLOCKS);
+        let shared = if starts_group { 0 } else { shared_bytes(&self.separator, separator) };
+        encode_varint(shared as u64, &mut self.entries);
+        encode_varint((length - shared) as u64, &mut self.entries);
+        self.entries.extend_from_slice(&separator[shared..]);
+        separator.clone_into(&mut self.separator);
+    }
+
+    /// Ends the entry, and returns the block's number.
+    pub fn close(&mut self, block_bytes: usize) -> u32 {
+        encode_varint(block_bytes as u64, &mut self.entries);
+        self.blocks += 1;
+        self.blocks - 1
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        self.entries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn key() -> impl Strategy<Value = Vec<u8>> {
+        prop::collection::vec(prop::sample::select(vec![0, 1, 255]), 0..7)
+    }
+
+    proptest! {
+        #[test]
+        fn a_search_misses_no_key(keys in prop::collection::btree_set(key(), 1..80), probe in key()) {
+            let keys = Vec::from_iter(keys);
+            let mut builder = IndexBuilder::default();
+            for (number, key) in keys.iter().enumerate() {
+                builder.open(&keys[number.saturating_sub(1)], key);
+                builder.close(200);
+            }
+            let index = Index::parse(&builder.finish(), 200 * keys.len() as u32).unwrap();
+            for (number, key) in (0..).zip(&keys) {
+                let place = Place { number, start: 200 * number, end: 200 * number + 200 };
+                prop_assert_eq!(index.block_of(key), place);
+                prop_assert_eq!(index.place(number), place);
+            }
+            let below = keys.partition_point(|key| *key < probe) as u32;
+            for found in [index.block_of(&probe), index.block_below(Some(&probe))] {
+                prop_assert!((below.saturating_sub(1)..=below).contains(&found.number));
+            }
+        }
+    }
+}

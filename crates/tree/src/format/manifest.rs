@@ -1,0 +1,191 @@
+//! The one object that says what a partition is: a sealed protocol buffer.
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_protocol::{
+    ChangelogId, Epoch, Generation, Incarnation, LogEpoch, Offset, PartitionId, Settings, Timestamp,
+};
+
+use super::FileInfo;
+use super::seal::{seal, unseal};
+use crate::Head;
+use crate::error::Problem;
+
+/// No manifest has more runs, whatever the debt.
+pub const MAX_RUNS: usize = 12;
+const MANIFEST_FORMAT: u32 = 1;
+const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
+const BULLETIN_SEED: u32 = u32::from_le_bytes(*b"news");
+const MALFORMED: Problem = "it is malformed";
+
+/// A partition's files and head.
+pub struct Manifest {
+    pub generation: Generation,
+    /// Rises with every swap.
+    pub version: u64,
+    /// `None` if nothing has been published yet, and the manifest only vouches for uploads.
+    pub head: Option<Head>,
+    /// Oldest first.
+    pub runs: Vec<RunInfo>,
+}
+
+#[derive(Message)]
+#[prost(skip_debug)]
+pub struct RunInfo {
+    /// In key order.
+    #[prost(message, repeated, tag = 1)]
+    pub files: Vec<FileInfo>,
+    /// How many rows the merge that made it dropped for newer ones.
+    #[prost(uint64, tag = 2)]
+    pub replaced_rows: u64,
+}
+
+#[derive(Message)]
+#[prost(skip_debug)]
+struct StoredManifest {
+    #[prost(uint32, tag = 1)]
+    format: u32,
+    #[prost(string, tag = 2)]
+    partition: String,
+    #[prost(uint64, tag = 3)]
+    generation: u64,
+    #[prost(uint64, tag = 4)]
+    version: u64,
+    /// Lets a writer whose answer was lost tell its own write from a rival's.
+    #[prost(fixed64, tag = 5)]
+    nonce: u64,
+    #[prost(message, optional, tag = 6)]
+    head: Option<StoredHead>,
+    #[prost(message, repeated, tag = 7)]
+    runs: Vec<RunInfo>,
+}
+
+#[derive(Message)]
+struct StoredHead {
+    #[prost(uint64, tag = 1)]
+    incarnation: u64,
+    #[prost(bool, tag = 2)]
+    dropped: bool,
+    #[prost(uint64, tag = 3)]
+    epoch: u64,
+    #[prost(uint64, optional, tag = 4)]
+    log_epoch: Option<u64>,
+    #[prost(bool, tag = 5)]
+    owned: bool,
+    #[prost(bytes = "bytes", tag = 6)]
+    changelog: Bytes,
+    #[prost(uint64, tag = 7)]
+    retention_ms: u64,
+    #[prost(uint32, tag = 8)]
+    prefix_bytes: u32,
+    #[prost(uint64, tag = 9)]
+    offset: u64,
+    #[prost(uint64, tag = 10)]
+    stream_time: u64,
+    #[prost(uint64, tag = 11)]
+    ready_at: u64,
+}
+
+impl Manifest {
+    pub fn encode(self, partition: &PartitionId, nonce: u64) -> Bytes {
+        assert_eq!(check(&self.runs), Ok(()));
+        let stored = StoredManifest {
+            format: MANIFEST_FORMAT,
+            partition: partition.to_string(),
+            generation: self.generation.0,
+            version: self.version,
+            nonce,
+            head: self.head.map(StoredHead::new),
+            runs: self.runs,
+        };
+        sealed(&stored, MANIFEST_SEED)
+    }
+
+    pub fn parse(bytes: &[u8], partition: &PartitionId) -> Result<Self, Problem> {
+        let stored =
+            StoredManifest::decode(unseal(bytes, MANIFEST_SEED)?).map_err(|_| MALFORMED)?;
+        if stored.format != MANIFEST_FORMAT {
+            return Err("its format is unknown to this version of Tidemark");
+        }
+        if stored.partition != partition.to_string() {
+            return Err("it belongs to another partition");
+        }
+        check(&stored.runs)?;
+        Ok(Self {
+            generation: Generation(stored.generation),
+            version: stored.version,
+            head: stored.head.map(StoredHead::parse).transpose()?,
+            runs: stored.runs,
+        })
+    }
+}
+
+fn check(runs: &[RunInfo]) -> Result<(), Problem> {
+    let is_sorted = |run: &RunInfo| {
+        let bounds = run.files.iter().flat_map(|file| [&file.first, &file.last]);
+        !run.files.is_empty() && bounds.is_sorted()
+    };
+    (runs.len() <= MAX_RUNS && runs.iter().all(is_sorted)).then_some(()).ok_or(MALFORMED)
+}
+
+fn sealed(message: &impl Message, seed: u32) -> Bytes {
+    let mut bytes = message.encode_to_vec();
+    bytes.reserve_exact(size_of::<u32>());
+    seal(&mut bytes, 0, seed);
+    bytes.into()
+}
+
+impl StoredHead {
+    fn new(head: Head) -> Self {
+        Self {
+            incarnation: head.incarnation.0,
+            dropped: head.dropped,
+            epoch: head.epoch.0,
+            log_epoch: head.log_epoch.map(|epoch| epoch.0),
+            owned: head.owned,
+            changelog: head.changelog.bytes().clone(),
+            retention_ms: head.settings.retention_ms,
+            prefix_bytes: head.settings.prefix_bytes,
+            offset: head.offset.0,
+            stream_time: head.stream_time.0,
+            ready_at: head.ready_at.0,
+        }
+    }
+
+    fn parse(self) -> Result<Head, Problem> {
+        Ok(Head {
+            incarnation: Incarnation(self.incarnation),
+            dropped: self.dropped,
+            epoch: Epoch(self.epoch),
+            log_epoch: self.log_epoch.map(LogEpoch),
+            owned: self.owned,
+            changelog: ChangelogId::new(&self.changelog).map_err(|_| MALFORMED)?,
+            settings: Settings { retention_ms: self.retention_ms, prefix_bytes: self.prefix_bytes },
+            offset: Offset(self.offset),
+            stream_time: Timestamp(self.stream_time),
+            ready_at: Offset(self.ready_at),
+        })
+    }
+}
+
+/// What a holder tells its standbys.
+#[derive(Message)]
+#[prost(skip_debug)]
+pub struct Bulletin {
+    /// The bytes that it last swapped in.
+    #[prost(bytes = "bytes", tag = 1)]
+    pub manifest: Bytes,
+    /// What its running merges have uploaded so far.
+    #[prost(message, repeated, tag = 2)]
+    pub upcoming: Vec<FileInfo>,
+}
+
+impl Bulletin {
+    pub fn to_bytes(&self) -> Bytes {
+        sealed(self, BULLETIN_SEED)
+    }
+
+    pub fn parse(bytes: &[u8]) -> Result<Self, Problem> {
+        Self::decode(unseal(bytes, BULLETIN_SEED)?).map_err(|_| MALFORMED)
+    }
+}

@@ -1,0 +1,21 @@
+//! The bytes of files and manifests.
+//!
+//! A file is its blocks, then its metadata (index and filters) in one piece. It has no footer: the
+//! manifest says where the metadata starts. Numbers are little-endian.
+
+mod block;
+mod builder;
+mod filter;
+mod index;
+mod info;
+pub(crate) mod key;
+mod manifest;
+mod metadata;
+mod seal;
+
+pub(crate) use self::block::{Block, Entry, Packed};
+pub(crate) use self::builder::{Built, FileBuilder};
+pub(crate) use self::index::Place;
+pub(crate) use self::info::{FileId, FileInfo};
+pub(crate) use self::manifest::{Bulletin, MAX_RUNS, Manifest, RunInfo};
+pub(crate) use self::metadata::Metadata;

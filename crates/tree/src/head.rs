@@ -1,0 +1,26 @@
+use tidemark_protocol::{ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Settings, Timestamp};
+
+/// What a manifest says beside its files. The holder decides it; the tree stores it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Head {
+    /// Rises whenever the partition is made anew.
+    pub incarnation: Incarnation,
+    /// The partition was dropped: this is its tombstone.
+    pub dropped: bool,
+    /// The owner's epoch.
+    pub epoch: Epoch,
+    /// The highest log epoch that has opened, if the log issues them.
+    pub log_epoch: Option<LogEpoch>,
+    /// Whether any owner has opened this incarnation, which ends imports.
+    pub owned: bool,
+    /// The log that the rows came from.
+    pub changelog: ChangelogId,
+    /// Retention and prefix length.
+    pub settings: Settings,
+    /// The durable offset.
+    pub offset: Offset,
+    /// Stream time at `offset`.
+    pub stream_time: Timestamp,
+    /// Below this offset the partition is still being filled, and serves no outside reader.
+    pub ready_at: Offset,
+}

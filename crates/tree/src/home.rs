@@ -1,0 +1,78 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_env::Backoff;
+use tidemark_protocol::PartitionId;
+use tidemark_storage::{Error as StorageError, Object};
+
+use crate::Error;
+use crate::forest::{Counter, Shared};
+use crate::format::{FileId, Manifest, key};
+
+/// Where a partition's objects are.
+pub struct Home {
+    pub forest: Arc<Shared>,
+    pub partition: PartitionId,
+    pub hash: u64,
+    pub manifest_path: String,
+    /// Starts with a hash, since object storage limits the rate of requests to each prefix.
+    folder: String,
+}
+
+impl Home {
+    pub fn new(forest: Arc<Shared>, partition: PartitionId) -> Self {
+        let hash = key::hash(partition.to_string().as_bytes());
+        let manifest_path = format!("manifests/{partition}");
+        let folder = format!("files/{:03x}/{partition}", hash >> 52);
+        Self { forest, partition, hash, manifest_path, folder }
+    }
+
+    pub fn file_path(&self, id: FileId) -> String {
+        format!("{}/{id}", self.folder)
+    }
+
+    pub fn count(&self, counter: Counter, amount: u64) {
+        self.forest.counters.add(self.hash, counter, amount);
+    }
+
+    /// The manifest's object, or `None` if the partition has never had one.
+    pub async fn fetch_manifest(&self) -> Result<Option<Object>, Error> {
+        let get = || self.forest.storage.get(&self.manifest_path);
+        let object = match get().await {
+            Err(StorageError::NotFound) if self.list_files().await?.is_empty() => return Ok(None),
+            // No file is uploaded before there is a manifest, so it is either new or lost.
+            Err(StorageError::NotFound) => get().await,
+            other => other,
+        };
+        object.map(Some).map_err(|error| Error::from_storage(&self.manifest_path, error))
+    }
+
+    pub fn parse_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
+        Manifest::parse(bytes, &self.partition)
+            .map_err(|problem| Error::damaged(&self.manifest_path, problem))
+    }
+
+    pub async fn list_files(&self) -> Result<Vec<FileId>, Error> {
+        let listed = self.forest.storage.list(&self.folder).await;
+        let listed = listed.map_err(|error| Error::Unavailable(error.to_string()))?;
+        let id = |path: &str| FileId::parse(path.strip_prefix(&self.folder)?.strip_prefix('/')?);
+        Ok(listed.iter().filter_map(|object| id(&object.path)).collect())
+    }
+
+    /// Repeats `attempt` for as long as object storage is unavailable.
+    pub async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(4));
+        loop {
+            match attempt().await {
+                Err(Error::Unavailable(error)) => {
+                    tracing::debug!(partition = %self.partition, error, "trying again");
+                }
+                other => return other,
+            }
+            backoff.wait(&self.forest.env).await;
+        }
+    }
+}

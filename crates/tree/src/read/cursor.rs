@@ -1,0 +1,331 @@
+//! Walks a range in one batch or one run. Nothing here waits but [`Cursor::load`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
+
+use crate::Error;
+use crate::batch::Held;
+use crate::file::{File, Resident, Urgency};
+use crate::format::{Block, Entry, FileInfo, Packed, Place, key};
+use crate::version::Run;
+
+/// A cursor's first blocks enter the memory cache. After them it is a scan, which must not.
+const CACHED_BLOCKS: u32 = 2;
+/// A scan reads this many times as many blocks as it has passed, up to a size.
+const AHEAD_RATIO: u32 = 3;
+const MAX_AHEAD_BYTES: u32 = 1 << 20;
+
+/// What a page asks of every cursor.
+pub struct Query<'a> {
+    range: &'a KeyRange,
+    pub direction: Direction,
+    pub settings: Settings,
+    pub now: Timestamp,
+    /// The hash of the prefix that the whole range shares, if it does.
+    prefix_hash: Option<u64>,
+}
+
+impl<'a> Query<'a> {
+    pub fn new(
+        range: &'a KeyRange,
+        direction: Direction,
+        settings: Settings,
+        now: Timestamp,
+    ) -> Self {
+        let prefix_hash = range.shared_prefix(settings.prefix_bytes as usize).map(key::hash);
+        Self { range, direction, settings, now, prefix_hash }
+    }
+
+    /// The hash of the range's prefix, if the file knows prefixes of that length.
+    fn prefix_in(&self, info: &FileInfo) -> Option<u64> {
+        self.prefix_hash.filter(|_| info.prefix_bytes == self.settings.prefix_bytes)
+    }
+
+    /// Whether the manifest alone shows that the file has nothing for this query.
+    fn rules_out(&self, info: &FileInfo) -> bool {
+        let length = info.prefix_bytes as usize;
+        let outside_suffixes = || {
+            let prefix = &self.range.start[..length];
+            let end = self.range.end.as_ref().filter(|end| end.starts_with(prefix));
+            info.highest_suffix < key::suffix(&self.range.start, length)
+                || end.is_some_and(|end| info.lowest_suffix > key::suffix(end, length))
+        };
+        info.expired(self.settings, self.now)
+            || self.prefix_in(info).is_some() && outside_suffixes()
+    }
+
+    /// Whether the file may hold `key`, which is in the range, or a key that comes before it.
+    fn may_reach(&self, info: &FileInfo, key: &[u8]) -> bool {
+        let suffix = self.prefix_in(info).map(|_| key::suffix(key, info.prefix_bytes as usize));
+        match self.direction {
+            Direction::Forward => {
+                suffix.is_none_or(|suffix| info.lowest_suffix <= suffix) && *info.first <= *key
+            }
+            Direction::Reverse => {
+                suffix.is_none_or(|suffix| info.highest_suffix >= suffix)
+                    && *info.last >= *key::clip(key)
+            }
+        }
+    }
+
+    fn first(&self, rows: &Range<usize>) -> usize {
+        if self.direction == Direction::Forward { rows.start } else { rows.end - 1 }
+    }
+
+    /// Those of `count` rows in key order that are in the range.
+    fn within(&self, count: usize, below: impl Fn(&[u8]) -> usize) -> Range<usize> {
+        below(&self.range.start)..self.range.end.as_ref().map_or(count, |end| below(end))
+    }
+}
+
+/// Where a cursor stands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stand {
+    AtRow,
+    /// It needs [`Cursor::load`].
+    Stalled,
+    Done,
+}
+
+pub struct Cursor<'a> {
+    /// What is left of the range in the batch, or in the block at hand.
+    rows: Range<usize>,
+    source: Source<'a>,
+}
+
+enum Source<'a> {
+    Memory(&'a Held),
+    Files(Files<'a>),
+}
+
+struct Files<'a> {
+    /// Those not finished yet, in key order.
+    files: &'a [Arc<File>],
+    /// Of the file at hand.
+    metadata: Option<Arc<Resident>>,
+    /// The next block of the file at hand, once the index has been searched.
+    next: Option<Place>,
+    /// The block at hand, and its number if more of its file may be in the range.
+    block: Option<Block>,
+    unfinished: Option<u32>,
+    /// The block at `next`, once it has been loaded.
+    loaded: Option<Block>,
+    /// Blocks that were read ahead, the next one last.
+    ahead: Vec<(u32, Packed)>,
+    blocks_passed: u32,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn in_memory(held: &'a Held, query: &Query<'_>) -> Option<Self> {
+        let rows = query.within(held.slots().len(), |key| held.slots_below(key));
+        (!rows.is_empty()).then_some(Self { rows, source: Source::Memory(held) })
+    }
+
+    pub fn in_files(run: &'a Run, query: &Query<'_>) -> Option<Self> {
+        let files = Some(run.files_in(query.range)).filter(|files| !files.is_empty())?;
+        let source = Source::Files(Files {
+            files,
+            metadata: None,
+            next: None,
+            block: None,
+            unfinished: None,
+            loaded: None,
+            ahead: Vec::new(),
+            blocks_passed: 0,
+        });
+        Some(Self { rows: 0..0, source })
+    }
+
+    /// The row that it is at, and what that is a slice of.
+    pub fn entry(&self, query: &Query<'_>) -> (Entry<'_>, &Bytes) {
+        let row = query.first(&self.rows);
+        match &self.source {
+            Source::Memory(held) => (held.entry(held.slots()[row]), held.bytes()),
+            Source::Files(files) => (files.block().entry(row), files.block().bytes()),
+        }
+    }
+
+    pub fn key(&self, query: &Query<'_>) -> &[u8] {
+        match &self.source {
+            Source::Memory(_) => self.entry(query).0.key,
+            Source::Files(files) => files.block().key(query.first(&self.rows)),
+        }
+    }
+
+    /// Leaves the row, and says whether the next one is at hand.
+    pub fn step(&mut self, query: &Query<'_>) -> bool {
+        match query.direction {
+            Direction::Forward => self.rows.start += 1,
+            Direction::Reverse => self.rows.end -= 1,
+        }
+        !self.rows.is_empty()
+    }
+
+    /// For one that is at no row: whether its next row may be `key`, or come before it.
+    pub fn may_reach(&self, query: &Query<'_>, key: &[u8]) -> bool {
+        let Source::Files(files) = &self.source else { return true };
+        // One file's suffixes say nothing about the next file's.
+        let [file] = files.files else { return true };
+        query.may_reach(&file.info, key)
+    }
+
+    /// Moves to its next row, as far as memory allows.
+    pub fn seek(&mut self, query: &Query<'_>) -> Stand {
+        while self.rows.is_empty() {
+            let Source::Files(files) = &mut self.source else { return Stand::Done };
+            match files.next_block(query) {
+                Ok(rows) => self.rows = rows,
+                Err(stand) => return stand,
+            }
+        }
+        Stand::AtRow
+    }
+
+    /// For a stalled one: whether loading is quick, and bounds may spare older runs the trouble.
+    pub fn is_worth_waiting_for(&self, query: &Query<'_>) -> bool {
+        let Source::Files(files) = &self.source else { return false };
+        files
+            .file(query)
+            .is_some_and(|file| query.prefix_in(&file.info).is_some() && file.is_on_disk())
+    }
+
+    /// Fetches what a stalled one lacks.
+    pub async fn load(&mut self, query: &Query<'_>) -> Result<(), Error> {
+        let Source::Files(files) = &mut self.source else { return Ok(()) };
+        let file = files.file(query).expect("a stalled cursor has a file");
+        match files.next {
+            None => files.metadata = Some(Box::pin(file.load_metadata(Urgency::Read)).await?),
+            Some(place) if files.blocks_passed < CACHED_BLOCKS => {
+                files.loaded = Some(file.load_block(place).await?);
+            }
+            Some(place) => Box::pin(files.read_ahead(file, place, query)).await?,
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Files<'a> {
+    fn block(&self) -> &Block {
+        self.block.as_ref().expect("a cursor at a row has a block")
+    }
+
+    fn file(&self, query: &Query<'_>) -> Option<&'a Arc<File>> {
+        if query.direction == Direction::Forward { self.files.first() } else { self.files.last() }
+    }
+
+    fn leave_file(&mut self, query: &Query<'_>) {
+        match query.direction {
+            Direction::Forward => self.files.split_off_first(),
+            Direction::Reverse => self.files.split_off_last(),
+        };
+        self.metadata = None;
+        self.ahead.clear();
+    }
+
+    /// Takes the next block in hand and returns its rows in the range, which may be none.
+    fn next_block(&mut self, query: &Query<'_>) -> Result<Range<usize>, Stand> {
+        let (file, place) = self.find_next(query)?;
+        // A block that was read ahead and does not unpack is left for `load` to report.
+        let ahead = || self.ahead.pop()?.1.unpack().inspect_err(|_| self.ahead.clear()).ok();
+        let block = self.loaded.take().or_else(ahead).or_else(|| file.block(place.number));
+        let block = block.ok_or(Stand::Stalled)?;
+        let rows = query.within(block.rows(), |key| block.rows_below(key));
+        let goes_on = match query.direction {
+            Direction::Forward => rows.end == block.rows(),
+            Direction::Reverse => rows.start == 0,
+        };
+        (self.block, self.next) = (Some(block), None);
+        self.blocks_passed = self.blocks_passed.saturating_add(1);
+        if goes_on {
+            self.unfinished = Some(place.number);
+        } else {
+            self.files = &[];
+        }
+        Ok(rows)
+    }
+
+    fn find_next(&mut self, query: &Query<'_>) -> Result<(&'a Arc<File>, Place), Stand> {
+        loop {
+            let file = self.file(query).ok_or(Stand::Done)?;
+            if self.next.is_none() {
+                self.next = match self.unfinished.take() {
+                    Some(number) => self.block_after(number, query),
+                    None => self.first_block(file, query)?,
+                };
+            }
+            match self.next {
+                Some(place) => return Ok((file, place)),
+                None => self.leave_file(query),
+            }
+        }
+    }
+
+    fn first_block(&mut self, file: &File, query: &Query<'_>) -> Result<Option<Place>, Stand> {
+        if query.rules_out(&file.info) {
+            return Ok(None);
+        }
+        let resident = file.metadata();
+        let metadata = resident.as_ref().or(self.metadata.as_ref()).ok_or(Stand::Stalled)?;
+        let has_prefix =
+            query.prefix_in(&file.info).is_none_or(|hash| metadata.may_hold_prefix(hash));
+        if !has_prefix || !metadata.overlaps(query.range) {
+            return Ok(None);
+        }
+        let place = match query.direction {
+            Direction::Forward => metadata.index.block_of(&query.range.start),
+            Direction::Reverse => metadata.index.block_below(query.range.end.as_deref()),
+        };
+        self.metadata = Some(metadata.clone());
+        Ok(Some(place))
+    }
+
+    fn metadata(&self) -> &Resident {
+        self.metadata.as_ref().expect("the file at hand has been searched")
+    }
+
+    /// The number of the last block that the query can need of the file at hand.
+    fn final_block(&self, query: &Query<'_>) -> u32 {
+        let index = &self.metadata().index;
+        match query.direction {
+            Direction::Forward => index.block_below(query.range.end.as_deref()).number,
+            Direction::Reverse => index.block_of(&query.range.start).number,
+        }
+    }
+
+    fn block_after(&self, number: u32, query: &Query<'_>) -> Option<Place> {
+        let last = self.final_block(query);
+        let next = match query.direction {
+            Direction::Forward => (number < last).then(|| number + 1),
+            Direction::Reverse => (number > last).then(|| number - 1),
+        };
+        next.map(|number| self.metadata().index.place(number))
+    }
+
+    async fn read_ahead(
+        &mut self,
+        file: &Arc<File>,
+        next: Place,
+        query: &Query<'_>,
+    ) -> Result<(), Error> {
+        let left = next.number.abs_diff(self.final_block(query));
+        let more = left.min(self.blocks_passed.saturating_mul(AHEAD_RATIO));
+        let forward = query.direction == Direction::Forward;
+        let first = if forward { next.number } else { next.number.saturating_sub(more) };
+        let is_near = |place: &Place| {
+            let span_bytes = place.end.max(next.end) - place.start.min(next.start);
+            *place == next || span_bytes <= MAX_AHEAD_BYTES
+        };
+        let places = self.metadata().index.places(first).take(more as usize + 1);
+        let places: Vec<_> = places.filter(is_near).collect();
+        self.ahead = file.read_blocks(&places, Urgency::Read).await?;
+        if forward {
+            self.ahead.reverse();
+        }
+        let (_, packed) = self.ahead.pop().expect("the next block was read");
+        self.loaded = Some(packed.unpack().map_err(|problem| file.damaged(problem))?);
+        Ok(())
+    }
+}

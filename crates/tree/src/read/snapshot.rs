@@ -1,0 +1,201 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tidemark_env::Pool;
+use tidemark_protocol::{Direction, Generation, KeyRange, Timestamp};
+
+use super::cursor::{Cursor, Query};
+use super::scan::Scan;
+use crate::batch::{Contents, Held};
+use crate::file::{File, Resident, Urgency};
+use crate::format::{Entry, key};
+use crate::version::{Run, Version};
+use crate::{Batch, Error, Head, Page, Row, Tree};
+
+const FILES_VERIFIED_AT_ONCE: usize = 4;
+
+/// A partition's state at one offset. While it lives, this node deletes none of its files.
+#[derive(Clone)]
+pub struct Snapshot {
+    version: Arc<Version>,
+    unflushed: Option<Arc<[Batch]>>,
+    now: Timestamp,
+}
+
+/// Rows in key order, which hide those of older layers.
+enum Layer<'a> {
+    Held(&'a Held),
+    Run(&'a Run),
+}
+
+impl Snapshot {
+    pub(crate) fn of(version: Arc<Version>) -> Option<Self> {
+        Some(Self { now: version.head.as_ref()?.stream_time, version, unflushed: None })
+    }
+
+    /// What its manifest says.
+    pub fn head(&self) -> &Head {
+        self.version.head.as_ref().expect("a snapshot is of a published version")
+    }
+
+    /// The generation that wrote its manifest.
+    pub fn generation(&self) -> Generation {
+        self.version.generation
+    }
+
+    /// How many sorted runs it has.
+    pub fn runs(&self) -> usize {
+        self.version.runs.len()
+    }
+
+    /// The size of its files.
+    pub fn stored_bytes(&self) -> u64 {
+        self.version.runs.iter().map(|run| run.shape.bytes).sum()
+    }
+
+    /// The state with `batches` on top, oldest first, and rows expiring as of `stream_time`.
+    #[must_use]
+    pub fn with_unflushed(&self, batches: Vec<Batch>, stream_time: Timestamp) -> Self {
+        let unflushed = self.batches().iter().cloned().chain(batches).collect();
+        let now = stream_time.max(self.now);
+        Self { version: self.version.clone(), unflushed: Some(unflushed), now }
+    }
+
+    /// One row, unless it is absent, deleted or expired.
+    pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
+        match self.search(key).await {
+            Err(error) => Err(Box::pin(self.explain(error)).await),
+            found => found,
+        }
+    }
+
+    /// The first live rows of `range`. It stops at `max_rows`, or once it has `max_bytes`.
+    pub async fn page(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        max_rows: usize,
+        max_bytes: usize,
+    ) -> Result<Page, Error> {
+        if range.is_empty() || max_rows == 0 {
+            return Ok(Page::default());
+        }
+        let query = Query::new(range, direction, self.head().settings, self.now);
+        let mut cursors = Vec::with_capacity(self.batches().len() + self.runs());
+        cursors.extend(self.layers().filter_map(|layer| match layer {
+            Layer::Held(held) => Cursor::in_memory(held, &query),
+            Layer::Run(run) => Cursor::in_files(run, &query),
+        }));
+        match Scan::new(&query, cursors).page(max_rows, max_bytes).await {
+            Err(error) => Err(Box::pin(self.explain(error)).await),
+            page => page,
+        }
+    }
+
+    /// Reads every file from object storage, past the caches, and checks all of it. Returns how many.
+    pub async fn verify(&self) -> Result<u64, Error> {
+        let files: Vec<_> = self.version.files().cloned().collect();
+        let start = |file: &Arc<File>| {
+            let file = file.clone();
+            self.version.home.forest.env.spawn_on(Pool::Merge, async move { file.verify().await })
+        };
+        for some in files.chunks(FILES_VERIFIED_AT_ONCE) {
+            let checks: Vec<_> = some.iter().map(start).collect();
+            if let Some(error) = join_all(checks).await.into_iter().find_map(Result::err) {
+                return Err(self.explain(error).await);
+            }
+        }
+        Ok(files.len() as u64)
+    }
+
+    fn batches(&self) -> &[Batch] {
+        self.unflushed.as_deref().unwrap_or_default()
+    }
+
+    /// Youngest first.
+    fn layers(&self) -> Layers<'_> {
+        Layers { batches: self.batches(), spilled: &[], runs: &self.version.runs }
+    }
+
+    async fn search(&self, key: &Bytes) -> Result<Option<Row>, Error> {
+        let (hash, settings) = (key::hash(key), self.head().settings);
+        let row = |entry: Entry<'_>, bytes: &Bytes| {
+            let value = entry.value.filter(|_| !settings.expired(entry.written, self.now))?;
+            Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
+        };
+        for layer in self.layers() {
+            let run = match layer {
+                Layer::Run(run) => run,
+                Layer::Held(held) => match held.find(key) {
+                    Some(entry) => return Ok(row(entry, held.bytes())),
+                    None => continue,
+                },
+            };
+            for file in run.files_for(key) {
+                if file.info.expired(settings, self.now) {
+                    continue;
+                }
+                let locate = |metadata: &Arc<Resident>| metadata.locate(&file.info, key, hash);
+                let located = file.metadata().as_ref().map(locate);
+                let located = match located {
+                    Some(located) => located,
+                    None => locate(&Box::pin(self.load_metadata(file, key)).await?),
+                };
+                let Some(place) = located else { continue };
+                let block = match file.block(place.number) {
+                    Some(block) => block,
+                    None => file.load_block(place).await?,
+                };
+                if let Some(entry) = block.find(key) {
+                    return Ok(row(entry, block.bytes()));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Loads what the other runs need for `key` at the same time, so that a cold get waits once.
+    async fn load_metadata(&self, file: &Arc<File>, key: &[u8]) -> Result<Arc<Resident>, Error> {
+        let mut loads = vec![file.load_metadata(Urgency::Read)];
+        for run in &self.version.runs {
+            loads.extend(run.files_for(key).next().map(|file| file.load_metadata(Urgency::Read)));
+        }
+        join_all(loads).await.swap_remove(0)
+    }
+
+    /// A bad file is damage only if the newest manifest still needs it.
+    async fn explain(&self, error: Error) -> Error {
+        let Error::Damaged { object, .. } = &error else { return error };
+        let needs = |newest: &Self| newest.version.files().any(|file| file.path == *object);
+        match Tree::of(&self.version).refresh().await {
+            Ok(Some(newest)) if newest.version.is_newer_than(&self.version) && !needs(&newest) => {
+                Error::Outdated
+            }
+            Ok(_) => error,
+            Err(other) => other,
+        }
+    }
+}
+
+struct Layers<'a> {
+    batches: &'a [Batch],
+    /// What is left of the batch at hand.
+    spilled: &'a [Arc<Run>],
+    runs: &'a [Arc<Run>],
+}
+
+impl<'a> Iterator for Layers<'a> {
+    type Item = Layer<'a>;
+
+    fn next(&mut self) -> Option<Layer<'a>> {
+        while self.spilled.is_empty() {
+            match self.batches.split_off_last().map(|batch| &*batch.0) {
+                Some(Contents::Held(held)) => return Some(Layer::Held(held)),
+                Some(Contents::Spilled { runs, .. }) => self.spilled = runs,
+                None => return self.runs.split_off_last().map(|run| Layer::Run(run)),
+            }
+        }
+        self.spilled.split_off_last().map(|run| Layer::Run(run))
+    }
+}

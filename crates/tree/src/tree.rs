@@ -1,0 +1,189 @@
+//! One node's copy of one partition.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use arc_swap::ArcSwapOption;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_env::Spawned;
+
+use crate::file::File;
+use crate::format::Bulletin;
+use crate::home::Home;
+use crate::version::Version;
+use crate::{Error, Snapshot, Warmth, Writer, warmer, write};
+
+/// One node's copy of one partition. It only ever moves to newer manifests.
+#[derive(Clone)]
+pub struct Tree(Arc<Local>);
+
+pub(crate) struct Local {
+    pub home: Arc<Home>,
+    serial: u64,
+    current: ArcSwapOption<Version>,
+    /// Held while `current` changes.
+    warming: Mutex<Warming>,
+    refreshes_started: AtomicU64,
+    /// The number and the outcome of the last refresh that ended.
+    last_refresh: tokio::sync::Mutex<(u64, Result<(), Error>)>,
+}
+
+#[derive(Default)]
+struct Warming {
+    /// The files of the holder's last news. What they have loaded outlives a cancelled `follow`.
+    expected: Vec<Arc<File>>,
+    task: Option<Spawned<()>>,
+}
+
+impl Tree {
+    pub(crate) fn new(home: Arc<Home>) -> Self {
+        let (forest, serial) = (home.forest.clone(), home.forest.memory.serial());
+        Self(forest.trees.get_or_insert(serial, || Local {
+            home,
+            serial,
+            current: ArcSwapOption::empty(),
+            warming: Mutex::default(),
+            refreshes_started: AtomicU64::default(),
+            last_refresh: tokio::sync::Mutex::new((0, Ok(()))),
+        }))
+    }
+
+    /// The copy that `version` came from, or a new one if that is gone.
+    pub(crate) fn of(version: &Version) -> Self {
+        version.tree.upgrade().map_or_else(|| Self::new(version.home.clone()), Self)
+    }
+
+    /// The newest manifest that this copy has switched to, if any. Cheap: it is on every read's path.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        Snapshot::of(self.0.version()?)
+    }
+
+    /// Switches to the manifest in storage at once, without warming first: a reader is waiting.
+    /// `None` if the partition never existed. Concurrent callers share GETs, but never one that
+    /// started before their call.
+    pub async fn refresh(&self) -> Result<Option<Snapshot>, Error> {
+        let started_before = self.0.refreshes_started.load(SeqCst);
+        let mut last = self.0.last_refresh.lock().await;
+        if last.0 <= started_before {
+            let number = self.0.refreshes_started.fetch_add(1, SeqCst) + 1;
+            *last = (number, self.0.reload().await);
+        }
+        last.1.clone().map(|()| self.snapshot())
+    }
+
+    /// As a standby: warms the caches for the holder's [`News`](crate::News), then switches to its
+    /// manifest. The bytes came off the network.
+    pub async fn follow(&self, news: Bytes) -> Result<(), Error> {
+        if news.is_empty() {
+            return Ok(());
+        }
+        let (local, home) = (&self.0, &self.0.home);
+        let bulletin = Bulletin::parse(&news)
+            .map_err(|problem| Error::damaged(&format!("news of {}", home.partition), problem))?;
+        let version = Arc::new(Version::load(local, home.parse_manifest(&bulletin.manifest)?));
+        let current = local.version();
+        if current.as_ref().is_some_and(|current| current.is_newer_than(&version)) {
+            return Ok(());
+        }
+        let warmth = home.forest.config.warmth;
+        if warmth == Warmth::None {
+            local.switch(version);
+            return Ok(());
+        }
+        let upcoming = bulletin.upcoming.into_iter().map(|info| File::open(home, info));
+        let files: Vec<_> = version.files().cloned().chain(upcoming).collect();
+        local.expect(files.clone());
+        match current {
+            Some(current) => warmer::catch_up(home, version.files_not_in(&current)).await?,
+            None => warmer::warm(home, &warmer::handles(version.files()), warmth).await?,
+        }
+        local.switch(version);
+        local.warm(&files, warmth);
+        Ok(())
+    }
+
+    /// Becomes the holder: raises the manifest's generation, which fences earlier holders.
+    /// `permit` is asked after each read of the manifest and before the swap. Where there is no
+    /// manifest nothing is written until the first publish; but files without one are `Damaged`.
+    /// Waits for no file, so that a damaged tree can still be dropped.
+    pub async fn claim(&self, permit: &(dyn Fn() -> bool + Sync)) -> Result<Writer, Error> {
+        write::claim(&self.0, permit).await
+    }
+
+    /// As [`Tree::claim`], for a tree whose manifest is damaged or missing: replaces it with a
+    /// tombstone. The old counters are unknown, so all of them restart from `leap`, which the
+    /// caller promises to be above them.
+    pub async fn salvage(
+        &self,
+        leap: u64,
+        permit: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Writer, Error> {
+        write::salvage(&self.0, leap, permit).await
+    }
+}
+
+impl Local {
+    pub fn version(&self) -> Option<Arc<Version>> {
+        self.current.load_full()
+    }
+
+    /// As [`Home::fetch_manifest`], but a manifest that this copy has seen has to be there.
+    pub async fn fetch_manifest(&self) -> Result<Option<tidemark_storage::Object>, Error> {
+        let existed = self.version().is_some();
+        match self.home.fetch_manifest().await? {
+            None if existed => Err(Error::damaged(&self.home.manifest_path, "it is missing")),
+            found => Ok(found),
+        }
+    }
+
+    async fn reload(self: &Arc<Self>) -> Result<(), Error> {
+        if let Some(object) = self.fetch_manifest().await? {
+            let version = Arc::new(Version::load(self, self.home.parse_manifest(&object.bytes)?));
+            if self.switch(version.clone()) {
+                self.warm(version.files(), Warmth::Everything);
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves to `version` if that is newer, and says whether it was.
+    pub fn switch(&self, version: Arc<Version>) -> bool {
+        let _switching = self.warming.lock();
+        if let Some(current) = self.version() {
+            if !version.is_newer_than(&current) {
+                return false;
+            }
+            current.files_not_in(&version).iter().for_each(|file| file.set_dead(true));
+        }
+        version.files().for_each(|file| file.set_dead(false));
+        self.current.store(Some(version));
+        true
+    }
+
+    /// Holds on to `files` in place of those that were expected before.
+    pub fn expect(&self, files: Vec<Arc<File>>) {
+        let mut warming = self.warming.lock();
+        let current = self.version().map(|version| version.file_ids()).unwrap_or_default();
+        for file in warming.expected.iter().filter(|file| !current.contains(&file.info.id())) {
+            file.set_dead(true);
+        }
+        files.iter().for_each(|file| file.set_dead(false));
+        warming.expected = files;
+    }
+
+    /// Warms `files` in the background, in place of those that it was warming.
+    pub fn warm<'a>(&self, files: impl IntoIterator<Item = &'a Arc<File>>, warmth: Warmth) {
+        let (home, files) = (self.home.clone(), warmer::handles(files));
+        self.warming.lock().task = Some(self.home.forest.env.spawn(async move {
+            let _ = home.persist(|| warmer::warm(&home, &files, warmth)).await;
+        }));
+    }
+}
+
+impl Drop for Local {
+    fn drop(&mut self) {
+        self.home.forest.trees.forget(&self.serial);
+    }
+}

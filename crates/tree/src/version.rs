@@ -1,0 +1,112 @@
+//! A manifest in memory, with handles to its files.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+use tidemark_protocol::{Generation, KeyRange, Timestamp};
+
+use crate::Head;
+use crate::file::File;
+use crate::format::{FileId, Manifest, RunInfo, key};
+use crate::home::Home;
+use crate::tree::Local;
+use crate::write::Shape;
+
+/// Files whose keys follow each other. It has at least one.
+pub struct Run {
+    pub files: Vec<Arc<File>>,
+    pub shape: Shape,
+}
+
+impl Run {
+    /// `None` if there are no files.
+    pub fn new(files: Vec<Arc<File>>, replaced_rows: u64) -> Option<Arc<Self>> {
+        let infos = || files.iter().map(|file| &file.info);
+        let shape = Shape {
+            bytes: infos().map(|info| info.size_bytes()).sum(),
+            rows: infos().map(|info| u64::from(info.rows)).sum(),
+            tombstones: infos().map(|info| u64::from(info.tombstones)).sum(),
+            replaced_rows,
+            oldest: Timestamp(infos().map(|info| info.oldest).min()?),
+            newest: Timestamp(infos().map(|info| info.newest).max()?),
+        };
+        Some(Arc::new(Self { files, shape }))
+    }
+
+    /// The files that may hold `key`: one at most, unless keys differ only far from their start.
+    pub fn files_for(&self, key: &[u8]) -> impl Iterator<Item = &Arc<File>> {
+        let clipped = key::clip(key);
+        let below = self.files.partition_point(|file| *file.info.last < *clipped);
+        let reaching = self.files[below..].iter().take_while(|file| *file.info.first <= *clipped);
+        reaching.filter(|file| file.info.may_hold(key))
+    }
+
+    /// The files that may hold keys of `range`.
+    pub fn files_in(&self, range: &KeyRange) -> &[Arc<File>] {
+        let files = &self.files[self.files.partition_point(|file| file.info.is_below(range))..];
+        &files[..files.partition_point(|file| !file.info.is_above(range))]
+    }
+}
+
+pub struct Version {
+    pub home: Arc<Home>,
+    pub tree: Weak<Local>,
+    pub generation: Generation,
+    pub number: u64,
+    /// `None` until the first publish.
+    pub head: Option<Head>,
+    /// Oldest first.
+    pub runs: Vec<Arc<Run>>,
+}
+
+impl Version {
+    pub fn load(tree: &Arc<Local>, manifest: Manifest) -> Self {
+        let load = |run: RunInfo| {
+            let files = run.files.into_iter().map(|info| File::open(&tree.home, info));
+            Run::new(files.collect(), run.replaced_rows)
+        };
+        Self {
+            home: tree.home.clone(),
+            tree: Arc::downgrade(tree),
+            generation: manifest.generation,
+            number: manifest.version,
+            head: manifest.head,
+            runs: manifest.runs.into_iter().filter_map(load).collect(),
+        }
+    }
+
+    pub fn to_manifest(&self) -> Manifest {
+        let info = |run: &Arc<Run>| RunInfo {
+            files: run.files.iter().map(|file| file.info.clone()).collect(),
+            replaced_rows: run.shape.replaced_rows,
+        };
+        let (head, runs) = (self.head.clone(), self.runs.iter().map(info).collect());
+        Manifest { generation: self.generation, version: self.number, head, runs }
+    }
+
+    /// The version after this one, by the same holder.
+    pub fn next(&self, head: Option<Head>, runs: Vec<Arc<Run>>) -> Self {
+        let (home, tree) = (self.home.clone(), self.tree.clone());
+        let number = self.number.saturating_add(1);
+        Self { home, tree, generation: self.generation, number, head, runs }
+    }
+
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        (self.generation, self.number) > (other.generation, other.number)
+    }
+
+    /// Youngest first.
+    pub fn files(&self) -> impl Iterator<Item = &Arc<File>> {
+        self.runs.iter().rev().flat_map(|run| &run.files)
+    }
+
+    pub fn file_ids(&self) -> BTreeSet<FileId> {
+        self.files().map(|file| file.info.id()).collect()
+    }
+
+    /// The files that `other` lacks, youngest first.
+    pub fn files_not_in(&self, other: &Self) -> Vec<Arc<File>> {
+        let others = other.file_ids();
+        self.files().filter(|file| !others.contains(&file.info.id())).cloned().collect()
+    }
+}

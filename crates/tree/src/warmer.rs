@@ -1,0 +1,99 @@
+//! Loads metadata and downloads files before reads ask for them.
+//!
+//! A file that turns out damaged or missing is skipped: a read that needs it will say so.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+
+use crate::file::{File, ROOMY_METADATA_SHARE, Urgency};
+use crate::forest::Lane;
+use crate::home::Home;
+use crate::{Config, Error, Warmth};
+
+/// How many of one tree's files are loaded at once.
+const METADATA_LOADS: usize = 64;
+const DOWNLOADS: usize = 4;
+/// A standby waits no longer for downloads, since the owner's floor waits for the standby.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
+
+/// Bounds the buffers of a node's warming.
+pub struct WarmingLanes {
+    metadata: Lane,
+    /// Downloads that a standby or reads are waiting for.
+    pub wanted: Lane,
+    /// Downloads that only fill the disk cache.
+    bulk: Lane,
+}
+
+impl WarmingLanes {
+    pub fn new(config: &Config) -> Self {
+        let lane = |part| Lane::new(config.memory_bytes / part);
+        Self { metadata: lane(32), wanted: lane(16), bulk: lane(8) }
+    }
+}
+
+/// Warming must not keep a dead file from being deleted.
+pub fn handles<'a>(files: impl IntoIterator<Item = &'a Arc<File>>) -> Vec<Weak<File>> {
+    files.into_iter().map(Arc::downgrade).collect()
+}
+
+/// Loads all metadata, then the files themselves in order, each as far as there is room.
+pub async fn warm(home: &Home, files: &[Weak<File>], warmth: Warmth) -> Result<(), Error> {
+    run(files.iter().map(load_metadata).collect(), METADATA_LOADS).await?;
+    if warmth == Warmth::Everything && home.forest.disk.is_some() {
+        let lane = &home.forest.warming.bulk;
+        run(files.iter().map(|file| download(file, lane)).collect(), DOWNLOADS).await?;
+    }
+    Ok(())
+}
+
+/// Warms the files that a standby's next manifest adds. A download brings its metadata along.
+pub async fn catch_up(home: &Home, files: Vec<Arc<File>>) -> Result<(), Error> {
+    let (forest, files) = (&home.forest, handles(&files));
+    if forest.config.warmth == Warmth::Everything {
+        let downloads = files.iter().map(|file| download(file, &forest.warming.wanted)).collect();
+        // What is not downloaded in time is left to the background.
+        let _ = forest.env.timeout(CATCH_UP_LIMIT, run(downloads, DOWNLOADS)).await;
+    }
+    run(files.iter().map(load_metadata).collect(), METADATA_LOADS).await
+}
+
+async fn run<F>(loads: Vec<F>, at_once: usize) -> Result<(), Error>
+where
+    F: Future<Output = Result<(), Error>>,
+{
+    let mut loads = loads.into_iter();
+    let mut running: FuturesUnordered<F> = loads.by_ref().take(at_once).collect();
+    while let Some(outcome) = running.next().await {
+        if let Err(Error::Unavailable(_)) = outcome {
+            return outcome;
+        }
+        running.extend(loads.next());
+    }
+    Ok(())
+}
+
+async fn load_metadata(file: &Weak<File>) -> Result<(), Error> {
+    let Some(file) = file.upgrade().filter(|file| !file.has_metadata()) else { return Ok(()) };
+    let forest = &file.home.forest;
+    let _room = forest.warming.metadata.enter(file.info.metadata_bytes.into()).await;
+    if forest.memory.metadata_share() < ROOMY_METADATA_SHARE {
+        Box::pin(file.load_metadata(Urgency::Background)).await?;
+    }
+    Ok(())
+}
+
+async fn download(file: &Weak<File>, lane: &Lane) -> Result<(), Error> {
+    let is_due = |file: &Arc<File>| {
+        let (disk, size_bytes) = (file.home.forest.disk.as_ref(), file.info.size_bytes());
+        disk.is_some_and(|disk| !disk.contains(&file.path) && disk.free_bytes() >= size_bytes)
+    };
+    let Some(size_bytes) = file.upgrade().filter(is_due).map(|file| file.info.size_bytes()) else {
+        return Ok(());
+    };
+    let room = lane.enter(size_bytes).await;
+    let Some(file) = file.upgrade().filter(is_due) else { return Ok(()) };
+    Box::pin(file.download(room)).await
+}

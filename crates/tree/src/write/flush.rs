@@ -1,0 +1,147 @@
+//! Turns batches into runs, and runs into the next manifest.
+
+use std::sync::Arc;
+
+use tidemark_env::Pool;
+use tidemark_protocol::Timestamp;
+
+use super::holder::Holder;
+use super::merge::merge;
+use super::output::{Cause, Output, Rules};
+use crate::batch::{Contents, Held, latest_by_key};
+use crate::version::{Run, Version};
+use crate::{Batch, Error, Head};
+
+/// How many spilled runs are merged at once.
+const FAN_IN: usize = 16;
+
+pub async fn spill(holder: Arc<Holder>, batches: Vec<Batch>) -> Result<Batch, Error> {
+    // The head that it will be published under is not known, so no row can be dropped.
+    let mut head = holder.version().head.clone().unwrap_or_default();
+    head.stream_time = Timestamp::ZERO;
+    let runs = write_runs(&holder, &batches, Rules::new(&head, false)).await?;
+    let size_bytes = batches.iter().map(Batch::size_bytes).sum();
+    Ok(Batch(Arc::new(Contents::Spilled { runs, generation: holder.generation, size_bytes })))
+}
+
+pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> Result<(), Error> {
+    let old = holder.version().head.clone();
+    let afresh = head.dropped || old.is_none_or(|old| old.incarnation != head.incarnation);
+    let (mut absorbed, mut run) = (None, None);
+    if !head.dropped && batches.iter().any(|batch| batch.size_bytes() > 0) {
+        absorbed = if afresh { None } else { holder.take_run_at_cap() };
+        let rules = Rules::new(&head, afresh || holder.version().runs.is_empty());
+        let flush = flush(holder.clone(), absorbed.clone(), batches, rules);
+        run = match holder.home.forest.env.spawn_on(Pool::Flush, flush).await {
+            Ok(run) => run,
+            Err(error) => return Err(holder.explain(error).await),
+        };
+    }
+    let change = |base: &Version| {
+        let mut runs = Vec::new();
+        if afresh {
+            holder.upkeep.lock().cancel_merges();
+        } else {
+            runs = unexpired(holder, base, &head);
+            runs.retain(|run| absorbed.as_ref().is_none_or(|absorbed| !Arc::ptr_eq(run, absorbed)));
+        }
+        runs.extend(run);
+        Some(base.next(Some(head), runs))
+    };
+    let swapped = holder.swap(change).await;
+    holder.upkeep.lock().end_flush();
+    swapped
+}
+
+/// The runs of `base` without the files that have wholly expired.
+fn unexpired(holder: &Holder, base: &Version, head: &Head) -> Vec<Arc<Run>> {
+    let mut upkeep = holder.upkeep.lock();
+    let mut runs = Vec::with_capacity(base.runs.len() + 1);
+    for run in &base.runs {
+        let mut files = run.files.clone();
+        files.retain(|file| !file.info.expired(head.settings, head.stream_time));
+        if files.len() == run.files.len() || upkeep.is_taken(run) {
+            runs.push(run.clone());
+        } else {
+            upkeep.reserve(run);
+            runs.extend(Run::new(files, run.shape.replaced_rows));
+        }
+    }
+    runs
+}
+
+/// One run of `batches` on top of `under`, or none if no row is left.
+async fn flush(
+    holder: Arc<Holder>,
+    under: Option<Arc<Run>>,
+    batches: Vec<Batch>,
+    rules: Rules,
+) -> Result<Option<Arc<Run>>, Error> {
+    // A tombstone may hide a row in another part of the same flush.
+    let partial = Rules { is_oldest: false, ..rules };
+    let is_whole = batches.iter().all(|batch| held(batch).is_some());
+    let mut runs = Vec::from_iter(under);
+    runs.extend(write_runs(&holder, &batches, if is_whole { rules } else { partial }).await?);
+    drop(batches);
+    while runs.len() > 1 {
+        let rules = if runs.len() <= FAN_IN { rules } else { partial };
+        for group in std::mem::take(&mut runs).chunks(FAN_IN) {
+            runs.extend(match group {
+                [single] => Some(single.clone()),
+                _ => merge(&holder, group, rules, Cause::Overflow).await?,
+            });
+        }
+    }
+    Ok(runs.pop())
+}
+
+fn held(batch: &Batch) -> Option<&Held> {
+    match &*batch.0 {
+        Contents::Held(held) => Some(held),
+        Contents::Spilled { .. } => None,
+    }
+}
+
+/// A run for each stretch of batches in memory, between the runs that were spilled already.
+async fn write_runs(
+    holder: &Arc<Holder>,
+    batches: &[Batch],
+    rules: Rules,
+) -> Result<Vec<Arc<Run>>, Error> {
+    holder.prepare_for_uploads().await?;
+    let (mut written, mut stretch) = (Vec::new(), Vec::new());
+    for batch in batches {
+        match &*batch.0 {
+            Contents::Held(held) => stretch.push(held),
+            Contents::Spilled { runs, generation, .. } => {
+                if *generation != holder.generation {
+                    return Err(Error::Superseded);
+                }
+                written.extend(write_run(holder, std::mem::take(&mut stretch), rules).await?);
+                written.extend_from_slice(runs);
+            }
+        }
+    }
+    written.extend(write_run(holder, stretch, rules).await?);
+    Ok(written)
+}
+
+async fn write_run(
+    holder: &Arc<Holder>,
+    batches: Vec<&Held>,
+    rules: Rules,
+) -> Result<Option<Arc<Run>>, Error> {
+    let mut entries = Vec::with_capacity(batches.iter().map(|held| held.records()).sum());
+    for held in &batches {
+        entries.extend(held.entries().map(|(_, entry)| entry));
+    }
+    let size_bytes = batches.iter().map(|held| held.bytes().len() as u64).sum();
+    let mut output = Output::new(holder, rules, Cause::Flush, size_bytes);
+    for index in latest_by_key(&entries) {
+        if output.push(entries[index], true) {
+            output.pause().await?;
+        }
+    }
+    drop(entries);
+    output.finish(0).await
+}

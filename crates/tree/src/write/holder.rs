@@ -1,0 +1,168 @@
+//! The swap of the manifest, and what it means for files.
+//!
+//! An upload is doomed from its start, so whatever abandons it deletes it. It is spared just before
+//! a swap that names it, since from then on a manifest may. A file is doomed again only on proof
+//! that no manifest will name it: our swap dropped it, or a manifest that came after ours lacks it.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_protocol::Generation;
+use tidemark_storage::{Object, Swap, Tag};
+use tokio::sync::watch;
+
+use super::upkeep::Upkeep;
+use crate::format::Bulletin;
+use crate::home::Home;
+use crate::tree::Local;
+use crate::version::Version;
+use crate::{Error, News, Warmth};
+
+/// What a [`Writer`](crate::Writer) shares with its tasks.
+pub struct Holder {
+    pub home: Arc<Home>,
+    pub generation: Generation,
+    tree: Arc<Local>,
+    /// Changes only under `seat`.
+    current: ArcSwap<Version>,
+    seat: tokio::sync::Mutex<Seat>,
+    pub upkeep: Mutex<Upkeep>,
+    /// The bytes of the last manifest, while `news` is made of them.
+    announced: Mutex<(tidemark_protocol::Offset, Bytes)>,
+    pub news: watch::Sender<News>,
+    pub superseded: watch::Sender<bool>,
+}
+
+/// What is known of the manifest in storage.
+enum Seat {
+    /// There was none at the claim.
+    Empty,
+    /// Unless another holder has claimed it, it is the current version.
+    Ours(Tag),
+    /// A swap was lost, or was abandoned and may yet land.
+    InDoubt,
+}
+
+impl Holder {
+    pub fn new(tree: &Arc<Local>, version: Version, object: Option<Object>) -> Arc<Self> {
+        let version = Arc::new(version);
+        let seat = object.as_ref().map_or(Seat::Empty, |object| Seat::Ours(object.tag.clone()));
+        let holder = Arc::new(Self {
+            home: tree.home.clone(),
+            generation: version.generation,
+            tree: tree.clone(),
+            current: version.clone().into(),
+            seat: seat.into(),
+            upkeep: Upkeep::new(&tree.home).into(),
+            announced: Mutex::default(),
+            news: watch::Sender::default(),
+            superseded: watch::Sender::default(),
+        });
+        if let Some(object) = object {
+            holder.adopt(version.clone(), object.bytes);
+            tree.expect(Vec::new());
+            tree.warm(version.files(), Warmth::Everything);
+            holder.sweep_after(tree.home.forest.config.delete_grace);
+        }
+        holder
+    }
+
+    pub fn version(&self) -> Arc<Version> {
+        self.current.load_full()
+    }
+
+    /// Makes sure that there is a manifest, since files without one are taken for damage.
+    pub async fn prepare_for_uploads(&self) -> Result<(), Error> {
+        if self.version().number > 0 {
+            return Ok(());
+        }
+        self.swap(|base| (base.number == 0).then(|| base.next(None, Vec::new()))).await
+    }
+
+    /// Swaps in what `change` makes of the current version, if anything. Outlasts any outage.
+    pub async fn swap(
+        &self,
+        change: impl FnOnce(&Version) -> Option<Version>,
+    ) -> Result<(), Error> {
+        let (home, forest) = (&self.home, &self.home.forest);
+        let mut seat = self.seat.lock().await;
+        let expected = match &*seat {
+            Seat::Empty => None,
+            Seat::Ours(tag) => Some(tag.clone()),
+            Seat::InDoubt => return Err(self.give_up()),
+        };
+        let base = self.version();
+        let Some(next) = change(&base) else { return Ok(()) };
+        let bytes = next.to_manifest().encode(&home.partition, forest.env.random());
+        let added = next.files_not_in(&base);
+        *seat = Seat::InDoubt;
+        added.iter().for_each(|file| file.set_doomed(false));
+        let attempt = || async {
+            let swap = forest.storage.swap(&home.manifest_path, expected.as_ref(), bytes.clone());
+            swap.await.map_err(|error| Error::Unavailable(error.to_string()))
+        };
+        match home.persist(attempt).await? {
+            Swap::Won(tag) => {
+                base.files_not_in(&next).iter().for_each(|file| file.set_doomed(true));
+                self.adopt(Arc::new(next), bytes);
+                *seat = Seat::Ours(tag);
+                Ok(())
+            }
+            Swap::Lost(found) => {
+                // Ours may have landed first, and been claimed with its files.
+                let found = found.and_then(|object| home.parse_manifest(&object.bytes).ok());
+                let found = found.map(|manifest| Version::load(&self.tree, manifest));
+                if let Some(named) =
+                    found.filter(|it| it.is_newer_than(&base)).map(|it| it.file_ids())
+                {
+                    let unnamed = added.iter().filter(|file| !named.contains(&file.info.id()));
+                    unnamed.for_each(|file| file.set_doomed(true));
+                }
+                Err(self.give_up())
+            }
+        }
+    }
+
+    /// Calls `look` between swaps, unless the last one left a doubt about what the manifest names.
+    pub async fn when_settled(&self, look: impl FnOnce(&Version)) {
+        if let Seat::Ours(_) = *self.seat.lock().await {
+            look(&self.version());
+        }
+    }
+
+    /// A later holder deletes files as it likes, so a bad file is damage only if there is none.
+    pub async fn explain(&self, error: Error) -> Error {
+        let Error::Damaged { .. } = error else { return error };
+        let found = self.home.persist(|| self.home.fetch_manifest()).await.ok().flatten();
+        let found = found.and_then(|object| self.home.parse_manifest(&object.bytes).ok());
+        if found.is_some_and(|found| found.generation > self.generation) {
+            return self.give_up();
+        }
+        error
+    }
+
+    fn give_up(&self) -> Error {
+        self.superseded.send_replace(true);
+        Error::Superseded
+    }
+
+    fn adopt(&self, version: Arc<Version>, bytes: Bytes) {
+        let offset = version.head.as_ref().map(|head| head.offset);
+        self.current.store(version.clone());
+        self.tree.switch(version);
+        if let Some(offset) = offset {
+            *self.announced.lock() = (offset, bytes);
+            self.announce();
+        }
+    }
+
+    /// Tells standbys of the manifest, and of the files that merges have written so far.
+    pub fn announce(&self) {
+        let announced = self.announced.lock();
+        let upcoming = self.upkeep.lock().upcoming();
+        let bytes = Bulletin { manifest: announced.1.clone(), upcoming }.to_bytes();
+        self.news.send_replace(News { offset: announced.0, bytes });
+    }
+}

@@ -1,0 +1,104 @@
+//! Merges runs into one, a few blocks at a time.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use super::holder::Holder;
+use super::input::Input;
+use super::output::{Cause, Output, Rules};
+use crate::Error;
+use crate::file::File;
+use crate::format::{Block, key};
+use crate::version::Run;
+
+const SMALLEST_CHUNK_BYTES: u64 = 256 << 10;
+
+pub fn input_bytes(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.shape.bytes).sum()
+}
+
+/// An input at its next row.
+struct Front {
+    /// Higher is younger.
+    rank: usize,
+    block: Block,
+    is_hot: bool,
+    row: usize,
+    lead: u128,
+}
+
+impl Front {
+    fn new(rank: usize, (block, is_hot): (Block, bool)) -> Self {
+        Self { rank, lead: key::lead(block.key(0)), block, is_hot, row: 0 }
+    }
+
+    fn compare(&self, other: &Self) -> Ordering {
+        let whole = || self.block.key(self.row).cmp(other.block.key(other.row));
+        self.lead.cmp(&other.lead).then_with(whole)
+    }
+
+    /// Says whether the block has another row.
+    fn step(&mut self) -> bool {
+        self.row += 1;
+        let has_more = self.row < self.block.rows();
+        if has_more {
+            self.lead = key::lead(self.block.key(self.row));
+        }
+        has_more
+    }
+}
+
+/// Moves the last of `fronts` to its place. The lowest key comes last, and of equal ones the youngest.
+fn settle(fronts: &mut [Front]) {
+    for index in (1..fronts.len()).rev() {
+        let (before, moving) = (&fronts[index - 1], &fronts[index]);
+        if moving.compare(before).then(before.rank.cmp(&moving.rank)).is_lt() {
+            break;
+        }
+        fronts.swap(index - 1, index);
+    }
+}
+
+/// One run with the youngest row of each key of `runs`, which are oldest first.
+pub async fn merge(
+    holder: &Arc<Holder>,
+    runs: &[Arc<Run>],
+    rules: Rules,
+    cause: Cause,
+) -> Result<Option<Arc<Run>>, Error> {
+    let total_bytes = input_bytes(runs);
+    let mut output = Output::new(holder, rules, cause, total_bytes);
+    let mut inputs = Vec::with_capacity(runs.len());
+    for run in runs {
+        // Each is read at a pace that follows its size, and so gets that share of the buffers.
+        let share = run.shape.bytes as f64 / total_bytes as f64;
+        let chunk_bytes = (share * holder.home.forest.config.file_bytes as f64 / 3.0) as u64;
+        let wanted = |file: &File| !file.info.expired(rules.settings, rules.now);
+        let mut input =
+            Input::new(run, wanted, chunk_bytes.max(SMALLEST_CHUNK_BYTES), cause.pool());
+        input.read_ahead().await?;
+        inputs.push(input);
+    }
+    let mut fronts = Vec::with_capacity(runs.len());
+    for (rank, input) in inputs.iter_mut().enumerate() {
+        fronts.extend(input.next().await?.map(|block| Front::new(rank, block)));
+        settle(&mut fronts);
+    }
+    let (mut is_hidden, mut replaced_rows) = (false, 0);
+    while let Some((front, others)) = fronts.split_last_mut() {
+        replaced_rows += u64::from(is_hidden);
+        if !is_hidden && output.push(front.block.entry(front.row), front.is_hot) {
+            output.pause().await?;
+        }
+        is_hidden = others.last().is_some_and(|next| next.compare(front).is_eq());
+        if !front.step() {
+            let Some(block) = inputs[front.rank].next().await? else {
+                fronts.pop();
+                continue;
+            };
+            *front = Front::new(front.rank, block);
+        }
+        settle(&mut fronts);
+    }
+    output.finish(replaced_rows).await
+}

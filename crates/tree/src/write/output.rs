@@ -1,0 +1,181 @@
+//! Cuts rows into files, and sends each to storage and the caches while the next is built.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidemark_env::{Pool, Spawned, yield_now};
+use tidemark_protocol::{Settings, Timestamp};
+
+use super::holder::Holder;
+use crate::file::File;
+use crate::forest::{Charge, Counter, Purpose, Shared};
+use crate::format::{Built, Entry, FileBuilder, FileId};
+use crate::version::Run;
+use crate::{Error, Head};
+
+const UPLOADS_AT_ONCE: usize = 2;
+/// Other work gets its turn after this many bytes of rows.
+const STEP_BYTES: usize = 256 << 10;
+
+/// Which rows a new run can do without.
+#[derive(Clone, Copy)]
+pub struct Rules {
+    pub settings: Settings,
+    /// A row that has expired by then can go: the rows that it hides were written no later.
+    pub now: Timestamp,
+    /// No run is older, so tombstones hide nothing.
+    pub is_oldest: bool,
+}
+
+impl Rules {
+    pub fn new(head: &Head, is_oldest: bool) -> Self {
+        Self { settings: head.settings, now: head.stream_time, is_oldest }
+    }
+}
+
+/// Why a run is written.
+#[derive(Clone, Copy)]
+pub enum Cause {
+    Flush,
+    /// A flush is more runs than there is a place for.
+    Overflow,
+    /// The policy chose the merge that has this number.
+    Merge(u64),
+}
+
+impl Cause {
+    pub fn pool(self) -> Pool {
+        if let Self::Merge(_) = self { Pool::Merge } else { Pool::Flush }
+    }
+}
+
+pub struct Output<'a> {
+    holder: &'a Holder,
+    rules: Rules,
+    cause: Cause,
+    expected_bytes: u64,
+    /// With a disk cache, a new block is cheap to read when it is wanted.
+    keeps_hot_blocks: bool,
+    builder: Option<FileBuilder>,
+    step_bytes: usize,
+    /// How much of the file at hand the limit on merges has allowed for.
+    paced_bytes: usize,
+    uploads: VecDeque<Spawned<Result<Arc<File>, Error>>>,
+    files: Vec<Arc<File>>,
+    _buffers: Charge,
+}
+
+impl<'a> Output<'a> {
+    /// The memory that it takes to write a run from `input_bytes`: a file that is being built, two
+    /// that are being uploaded, and as much again as one for reading.
+    pub fn buffer_bytes(forest: &Shared, input_bytes: u64) -> u64 {
+        (2 * input_bytes).min((UPLOADS_AT_ONCE as u64 + 2) * forest.config.file_bytes as u64)
+    }
+
+    pub fn new(holder: &'a Holder, rules: Rules, cause: Cause, input_bytes: u64) -> Self {
+        let forest = &holder.home.forest;
+        Self {
+            holder,
+            rules,
+            cause,
+            expected_bytes: input_bytes,
+            keeps_hot_blocks: forest.disk.is_none(),
+            builder: None,
+            step_bytes: 0,
+            paced_bytes: 0,
+            uploads: VecDeque::new(),
+            files: Vec::new(),
+            _buffers: forest
+                .memory
+                .charge(Purpose::Buffers, Self::buffer_bytes(forest, input_bytes)),
+        }
+    }
+
+    /// Takes the next row in key order. Says whether [`Output::pause`] is due.
+    pub fn push(&mut self, entry: Entry<'_>, is_hot: bool) -> bool {
+        let Rules { settings, now, is_oldest } = self.rules;
+        self.step_bytes +=
+            size_of::<Entry>() + entry.key.len() + entry.value.map_or(0, <[u8]>::len);
+        if settings.expired(entry.written, now) || is_oldest && entry.value.is_none() {
+            return self.step_bytes >= STEP_BYTES;
+        }
+        let builder = self.builder.get_or_insert_with(|| {
+            let forest = &self.holder.home.forest;
+            let id = FileId { generation: self.holder.generation, nonce: forest.env.random() };
+            FileBuilder::new(
+                id,
+                settings.prefix_bytes,
+                &forest.config,
+                self.expected_bytes as usize,
+            )
+        });
+        builder.push(entry, is_hot && self.keeps_hot_blocks);
+        self.step_bytes >= STEP_BYTES || builder.is_full()
+    }
+
+    pub async fn pause(&mut self) -> Result<(), Error> {
+        self.step_bytes = 0;
+        self.pace(self.builder.as_ref().map_or(0, FileBuilder::size_bytes)).await;
+        if let Some(builder) = self.builder.take_if(|builder| builder.is_full()) {
+            self.upload(builder).await?;
+        }
+        yield_now().await;
+        Ok(())
+    }
+
+    /// The run, once all of it is in storage and in the caches. `None` if it has no rows.
+    pub async fn finish(mut self, replaced_rows: u64) -> Result<Option<Arc<Run>>, Error> {
+        if let Some(builder) = self.builder.take() {
+            self.upload(builder).await?;
+        }
+        while let Some(upload) = self.uploads.pop_front() {
+            self.files.push(upload.await?);
+        }
+        Ok(Run::new(self.files, replaced_rows))
+    }
+
+    async fn pace(&mut self, size_bytes: usize) {
+        if let Cause::Merge(_) = self.cause {
+            self.holder.home.forest.merges.pace((size_bytes - self.paced_bytes) as u64).await;
+        }
+        self.paced_bytes = size_bytes;
+    }
+
+    async fn upload(&mut self, builder: FileBuilder) -> Result<(), Error> {
+        let home = &self.holder.home;
+        let Built { info, bytes, metadata, hot } = builder.finish();
+        self.pace(bytes.len()).await;
+        self.paced_bytes = 0;
+        self.expected_bytes = self.expected_bytes.saturating_sub(info.size_bytes());
+        if self.uploads.len() == UPLOADS_AT_ONCE {
+            let file = self.uploads.pop_front().expect("there are uploads").await?;
+            if let Cause::Merge(number) = self.cause {
+                self.holder.upkeep.lock().note_upload(number, &file.info);
+                self.holder.announce();
+            }
+            self.files.push(file);
+        }
+        let file = File::open(home, info);
+        file.set_doomed(true);
+        file.keep_metadata(metadata);
+        hot.into_iter().for_each(|(number, block)| file.keep_block(number, block));
+        let is_flush = matches!(self.cause, Cause::Flush);
+        let counter = if is_flush { Counter::FlushedBytes } else { Counter::MergedBytes };
+        self.uploads.push_back(home.forest.env.spawn_on(self.cause.pool(), async move {
+            let (home, forest) = (&file.home, &file.home.forest);
+            let put = home.persist(|| async {
+                let put = forest.storage.put(&file.path, bytes.clone()).await;
+                put.map_err(|error| Error::Unavailable(error.to_string()))
+            });
+            let cache = async {
+                if let Some(disk) = &forest.disk {
+                    disk.insert(&file.path, bytes.clone()).await;
+                }
+            };
+            futures::future::join(put, cache).await.0?;
+            home.count(counter, bytes.len() as u64);
+            Ok(file)
+        }));
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! Which runs to merge. Pure: it sees their shapes and returns a choice.
+//!
+//! The base is the binomial schedule, which rewrites least for a bounded number of runs. It is
+//! stated in sizes rather than in counts of flushes, so it has no state, and fits any tree that it
+//! is given. Two rules on top keep space under twice the live data, and one spares rows that will
+//! soon expire.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tidemark_protocol::{Settings, Timestamp};
+
+use crate::format::MAX_RUNS;
+
+/// A tree at rest has no more runs.
+const TARGET_RUNS: usize = 8;
+/// Everything is merged once younger runs could replace this share of the oldest.
+const REPLACED_SHARE: f64 = 0.8;
+/// A run is rewritten once expired rows in it make up this share of the tree.
+const EXPIRED_SHARE: f64 = 0.45;
+/// In a smaller tree, space is cheaper than the requests to reclaim it.
+const SMALL_TREE_BYTES: u64 = 1 << 20;
+/// A run is left to expire once its oldest row has lived this share of its time.
+const RETIRING_SHARE: f64 = 0.55;
+const MAX_RETIRED_RUNS: usize = 4;
+/// A larger merge leaves out its small young runs, to keep places free while it lasts.
+const LONG_MERGE_BYTES: f64 = 256e6;
+/// Writers are held to this rate at the first sign of debt. Each further sign halves it.
+const FIRST_LIMIT_BYTES_PER_S: f64 = 512e6;
+const LONGEST_DELAY: Duration = Duration::from_secs(1);
+
+/// What the policy knows of a run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shape {
+    pub bytes: u64,
+    /// Tombstones included.
+    pub rows: u64,
+    pub tombstones: u64,
+    /// How many rows the merge that made it dropped for newer ones.
+    pub replaced_rows: u64,
+    pub oldest: Timestamp,
+    pub newest: Timestamp,
+}
+
+/// The adjacent runs to merge next, of `runs`, oldest first. The first `busy` cannot be had.
+///
+/// The run in the last place that a manifest has is never chosen, so a flush can always merge into
+/// it.
+pub fn choose(
+    runs: &[Shape],
+    busy: usize,
+    settings: Settings,
+    now: Timestamp,
+) -> Option<Range<usize>> {
+    let runs = &runs[..runs.len().min(MAX_RUNS - 1)];
+    let oldest = runs.first()?;
+    let row_bytes = oldest.bytes as f64 / oldest.rows.max(1) as f64;
+    // A tombstone is small, but stands for a dead row, and takes that row from the live ones.
+    let weight = |run: &Shape| run.bytes as f64 + 2.0 * run.tombstones as f64 * row_bytes;
+    let weights: Vec<f64> = runs.iter().map(weight).collect();
+    let total = |of: fn(&Shape) -> u64| runs.iter().map(of).fold(0, u64::saturating_add);
+    let dies_of_age = settings.retention_ms != 0
+        && total(|run| run.replaced_rows.saturating_add(run.tombstones))
+            <= total(|run| run.rows) / 8;
+
+    if busy == 0 && total(|run| run.bytes) >= SMALL_TREE_BYTES {
+        let younger: f64 = weights[1..].iter().sum();
+        if !dies_of_age && younger > REPLACED_SHARE * oldest.bytes as f64 {
+            return Some(shorten(0, &weights));
+        }
+        if expired_bytes(oldest, settings, now) > EXPIRED_SHARE * total(|run| run.bytes) as f64 {
+            return Some(0..1);
+        }
+    }
+    let is_retired = |run: &&Shape| {
+        let age_ms = now.0.saturating_sub(run.oldest.0);
+        dies_of_age && age_ms as f64 >= RETIRING_SHARE * settings.retention_ms as f64
+    };
+    let first = runs.iter().take(MAX_RETIRED_RUNS).take_while(is_retired).count().max(busy);
+    let places = if busy == 0 { TARGET_RUNS } else { (TARGET_RUNS + 1).max(busy + 1) };
+    (runs.len() > places).then(|| shorten(first + ripest(&runs[first..], places - first), &weights))
+}
+
+/// Where a merge of the youngest runs should start, so that `runs` fit in `places`.
+///
+/// In the binomial schedule, a run that has `p` places for itself and younger ones, and has been
+/// merged `d` times, holds `C(p + d, d)` flushes. It is merged again when the younger ones add up
+/// to `p / (d + 1)` of it.
+fn ripest(runs: &[Shape], places: usize) -> usize {
+    let size = |run: &Shape| run.bytes.max(1) as f64;
+    let flush_bytes = runs.iter().map(size).fold(f64::MAX, f64::min);
+    let ripeness = |index: usize| {
+        let (bytes, places) = (size(&runs[index]), (places - index) as f64);
+        let (mut merges, mut due_bytes) = (0.0, flush_bytes);
+        while merges < 64.0 && due_bytes * (1.0 + places / (merges + 1.0)).sqrt() < bytes {
+            merges += 1.0;
+            due_bytes *= 1.0 + places / merges;
+        }
+        let younger: f64 = runs[index + 1..].iter().map(size).sum();
+        (younger / bytes * (merges + 1.0) / places).min(0.9)
+    };
+    // The oldest wins a tie.
+    (0..places).rev().max_by(|&a, &b| ripeness(a).total_cmp(&ripeness(b))).unwrap_or(0)
+}
+
+/// The runs from `start` on, less the youngest if they are a small part of a long merge.
+fn shorten(start: usize, weights: &[f64]) -> Range<usize> {
+    let weight_from = |index: usize| weights[index..].iter().sum::<f64>();
+    let total = weight_from(start);
+    let is_small = |&end: &usize| total > LONG_MERGE_BYTES && weight_from(end) < total / 16.0;
+    start..(start + 2..weights.len()).find(is_small).unwrap_or(weights.len())
+}
+
+/// Takes the rows to have been written at an even pace.
+fn expired_bytes(run: &Shape, settings: Settings, now: Timestamp) -> f64 {
+    if !settings.expired(run.oldest, now) {
+        return 0.0;
+    }
+    let expired_ms = (now.0 - settings.retention_ms - run.oldest.0) as f64 + 1.0;
+    let span_ms = run.newest.0.saturating_sub(run.oldest.0) as f64 + 1.0;
+    run.bytes as f64 * (expired_ms / span_ms).min(1.0)
+}
+
+/// How long to hold back `size_bytes` from a tree of `runs`, whose last `absorbed` flushes found no
+/// place of their own.
+pub fn delay(runs: usize, absorbed: u32, size_bytes: u64) -> Duration {
+    let Some(beyond) = runs.checked_sub(MAX_RUNS - 1) else { return Duration::ZERO };
+    let halvings = beyond as f64 + f64::from(absorbed.min(64));
+    let seconds = size_bytes as f64 / FIRST_LIMIT_BYTES_PER_S * halvings.exp2();
+    Duration::from_secs_f64(seconds.min(LONGEST_DELAY.as_secs_f64()))
+}

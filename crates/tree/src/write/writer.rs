@@ -1,0 +1,89 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_env::Pool;
+use tidemark_protocol::{Generation, Offset, Records, Timestamp};
+use tokio::sync::watch;
+
+use super::holder::Holder;
+use super::{flush, policy};
+use crate::batch::{Contents, Held};
+use crate::forest::Purpose;
+use crate::{Batch, Error, Head, Snapshot};
+
+/// What a standby needs to keep up.
+#[derive(Clone, Debug, Default)]
+pub struct News {
+    /// The durable offset of the manifest in it.
+    pub offset: Offset,
+    /// For [`Tree::follow`](crate::Tree::follow). Empty while there is no manifest.
+    pub bytes: Bytes,
+}
+
+/// The holder's right to change a tree. Merges and the deletion of dead files run while it lives.
+pub struct Writer(Arc<Holder>);
+
+impl Writer {
+    pub(super) fn start(holder: Arc<Holder>) -> Self {
+        holder.plan_merges();
+        Self(holder)
+    }
+
+    /// This holder's generation.
+    pub fn generation(&self) -> Generation {
+        self.0.generation
+    }
+
+    /// The last manifest that this writer claimed or swapped in. `None` before the very first.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        Snapshot::of(self.0.version())
+    }
+
+    /// Wraps records that follow stream time `before`, and charges them to the memory budget.
+    pub fn batch(&self, records: Records, before: Timestamp) -> Batch {
+        let size_bytes = (size_of::<Contents>() + records.bytes().len()) as u64;
+        let charge = self.0.home.forest.memory.charge(Purpose::Unflushed, size_bytes);
+        Batch(Arc::new(Contents::Held(Held::new(records, before, charge))))
+    }
+
+    /// Moves consecutive batches, oldest first, out of memory into files that no manifest names
+    /// yet, so that a segment may be larger than memory. If the result is dropped unpublished, its
+    /// files are deleted.
+    pub async fn spill(&self, batches: Vec<Batch>) -> Result<Batch, Error> {
+        let spill = flush::spill(self.0.clone(), batches);
+        self.0.home.forest.env.spawn_on(Pool::Flush, spill).await
+    }
+
+    /// Writes `batches`, oldest first, and swaps in a manifest with them and `head`. A head that is
+    /// dropped, or of a new incarnation, starts from no files. Outlasts any storage outage, so it
+    /// never returns `Unavailable`. One at a time; if it fails or is dropped, drop the writer.
+    pub async fn publish(&self, batches: Vec<Batch>, head: Head) -> Result<(), Error> {
+        flush::publish(&self.0, batches, head).await?;
+        self.0.plan_merges();
+        self.0.sweep_if_due();
+        Ok(())
+    }
+
+    /// Changes with each swap, and each file of a long merge.
+    pub fn news(&self) -> watch::Receiver<News> {
+        self.0.news.subscribe()
+    }
+
+    /// How long to hold back this partition's next segment of `size_bytes`, because of its debt.
+    pub fn delay(&self, size_bytes: u64) -> Duration {
+        let absorbed = self.0.upkeep.lock().absorbed_flushes;
+        policy::delay(self.0.version().runs.len(), absorbed, size_bytes)
+    }
+
+    /// Completes if a merge finds that another holder has claimed the tree.
+    pub async fn superseded(&self) {
+        let _ = self.0.superseded.subscribe().wait_for(|&superseded| superseded).await;
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.0.upkeep.lock().stop();
+    }
+}

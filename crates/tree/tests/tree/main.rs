@@ -1,0 +1,4 @@
+//! Trees on a bucket in memory, under a paused clock.
+
+mod model;
+mod world;

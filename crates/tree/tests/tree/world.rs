@@ -1,0 +1,180 @@
+//! A bucket that can misbehave, a disk cache in memory, and shorthands.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_env::Env;
+use tidemark_protocol::{
+    Incarnation, PartitionId, Record, Records, RecordsBuilder, Settings, Timestamp,
+};
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
+use tidemark_tree::{Config, FileCache, Forest, Head, Tree};
+
+pub const LATENCY: Duration = Duration::from_millis(20);
+
+pub struct World {
+    pub env: Env,
+    /// Without faults or latency.
+    pub cloud: Arc<Cloud>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let env = Env::seeded(seed);
+        Self { cloud: Arc::new(Cloud::in_memory(env.clone())), env }
+    }
+
+    pub fn node(&self, config: &Config, disk: Option<Arc<Disk>>) -> Node {
+        let (env, cloud) = (self.env.clone(), self.cloud.clone());
+        let link = Arc::new(Link { env: env.clone(), cloud, state: Mutex::default() });
+        let storage = Storage::new(env.clone(), link.clone());
+        let disk = disk.map(|disk| disk as Arc<dyn FileCache>);
+        let forest = Forest::new(env, storage, disk, config.clone());
+        Node { tree: forest.tree(partition()), forest, link }
+    }
+
+    pub async fn files(&self) -> Vec<Listed> {
+        self.cloud.list("files").await.unwrap()
+    }
+
+    pub async fn stored_bytes(&self) -> u64 {
+        self.files().await.iter().map(|file| file.size_bytes).sum()
+    }
+
+    /// Lets merges, sweeps and deletions end.
+    pub async fn settle(&self) {
+        self.env.sleep(Duration::from_secs(200)).await;
+    }
+}
+
+pub struct Node {
+    pub forest: Forest,
+    pub tree: Tree,
+    pub link: Arc<Link>,
+}
+
+impl Node {
+    pub fn metric(&self, name: &str) -> u64 {
+        self.forest.metrics().iter().find(|metric| metric.0 == name).unwrap().1
+    }
+}
+
+/// One node's way to the bucket.
+pub struct Link {
+    env: Env,
+    cloud: Arc<Cloud>,
+    pub state: Mutex<LinkState>,
+}
+
+#[derive(Default)]
+pub struct LinkState {
+    pub requests: u64,
+    /// Of writes, how many are applied and then reported as failed.
+    pub lost_answers_percent: u64,
+    pub is_down: bool,
+}
+
+impl Link {
+    async fn send(&self) -> Result<(), Error> {
+        self.state.lock().requests += 1;
+        self.env.sleep(LATENCY).await;
+        if self.state.lock().is_down { Err(Error::Unavailable("down".into())) } else { Ok(()) }
+    }
+
+    fn answer<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
+        let is_lost = self.env.random() % 100 < self.state.lock().lost_answers_percent;
+        if is_lost { Err(Error::Unavailable("lost".into())) } else { answer }
+    }
+}
+
+#[async_trait]
+impl Bucket for Link {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.send().await?;
+        self.cloud.get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.send().await?;
+        self.cloud.get_range(path, range).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.send().await?;
+        self.answer(self.cloud.put(path, bytes, condition).await)
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.send().await?;
+        self.cloud.list(prefix).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.send().await?;
+        self.answer(self.cloud.delete(paths).await)
+    }
+}
+
+/// Declines what does not fit.
+pub struct Disk {
+    capacity_bytes: u64,
+    pub files: Mutex<BTreeMap<String, Bytes>>,
+}
+
+impl Disk {
+    pub fn new(capacity_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { capacity_bytes, files: Mutex::default() })
+    }
+}
+
+#[async_trait]
+impl FileCache for Disk {
+    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+        let file = self.files.lock().get(path)?.clone();
+        let within = |position: u64| file.len().min(position as usize);
+        Some(file.slice(within(range.start)..within(range.end)))
+    }
+
+    async fn insert(&self, path: &str, bytes: Bytes) {
+        if bytes.len() as u64 <= self.free_bytes() {
+            self.files.lock().insert(path.into(), bytes);
+        }
+    }
+
+    fn contains(&self, path: &str) -> bool {
+        self.files.lock().contains_key(path)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes - self.files.lock().values().map(|file| file.len() as u64).sum::<u64>()
+    }
+
+    fn remove(&self, path: &str) {
+        self.files.lock().remove(path);
+    }
+}
+
+pub fn partition() -> PartitionId {
+    PartitionId::new("job", "store", 1).unwrap()
+}
+
+pub fn head(settings: Settings) -> Head {
+    Head { incarnation: Incarnation(1), settings, ..Head::default() }
+}
+
+/// A key, its new value and a timestamp.
+pub type Update = (Vec<u8>, Option<Vec<u8>>, u64);
+
+pub fn records(updates: impl IntoIterator<Item = Update>) -> Records {
+    let mut builder = RecordsBuilder::default();
+    for (key, value, timestamp) in updates {
+        let record = Record { key: &key, value: value.as_deref(), timestamp: Timestamp(timestamp) };
+        builder.push(record).unwrap();
+    }
+    builder.finish()
+}
