@@ -37,15 +37,13 @@ pub async fn run(
     scenario.check()?;
     let step = |text| narrator(Progress::Step(text));
     let (nodes, workers) = (scenario.nodes.count, scenario.workers.count);
-    step(match place {
-        Place::Local(_) => {
-            format!("Starting object storage, the log, {nodes} nodes and {workers} workers.")
-        }
-        Place::Existing(existing) => {
-            format!("Waiting for {workers} workers at {}.", existing.listen)
-        }
-    });
+    if let Place::Local(_) = place {
+        step(format!("Starting object storage, the log, {nodes} nodes and {workers} workers."));
+    }
     let mut site = Site::set_up(place, scenario).await?;
+    if let Place::Existing(_) = place {
+        step(format!("Waiting for {workers} workers at {}.", site.listener.local_addr()?));
+    }
     let report = async {
         let mut run = Run::begin(scenario, seed, &mut site, narrator).await?;
         let (size, tasks) = (ByteSize(scenario.state_bytes()), scenario.workload.tasks);

@@ -1,0 +1,196 @@
+//! `tidemark bench`, small. These tests assert counts and never times.
+
+mod liar;
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tidemark_harness::{Cluster, ClusterSpec, Process};
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::net::TcpListener;
+use tokio::process::{Child, ChildStderr, Command};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
+const TINY: &str = include_str!("tiny.toml");
+
+struct Bench {
+    dir: TempDir,
+    child: Child,
+    stderr: Lines<BufReader<ChildStderr>>,
+}
+
+struct Ended {
+    dir: TempDir,
+    success: bool,
+    output: String,
+}
+
+impl Bench {
+    fn start(scenario: &str, args: &[&str]) -> Self {
+        let dir = TempDir::new().unwrap();
+        std::fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
+        std::fs::create_dir(dir.path().join("tmp")).unwrap();
+        let mut child = Command::new(BINARY)
+            .args(["bench", "scenario.toml", "--json=report.json", "--html=report.html"])
+            .args(args)
+            .current_dir(dir.path())
+            .env("TMPDIR", dir.path().join("tmp"))
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let stderr = BufReader::new(child.stderr.take().unwrap()).lines();
+        Self { dir, child, stderr }
+    }
+
+    /// The rest of the next line that starts with `start`.
+    async fn says(&mut self, start: &str) -> String {
+        let mut said = String::new();
+        while let Some(line) = self.stderr.next_line().await.unwrap() {
+            if let Some(rest) = line.strip_prefix(start) {
+                return rest.into();
+            }
+            said += &line;
+        }
+        panic!("it never said {start:?}, but: {said}");
+    }
+
+    async fn end(mut self) -> Ended {
+        let mut output = String::new();
+        while let Some(line) = self.stderr.next_line().await.unwrap() {
+            output += &(line + "\n");
+        }
+        let ended = self.child.wait_with_output().await.unwrap();
+        output += &String::from_utf8_lossy(&ended.stdout);
+        println!("{output}");
+        assert_eq!(self.dir.path().join("tmp").read_dir().unwrap().count(), 0);
+        Ended { dir: self.dir, success: ended.status.success(), output }
+    }
+}
+
+impl Ended {
+    fn file(&self, name: &str) -> String {
+        std::fs::read_to_string(self.dir.path().join(name)).unwrap()
+    }
+
+    fn counts<const N: usize>(&self, fields: [&str; N]) -> [u64; N] {
+        let report: Value = serde_json::from_str(&self.file("report.json")).unwrap();
+        fields.map(|field| report[field].as_u64().unwrap_or_else(|| panic!("no {field}")))
+    }
+}
+
+#[tokio::test]
+async fn a_run_checks_everything_and_a_missed_target_is_no_error() {
+    let ended = Bench::start(TINY, &["--seed=7"]).end().await;
+    assert!(ended.success && ended.output.contains("MISSED"));
+    let exact = ["seed", "tasks", "wrong_answers", "lost_updates", "reads_unchecked"];
+    assert_eq!(ended.counts(exact), [7, 4, 0, 0, 0]);
+    let [reads, rows, runs] = ended.counts(["reads_checked", "rows_checked", "max_runs"]);
+    assert!(reads > 0 && (1..=12).contains(&runs));
+    // Every card, and two rows for each of the 1,800 payments within retention that is no repeat.
+    assert!((2000 + 3300..2000 + 3600).contains(&rows), "{rows}");
+    assert_eq!(ended.file("report.html").matches("<svg").count(), 7);
+}
+
+#[tokio::test]
+async fn moves_a_stale_owner_and_a_dead_node_cost_no_answer() {
+    let events = r#"
+        [[events]]
+        at = "1s"
+        say = "A worker freezes."
+        do = { pause_workers = { share = 0.5, for = "5s" } }
+        [[events]]
+        at = "8s"
+        say = "A node dies."
+        do = "kill_node"
+    "#;
+    let ended = Bench::start(&(TINY.to_owned() + events), &["--seconds=10"]).end().await;
+    assert!(ended.success);
+    assert_eq!(ended.counts(["wrong_answers", "lost_updates", "stale_applied"]), [0; 3]);
+    let [moves, stale_tried] = ended.counts(["moves", "stale_tried"]);
+    assert!(moves == 2 && stale_tried > 0);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_interrupted_run_leaves_no_process_and_no_file() {
+    let mut bench = Bench::start(TINY, &["--seconds=600"]);
+    bench.says("Running").await;
+    let pid = bench.child.id().unwrap();
+    let children = children(pid);
+    assert_eq!(children.len(), 6);
+    let folder = |child: &PathBuf| std::fs::read_link(child.join("fd/2")).unwrap();
+    let log = folder(&children[0]);
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::INT).unwrap();
+    assert!(!bench.end().await.success);
+    assert!(!children.iter().any(|child| child.exists()) && !log.parent().unwrap().exists());
+}
+
+#[cfg(target_os = "linux")]
+fn children(parent: u32) -> Vec<PathBuf> {
+    let is_child = |process: &PathBuf| {
+        let status = std::fs::read_to_string(process.join("status")).unwrap_or_default();
+        status.contains(&format!("\nPPid:\t{parent}\n"))
+    };
+    let processes = Path::new("/proc").read_dir().unwrap();
+    processes.filter_map(|entry| Some(entry.ok()?.path())).filter(is_child).collect()
+}
+
+/// Starts every part on its own, as on separate machines, with a liar in front of the only node.
+async fn run_with(lie: liar::Lie) -> Ended {
+    let dir = TempDir::new().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let front = listener.local_addr().unwrap();
+    let node_args = vec![format!("--advertise={front}"), "--flush-age=1s".into()];
+    let spec = ClusterSpec { node_args, ..ClusterSpec::new(BINARY, dir.path()) };
+    let cluster = Cluster::start(spec).await.unwrap();
+    let _liar = liar::serve(listener, cluster.nodes[0].address().to_string(), lie);
+    let (nodes, logs) =
+        (format!("--nodes={front}"), format!("--logs={}", cluster.logs[0].address()));
+    let mut bench = Bench::start(TINY, &["--seconds=2", "--listen=127.0.0.1:0", &nodes, &logs]);
+    let address = bench.says("Waiting for 2 workers at ").await;
+    let worker = |name| cluster.spec.process(name, ["bench-worker", address.trim_end_matches('.')]);
+    let workers = ["first", "second"].map(|name| Process::start(worker(name)));
+    let _workers = futures::future::try_join_all(workers).await.unwrap();
+    bench.end().await
+}
+
+#[tokio::test]
+async fn one_wrong_byte_in_a_read_fails_the_run() {
+    let ended = run_with(|answer| {
+        // The profile of a card with no payment, so that no write of the task hides it.
+        let values = answer.lookups.iter_mut().filter_map(|lookup| lookup.value.as_mut());
+        let mut untouched = values.filter(|value| value.len() > 300 && value.ends_with(&[0; 4]));
+        untouched.next().map(|value| *value = [&[!value[0]], &value[1..]].concat().into()).is_some()
+    })
+    .await;
+    let [wrong, lost] = ended.counts(["wrong_answers", "lost_updates"]);
+    assert!(!ended.success && wrong > 0 && lost == 0);
+}
+
+#[tokio::test]
+async fn one_row_missing_from_the_final_state_fails_the_run() {
+    let ended = run_with(|answer| {
+        let scan = answer.pages.iter_mut().find(|page| page.rows.len() > 100);
+        scan.map(|page| page.rows.remove(0)).is_some()
+    })
+    .await;
+    assert!(!ended.success);
+    assert_eq!(ended.counts(["wrong_answers", "lost_updates"]), [0, 1]);
+}
+
+#[tokio::test]
+async fn a_bad_scenario_is_refused_with_a_reason() {
+    for (good, bad, reason) in [
+        ("tasks = 4", "tasks = 0", "tasks must be"),
+        ("tick = ", "tock = ", "unknown field `tock`"),
+        ("\"64MB\"", "\"9000PB\"", "lower the scale"),
+    ] {
+        let ended = Bench::start(&TINY.replace(good, bad), &[]).end().await;
+        assert!(!ended.success && ended.output.contains(reason));
+    }
+}
