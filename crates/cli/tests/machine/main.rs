@@ -1,7 +1,10 @@
 //! Real processes on this machine: the S3 stand-in, the harness, `dev`, and a foreign S3 server.
 
+mod dev;
 mod harness;
+mod job;
 mod s3;
+mod storage;
 
 use std::fs::File;
 use std::path::Path;
