@@ -3,6 +3,7 @@
 Arguments: the bucket, then any request headers that the server is to ignore.
 """
 
+import logging
 import sys
 import threading
 import urllib.request
@@ -11,6 +12,7 @@ from moto.moto_server.werkzeug_app import create_backend_app
 from werkzeug.serving import make_server
 
 bucket, *ignored = sys.argv[1:]
+logging.getLogger("werkzeug").setLevel(logging.ERROR)
 moto = create_backend_app("s3")
 
 
