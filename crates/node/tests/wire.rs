@@ -1,0 +1,253 @@
+//! One node, spoken to in the wire's own words, in virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tidemark_env::Env;
+use tidemark_node::{Config, Node};
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Refusal, Timestamp};
+use tidemark_rpc::{Network, Service, Session};
+use tidemark_storage::{Cloud, Storage};
+
+struct NoNetwork;
+
+impl Network for NoNetwork {
+    fn connect(
+        &self,
+        _: &str,
+        _: BoxStream<'static, wire::Requests>,
+    ) -> BoxStream<'static, Result<wire::Replies, String>> {
+        futures::stream::empty().boxed()
+    }
+}
+
+struct Rig {
+    env: Env,
+    storage: Storage,
+    session: Arc<dyn Session>,
+    node: Node,
+}
+
+fn partition() -> Option<wire::Partition> {
+    Some(PartitionId::new("job", "store", 0).unwrap().to_wire())
+}
+
+/// Each key is its own value, padded to `value_bytes`.
+fn segment(epoch: u64, start: u64, end: u64, keys: &[&str], value_bytes: usize) -> wire::Append {
+    let mut records = RecordsBuilder::default();
+    for key in keys {
+        let value = key.bytes().cycle().take(value_bytes).collect::<Vec<_>>();
+        records
+            .push(Record { key: key.as_bytes(), value: Some(&value), timestamp: Timestamp(1) })
+            .unwrap();
+    }
+    let records = records.finish();
+    let (checksum, records) = (records.checksum(), records.bytes().clone());
+    wire::Append {
+        partition: partition(),
+        epoch,
+        start,
+        end,
+        records,
+        checksum,
+        ..Default::default()
+    }
+}
+
+fn keys(answer: &wire::Answer) -> Vec<&str> {
+    answer.pages[0].rows.iter().map(|row| str::from_utf8(&row.key).unwrap()).collect()
+}
+
+fn reason<T>(result: Result<T, Refusal>) -> Option<Reason> {
+    result.err().map(|refusal| refusal.reason())
+}
+
+impl Rig {
+    async fn new() -> Self {
+        let env = Env::seeded(1);
+        Self::start(env.clone(), Storage::new(env.clone(), Arc::new(Cloud::in_memory(env)))).await
+    }
+
+    async fn start(env: Env, storage: Storage) -> Self {
+        let mut config = Config::new("node".into());
+        (config.tree.memory_bytes, config.flush_bytes) = (32 << 20, 4 << 20);
+        let node = Node::start(env.clone(), storage.clone(), None, Arc::new(NoNetwork), config)
+            .await
+            .unwrap();
+        let rig = Self { env, storage, session: node.session(), node };
+        while reason(rig.describe().await) == Some(Reason::NotHolder) {
+            rig.env.sleep(Duration::from_millis(100)).await;
+        }
+        rig
+    }
+
+    async fn crash(self) -> Self {
+        drop(self.node);
+        Self::start(self.env, self.storage).await
+    }
+
+    async fn call(&self, body: request::Body) -> Result<reply::Body, Refusal> {
+        self.session.clone().answer(body).await
+    }
+
+    async fn description(&self, body: request::Body) -> Result<wire::Description, Refusal> {
+        let reply::Body::Description(description) = self.call(body).await? else {
+            panic!("not a description")
+        };
+        Ok(description)
+    }
+
+    async fn describe(&self) -> Result<wire::Description, Refusal> {
+        self.description(request::Body::Describe(wire::Describe { partition: partition() })).await
+    }
+
+    async fn open(&self, log_epoch: u64, log_end: u64) -> wire::Description {
+        let claim = Some(wire::open::Claim::LogEpoch(log_epoch));
+        let open = wire::Open { partition: partition(), claim, log_end, ..Default::default() };
+        self.description(request::Body::Open(open)).await.unwrap()
+    }
+
+    async fn append(&self, append: wire::Append) -> Option<Reason> {
+        reason(self.call(request::Body::Append(append)).await)
+    }
+
+    async fn drop_store(&self, incarnation: u64) {
+        self.call(request::Body::DropStore(wire::DropStore {
+            partition: partition(),
+            incarnation,
+        }))
+        .await
+        .unwrap();
+    }
+
+    /// The first page from `start` on.
+    async fn read(
+        &self,
+        start: &'static str,
+        how: wire::StoreRead,
+    ) -> Result<wire::Answer, Refusal> {
+        let ranges = vec![wire::Range { start: start.into(), ..Default::default() }];
+        let stores = vec![wire::StoreRead { store: "store".into(), ranges, ..how }];
+        let read = wire::Read { job: "job".into(), task: 0, stores, wait_ms: 1000 };
+        let reply::Body::Answers(mut answers) = self.call(request::Body::Read(read)).await? else {
+            panic!("no answers")
+        };
+        Ok(answers.stores.remove(0))
+    }
+
+    async fn read_at(&self, at_least: u64) -> Result<wire::Answer, Refusal> {
+        self.read("", wire::StoreRead { at_least, ..Default::default() }).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bad_segments_are_refused_and_change_nothing() {
+    let rig = Rig::new().await;
+    assert_eq!(rig.append(segment(1, 0, 1, &["x"], 1)).await, Some(Reason::UnknownStore));
+    rig.open(1, 0).await;
+    assert_eq!(rig.append(segment(1, 0, 2, &["a"], 1)).await, None);
+    let epoch = rig.open(2, 2).await.epoch;
+    let good = segment(epoch, 2, 4, &["x"], 1);
+    for (bad, why) in [
+        (wire::Append { epoch: epoch - 1, ..good.clone() }, Reason::Fenced),
+        (wire::Append { start: 3, ..good.clone() }, Reason::WrongOffset),
+        (wire::Append { end: 1, ..good.clone() }, Reason::Invalid),
+        (wire::Append { end: 2, ..good.clone() }, Reason::Invalid),
+        (wire::Append { checksum: 0, ..good.clone() }, Reason::Invalid),
+        (wire::Append { records: Bytes::from_static(&[9]), ..good.clone() }, Reason::Invalid),
+        (wire::Append { partition: None, ..good.clone() }, Reason::Invalid),
+    ] {
+        assert_eq!(rig.append(bad).await, Some(why));
+    }
+    let answer = rig.read_at(0).await.unwrap();
+    assert_eq!((answer.offset, keys(&answer)), (2, vec!["a"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_keeps_what_an_open_flushed_and_the_epoch() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    rig.append(segment(1, 0, 2, &["a"], 1)).await;
+    let opened = rig.open(2, 2).await;
+    rig.append(segment(opened.epoch, 2, 4, &["b"], 1)).await;
+    let rig = rig.crash().await;
+    let found = rig.describe().await.unwrap();
+    assert_eq!((found.epoch, found.applied), (opened.epoch, 2));
+    assert!(found.generation > opened.generation);
+    assert_eq!(reason(rig.read_at(4).await), Some(Reason::Behind));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outside_reader_waits_for_its_offset_and_for_a_replay_from_empty() {
+    let rig = Rig::new().await;
+    rig.open(1, 4).await;
+    rig.append(segment(1, 0, 2, &["a"], 1)).await;
+    assert_eq!(reason(rig.read_at(0).await), Some(Reason::Behind));
+    let (answer, _) = tokio::join!(biased; rig.read_at(5), rig.append(segment(1, 2, 6, &["b"], 1)));
+    assert_eq!(keys(&answer.unwrap()), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_larger_than_memory_shows_only_once_its_last_part_has_come() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    let part = |index: u32| wire::Append {
+        part: Some(wire::Part { upload: 7, index, last: index == 49 }),
+        ..segment(1, 0, 99, &[&format!("{index:02}")], 1 << 20)
+    };
+    for index in 0..50 {
+        assert_eq!(rig.append(part(index + 1)).await, Some(Reason::WrongOffset));
+        assert_eq!(keys(&rig.read_at(0).await.unwrap()), [""; 0]);
+        assert_eq!(rig.append(part(index)).await, None);
+    }
+    assert_eq!(keys(&rig.read_at(99).await.unwrap()), ["00"]);
+    assert_eq!(keys(&rig.read("49", wire::StoreRead::default()).await.unwrap()), ["49"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_view_stays_at_its_offset_until_it_is_left_idle() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    rig.append(segment(1, 0, 3, &["a", "b"], 1 << 20)).await;
+    let first = rig.read("", wire::StoreRead { pin: true, ..Default::default() }).await.unwrap();
+    rig.append(segment(1, 3, 5, &["aa"], 1)).await;
+    let rest = || rig.read("a\0", wire::StoreRead { view: first.view, ..Default::default() });
+    let second = rest().await.unwrap();
+    assert_eq!((keys(&first), keys(&second), second.offset), (vec!["a"], vec!["b"], 3));
+    rig.env.sleep(Duration::from_secs(61)).await;
+    assert_eq!(reason(rest().await), Some(Reason::ViewLost));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_fences_the_owner_and_its_late_copy_spares_the_next_store() {
+    let rig = Rig::new().await;
+    let old = rig.open(1, 0).await;
+    rig.append(segment(old.epoch, 0, 2, &["a"], 1)).await;
+    rig.drop_store(old.incarnation).await;
+    assert_eq!(reason(rig.read_at(0).await), Some(Reason::UnknownStore));
+    let new = rig.open(2, 0).await;
+    rig.drop_store(old.incarnation).await;
+    assert_eq!(rig.append(segment(old.epoch, 0, 2, &["x"], 1)).await, Some(Reason::Fenced));
+    assert_eq!(rig.append(segment(new.epoch, 0, 2, &["b"], 1)).await, None);
+    assert_eq!(keys(&rig.read_at(2).await.unwrap()), ["b"]);
+    let as_old_owner = wire::StoreRead { incarnation: old.incarnation, ..Default::default() };
+    assert_eq!(reason(rig.read("", as_old_owner).await), Some(Reason::Fenced));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_manifest_is_named_and_a_drop_replaces_it_without_reusing_an_epoch() {
+    let rig = Rig::new().await;
+    let old = rig.open(1, 0).await;
+    rig.storage.put("manifests/job/store/0", "rubbish".into()).await.unwrap();
+    let rig = rig.crash().await;
+    let refusal = rig.read_at(0).await.unwrap_err();
+    assert!(
+        refusal.reason() == Reason::Damaged && refusal.message.contains("manifests/job/store/0")
+    );
+    rig.drop_store(0).await;
+    assert!(rig.open(2, 0).await.epoch > old.epoch);
+}
