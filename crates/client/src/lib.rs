@@ -28,14 +28,18 @@ mod prefetch;
 mod query;
 mod read;
 mod reader;
+mod rebuild;
 mod router;
 mod sender;
 mod span;
 mod tail;
 mod task;
+mod verify;
 mod version;
 
-pub use tidemark_protocol::{Direction, Epoch, KeyRange, Offset, PartitionId, TaskId, Timestamp};
+pub use tidemark_protocol::{
+    Direction, Epoch, KeyRange, Offset, PartitionId, Settings, TaskId, Timestamp,
+};
 
 pub use crate::changelog::{Changelog, Extent, LogError, Ownership, Producer};
 pub use crate::client::Client;
@@ -45,3 +49,4 @@ pub use crate::query::{Answer, Query, Range, Row, Store};
 pub use crate::reader::{At, Reader};
 pub use crate::tail::Offsets;
 pub use crate::task::{PendingCommit, Task};
+pub use crate::verify::Verified;

@@ -123,3 +123,6 @@ impl Partition {
         rows.extend(live.filter_map(Version::to_row).take(range.limit));
     }
 }
+
+#[cfg(test)]
+mod tests;

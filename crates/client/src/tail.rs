@@ -199,3 +199,111 @@ impl Tail {
         Ok(batches)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
+
+    use super::*;
+
+    /// One record, told from all others by its timestamp.
+    fn batch(number: u64, size_bytes: usize) -> Records {
+        let mut builder = RecordsBuilder::default();
+        let value = vec![0; size_bytes];
+        builder
+            .push(Record { key: b"", value: Some(&value), timestamp: Timestamp(number) })
+            .unwrap();
+        builder.finish()
+    }
+
+    fn progress(applied: u64, durable: u64) -> wire::Progress {
+        wire::Progress { applied, durable, floor: durable, placement_version: 0 }
+    }
+
+    /// An offset, and the records below it.
+    type Prefix = (u64, Vec<u64>);
+
+    #[derive(Default)]
+    struct Holder {
+        applied: Prefix,
+        durable: Prefix,
+    }
+
+    impl Holder {
+        /// Carries out the tail's next action, and says whether there was one.
+        fn serve(&mut self, tail: &mut Tail, reply_is_lost: bool) -> bool {
+            let flush = match tail.next() {
+                Action::Rest => return false,
+                Action::Watch { flush, .. } => flush,
+                Action::Append(segment) if segment.start.0 != self.applied.0 => {
+                    tail.resume_from(Offset(self.applied.0)).unwrap();
+                    return true;
+                }
+                Action::Append(segment) => {
+                    self.applied.0 = segment.end.0;
+                    self.applied.1.extend(segment.batches.iter().map(|batch| batch.latest().0));
+                    segment.flush
+                }
+            };
+            if flush {
+                self.durable = self.applied.clone();
+            }
+            if !reply_is_lost {
+                tail.progress(&progress(self.applied.0, self.durable.0)).unwrap();
+            }
+            true
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn the_holder_gets_each_record_once_through_lost_replies_and_takeovers(
+            steps in prop::collection::vec(0..9u8, 0..200),
+        ) {
+            let (mut tail, mut holder, mut log) = (Tail::new(Offset::ZERO), Holder::default(), Prefix::default());
+            for step in steps {
+                match step {
+                    0 | 1 => {
+                        log.0 += 2;
+                        log.1.push(log.0);
+                        let batch = batch(log.0, if step == 0 { 1 } else { 400 << 10 });
+                        tail.confirm(Offset(log.0), vec![batch]).unwrap();
+                    }
+                    2 => {
+                        log.0 += 1;
+                        tail.confirm(Offset(log.0), Vec::new()).unwrap();
+                    }
+                    3 => holder.applied = holder.durable.clone(),
+                    4 => holder.durable = holder.applied.clone(),
+                    5 => _ = tail.relieve(),
+                    _ => _ = holder.serve(&mut tail, step == 6),
+                }
+                prop_assert!(log.1.starts_with(&holder.applied.1));
+            }
+            tail.flush();
+            prop_assert!((0..200).any(|_| !holder.serve(&mut tail, false)), "the tail never rests");
+            prop_assert_eq!((holder.durable, tail.size_bytes()), (log, 0));
+        }
+    }
+
+    #[test]
+    fn a_holder_below_the_floor_is_corrupt_and_one_off_our_segments_has_another_writer() {
+        let mut tail = Tail::new(Offset(10));
+        tail.confirm(Offset(15), vec![batch(0, 1)]).unwrap();
+        tail.next();
+        assert!(matches!(tail.resume_from(Offset(9)), Err(Error::Corrupt(_))));
+        assert!(matches!(tail.resume_from(Offset(12)), Err(Error::Fenced(_))));
+        assert!(matches!(tail.resume_from(Offset(16)), Err(Error::Fenced(_))));
+        assert!(matches!(tail.progress(&progress(10, 15)), Err(Error::Corrupt(_))));
+        assert_eq!(tail.offsets().floor, Offset(10));
+    }
+
+    #[test]
+    fn a_log_that_gives_records_no_offsets_is_corrupt() {
+        let mut tail = Tail::new(Offset(10));
+        assert!(tail.confirm(Offset(10), vec![batch(0, 1)]).is_err());
+        assert!(tail.confirm(Offset(9), Vec::new()).is_err());
+    }
+}

@@ -1,0 +1,301 @@
+//! The tail, the overlay and the cache together, against a map.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use tidemark_protocol::{Direction, KeyRange, Record};
+
+use super::*;
+use crate::Store;
+use crate::tail::Action;
+use crate::version::directed;
+
+/// A store's rows at one point of its log.
+#[derive(Clone, Default)]
+struct Model {
+    rows: BTreeMap<Vec<u8>, (Bytes, Timestamp)>,
+    time: Timestamp,
+}
+
+impl Model {
+    fn apply(&mut self, record: Record<'_>) {
+        self.time = self.time.max(record.timestamp);
+        match record.value {
+            Some(value) => self.rows.insert(record.key.into(), (value.to_vec().into(), self.time)),
+            None => self.rows.remove(record.key),
+        };
+    }
+
+    fn page(&self, settings: Settings, range: &Range, max_rows: usize) -> wire::Page {
+        let mut rows = directed(self.rows.iter(), range.direction)
+            .filter(|(key, (_, at))| range.keys.contains(key) && !settings.expired(*at, self.time))
+            .map(|(key, (value, at))| wire::Row {
+                key: key.clone().into(),
+                value: value.clone(),
+                written_ms: at.0,
+            });
+        let first = rows.by_ref().take(range.limit.min(max_rows)).collect();
+        wire::Page { rows: first, more: rows.next().is_some() }
+    }
+
+    fn lookup(&self, settings: Settings, key: &[u8]) -> wire::Lookup {
+        let row = self.rows.get(key).filter(|(_, at)| !settings.expired(*at, self.time));
+        row.map(|(value, at)| wire::Lookup { value: Some(value.clone()), written_ms: at.0 })
+            .unwrap_or_default()
+    }
+}
+
+/// A partition, with the log and the holder that it would have.
+struct Rig {
+    partition: Partition,
+    settings: Settings,
+    now: Model,
+    /// The state at each boundary between segments, from the floor on.
+    committed: Vec<(Offset, Model)>,
+    unconfirmed: Vec<Records>,
+    writes: u64,
+    node_reads: u64,
+}
+
+impl Rig {
+    fn new(settings: Settings, cache_bytes: u64) -> Self {
+        let cache = Arc::new(Cache::new(cache_bytes, 1));
+        Self {
+            partition: Partition::new(settings, Offset::ZERO, Timestamp::ZERO, cache, 1),
+            settings,
+            now: Model::default(),
+            committed: vec![Default::default()],
+            unconfirmed: Vec::new(),
+            writes: 0,
+            node_reads: 0,
+        }
+    }
+
+    /// Writes a value that was never written before, or a delete.
+    fn write(&mut self, key: &[u8], is_put: bool, timestamp: u64) {
+        self.writes += 1;
+        let value = self.writes.to_be_bytes();
+        let record =
+            Record { key, value: is_put.then_some(&value[..]), timestamp: Timestamp(timestamp) };
+        self.partition.overlay.write(record).unwrap();
+        self.now.apply(record);
+    }
+
+    fn seal(&mut self) {
+        self.unconfirmed.extend(self.partition.overlay.seal());
+    }
+
+    fn commit(&mut self) {
+        self.seal();
+        self.partition.overlay.settle();
+        let records: usize = self.unconfirmed.iter().map(Records::len).sum();
+        let end = Offset(self.partition.tail.offsets().committed.0 + records as u64 + 1);
+        self.partition.tail.confirm(end, std::mem::take(&mut self.unconfirmed)).unwrap();
+        self.committed.push((end, self.now.clone()));
+    }
+
+    fn abort(&mut self) {
+        self.partition.overlay.abort();
+        self.unconfirmed.clear();
+        self.now = self.committed.last().unwrap().1.clone();
+    }
+
+    /// Has all that is committed applied, and all but the last `spared` segments made durable.
+    fn flush(&mut self, spared: usize) {
+        while let Action::Append(segment) = self.partition.tail.next() {
+            self.partition.tail.resume_from(segment.end).unwrap();
+        }
+        self.committed.drain(..self.committed.len().saturating_sub(spared + 1));
+        let (applied, floor) = (self.partition.tail.offsets().applied.0, self.committed[0].0.0);
+        let progress = wire::Progress { applied, durable: floor, floor, placement_version: 0 };
+        self.partition.progress(&progress).unwrap();
+    }
+
+    /// Reads as a task does, from a copy that `pick` chooses among those at or above the floor.
+    fn read(&mut self, query: &Query, pick: usize) -> Answer {
+        if let Some(answer) = self.partition.answer(query) {
+            return answer;
+        }
+        self.node_reads += 1;
+        let copy = |step: usize| &self.committed[(pick + step) % self.committed.len()].1;
+        match query {
+            Query::Get(_, key) => {
+                let lookup = copy(0).lookup(self.settings, key);
+                self.partition.cache.admit_row(key, &lookup);
+                Answer::Get(self.partition.value(lookup))
+            }
+            Query::Range(_, range) => {
+                let max_rows = if pick.is_multiple_of(4) { 2 } else { usize::MAX };
+                let page = copy(0).page(self.settings, range, max_rows);
+                self.partition.cache.admit_page(range, &page);
+                let (mut rows, mut step) = (Vec::new(), 0);
+                let mut rest = self.partition.read_page(range, &page, &mut rows);
+                while let Some(range) = rest {
+                    step += 1;
+                    let page = copy(step).page(self.settings, &range, max_rows);
+                    rest = self.partition.read_page(&range, &page, &mut rows);
+                }
+                Answer::Range(rows)
+            }
+        }
+    }
+
+    fn check(&mut self, query: &Query, pick: usize) {
+        let expected = match query {
+            Query::Get(_, key) => Answer::Get(self.now.lookup(self.settings, key).value),
+            Query::Range(_, range) => {
+                let rows = self.now.page(self.settings, range, usize::MAX).rows.into_iter();
+                Answer::Range(rows.map(|row| Row { key: row.key, value: row.value }).collect())
+            }
+        };
+        assert_eq!(self.read(query, pick), expected, "for {query:?}");
+    }
+
+    fn get(&mut self, key: &[u8]) {
+        self.check(&Query::Get(Store(0), Bytes::copy_from_slice(key)), 1);
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Write { key: Vec<u8>, is_put: bool, later_ms: u64 },
+    Seal,
+    Commit,
+    Abort,
+    Flush { spared: usize },
+    Read { query: Query, pick: usize },
+}
+
+fn key() -> impl Strategy<Value = Vec<u8>> {
+    prop::collection::vec(prop::sample::select(vec![0, 1, 255]), 0..4)
+}
+
+fn query() -> impl Strategy<Value = Query> {
+    let keys = prop_oneof![
+        4 => prop::sample::select(vec![0, 1, 255]).prop_map(|byte| KeyRange::prefix(&[byte])),
+        2 => key().prop_map(|prefix| KeyRange::prefix(&prefix)),
+        2 => (key(), key()).prop_map(|(start, end)| KeyRange::between(&start, &end)),
+    ];
+    let direction = prop::sample::select(vec![Direction::Forward, Direction::Reverse]);
+    let limit = prop::sample::select(vec![0, 1, 2, 3, 3, usize::MAX]);
+    prop_oneof![
+        key().prop_map(|key| Query::Get(Store(0), key.into())),
+        (keys, direction, limit).prop_map(|(keys, direction, limit)| Query::Range(
+            Store(0),
+            Range { keys, direction, limit }
+        )),
+    ]
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        10 => (key(), prop::bool::weighted(0.8), 0..6u64)
+            .prop_map(|(key, is_put, later_ms)| Step::Write { key, is_put, later_ms }),
+        1 => Just(Step::Seal),
+        3 => Just(Step::Commit),
+        1 => Just(Step::Abort),
+        2 => (0..3usize).prop_map(|spared| Step::Flush { spared }),
+        12 => (query(), 0..100usize).prop_map(|(query, pick)| Step::Read { query, pick }),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn every_read_agrees_with_a_map(
+        steps in prop::collection::vec(step(), 0..600),
+        retention_ms in prop::sample::select(vec![0, 10, 60]),
+        prefix_bytes in prop::sample::select(vec![0, 1, 1, 2]),
+        cache_bytes in prop::sample::select(vec![0, 700, 3000, 1 << 20]),
+    ) {
+        let mut rig = Rig::new(Settings { retention_ms, prefix_bytes }, cache_bytes);
+        for step in steps {
+            match step {
+                // Half of the records are late.
+                Step::Write { key, is_put, later_ms } => {
+                    rig.write(&key, is_put, (rig.now.time.0 + later_ms).saturating_sub(2));
+                }
+                Step::Seal => rig.seal(),
+                Step::Commit => rig.commit(),
+                Step::Abort => rig.abort(),
+                Step::Flush { spared } => rig.flush(spared),
+                Step::Read { query, pick } => rig.check(&query, pick),
+            }
+        }
+        rig.commit();
+        rig.flush(0);
+        prop_assert_eq!(rig.partition.tail.size_bytes(), 0);
+    }
+}
+
+const PREFIXED: Settings = Settings { retention_ms: 0, prefix_bytes: 1 };
+
+#[test]
+fn a_crowded_prefix_stays_in_order() {
+    let mut rig = Rig::new(PREFIXED, 0);
+    for number in (0..3000u32).rev() {
+        rig.write(&number.to_be_bytes(), true, 0);
+    }
+    let everything = Query::Range(Store(0), Range::prefix(&[0]));
+    for _ in 0..3 {
+        rig.check(&everything, 1);
+        rig.commit();
+        rig.flush(1);
+    }
+}
+
+#[test]
+fn the_newest_rows_of_a_prefix_need_a_node_only_once_and_do_not_pile_up() {
+    let mut rig = Rig::new(PREFIXED, 2000);
+    let newest = Query::Range(Store(0), Range::prefix(&[0]).reverse().limit(10));
+    for number in 0..1000u32 {
+        rig.check(&newest, 1);
+        rig.write(&number.to_be_bytes(), true, 0);
+        rig.commit();
+        if number % 7 == 0 {
+            rig.flush(2);
+        }
+    }
+    assert_eq!(rig.node_reads, 1);
+}
+
+#[test]
+fn a_row_that_was_read_from_the_tail_is_cached_when_it_leaves() {
+    let mut rig = Rig::new(Settings::default(), 1 << 20);
+    rig.write(b"hot", true, 0);
+    rig.get(b"hot");
+    rig.write(b"hot", true, 0);
+    rig.write(b"cold", true, 0);
+    rig.commit();
+    rig.flush(0);
+    rig.get(b"hot");
+    assert_eq!(rig.node_reads, 0);
+    rig.get(b"cold");
+    assert_eq!(rig.node_reads, 1);
+}
+
+#[test]
+fn keys_that_are_read_once_do_not_displace_rows_that_are_read_often() {
+    let mut rig = Rig::new(Settings::default(), 64 << 10);
+    let key = |number: u32| number.to_be_bytes();
+    (0..5000).for_each(|number| rig.write(&key(number), true, 0));
+    rig.commit();
+    rig.flush(0);
+    (0..200).for_each(|number| rig.get(&key(number % 100)));
+    // Half of these are there, and half are absent.
+    (100..10_000).for_each(|number| rig.get(&key(number)));
+    let before = rig.node_reads;
+    (0..100).for_each(|number| rig.get(&key(number)));
+    assert_eq!(rig.node_reads, before);
+}
+
+#[test]
+fn a_cached_row_that_grows_too_large_for_the_cache_leaves_it() {
+    let mut rig = Rig::new(Settings::default(), 1000);
+    rig.get(b"key");
+    let record = Record { key: b"key", value: Some(&[0; 2000]), timestamp: Timestamp::ZERO };
+    rig.partition.overlay.write(record).unwrap();
+    rig.now.apply(record);
+    rig.commit();
+    rig.flush(0);
+    rig.get(b"key");
+}

@@ -1,0 +1,330 @@
+//! The owner's side of the protocol, against a log and nodes that misbehave on cue, in virtual time.
+
+mod log;
+mod nodes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use tidemark_client::{
+    Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Task, TaskId, Timestamp,
+};
+use tidemark_env::Env;
+use tidemark_protocol::wire::request::Body;
+use tidemark_protocol::wire::{self, reply};
+use tidemark_protocol::{Reason, Refusal};
+
+use crate::log::{Log, SYNC};
+use crate::nodes::{Cue, FIRST, Nodes, SECOND};
+
+const STORE: Store = Store(0);
+const A_WHILE: Duration = Duration::from_secs(10);
+
+struct World {
+    env: Env,
+    log: Log,
+    nodes: Nodes,
+    client: Client,
+}
+
+impl World {
+    fn new(change: impl FnOnce(&mut Config)) -> Self {
+        let env = Env::seeded(1);
+        let (log, nodes) = (Log::new(env.clone()), Nodes::new(env.clone()));
+        let mut config = Config { cache_bytes: 0, ..Config::new([FIRST]) };
+        change(&mut config);
+        let client = Client::on(env.clone(), Arc::new(nodes.clone()), config);
+        Self { env, log, nodes, client }
+    }
+
+    async fn open(&self) -> Result<Task, Error> {
+        let (task, log) = (TaskId::new("job", 0).unwrap(), Arc::new(self.log.clone()));
+        self.client.open(task, log, &[StoreSpec::new("store")]).await
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        self.client.metrics().into_iter().find(|metric| metric.0 == name).unwrap().1
+    }
+
+    fn applied(&self, key: &str) -> Option<Bytes> {
+        self.nodes.state.lock().applied.values.get(key.as_bytes()).cloned()
+    }
+}
+
+fn put(task: &mut Task, key: &str, value: &str) {
+    task.put(STORE, key.as_bytes(), value.as_bytes(), Timestamp::ZERO).unwrap();
+}
+
+async fn save(task: &mut Task, key: &str, value: &str) {
+    put(task, key, value);
+    task.commit(0).await.unwrap();
+}
+
+async fn get(task: &mut Task, key: &str) -> Option<Bytes> {
+    task.get(STORE, key.as_bytes()).await.unwrap()
+}
+
+/// Gives `cue` to the first request that `matches`, and serves all others.
+fn once(matches: fn(&Body) -> bool, cue: Cue) -> impl FnMut(&str, &Body) -> Cue {
+    let mut cue = Some(cue);
+    move |_, body| cue.take_if(|_| matches(body)).unwrap_or(Cue::Serve)
+}
+
+fn is_read(body: &Body) -> bool {
+    matches!(body, Body::Read(_))
+}
+
+fn is_append(body: &Body) -> bool {
+    matches!(body, Body::Append(_))
+}
+
+fn lost_reply() -> Cue {
+    Cue::Reply(reply::Body::Refusal(Refusal::new(Reason::Unavailable, "")))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_without_a_tail_makes_no_requests() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    save(&mut task, "key", "value").await;
+    task.flush().await.unwrap();
+    world.nodes.state.lock().requests.clear();
+    world.env.sleep(A_WHILE * 10).await;
+    assert_eq!((world.nodes.state.lock().requests.len(), world.metric("tail_bytes")), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_owner_sends_its_tail_again_when_its_holder_goes_silent_and_is_replaced() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    save(&mut task, "key", "value").await;
+    world.env.sleep(A_WHILE).await;
+    world.nodes.script(|node, _| if node == FIRST { Cue::Ignore } else { Cue::Serve });
+    world.nodes.take_over();
+    world.env.sleep(A_WHILE).await;
+    assert_eq!(world.applied("key").unwrap(), "value");
+    assert!(world.metric("resent_segments") > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prefetched_answer_that_the_floor_has_passed_is_discarded() {
+    let world = World::new(|config| (config.cache_bytes, config.hedge_after) = (0, A_WHILE));
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(once(is_read, Cue::ReplyLate(Duration::from_secs(2))));
+    task.prefetch(&[Query::Get(STORE, "key".into())]);
+    save(&mut task, "key", "new").await;
+    task.flush().await.unwrap();
+    assert_eq!(get(&mut task, "key").await.unwrap(), "new");
+    assert_eq!(world.metric("discarded_answers"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn prefetched_reads_ask_no_node_again_even_without_a_cache() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    let keys: Vec<_> = (0..250).map(|number| (number % 200).to_string()).collect();
+    task.prefetch(
+        &keys.iter().map(|key| Query::Get(STORE, key.clone().into())).collect::<Vec<_>>(),
+    );
+    put(&mut task, "7", "written meanwhile");
+    for key in &keys {
+        assert_eq!(get(&mut task, key).await.is_some(), key == "7");
+    }
+    assert_eq!(world.nodes.reads(FIRST), 2, "a node answers 100 keys at a time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_stay_with_the_standby_while_the_holder_is_silent_and_return_when_it_answers() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    save(&mut task, "key", "value").await;
+    task.flush().await.unwrap();
+    world.nodes.script(|node, _| if node == FIRST { Cue::Ignore } else { Cue::Serve });
+    for _ in 0..50 {
+        assert_eq!(get(&mut task, "key").await.unwrap(), "value");
+    }
+    assert_eq!((world.nodes.reads(FIRST), world.nodes.reads(SECOND)), (1, 50));
+    world.nodes.script(|_, _| Cue::Serve);
+    for _ in 0..2 {
+        world.env.sleep(A_WHILE).await;
+        get(&mut task, "key").await;
+    }
+    assert_eq!(world.nodes.reads(FIRST), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_waits_for_object_storage_is_not_hedged_but_one_that_is_stuck_is() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(once(is_read, Cue::ReplyLate(Duration::from_millis(200))));
+    get(&mut task, "key").await;
+    assert_eq!(world.nodes.reads(SECOND), 0);
+    world.nodes.script(once(is_read, Cue::Ignore));
+    get(&mut task, "key").await;
+    assert_eq!(world.nodes.reads(SECOND), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_gives_up_when_no_node_answers_and_the_task_goes_on() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(|_, _| Cue::Ignore);
+    assert!(matches!(task.get(STORE, b"key").await, Err(Error::Retry(_))));
+    world.nodes.script(|_, _| Cue::Serve);
+    assert_eq!(get(&mut task, "key").await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_tail_blocks_commits_until_storage_returns() {
+    let world = World::new(|config| config.tail_bytes = 10_000);
+    let mut task = world.open().await.unwrap();
+    world.nodes.state.lock().storage_is_down = true;
+    let mut saved = 0;
+    loop {
+        put(&mut task, &saved.to_string(), &"x".repeat(1000));
+        let Ok(outcome) = world.env.timeout(A_WHILE, task.commit(saved)).await else { break };
+        outcome.unwrap();
+        saved += 1;
+        assert!(saved <= 10, "the tail has no bound");
+    }
+    assert!(world.metric("blocked_ms") > 0 && task.position() == Some(saved - 1));
+    world.nodes.state.lock().storage_is_down = false;
+    task.commit(saved).await.unwrap();
+    task.flush().await.unwrap();
+    assert_eq!(world.nodes.state.lock().durable.values.len() as u64, saved + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_larger_than_the_tail_and_a_message_arrives_whole_despite_a_lost_reply() {
+    let world = World::new(|config| config.tail_bytes = 1000);
+    let mut task = world.open().await.unwrap();
+    let is_third_part =
+        |body: &Body| matches!(body, Body::Append(append) if append.part.unwrap().index == 2);
+    world.nodes.script(once(is_third_part, lost_reply()));
+    (0..50).for_each(|key| put(&mut task, &key.to_string(), &"x".repeat(100_000)));
+    task.commit(0).await.unwrap();
+    task.flush().await.unwrap();
+    assert_eq!(world.nodes.state.lock().durable.values.len(), 50);
+    assert_eq!(world.metric("resent_segments"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abort_reaches_the_holder_as_an_empty_segment() {
+    let world = World::new(|config| config.send_bytes = 1);
+    let mut task = world.open().await.unwrap();
+    put(&mut task, "key", "aborted");
+    task.abort().await.unwrap();
+    world.env.sleep(A_WHILE).await;
+    assert_eq!(world.nodes.state.lock().applied.offset, 2);
+    assert_eq!((get(&mut task, "key").await, world.applied("key")), (None, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_of_unknown_outcome_sends_nothing_and_the_log_decides() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.log.state.lock().loses_answers = true;
+    put(&mut task, "key", "value");
+    assert!(matches!(task.commit(7).await, Err(Error::Reopen(_))));
+    assert!(matches!(task.get(STORE, b"key").await, Err(Error::Reopen(_))));
+    world.env.sleep(A_WHILE).await;
+    assert_eq!(world.applied("key"), None);
+    let mut task = world.open().await.unwrap();
+    assert_eq!((task.position(), get(&mut task, "key").await), (Some(7), Some("value".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_is_dropped_goes_on_and_a_later_abort_leaves_it_alone() {
+    let world = World::new(|config| config.send_bytes = 1);
+    let mut task = world.open().await.unwrap();
+    put(&mut task, "key", "committed");
+    assert!(world.env.timeout(SYNC / 2, task.commit(1)).await.is_err());
+    put(&mut task, "key", "aborted");
+    assert!(task.abort().now_or_never().is_none());
+    assert_eq!(get(&mut task, "key").await.unwrap(), "committed");
+    task.flush().await.unwrap();
+    assert_eq!((task.position(), world.applied("key")), (Some(1), Some("committed".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_owner_learns_that_it_is_fenced_from_its_segment_or_its_read() {
+    let world = World::new(|_| {});
+    let mut reader = world.open().await.unwrap();
+    let mut writer = world.open().await.unwrap();
+    assert!(matches!(reader.get(STORE, b"key").await, Err(Error::Fenced(_))));
+    world.nodes.script(once(is_append, Cue::ArriveLate(A_WHILE)));
+    save(&mut writer, "key", "old").await;
+    world.env.sleep(SYNC).await;
+    let mut owner = world.open().await.unwrap();
+    save(&mut owner, "key", "new").await;
+    assert!(matches!(writer.flush().await, Err(Error::Fenced(_))));
+    assert_eq!((world.metric("fenced_segments"), world.applied("key")), (1, Some("new".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_log_epochs_a_zombie_that_opens_late_loses_and_a_lost_reply_does_no_harm() {
+    let world = World::new(|_| {});
+    world.log.state.lock().hides_epochs = true;
+    for is_late in [
+        |body: &Body| matches!(body, Body::Describe(_)),
+        |body: &Body| matches!(body, Body::Open(_)),
+    ] {
+        world.nodes.script(once(is_late, Cue::ArriveLate(A_WHILE)));
+        let (zombie, owner) = tokio::join!(biased; world.open(), world.env.sleep(A_WHILE / 2).then(|()| world.open()));
+        assert!(matches!(zombie, Err(Error::Fenced(_))));
+        assert_eq!(get(&mut owner.unwrap(), "key").await, None);
+    }
+    world.nodes.script(once(|body| matches!(body, Body::Open(_)), lost_reply()));
+    assert_eq!(get(&mut world.open().await.unwrap(), "key").await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_has_lost_records_at_either_end_stops_the_open() {
+    let world = World::new(|_| {});
+    let is_corrupt = async || matches!(world.open().await, Err(Error::Corrupt(_)));
+    world.log.state.lock().start = Offset(1);
+    assert!(is_corrupt().await, "the store is empty");
+    world.log.state.lock().start = Offset::ZERO;
+    let mut task = world.open().await.unwrap();
+    save(&mut task, "key", "first").await;
+    task.flush().await.unwrap();
+    world.nodes.script(once(is_append, Cue::Ignore));
+    save(&mut task, "key", "second").await;
+    drop(task);
+    world.log.state.lock().start = Offset(3);
+    assert!(is_corrupt().await, "the store is at 2");
+    world.log.state.lock().start = Offset::ZERO;
+    world.log.state.lock().segments.truncate(1);
+    assert!(is_corrupt().await, "the log ends at 1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_malformed_reply_is_an_error() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    let page = |keys: &[&'static str], more| {
+        let rows = keys.iter().map(|&key| wire::Row { key: key.into(), ..Default::default() });
+        let pages = vec![wire::Page { rows: rows.collect(), more }];
+        vec![wire::Answer { pages, ..Default::default() }]
+    };
+    let lookup = wire::Answer { lookups: vec![Default::default()], ..Default::default() };
+    for stores in [
+        vec![],
+        vec![wire::Answer::default()],
+        vec![lookup],
+        [page(&[], false), page(&[], false)].concat(),
+        page(&[], true),
+        page(&["c", "b"], false),
+        page(&["b", "b"], false),
+        page(&["a"], false),
+        page(&["b", "c", "d"], false),
+    ] {
+        world
+            .nodes
+            .script(once(is_read, Cue::Reply(reply::Body::Answers(wire::Answers { stores }))));
+        let rows = task.range(STORE, Range::between(b"b", b"z").limit(2)).await;
+        assert!(matches!(rows, Err(Error::Corrupt(_))), "{rows:?}");
+    }
+}
