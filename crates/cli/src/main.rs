@@ -4,9 +4,12 @@ mod bench;
 mod bench_worker;
 mod demo;
 mod dev;
+mod endpoints;
 mod log;
 mod node;
+mod rebuild;
 mod s3;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -36,6 +39,10 @@ enum Command {
     Dev(dev::Args),
     /// Run a store node
     Node(node::Args),
+    /// Check a job's files against their checksums, and its rows against the log
+    Verify(verify::Args),
+    /// Make a damaged partition anew, from a log that still covers it
+    Rebuild(rebuild::Args),
     /// Run a stand-in for S3, with faults that can be set while it runs
     S3(s3::Args),
     /// Run a stand-in for a transactional log
@@ -60,6 +67,8 @@ fn main() -> ExitCode {
         Command::BenchWorker(args) => bench_worker::run(args),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Rebuild(args) => rebuild::run(args),
         Command::S3(args) => s3::run(args),
         Command::Log(args) => log::run(args),
     };

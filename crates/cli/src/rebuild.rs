@@ -1,0 +1,38 @@
+//! `tidemark rebuild`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use humantime::parse_duration;
+use tidemark_client::{PartitionId, Settings};
+
+use crate::endpoints::Endpoints;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The partition to make anew. Its owner, if it has one, is fenced and must open it again
+    #[arg(value_name = "JOB/STORE/NUMBER")]
+    partition: PartitionId,
+    #[command(flatten)]
+    endpoints: Endpoints,
+    /// The store's retention, or 0s for none. Needed if the partition cannot tell its own settings
+    #[arg(long, value_parser = parse_duration, value_name = "TIME", requires = "prefix_bytes")]
+    retention: Option<Duration>,
+    /// The store's prefix length, or 0 for none. Needed with --retention
+    #[arg(long, value_name = "N", requires = "retention")]
+    prefix_bytes: Option<u32>,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let settings = match args.retention.zip(args.prefix_bytes) {
+        Some((retention, prefix_bytes)) => {
+            Some(Settings { retention_ms: retention.as_millis().try_into()?, prefix_bytes })
+        }
+        None => None,
+    };
+    let (client, log) = args.endpoints.connect();
+    let offset = client.rebuild(&args.partition, &log, settings).await?;
+    println!("{} is rebuilt, up to offset {offset}", args.partition);
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,58 @@
+//! `tidemark verify`.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use futures::{StreamExt, stream};
+use tidemark_client::Verified;
+use tidemark_protocol::Name;
+
+use crate::endpoints::Endpoints;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The job whose partitions to check. It can keep running
+    job: Name,
+    #[command(flatten)]
+    endpoints: Endpoints,
+    /// The memory for comparing. With less, the log is read more times
+    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
+    memory: ByteSize,
+    /// How many partitions to check at once
+    #[arg(long, default_value = "4", value_name = "N")]
+    parallel: NonZeroUsize,
+}
+
+#[tokio::main]
+pub async fn run(Args { job, endpoints, memory, parallel }: Args) -> anyhow::Result<ExitCode> {
+    let (client, log) = endpoints.connect();
+    let partitions = log.partitions(&job).await?;
+    ensure!(!partitions.is_empty(), "the log knows no job named {job}");
+    let memory_bytes = memory.as_u64() / parallel.get().min(partitions.len()) as u64;
+    let mut outcomes = stream::iter(&partitions)
+        .map(async |(partition, _)| (partition, client.verify(partition, &log, memory_bytes).await))
+        .buffered(parallel.get());
+    let (mut agreed, mut uncompared, mut failed) = (0, 0, 0);
+    while let Some((partition, outcome)) = outcomes.next().await {
+        let (count, line) = match outcome {
+            Ok(verified) if verified.compared => {
+                (&mut agreed, format!("ok: {}", summary(verified)))
+            }
+            Ok(verified) => {
+                let why = "not compared, since the log no longer covers it";
+                (&mut uncompared, format!("{why}: {}", summary(verified)))
+            }
+            Err(error) => (&mut failed, format!("FAILED: {error}")),
+        };
+        *count += 1;
+        println!("{partition} {line}");
+    }
+    println!("{agreed} agree with the log, {uncompared} not compared, {failed} failed");
+    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn summary(Verified { files, stored_bytes, offset, rows, .. }: Verified) -> String {
+    format!("{rows} rows at offset {offset}, {files} sound files of {}", ByteSize(stored_bytes))
+}

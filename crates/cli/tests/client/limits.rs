@@ -1,0 +1,129 @@
+//! The largest input that is allowed, and input that is not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tidemark_client::{
+    Answer, Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Timestamp,
+};
+use tidemark_protocol::{MAX_KEY_BYTES, MAX_READS_PER_REQUEST, MAX_VALUE_BYTES, Name};
+
+use crate::{JOB, World, partition, reader, task_id};
+
+const STORE: Store = Store(0);
+const NOW: Timestamp = Timestamp::ZERO;
+
+/// Bytes that do not compress.
+fn noise(seed: u32, len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(seed.into()).fill(&mut bytes);
+    bytes.into()
+}
+
+#[tokio::test]
+async fn the_largest_rows_come_back_by_every_kind_of_read() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    let mut task = world.open(&client, &[StoreSpec::new("large")]).await;
+    let keys: Vec<Bytes> = (0..3).map(|byte| vec![byte; MAX_KEY_BYTES].into()).collect();
+    let values: Vec<_> = (0..3).map(|seed| noise(seed, MAX_VALUE_BYTES)).collect();
+    for (key, value) in keys.iter().zip(&values) {
+        task.put(STORE, key, value, NOW).unwrap();
+    }
+    task.commit(1).await.unwrap();
+    let mut task = world.open(&client, &[StoreSpec::new("large")]).await;
+    task.flush().await.unwrap();
+    let queries: Vec<_> = keys.iter().map(|key| Query::Get(STORE, key.clone())).collect();
+    let expected = values.iter().map(|value| Answer::Get(Some(value.clone())));
+    assert!(task.read(&queries).await.unwrap().into_iter().eq(expected));
+    let rows = task.range(STORE, Range::all().reverse()).await.unwrap();
+    assert!(rows.iter().rev().map(|row| &row.value).eq(&values));
+
+    let reader = reader(&client, "large", task.offsets(STORE).committed);
+    assert!(reader.multi_get(&keys).await.unwrap().value.iter().flatten().eq(&values));
+    // A scan stays at its offset, whatever is committed while it runs.
+    let scan = reader.scan(Range::all()).await.unwrap();
+    task.delete(STORE, &keys[2], NOW).unwrap();
+    task.commit(2).await.unwrap();
+    task.flush().await.unwrap();
+    let rows: Vec<_> = scan.value.try_collect().await.unwrap();
+    assert!(rows.iter().map(|row| &row.value).eq(&values));
+}
+
+#[tokio::test]
+async fn a_transaction_can_be_larger_than_the_tail_and_the_memory_of_the_node() {
+    const ROWS: u32 = 24_000;
+    let world = World::start(1, "--memory 64MiB").await;
+    let client = Client::new(Config { tail_bytes: 1 << 20, ..world.config() });
+    let mut task = world.open(&client, &[StoreSpec::new("bulk")]).await;
+    for number in 0..ROWS {
+        task.put(STORE, &number.to_be_bytes(), &noise(number, 4000), NOW).unwrap();
+    }
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+    let check = async |number: u32, row: tidemark_client::Row| {
+        assert!(row.key == number.to_be_bytes()[..] && row.value == noise(number, 4000));
+        Ok(number + 1)
+    };
+    assert_eq!(task.scan(STORE, Range::all()).try_fold(0, check).await, Ok(ROWS));
+    let numbers = 0..2 * MAX_READS_PER_REQUEST as u32;
+    let query = |number: u32| Query::Get(STORE, number.to_be_bytes().to_vec().into());
+    let answers = task.read(&numbers.clone().map(query).collect::<Vec<_>>()).await.unwrap();
+    assert!(answers.into_iter().eq(numbers.map(|number| Answer::Get(Some(noise(number, 4000))))));
+}
+
+#[track_caller]
+fn assert_invalid<T>(outcome: Result<T, Error>) {
+    assert!(matches!(outcome, Err(Error::Invalid(_))), "{:?}", outcome.err());
+}
+
+#[tokio::test]
+async fn bad_input_gets_an_error_and_loses_nothing() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    let stores = [StoreSpec::new("store")];
+    let open = async |stores: &[StoreSpec]| {
+        client.open(task_id(), Arc::new(world.log.clone()), stores).await
+    };
+    let mut task = open(&stores).await.unwrap();
+    task.put(STORE, b"key", b"value", NOW).unwrap();
+    let too_long = vec![0; MAX_VALUE_BYTES + 1];
+    assert_invalid(task.put(STORE, b"key", &too_long, NOW));
+    assert_invalid(task.delete(STORE, &too_long[..=MAX_KEY_BYTES], NOW));
+    assert_invalid(task.get(STORE, &too_long).await);
+    assert_invalid(task.range(STORE, Range::prefix(&too_long)).await);
+    assert_invalid(task.put(Store(1), b"key", b"value", NOW));
+    assert_invalid(task.get(Store(1), b"key").await);
+    assert_invalid(task.scan(Store(1), Range::all()).try_next().await);
+    task.prefetch(&[Query::Get(Store(1), "key".into())]);
+    assert_invalid(open(&[]).await);
+    assert_invalid(open(&[StoreSpec::new("../up")]).await);
+    assert_invalid(open(&[StoreSpec::new("twice"), StoreSpec::new("twice")]).await);
+    assert_invalid(reader(&client, "unknown", Offset::ZERO).get(b"key").await);
+    task.commit(1).await.unwrap();
+
+    let too_fresh = client.reader(partition("store"), Offset(1000), Duration::from_millis(50));
+    assert!(matches!(too_fresh.get(b"key").await, Err(Error::Retry(_))));
+    let other_settings = [StoreSpec::new("store").retention(Duration::from_secs(1))];
+    assert!(matches!(open(&other_settings).await, Err(Error::Corrupt(_))));
+    assert_eq!(open(&stores).await.unwrap().get(STORE, b"key").await, Ok(Some("value".into())));
+    world.log.delete(&Name::new(JOB).unwrap()).await.unwrap();
+    assert!(matches!(open(&stores).await, Err(Error::Corrupt(_))), "it is another log");
+}
+
+#[tokio::test]
+async fn dropping_a_store_fences_its_owner_and_the_next_one_replays_the_log() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    let mut task = world.open(&client, &[StoreSpec::new("store")]).await;
+    task.put(STORE, b"key", b"value", NOW).unwrap();
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+    client.drop_store(&partition("store")).await.unwrap();
+    assert!(matches!(task.get(STORE, b"key").await, Err(Error::Fenced(_))));
+    assert_invalid(reader(&client, "store", Offset::ZERO).get(b"key").await);
+    let mut task = world.open(&client, &[StoreSpec::new("store")]).await;
+    assert_eq!(task.get(STORE, b"key").await, Ok(Some("value".into())));
+}

@@ -1,0 +1,56 @@
+//! The client against real nodes, a real log and real object storage.
+
+mod limits;
+mod model;
+mod repair;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidemark_client::{Client, Config, Offset, PartitionId, Reader, StoreSpec, Task, TaskId};
+use tidemark_harness::{Cluster, ClusterSpec};
+use tidemark_log::LogClient;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
+const JOB: &str = "job";
+/// Long enough for a busy machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+struct World {
+    cluster: Cluster,
+    log: LogClient,
+    _dir: TempDir,
+}
+
+impl World {
+    async fn start(node_count: usize, node_args: &str) -> Self {
+        let dir = TempDir::new().unwrap();
+        let node_args = node_args.split_whitespace().map(String::from).collect();
+        let spec = ClusterSpec { node_count, node_args, ..ClusterSpec::new(BINARY, dir.path()) };
+        let cluster = Cluster::start(spec).await.unwrap();
+        let log = LogClient::new([cluster.logs[0].address().to_string()]).with_patience(PATIENCE);
+        Self { cluster, log, _dir: dir }
+    }
+
+    fn config(&self) -> Config {
+        let seeds = self.cluster.node_addresses().into_iter().map(|address| address.to_string());
+        Config { patience: PATIENCE, ..Config::new(seeds) }
+    }
+
+    async fn open(&self, client: &Client, stores: &[StoreSpec]) -> Task {
+        client.open(task_id(), Arc::new(self.log.clone()), stores).await.unwrap()
+    }
+}
+
+fn task_id() -> TaskId {
+    TaskId::new(JOB, 0).unwrap()
+}
+
+fn partition(store: &str) -> PartitionId {
+    PartitionId::new(JOB, store, 0).unwrap()
+}
+
+fn reader(client: &Client, store: &str, at_least: Offset) -> Reader {
+    client.reader(partition(store), at_least, PATIENCE)
+}

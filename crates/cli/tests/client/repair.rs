@@ -1,0 +1,135 @@
+//! `tidemark verify` and `tidemark rebuild`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_client::{Changelog, Client, Range, Store, StoreSpec, Timestamp};
+use tidemark_env::Env;
+use tidemark_harness::BUCKET;
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{Record, RecordsBuilder};
+use tidemark_rpc::{Grpc, Lane, Peers};
+use tidemark_storage::{Cloud, Storage};
+use tokio::process::Command;
+
+use crate::{BINARY, PATIENCE, World, partition};
+
+const STORE: Store = Store(0);
+const ROWS: u32 = 2000;
+
+fn specs() -> [StoreSpec; 2] {
+    [StoreSpec::new("cards").retention(Duration::from_secs(60)), StoreSpec::new("other")]
+}
+
+/// A cluster with rows in `job/cards/0`, all durable.
+async fn filled() -> (World, Client) {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    let mut task = world.open(&client, &specs()).await;
+    task.put(STORE, b"expired", b"value", Timestamp::ZERO).unwrap();
+    for number in 0..=ROWS {
+        task.put(STORE, &number.to_be_bytes(), b"value", Timestamp(60_000)).unwrap();
+    }
+    task.delete(STORE, &ROWS.to_be_bytes(), Timestamp::ZERO).unwrap();
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+    (world, client)
+}
+
+impl World {
+    /// Runs a command against the cluster, and checks its outcome and a part of what it prints.
+    async fn expect(&self, args: &str, success: bool, text: &str) {
+        let mut command = Command::new(BINARY);
+        command.args(args.split(' '));
+        command.args(["--nodes", &self.cluster.nodes[0].address().to_string()]);
+        command.args(["--logs", &self.cluster.logs[0].address().to_string()]);
+        let output = command.output().await.unwrap();
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.success() == success && printed.contains(text), "{args}: {printed}");
+    }
+
+    /// Flips a bit in the one object of `job/cards/0` that is its manifest, or that is not, and has
+    /// the node forget what it knew.
+    async fn damage(&self, manifest: bool) -> String {
+        let listed = self.cluster.control().list(BUCKET).await.unwrap().into_iter();
+        let mut paths = listed.map(|object| object.key).filter(|path| path.contains("cards"));
+        let path = paths.find(|path| path.contains("manifest") == manifest).unwrap();
+        let bucket = Cloud::open(&self.cluster.storage_url(), Env::system()).unwrap();
+        let storage = Storage::new(Env::system(), Arc::new(bucket));
+        let mut bytes = storage.get(&path).await.unwrap().bytes.to_vec();
+        bytes[20] ^= 1;
+        self.cluster.nodes[0].kill().await;
+        storage.put(&path, bytes.into()).await.unwrap();
+        self.cluster.nodes[0].restart().await.unwrap();
+        path
+    }
+
+    async fn expect_whole(&self, client: &Client) {
+        self.expect("verify job --memory 50KB", true, "2 agree with the log").await;
+        let rows = self.open(client, &specs()).await.range(STORE, Range::all()).await.unwrap();
+        assert!(rows.iter().map(|row| &row.key[..]).eq((0..ROWS).map(u32::to_be_bytes)));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_named_and_the_partition_is_rebuilt() {
+    let (world, client) = filled().await;
+    world.expect("verify job", true, "job/cards/0 ok: 2000 rows").await;
+    let path = world.damage(false).await;
+    world.expect("verify job", false, &path).await;
+    world.expect("verify job", false, "job/other/0 ok").await;
+    world.expect("rebuild job/cards/0", true, "is rebuilt").await;
+    world.expect_whole(&client).await;
+}
+
+#[tokio::test]
+async fn a_partition_with_a_damaged_manifest_is_rebuilt_once_its_settings_are_given() {
+    let (world, client) = filled().await;
+    let path = world.damage(true).await;
+    world.expect("verify job", false, &path).await;
+    world.expect("rebuild job/cards/0", false, "settings").await;
+    world.expect("rebuild job/cards/0 --retention 60s --prefix-bytes 0", true, "is rebuilt").await;
+    world.expect_whole(&client).await;
+}
+
+#[tokio::test]
+async fn a_value_that_the_log_never_had_is_found() {
+    let (world, client) = filled().await;
+    let (id, key) = (partition("cards"), 7u32.to_be_bytes());
+    let mut task = world.open(&client, &specs()).await;
+    let (epoch, start) = (task.epoch(STORE).0, task.offsets(STORE).committed.0);
+    let mut records = RecordsBuilder::default();
+    records.push(Record { key: &key, value: Some(b"forged"), timestamp: Timestamp::ZERO }).unwrap();
+    let records = records.finish();
+    let append = wire::Append {
+        partition: Some(id.to_wire()),
+        epoch,
+        start,
+        end: start + 2,
+        checksum: records.checksum(),
+        records: records.bytes().clone(),
+        ..Default::default()
+    };
+    let (peers, node) = (Peers::new(Env::system(), Arc::new(Grpc)), world.config().seeds.remove(0));
+    peers.call(&node, Lane::Bulk, request::Body::Append(append), PATIENCE).await.unwrap();
+    world.expect("verify job", false, "the log has lost records").await;
+    world.expect("rebuild job/cards/0", false, "the log has lost records").await;
+    task.put(STORE, &key, b"value", Timestamp::ZERO).unwrap();
+    task.commit(2).await.unwrap();
+    world.expect("verify job --memory 50KB", false, "differ").await;
+    world.expect("rebuild job/cards/0", true, "is rebuilt").await;
+    world.expect_whole(&client).await;
+}
+
+#[tokio::test]
+async fn a_partition_that_the_log_no_longer_covers_is_left_as_it_is() {
+    let (world, client) = filled().await;
+    let id = partition("cards");
+    let end = world.log.extent(&id).await.unwrap().end;
+    world.log.trim(&id, end).await.unwrap();
+    world.expect("rebuild job/cards/0", false, "no longer covers").await;
+    world.expect("verify job", true, "1 agree with the log, 1 not compared").await;
+    world.expect("verify nothing", false, "no job named").await;
+    let rows = world.open(&client, &specs()).await.range(STORE, Range::all()).await.unwrap();
+    assert_eq!(rows.len(), ROWS as usize);
+}
