@@ -49,6 +49,11 @@ impl Snapshot {
         self.version.runs.len()
     }
 
+    /// The paths of its files.
+    pub fn files(&self) -> impl Iterator<Item = &str> {
+        self.version.files().map(|file| file.path.as_str())
+    }
+
     /// The size of its files.
     pub fn stored_bytes(&self) -> u64 {
         self.version.runs.iter().map(|run| run.shape.bytes).sum()

@@ -1,0 +1,100 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidemark_node::Node;
+use tidemark_storage::{ProbeError, Storage};
+use tidemark_tree::FileCache;
+
+use crate::machine::{BucketClient, Disk, DiskCache, Host, Process, Socket, serve};
+use crate::plan::{MAX_NODES, address};
+use crate::world::World;
+
+/// The machines that nodes may run on.
+#[derive(Default)]
+pub(crate) struct Nodes([Mutex<Machine>; MAX_NODES]);
+
+#[derive(Default)]
+struct Machine {
+    process: Option<Process>,
+    /// Taken once the process has been asked to drain.
+    drain: Option<oneshot::Sender<()>>,
+    disk: Disk,
+}
+
+impl Nodes {
+    pub(crate) fn alive(&self) -> Vec<Process> {
+        self.0.iter().filter_map(|machine| machine.lock().alive()).collect()
+    }
+
+    pub(crate) fn disk(&self, node: usize) -> MappedMutexGuard<'_, Disk> {
+        MutexGuard::map(self.0[node].lock(), |machine| &mut machine.disk)
+    }
+
+    /// Asks a node to hand everything over and exit.
+    pub(crate) fn drain(&self, node: usize) {
+        if let Some(drain) = self.0[node].lock().drain.take() {
+            let _ = drain.send(());
+        }
+    }
+
+    /// A node that was asked to drain and has not exited.
+    pub(crate) fn draining(&self) -> Option<Process> {
+        let draining = |machine: &Machine| machine.alive().filter(|_| machine.drain.is_none());
+        self.0.iter().find_map(|machine| draining(&machine.lock()))
+    }
+}
+
+impl Machine {
+    fn alive(&self) -> Option<Process> {
+        self.process.clone().filter(Process::is_alive)
+    }
+}
+
+pub(super) fn start(world: &Arc<World>, node: usize) {
+    let mut machine = world.nodes.0[node].lock();
+    if machine.alive().is_none() {
+        let (process, (drain, asked_to_drain)) =
+            (world.start(Host::Node(node)), oneshot::channel());
+        process.detach(run(world.clone(), process.clone(), node, asked_to_drain));
+        (machine.process, machine.drain) = (Some(process), Some(drain));
+    }
+}
+
+async fn run(
+    world: Arc<World>,
+    process: Process,
+    index: usize,
+    asked_to_drain: oneshot::Receiver<()>,
+) {
+    let node = loop {
+        match boot(&world, &process, index).await {
+            Ok(node) => break Arc::new(node),
+            Err(ProbeError::Storage(_)) => process.sleep(Duration::from_secs(1)).await,
+            Err(error) => return world.violate("false alarm", error.to_string()),
+        }
+    };
+    process.detach(serve(world.clone(), process.clone(), address(index), node.clone()));
+    let _ = asked_to_drain.await;
+    node.drain();
+    node.drained().await;
+    world.trace.count("drain finished");
+    world.note(format_args!("{process:?} has drained"));
+    process.kill();
+    if world.nodes.alive().is_empty() {
+        start(&world, index);
+    }
+}
+
+async fn boot(world: &Arc<World>, process: &Process, node: usize) -> Result<Node, ProbeError> {
+    let bucket = BucketClient { world: world.clone(), node: process.clone() };
+    let storage = Storage::new(process.env(), Arc::new(bucket));
+    let disk = world.plan.disk_bytes.map(|capacity_bytes| -> Arc<dyn FileCache> {
+        Arc::new(DiskCache { world: world.clone(), node, capacity_bytes })
+    });
+    let network = Arc::new(Socket { world: world.clone(), caller: process.clone() });
+    let mut config = world.plan.node.clone();
+    config.cluster.address = address(node);
+    Node::start(process.env(), storage, disk, network, config).await
+}

@@ -1,0 +1,135 @@
+//! Outside readers, and the operator who drops stores.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tidemark_client::{Answer, Client, Error, Query, Range, Reader, Store};
+use tidemark_protocol::Offset;
+
+use crate::actors::{workers, workload};
+use crate::machine::{Host, Process};
+use crate::oracle::errors;
+use crate::plan::Partition;
+use crate::world::World;
+
+const READERS: usize = 2;
+
+#[derive(Default)]
+pub(crate) struct Office(Mutex<Option<(Process, Client)>>);
+
+impl Office {
+    /// Asks once. Whatever the answer, the store may be dropped, now or later.
+    pub(crate) async fn drop_store(&self, world: &World, partition: Partition) {
+        world.note(format_args!("the operator drops {}", partition.id()));
+        world.ledgers.of(partition).dropped = true;
+        match self.client().drop_store(&partition.id()).await {
+            Ok(()) => world.trace.count("store dropped"),
+            Err(error) => errors::check(world, [partition], &error),
+        }
+    }
+
+    /// Drops a store that has fallen behind what its log still has.
+    pub(crate) async fn start_over(&self, world: &World, partition: Partition) {
+        let intact_from = world.log.task(partition.task).stores[partition.store].intact_from;
+        if world.ledgers.of(partition).durable() < intact_from {
+            world.trace.count("rebuild started over");
+            self.drop_store(world, partition).await;
+        }
+    }
+
+    /// Whether a reader that names the log's end gets an answer within `limit`.
+    pub(crate) async fn reads_at_the_end(
+        &self,
+        world: &World,
+        partition: Partition,
+        limit: Duration,
+    ) -> bool {
+        let client = self.client();
+        let insist = async {
+            while read(world, &client, partition, world.log.end(partition)).await.is_err() {
+                world.sleep(Duration::from_secs(1)).await;
+            }
+        };
+        world.nature.env().timeout(limit, insist).await.is_ok()
+    }
+
+    pub(crate) fn close(&self) {
+        if let Some((process, _)) = self.0.lock().take() {
+            process.kill();
+        }
+    }
+
+    fn client(&self) -> Client {
+        self.0.lock().as_ref().expect("the office is open").1.clone()
+    }
+}
+
+pub(super) fn start(world: &Arc<World>) {
+    let process = world.start(Host::Office);
+    let client = workers::connect(world, &process);
+    for _ in 0..READERS {
+        process.detach(keep_reading(world.clone(), client.clone()));
+    }
+    *world.office.0.lock() = Some((process, client));
+}
+
+async fn keep_reading(world: Arc<World>, client: Client) {
+    let dice = &world.dice;
+    loop {
+        world.sleep(dice.up_to(world.plan.pace * 20)).await;
+        let partition = world.plan.any_partition(dice);
+        let end = world.log.end(partition).0;
+        let at_least = Offset(dice.pick(&[0, dice.within(0..end + 1), end, end, end + 1]));
+        let never_opened = world.ledgers.of(partition).epochs.is_empty();
+        match read(&world, &client, partition, at_least).await {
+            Err(Error::Invalid(_)) if never_opened || world.ledgers.of(partition).dropped => {}
+            Err(error) => errors::check(&world, [partition], &error),
+            Ok(()) => {}
+        }
+    }
+}
+
+async fn read(
+    world: &World,
+    client: &Client,
+    partition: Partition,
+    at_least: Offset,
+) -> Result<(), Error> {
+    let (dice, store) = (&world.dice, Store(partition.store));
+    let reader = client.reader(partition.id(), at_least, dice.millis(0..2_000));
+    let (offset, results) = if dice.one_in(2) {
+        let range = if dice.one_in(3) { Range::all() } else { workload::range(world) };
+        let (offset, answer) = scan(world, &reader, range.clone()).await?;
+        (offset, vec![(Query::Range(store, range), answer)])
+    } else {
+        let keys: Vec<_> = (0..=dice.below(6)).map(|_| workload::key(world)).collect();
+        let values = reader.multi_get(&keys).await?;
+        assert_eq!(values.value.len(), keys.len(), "each key has an answer");
+        let queries = keys.into_iter().map(|key| Query::Get(store, key));
+        (values.offset, queries.zip(values.value.into_iter().map(Answer::Get)).collect())
+    };
+    world.trace.count("outside read");
+    let (id, retention_ms) = (partition.id(), world.plan.stores[store.0].retention_ms);
+    if offset < at_least || offset > world.log.end(partition) {
+        world.violate("outside read at a wrong offset", format!("{id}: {offset} for {at_least}"));
+    }
+    let state = world.log.task(partition.task).stores[store.0].history.state(offset, retention_ms);
+    if let Some(dispute) = results.iter().find_map(|(query, answer)| state.dispute(query, answer)) {
+        world.violate("wrong outside read", format!("{id} at {offset}: {dispute}"));
+    }
+    Ok(())
+}
+
+/// Dawdles between rows, so that the partition moves on under the scan.
+async fn scan(world: &World, reader: &Reader, range: Range) -> Result<(Offset, Answer), Error> {
+    let (mut scan, mut rows) = (reader.scan(range).await?, Vec::new());
+    while let Some(row) = scan.value.next().await {
+        rows.push(row?);
+        if world.dice.one_in(100) {
+            world.sleep(world.dice.millis(0..3_000)).await;
+        }
+    }
+    Ok((scan.offset, Answer::Range(rows)))
+}

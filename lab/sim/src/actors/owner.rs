@@ -1,0 +1,320 @@
+//! One spell of owning a task: random calls, each answer checked against a model.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tidemark_client::{Answer, Client, Error, PendingCommit, Query, Range, Store, Task};
+use tidemark_protocol::LogEpoch;
+
+use crate::actors::workload;
+use crate::machine::{LogClient, Process};
+use crate::oracle::{State, Update, errors};
+use crate::plan::{Partition, task_id};
+use crate::world::World;
+
+/// How often the workload may fill a request in one run, since that is slow.
+const MAX_HUGE_TRANSACTIONS: u64 = 3;
+
+struct Owner<'a> {
+    world: &'a World,
+    worker: &'a Process,
+    index: usize,
+    epoch: LogEpoch,
+    task: Task,
+    /// The state with the open transaction, and without it.
+    current: Vec<State>,
+    committed: Vec<State>,
+    open: Transaction,
+    pipelined: Option<(PendingCommit, Transaction)>,
+    prefetched: Vec<Query>,
+}
+
+struct Transaction {
+    position: u64,
+    updates: Vec<Vec<Update>>,
+}
+
+/// Opens task `index`, and works until it is fenced or has noticed that the task has moved.
+pub(super) async fn own(world: &Arc<World>, worker: &Process, client: &Client, index: usize) {
+    world.note(format_args!("{worker:?} opens task {index}"));
+    let log = LogClient::new(world.clone(), worker.clone());
+    let spell = async {
+        let task = client.open(task_id(index), Arc::new(log.clone()), &world.plan.specs()).await?;
+        Owner::new(world, worker, index, &log, task).work().await
+    };
+    let Err(error) = spell.await else { return };
+    world.note(format_args!("{worker:?} loses task {index}: {error}"));
+    let partitions = || world.plan.partitions().filter(|it| it.task == index);
+    match partitions().find(|partition| errors::is_broken_rebuild(world, *partition, &error)) {
+        Some(partition) => world.office.start_over(world, partition).await,
+        None => errors::check(world, partitions(), &error),
+    }
+}
+
+impl<'a> Owner<'a> {
+    fn new(
+        world: &'a World,
+        worker: &'a Process,
+        index: usize,
+        log: &LogClient,
+        task: Task,
+    ) -> Self {
+        let fenced = log.fenced().expect("an open fences the log");
+        world.trace.count("open");
+        world.note(format_args!("{worker:?} owns task {index} from {:?}", fenced.ends));
+        if task.position() != fenced.commits.checked_sub(1) {
+            world.violate("wrong position", format!("task {index} at {:?}", task.position()));
+        }
+        let state = |(store, settings): (usize, &tidemark_protocol::Settings)| {
+            world.log.task(index).stores[store]
+                .history
+                .state(fenced.ends[store], settings.retention_ms)
+        };
+        let current: Vec<_> = world.plan.stores.iter().enumerate().map(state).collect();
+        let open =
+            Transaction { position: fenced.commits, updates: vec![Vec::new(); current.len()] };
+        let (epoch, committed) = (fenced.epoch, current.clone());
+        let (pipelined, prefetched) = (None, Vec::new());
+        let owner = Self {
+            world,
+            worker,
+            index,
+            epoch,
+            task,
+            current,
+            committed,
+            open,
+            pipelined,
+            prefetched,
+        };
+        owner.check_epochs();
+        owner
+    }
+
+    /// The store must rank owners as the log does.
+    fn check_epochs(&self) {
+        for store in 0..self.current.len() {
+            let epochs = &mut self.world.ledgers.of(Partition { task: self.index, store }).epochs;
+            epochs.insert(self.epoch, self.task.epoch(Store(store)));
+            if !epochs.values().is_sorted_by(|earlier, later| earlier < later) {
+                self.world
+                    .violate("epochs out of order", format!("task {}: {epochs:?}", self.index));
+            }
+        }
+    }
+
+    async fn work(mut self) -> Result<(), Error> {
+        let world = self.world;
+        while !world.workers.is_idle() {
+            if world.dice.one_in(40) && !world.workers.is_assigned(self.index, self.worker) {
+                return Ok(());
+            }
+            if world.dice.one_in(2) {
+                let pause = if world.dice.one_in(300) {
+                    Duration::from_secs(15)
+                } else {
+                    world.plan.pace * 4
+                };
+                self.worker.sleep(world.dice.up_to(pause)).await;
+            }
+            match self.step().await {
+                Err(error @ Error::Retry(_)) => errors::check(world, [], &error),
+                other => other?,
+            }
+        }
+        self.rest().await
+    }
+
+    async fn step(&mut self) -> Result<(), Error> {
+        let (world, dice) = (self.world, &self.world.dice);
+        match dice.below(100) {
+            0..30 => (0..dice.pick(&[1, 1, 3, 12])).try_for_each(|_| self.write(false)),
+            30..50 => self.read_one(workload::query(world)).await,
+            50..58 => self.read(self.queries()).await,
+            58..63 => {
+                self.prefetched = self.queries();
+                self.task.prefetch(&self.prefetched);
+                Ok(())
+            }
+            63..67 => self.read(self.prefetched.clone()).await,
+            67..70 => {
+                self.scan(Store(dice.below(self.current.len())), workload::range(world)).await
+            }
+            70..73 => self.read_impatiently().await,
+            73..85 => self.commit().await,
+            85..95 => self.start_commit().await,
+            95..98 => self.abort().await,
+            98 if dice.one_in(4) => self.flush().await,
+            99 if world.plan.huge_values
+                && world.trace.count_of("huge transaction") < MAX_HUGE_TRANSACTIONS =>
+            {
+                world.trace.count("huge transaction");
+                (0..3 * self.current.len() + 1).try_for_each(|_| self.write(true))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends with an abort or a commit, so that the log may end in either marker.
+    async fn rest(&mut self) -> Result<(), Error> {
+        if self.world.dice.one_in(2) {
+            self.abort().await?;
+            self.settle().await?;
+        } else {
+            self.commit().await?;
+        }
+        if self.world.log.task(self.index).epoch != self.epoch {
+            return Ok(());
+        }
+        self.world.workers.assignment(self.index).resting = Some(self.epoch);
+        std::future::pending().await
+    }
+
+    fn write(&mut self, huge: bool) -> Result<(), Error> {
+        let store = self.world.dice.below(self.current.len());
+        let update = workload::update(self.world, self.current[store].stream_time, huge);
+        self.note(format_args!(
+            "writes {:?} to store {store}: {:?} at {}",
+            update.key,
+            update.value.as_ref().map(|value| value.slice(..value.len().min(12))),
+            update.timestamp
+        ));
+        match &update.value {
+            Some(value) => self.task.put(Store(store), &update.key, value, update.timestamp)?,
+            None => self.task.delete(Store(store), &update.key, update.timestamp)?,
+        }
+        self.current[store].apply(&update);
+        self.open.updates[store].push(update);
+        Ok(())
+    }
+
+    fn queries(&self) -> Vec<Query> {
+        (0..self.world.dice.below(8)).map(|_| workload::query(self.world)).collect()
+    }
+
+    async fn read_one(&mut self, query: Query) -> Result<(), Error> {
+        let answer = match &query {
+            Query::Get(store, key) => Answer::Get(self.task.get(*store, key).await?),
+            Query::Range(store, range) => {
+                Answer::Range(self.task.range(*store, range.clone()).await?)
+            }
+        };
+        self.check(&query, &answer);
+        Ok(())
+    }
+
+    async fn read(&mut self, queries: Vec<Query>) -> Result<(), Error> {
+        let answers = self.task.read(&queries).await?;
+        assert_eq!(answers.len(), queries.len(), "each query has an answer");
+        queries.iter().zip(&answers).for_each(|(query, answer)| self.check(query, answer));
+        Ok(())
+    }
+
+    async fn read_impatiently(&mut self) -> Result<(), Error> {
+        let (world, queries) = (self.world, self.queries());
+        let limit = world.dice.up_to(world.plan.network_latency * 2);
+        self.worker.env().timeout(limit, self.read(queries)).await.unwrap_or_else(|_| {
+            world.trace.count("read cancelled");
+            Ok(())
+        })
+    }
+
+    /// Dawdles between rows, and may leave the scan half read.
+    async fn scan(&mut self, store: Store, range: Range) -> Result<(), Error> {
+        let dice = &self.world.dice;
+        let wanted = range.limit.min(dice.pick(&[3, usize::MAX]));
+        let (mut rows, mut scan) = (Vec::new(), self.task.scan(store, range.clone()).take(wanted));
+        while let Some(row) = scan.next().await {
+            rows.push(row?);
+            if dice.one_in(100) {
+                self.worker.sleep(dice.millis(0..2_000)).await;
+            }
+        }
+        drop(scan);
+        self.check(&Query::Range(store, range.limit(wanted)), &Answer::Range(rows));
+        Ok(())
+    }
+
+    fn check(&self, query: &Query, answer: &Answer) {
+        let (Query::Get(store, _) | Query::Range(store, _)) = query;
+        self.world.trace.count("owner read");
+        self.note(format_args!("has read {query:?} at {:?}", self.task.offsets(*store)));
+        if let Some(dispute) = self.current[store.0].dispute(query, answer) {
+            let detail = format!("{:?}, task {}: {dispute}", self.worker, self.index);
+            self.world.violate("wrong owner read", detail);
+        }
+    }
+
+    async fn commit(&mut self) -> Result<(), Error> {
+        self.task.commit(self.open.position).await?;
+        let transaction = self.close();
+        self.settle().await?;
+        self.saved(&transaction);
+        Ok(())
+    }
+
+    async fn start_commit(&mut self) -> Result<(), Error> {
+        let pending = self.task.start_commit(self.open.position).await?;
+        let transaction = self.close();
+        self.settle().await?;
+        self.world.trace.count("pipelined commit");
+        self.pipelined = Some((pending, transaction));
+        Ok(())
+    }
+
+    async fn abort(&mut self) -> Result<(), Error> {
+        self.note(format_args!("aborts"));
+        self.task.abort().await?;
+        self.world.trace.count("abort");
+        self.current.clone_from(&self.committed);
+        self.open.updates.iter_mut().for_each(Vec::clear);
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<(), Error> {
+        self.settle().await?;
+        let ends: Vec<_> =
+            (0..self.current.len()).map(|it| self.task.offsets(Store(it)).committed).collect();
+        self.task.flush().await?;
+        for (store, end) in ends.into_iter().enumerate() {
+            let ledger = self.world.ledgers.of(Partition { task: self.index, store });
+            if ledger.durable() < end && !ledger.dropped {
+                self.world
+                    .violate("flush returned too early", format!("task {} at {end}", self.index));
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the next transaction, on top of the open one.
+    fn close(&mut self) -> Transaction {
+        for (state, updates) in self.committed.iter_mut().zip(&self.open.updates) {
+            updates.iter().for_each(|update| state.apply(update));
+        }
+        let (position, updates) = (self.open.position + 1, vec![Vec::new(); self.current.len()]);
+        std::mem::replace(&mut self.open, Transaction { position, updates })
+    }
+
+    /// Waits for the pipelined commit.
+    async fn settle(&mut self) -> Result<(), Error> {
+        if let Some((pending, transaction)) = self.pipelined.take() {
+            pending.await?;
+            self.saved(&transaction);
+        }
+        Ok(())
+    }
+
+    fn saved(&self, Transaction { position, updates }: &Transaction) {
+        self.world.trace.count("commit");
+        self.world.workers.assignment(self.index).commits += 1;
+        if self.world.log.task(self.index).commits.get(*position as usize) != Some(updates) {
+            self.world
+                .violate("commit not saved", format!("task {} at position {position}", self.index));
+        }
+    }
+
+    fn note(&self, event: std::fmt::Arguments<'_>) {
+        self.world.note(format_args!("{:?} as task {} {event}", self.worker, self.index));
+    }
+}

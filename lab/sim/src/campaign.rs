@@ -1,0 +1,58 @@
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::{Outcome, run};
+
+/// Many seeds, summed up.
+#[derive(Debug, Default)]
+pub struct Campaign {
+    /// How many were run.
+    pub seeds: u64,
+    /// Their virtual time together.
+    pub simulated: Duration,
+    /// How often each situation was reached.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// Those with a violation, lowest seed first.
+    pub failures: Vec<Outcome>,
+}
+
+impl Campaign {
+    /// Runs `seeds` in order on `threads`, and starts no more after `max_failures`. Shows each
+    /// outcome to `watch` as it comes.
+    pub fn run(
+        seeds: Range<u64>,
+        threads: usize,
+        max_failures: usize,
+        watch: impl Fn(&Outcome) + Sync,
+    ) -> Self {
+        let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Self::default()));
+        let next = || seeds.lock().next().filter(|_| campaign.lock().failures.len() < max_failures);
+        std::thread::scope(|scope| {
+            for _ in 0..threads {
+                scope.spawn(|| {
+                    for outcome in std::iter::from_fn(next).map(run) {
+                        watch(&outcome);
+                        campaign.lock().add(outcome);
+                    }
+                });
+            }
+        });
+        let mut campaign = campaign.into_inner();
+        campaign.failures.sort_by_key(|outcome| outcome.seed);
+        campaign
+    }
+
+    fn add(&mut self, outcome: Outcome) {
+        self.seeds += 1;
+        self.simulated += outcome.simulated;
+        for (situation, count) in &outcome.counts {
+            *self.counts.entry(situation).or_default() += count;
+        }
+        if outcome.violation.is_some() {
+            self.failures.push(outcome);
+        }
+    }
+}

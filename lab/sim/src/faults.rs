@@ -1,0 +1,345 @@
+//! What goes wrong. Faults start at random times, overlap, and each mends itself in the end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::actors::revive;
+use crate::ambush::{Caught, Moment};
+use crate::dice::Dice;
+use crate::machine::{Disk, Host, Process, Trouble};
+use crate::oracle::manifests;
+use crate::plan::{MAX_NODES, Partition};
+use crate::world::World;
+
+/// How long an ambush waits for its moment.
+const AMBUSH_PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    KillWorker,
+    KillNode,
+    KillAllNodes,
+    Pause,
+    JumpClock,
+    MoveTask,
+    Drain,
+    Join,
+    Cut,
+    Isolate,
+    BadNetwork,
+    BadBucket,
+    BadLog,
+    BadDisk,
+    TimeOutTransaction,
+    CompactLog,
+    TrimLog,
+    DropStore,
+    DamageObject,
+    DieAfterCommit,
+    StaleOwner,
+    StaleOwnerAndHolder,
+    LateOpen,
+    StaleHolder,
+}
+
+use Fault::*;
+
+const FAULTS: [(Fault, &str); 24] = [
+    (KillWorker, "fault: worker killed"),
+    (KillNode, "fault: node killed"),
+    (KillAllNodes, "fault: all nodes killed and wiped"),
+    (Pause, "fault: process paused"),
+    (JumpClock, "fault: clock jumped"),
+    (MoveTask, "fault: task moved"),
+    (Drain, "fault: node drained"),
+    (Join, "fault: node joined"),
+    (Cut, "fault: link cut"),
+    (Isolate, "fault: host isolated"),
+    (BadNetwork, "fault: bad network"),
+    (BadBucket, "fault: bad bucket"),
+    (BadLog, "fault: bad log"),
+    (BadDisk, "fault: bad disk"),
+    (TimeOutTransaction, "fault: transaction timed out"),
+    (CompactLog, "fault: log compacted"),
+    (TrimLog, "fault: log trimmed"),
+    (DropStore, "fault: store dropped"),
+    (DamageObject, "fault: object damaged"),
+    (DieAfterCommit, "fault: worker killed between commit and segment"),
+    (StaleOwner, "fault: stale owner woke"),
+    (StaleOwnerAndHolder, "fault: stale owner and holder woke together"),
+    (LateOpen, "fault: stale owner opened late"),
+    (StaleHolder, "fault: stale holder woke"),
+];
+
+/// The situation under which each kind of fault is counted.
+pub fn fault_names() -> impl Iterator<Item = &'static str> {
+    FAULTS.iter().map(|(_, name)| *name)
+}
+
+impl Fault {
+    /// A few kinds reach deeper than all at once, which mostly keep the cluster down.
+    pub(crate) fn draw(dice: &Dice) -> Vec<Self> {
+        let rarity = dice.pick(&[1, 2, 4, 8]);
+        let mut faults: Vec<_> =
+            FAULTS.iter().map(|it| it.0).filter(|_| dice.one_in(rarity)).collect();
+        // A dropped store cannot be made again from a trimmed log.
+        if faults.contains(&DropStore) && faults.contains(&TrimLog) {
+            let excluded = dice.pick(&[DropStore, TrimLog, TrimLog]);
+            faults.retain(|fault| *fault != excluded);
+        }
+        faults
+    }
+}
+
+/// Knows whether any fault is still at work.
+#[derive(Default)]
+pub(crate) struct Storm(Arc<()>);
+
+impl Storm {
+    /// The storm is not over while the result lives.
+    pub(crate) fn prolong(&self) -> Arc<()> {
+        self.0.clone()
+    }
+
+    fn is_over(&self) -> bool {
+        Arc::strong_count(&self.0) == 1
+    }
+}
+
+/// Injects the plan's faults, and returns once the last has mended.
+pub(crate) async fn rage(world: &Arc<World>) {
+    while world.executor.now() < world.plan.storm {
+        world.sleep(world.dice.up_to(world.plan.fault_gap)).await;
+        let chosen = FAULTS.iter().filter(|(fault, _)| world.plan.faults.contains(fault));
+        let Some(&(fault, name)) = world.dice.any(chosen) else { continue };
+        let (shared, storm) = (world.clone(), world.storm.prolong());
+        world.nature.detach(async move {
+            shared.note(format_args!("FAULT {fault:?}"));
+            if inject(&shared, fault).await.is_some() {
+                shared.trace.count(name);
+            }
+            drop(storm);
+        });
+    }
+    let over = world.until(Duration::from_secs(600), || world.storm.is_over()).await;
+    assert!(over, "every fault mends itself");
+    world.note(format_args!("the faults have stopped"));
+}
+
+/// `None` if there was nothing for the fault to strike.
+async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
+    let dice = &world.dice;
+    let partition = world.plan.any_partition(dice);
+    match fault {
+        KillWorker => crash(world, dice.any(world.workers.alive())?).await,
+        KillNode => crash(world, dice.any(world.nodes.alive())?).await,
+        KillAllNodes => {
+            let nodes = world.nodes.alive();
+            (0..MAX_NODES).for_each(|node| *world.nodes.disk(node) = Disk::default());
+            futures::future::join_all(nodes.into_iter().map(|node| crash(world, node))).await;
+        }
+        Pause => {
+            let _paused = pause(world, any_process(world)?, partition.task);
+            world.sleep(a_while(dice)).await;
+        }
+        JumpClock => {
+            let (process, forward) =
+                (any_process(world)?, a_while(dice) * dice.pick(&[1, 1, 1_000]));
+            world.note(format_args!("the clock of {process:?} jumps {forward:?}"));
+            process.jump(forward);
+        }
+        MoveTask => world.workers.move_task(partition.task, Host::Nature),
+        Drain => world.nodes.drain(dice.below(MAX_NODES)),
+        Join => revive(world, Host::Node(dice.below(MAX_NODES))),
+        Cut | Isolate | BadNetwork | BadBucket | BadLog => {
+            suffer(world, &troubles(world, fault)?).await
+        }
+        BadDisk => spoil_disk(world, dice.any(world.nodes.alive())?).await,
+        TimeOutTransaction => world.log.task(partition.task).fence(),
+        CompactLog | TrimLog => forget(world, partition, fault)?,
+        DropStore => world.office.drop_store(world, partition).await,
+        DamageObject => damage(world, partition).await?,
+        DieAfterCommit => {
+            let owner = ambush(world, Moment::Committed, None).await?;
+            crash(world, owner.process.clone()).await;
+        }
+        StaleOwner => stale_owner(world, Moment::Committed).await?,
+        LateOpen => {
+            world.workers.move_task(partition.task, Host::Nature);
+            stale_owner(world, Moment::Opening).await?;
+        }
+        StaleOwnerAndHolder => stale_owner_and_holder(world).await?,
+        StaleHolder => stale_holder(world).await?,
+    }
+    Some(())
+}
+
+/// Well within a lease, about as long as one, or far longer.
+fn a_while(dice: &Dice) -> Duration {
+    dice.millis(dice.pick(&[1..1_000, 1_000..8_000, 1_000..8_000, 8_000..35_000]))
+}
+
+fn any_process(world: &World) -> Option<Process> {
+    world.dice.any(world.nodes.alive().into_iter().chain(world.workers.alive()))
+}
+
+fn pause(world: &World, process: Process, task: usize) -> Caught {
+    world.note(format_args!("{process:?} is paused"));
+    Caught::new(process, task)
+}
+
+async fn crash(world: &Arc<World>, process: Process) {
+    world.note(format_args!("{process:?} is killed"));
+    process.kill();
+    if matches!(process.host, Host::Worker(_)) && world.dice.one_in(2) {
+        (0..world.plan.tasks).for_each(|task| world.workers.move_task(task, process.host));
+    }
+    world.sleep(a_while(&world.dice)).await;
+    revive(world, process.host);
+}
+
+fn troubles(world: &World, fault: Fault) -> Option<Vec<Trouble>> {
+    use Trouble::{Down, Flaky, HeldMessages, Late, LosingAnswers, Resets, Slow, Throttling};
+    let dice = &world.dice;
+    let host = any_process(world)?.host;
+    let service = if matches!(host, Host::Node(_)) { Host::Bucket } else { Host::Log };
+    let peers = (0..MAX_NODES).map(Host::Node).chain((0..world.plan.workers).map(Host::Worker));
+    let both_ways = |other| [Trouble::Cut(host, other), Trouble::Cut(other, host)];
+    Some(match fault {
+        Cut => {
+            let other = dice.pick(&[service, dice.any(world.nodes.alive())?.host]);
+            both_ways(other)[dice.pick(&[0..1, 1..2, 0..2])].to_vec()
+        }
+        Isolate => peers.chain(dice.one_in(2).then_some(service)).flat_map(both_ways).collect(),
+        BadNetwork => vec![dice.pick(&[Resets, HeldMessages, HeldMessages])],
+        _ => {
+            let service = if fault == BadLog { Host::Log } else { Host::Bucket };
+            let kinds = [Down, Throttling, Flaky, Slow, LosingAnswers, LosingAnswers, Late, Late];
+            vec![dice.pick(&kinds)(service)]
+        }
+    })
+}
+
+async fn suffer(world: &World, troubles: &[Trouble]) {
+    world.note(format_args!("{troubles:?} begins"));
+    troubles.iter().for_each(|trouble| world.troubles.begin(*trouble));
+    world.sleep(a_while(&world.dice)).await;
+    troubles.iter().for_each(|trouble| world.troubles.end(*trouble));
+    world.note(format_args!("{troubles:?} ends"));
+}
+
+async fn spoil_disk(world: &Arc<World>, process: Process) {
+    let Host::Node(node) = process.host else { unreachable!("only nodes have disks") };
+    match world.dice.below(4) {
+        0 => world.nodes.disk(node).damage(&world.dice),
+        1 => *world.nodes.disk(node) = Disk::default(),
+        2 => {
+            world.nodes.disk(node).full = true;
+            world.sleep(a_while(&world.dice)).await;
+            world.nodes.disk(node).full = false;
+        }
+        _ => {
+            let mut old = world.nodes.disk(node).clone();
+            world.sleep(a_while(&world.dice)).await;
+            if world.dice.one_in(2) {
+                old.damage(&world.dice);
+            }
+            *world.nodes.disk(node) = old;
+            crash(world, process).await;
+        }
+    }
+}
+
+/// The log forgets only what the store has made durable, as its retention is meant to be set.
+fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()> {
+    let durable = world.ledgers.of(partition).durable();
+    world.note(format_args!("{fault:?} of {} below {durable}", partition.id()));
+    let log = &mut world.log.task(partition.task).stores[partition.store];
+    match fault {
+        TrimLog => log.trim(durable),
+        // Compaction would change stream time, and with it the age of rows.
+        _ if world.plan.stores[partition.store].retention_ms != 0 => return None,
+        _ => log.compact(durable),
+    }
+    Some(())
+}
+
+/// Damages or removes a live object, and later restores it as from a backup.
+async fn damage(world: &World, partition: Partition) -> Option<()> {
+    let path = manifests::any_live_object(world, partition)?;
+    if world.ledgers.of(partition).damaged.contains(&path) {
+        return None;
+    }
+    let whole = world.objects.object(&path)?;
+    let mut damaged = Some(whole.clone()).filter(|_| !world.dice.one_in(3));
+    damaged.iter_mut().for_each(|object| object.bytes = world.dice.damage(&object.bytes));
+    world.note(format_args!("{path} is {}", if damaged.is_some() { "damaged" } else { "removed" }));
+    world.ledgers.of(partition).damaged.push(path.clone());
+    world.objects.tamper(&path, damaged.clone());
+    world.sleep(a_while(&world.dice)).await;
+    if world.objects.object(&path) == damaged && manifests::is_live(world, partition, &path) {
+        world.note(format_args!("{path} is restored"));
+        world.objects.tamper(&path, Some(whole));
+    }
+    Some(())
+}
+
+async fn ambush(world: &World, moment: Moment, task: Option<usize>) -> Option<Caught> {
+    let caught = world.ambushes.lay(moment, task);
+    let caught = world.nature.env().timeout(AMBUSH_PATIENCE, caught).await.ok()?.ok()?;
+    world
+        .note(format_args!("{:?} is paused at {moment:?} of task {}", caught.process, caught.task));
+    Some(caught)
+}
+
+/// The old owner wakes long after its task has moved. Or it wakes between the new owner's open and
+/// its replay, when the old one's segment starts at exactly the right offset.
+async fn stale_owner(world: &World, moment: Moment) -> Option<()> {
+    let old = ambush(world, moment, None).await?;
+    if world.dice.one_in(2) {
+        world.workers.move_task(old.task, old.process.host);
+        world.sleep(world.dice.millis(1_000..35_000)).await;
+        return Some(());
+    }
+    world.sleep(a_while(&world.dice)).await;
+    world.workers.move_task(old.task, old.process.host);
+    let _new = ambush(world, Moment::Opened, Some(old.task)).await?;
+    drop(old);
+    world.sleep(world.dice.millis(10..1_000)).await;
+    Some(())
+}
+
+async fn stale_owner_and_holder(world: &World) -> Option<()> {
+    let owner = ambush(world, Moment::Committed, None).await?;
+    let holder = world.ledgers.of(Partition { task: owner.task, store: 0 }).holder.clone()?;
+    let cut = Trouble::Cut(holder.host, Host::Bucket);
+    let holder = pause(world, holder, owner.task);
+    world.workers.move_task(owner.task, owner.process.host);
+    world.sleep(world.dice.millis(8_000..35_000)).await;
+    drop((owner, holder));
+    // Without the bucket, only its own clock can tell the holder that it is one no more.
+    if world.dice.one_in(2) {
+        suffer(world, &[cut]).await;
+    }
+    Some(())
+}
+
+/// A holder stops half way through its work, and wakes after a takeover, or even after its store
+/// was dropped and made again.
+async fn stale_holder(world: &World) -> Option<()> {
+    let moment = world.dice.pick(&[Moment::Merging, Moment::Swapping, Moment::Deleting]);
+    let holder = ambush(world, moment, None).await?;
+    world.trace.count(match moment {
+        Moment::Merging => "holder stopped in a merge",
+        Moment::Swapping => "holder stopped before a swap",
+        _ => "holder stopped before a delete",
+    });
+    world.sleep(world.dice.millis(5_000..20_000)).await;
+    if world.plan.faults.contains(&DropStore) && world.dice.one_in(2) {
+        let store = world.dice.below(world.plan.stores.len());
+        world.office.drop_store(world, Partition { task: holder.task, store }).await;
+        world.trace.count("store dropped under a stopped holder");
+    }
+    world.sleep(world.dice.millis(0..15_000)).await;
+    Some(())
+}

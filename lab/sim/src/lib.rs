@@ -1,0 +1,23 @@
+//! Runs the real client, node, tree and cluster code under faults, in virtual time.
+//!
+//! A seed draws a `plan`: a configuration, a workload and some kinds of `faults`. The `actors` run
+//! the store's code on a simulated `machine`, while the `oracle` checks every answer against the
+//! log. When the faults stop, the cluster must converge. The same seed on the same code does
+//! exactly the same again.
+
+mod actors;
+mod ambush;
+mod campaign;
+mod dice;
+mod faults;
+mod machine;
+mod oracle;
+mod plan;
+mod run;
+mod trace;
+mod world;
+
+pub use crate::campaign::Campaign;
+pub use crate::faults::fault_names;
+pub use crate::run::{Outcome, narrate, run};
+pub use crate::trace::Violation;

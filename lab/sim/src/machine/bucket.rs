@@ -1,0 +1,191 @@
+//! Object storage with S3's meaning.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_env::Pool;
+use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ambush::Moment;
+use crate::machine::{Host, Process, remote};
+use crate::oracle::manifests;
+use crate::world::World;
+
+/// What the bucket holds. As a [`Bucket`] it answers at once and never fails.
+#[derive(Default)]
+pub(crate) struct Objects(Mutex<BTreeMap<String, Object>>);
+
+impl Objects {
+    pub(crate) fn object(&self, path: &str) -> Option<Object> {
+        self.0.lock().get(path).cloned()
+    }
+
+    /// Sets or removes an object behind everyone's back.
+    pub(crate) fn tamper(&self, path: &str, object: Option<Object>) {
+        match object {
+            Some(object) => self.0.lock().insert(path.to_owned(), object),
+            None => self.0.lock().remove(path),
+        };
+    }
+
+    pub(crate) fn paths(&self) -> Vec<String> {
+        self.0.lock().keys().cloned().collect()
+    }
+
+    fn read(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        let object = self.object(path).ok_or(Error::NotFound)?;
+        if unless == Some(&object.tag) { Err(Error::ConditionFailed) } else { Ok(object) }
+    }
+
+    fn read_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        let bytes = self.read(path, None)?.bytes;
+        let end = bytes.len().min(range.end as usize);
+        Ok(bytes.slice(end.min(range.start as usize)..end))
+    }
+
+    fn write(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        match (condition, self.object(path)) {
+            (Condition::Absent, Some(_)) => return Err(Error::ConditionFailed),
+            (Condition::Is(_), None) => return Err(Error::NotFound),
+            (Condition::Is(tag), Some(old)) if *tag != old.tag => {
+                return Err(Error::ConditionFailed);
+            }
+            _ => {}
+        }
+        // As on S3, the same bytes have the same ETag, so an old one can become good again.
+        let tag = Tag { etag: Some(format!("{:016x}", xxh3_64(&bytes))), version: None };
+        self.tamper(path, Some(Object { bytes, tag: tag.clone() }));
+        Ok(tag)
+    }
+
+    fn listing(&self, prefix: &str) -> Vec<Listed> {
+        let folder = format!("{}/", prefix.trim_end_matches('/'));
+        let objects = self.0.lock();
+        let inside =
+            objects.iter().filter(|(path, _)| prefix.is_empty() || path.starts_with(&folder));
+        let line = |(path, Object { bytes, tag }): (&String, &Object)| Listed {
+            path: path.clone(),
+            size_bytes: bytes.len() as u64,
+            etag: tag.etag.clone(),
+        };
+        inside.map(line).collect()
+    }
+}
+
+#[async_trait]
+impl Bucket for Objects {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.read(path, unless)
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.read_range(path, range)
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.write(path, bytes, condition)
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        Ok(self.listing(prefix))
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        paths.iter().for_each(|path| self.tamper(path, None));
+        Ok(())
+    }
+}
+
+/// The bucket as one node reaches it.
+pub(crate) struct BucketClient {
+    pub(crate) world: Arc<World>,
+    pub(crate) node: Process,
+}
+
+impl BucketClient {
+    async fn call<T: Send + 'static>(
+        &self,
+        verb: &'static str,
+        path: &str,
+        request: impl FnOnce(&World, &str) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (node, path) = (self.node.clone(), path.to_owned());
+        if manifests::partition_of(&self.world, &path).is_some() {
+            self.world.trace.count("partition request");
+        }
+        let noted = move |world: &World| {
+            let result = request(world, &path);
+            world.note(format_args!("{node:?} {verb} {path}: {:?}", result.as_ref().map(drop)));
+            result
+        };
+        let answer = remote::call(&self.world, &self.node, Host::Bucket, noted).await;
+        answer.unwrap_or_else(|| Err(Error::Unavailable("no good answer".into())))
+    }
+
+    /// Lets an ambush stop the node just before its request leaves.
+    async fn reach(&self, moment: Moment, path: &str) {
+        if let Some(partition) = manifests::partition_of(&self.world, path)
+            && self.world.ambushes.spring(moment, &self.node, partition.task)
+        {
+            tidemark_env::yield_now().await;
+        }
+    }
+}
+
+#[async_trait]
+impl Bucket for BucketClient {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        let unless = unless.cloned();
+        self.call("GET", path, move |world, path| world.objects.read(path, unless.as_ref())).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.call("GET part of", path, |world, path| world.objects.read_range(path, range)).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        let (create, expected) = match condition {
+            Condition::None => (false, None),
+            Condition::Absent => (true, None),
+            Condition::Is(tag) => (false, Some(tag.clone())),
+        };
+        if expected.is_some() {
+            self.reach(Moment::Swapping, path).await;
+        } else if self.world.executor.running_on() == Some(Pool::Merge) {
+            self.reach(Moment::Merging, path).await;
+        }
+        let node = self.node.clone();
+        let write = move |world: &World, path: &str| {
+            let otherwise = if create { Condition::Absent } else { Condition::None };
+            let condition = expected.as_ref().map_or(otherwise, Condition::Is);
+            let tag = world.objects.write(path, bytes, condition)?;
+            world.trace.absorb(tag.etag.as_deref().unwrap_or_default().as_bytes());
+            manifests::written(world, &node, path);
+            Ok(tag)
+        };
+        self.call("PUT", path, write).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.call("LIST", prefix, |world, prefix| Ok(world.objects.listing(prefix))).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        let Some(first) = paths.first() else { return Ok(()) };
+        self.reach(Moment::Deleting, first).await;
+        let (paths, node) = (paths.to_vec(), self.node.clone());
+        let delete = move |world: &World, _: &str| {
+            for path in &paths {
+                world.objects.tamper(path, None);
+                manifests::deleted(world, &node, path);
+            }
+            Ok(())
+        };
+        self.call("DELETE from", first, delete).await
+    }
+}

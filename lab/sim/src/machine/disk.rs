@@ -1,0 +1,93 @@
+//! A node's cache disk, which outlives its processes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::MappedMutexGuard;
+use tidemark_tree::FileCache;
+
+use crate::dice::Dice;
+use crate::world::World;
+
+const LATENCY: Duration = Duration::from_micros(400);
+
+#[derive(Clone, Default)]
+pub(crate) struct Disk {
+    files: BTreeMap<String, Bytes>,
+    /// While set, it declines every file.
+    pub(crate) full: bool,
+}
+
+impl Disk {
+    /// Flips a bit in some files, cuts some short, and gives some the bytes of another.
+    pub(crate) fn damage(&mut self, dice: &Dice) {
+        let mut previous = Bytes::new();
+        for file in self.files.values_mut() {
+            let damaged = match dice.below(6) {
+                0 => previous,
+                1..4 => dice.damage(file),
+                _ => file.clone(),
+            };
+            previous = std::mem::replace(file, damaged);
+        }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.len() as u64).sum()
+    }
+}
+
+/// The disk of one node, as its trees use it.
+pub(crate) struct DiskCache {
+    pub(crate) world: Arc<World>,
+    pub(crate) node: usize,
+    pub(crate) capacity_bytes: u64,
+}
+
+impl DiskCache {
+    fn disk(&self) -> MappedMutexGuard<'_, Disk> {
+        self.world.nodes.disk(self.node)
+    }
+}
+
+#[async_trait]
+impl FileCache for DiskCache {
+    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+        self.world.sleep(self.world.dice.latency(LATENCY)).await;
+        let file = self.disk().files.get(path).cloned()?;
+        self.world.trace.count("read from disk");
+        let end = file.len().min(range.end as usize);
+        Some(file.slice(end.min(range.start as usize)..end))
+    }
+
+    async fn insert(&self, path: &str, bytes: Bytes) {
+        self.world.sleep(self.world.dice.latency(LATENCY)).await;
+        let mut disk = self.disk();
+        let Some(room_bytes) = self.capacity_bytes.checked_sub(bytes.len() as u64) else { return };
+        if disk.full {
+            return;
+        }
+        while disk.used_bytes() > room_bytes {
+            let victim = self.world.dice.any(disk.files.keys()).expect("some are used").clone();
+            disk.files.remove(&victim);
+        }
+        disk.files.insert(path.to_owned(), bytes);
+    }
+
+    fn contains(&self, path: &str) -> bool {
+        self.disk().files.contains_key(path)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let disk = self.disk();
+        if disk.full { 0 } else { self.capacity_bytes.saturating_sub(disk.used_bytes()) }
+    }
+
+    fn remove(&self, path: &str) {
+        self.disk().files.remove(path);
+    }
+}

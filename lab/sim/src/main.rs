@@ -1,0 +1,82 @@
+//! `tidemark-sim`: runs many seeds, or tells the story of one.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use tidemark_sim::{Campaign, Outcome, narrate};
+
+/// Runs Tidemark under faults in virtual time, and checks its promises.
+#[derive(Parser)]
+#[command(name = "tidemark-sim", max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run many seeds, and print those that fail
+    Run {
+        /// How many
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// The first of them
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// How many run at once [default: one for each core]
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stop once this many have failed
+        #[arg(long, default_value_t = 20)]
+        max_failures: usize,
+        /// Print each seed's hash too
+        #[arg(long)]
+        hashes: bool,
+    },
+    /// Run one seed, and print every event
+    Replay {
+        /// The seed
+        seed: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    let passed = match Cli::parse().command {
+        Command::Run { seeds, from, threads, max_failures, hashes } => {
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            let watch = |outcome: &Outcome| report(outcome, hashes);
+            let campaign =
+                Campaign::run(from..from + seeds, threads.unwrap_or(cores), max_failures, watch);
+            summarize(&campaign);
+            campaign.failures.is_empty()
+        }
+        Command::Replay { seed } => {
+            tracing_subscriber::fmt()
+                .with_env_filter("debug")
+                .without_time()
+                .with_ansi(false)
+                .init();
+            let outcome = narrate(seed);
+            report(&outcome, true);
+            outcome.violation.is_none()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn report(Outcome { seed, violation, hash, .. }: &Outcome, with_hash: bool) {
+    if with_hash {
+        println!("seed {seed} has hash {hash:016x}");
+    }
+    if let Some(violation) = violation {
+        println!("seed {seed} fails: {violation}");
+    }
+}
+
+fn summarize(Campaign { seeds, simulated, counts, failures }: &Campaign) {
+    for (situation, count) in counts {
+        println!("{count:>12}  {situation}");
+    }
+    let hours = simulated.as_secs_f64() / 3600.0;
+    println!("{seeds} seeds, {hours:.1} simulated hours, {} failed", failures.len());
+}

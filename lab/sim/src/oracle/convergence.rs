@@ -1,0 +1,91 @@
+//! What must come about once the faults stop.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::oracle::manifests;
+use crate::plan::Partition;
+use crate::world::World;
+
+/// How long each step may take.
+const PATIENCE: Duration = Duration::from_secs(150);
+/// Sweeps for orphans come ever more rarely as a holder ages, and only while its tree is written.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(450);
+/// How long an idle cluster must stay silent.
+const SILENCE: Duration = Duration::from_secs(30);
+
+pub(crate) async fn check(world: &Arc<World>) {
+    let orphans = manifests::orphans(world);
+    let commits = || (0..world.plan.tasks).map(|task| world.workers.commits(task));
+    let before: Vec<_> = commits().collect();
+    expect(world, "a task does not commit again", || {
+        commits().zip(&before).position(|(now, before)| now < before + 3)
+    })
+    .await;
+    expect(world, "a drain does not finish", || world.nodes.draining()).await;
+    let stays = || {
+        orphans
+            .iter()
+            .find(|path| world.objects.object(path).is_some() && manifests::is_orphan(world, path))
+    };
+    world.until(SWEEP_PATIENCE, || stays().is_none()).await;
+    expect(world, "an orphan stays", stays).await;
+
+    world.note(format_args!("owners go idle"));
+    world.workers.idle();
+    expect(world, "an owner does not come to rest", || world.workers.busy_task()).await;
+    if world.dice.one_in(3) {
+        restart_a_holder(world).await;
+    }
+    let is_behind = |it: &Partition| world.ledgers.of(*it).durable() != world.log.end(*it);
+    expect(world, "the durable offset stays behind", || world.plan.partitions().find(is_behind))
+        .await;
+    for partition in world.plan.partitions() {
+        manifests::audit(world, partition);
+        if !world.office.reads_at_the_end(world, partition, PATIENCE).await {
+            world.violate("a reader at the log's end gets no answer", partition.id().to_string());
+        }
+    }
+
+    world.note(format_args!("readers stop"));
+    world.office.close();
+    expect(world, "an orphan stays", || manifests::orphans(world).pop()).await;
+    falls_silent(world).await;
+}
+
+/// Waits until `culprit` finds none.
+async fn expect<T: std::fmt::Debug>(
+    world: &World,
+    kind: &'static str,
+    culprit: impl Fn() -> Option<T>,
+) {
+    world.until(PATIENCE, || culprit().is_none()).await;
+    if let Some(culprit) = culprit() {
+        world.violate(kind, format!("{culprit:?}"));
+    }
+}
+
+/// Nobody calls the idle owner, so it must notice by itself that its tail is needed.
+async fn restart_a_holder(world: &Arc<World>) {
+    let partition = world.plan.any_partition(&world.dice);
+    let Some(holder) = world.ledgers.of(partition).holder.clone() else { return };
+    if holder.is_alive() && world.ledgers.of(partition).durable() < world.log.end(partition) {
+        world.trace.count("idle owner lost its holder");
+        world.note(format_args!("{holder:?} is killed"));
+        holder.kill();
+        world.sleep(world.dice.millis(1..8_000)).await;
+        crate::actors::revive(world, holder.host);
+    }
+}
+
+async fn falls_silent(world: &World) {
+    let requests = || (world.trace.count_of("call"), world.trace.count_of("partition request"));
+    for _ in 0..PATIENCE.as_secs() / SILENCE.as_secs() {
+        let before = requests();
+        world.sleep(SILENCE).await;
+        if requests() == before {
+            return;
+        }
+    }
+    world.violate("idle partitions make requests", format!("still after {PATIENCE:?}"));
+}

@@ -1,0 +1,37 @@
+//! Which errors a caller may be given.
+
+use tidemark_client::Error;
+
+use crate::plan::Partition;
+use crate::world::World;
+
+/// Checks an error from a call that touched `partitions`.
+pub(crate) fn check(world: &World, partitions: impl IntoIterator<Item = Partition>, error: &Error) {
+    let mut partitions = partitions.into_iter();
+    match error {
+        Error::Fenced(_) => world.trace.count("owner fenced"),
+        Error::Reopen(_) => world.trace.count("owner told to open again"),
+        Error::Retry(_) => world.trace.count("caller told to try again"),
+        Error::Invalid(message) => world.violate("good input refused", message.clone()),
+        Error::Corrupt(message) => {
+            let named = |partition| {
+                world.ledgers.of(partition).damaged.iter().any(|object| message.contains(object))
+            };
+            if partitions.any(named) {
+                world.trace.count("damaged object named");
+            } else {
+                world.violate("false alarm", message.clone());
+            }
+        }
+    }
+}
+
+/// A replay from empty that stops half way through a compacted log cannot be taken up again, since
+/// the log may have forgotten deletes meanwhile. The store must say so, and never skip.
+pub(crate) fn is_broken_rebuild(world: &World, partition: Partition, error: &Error) -> bool {
+    let Error::Corrupt(message) = error else { return false };
+    let compacted = world.log.task(partition.task).stores[partition.store].intact_from.0 > 0;
+    let named =
+        message.contains(&partition.id().to_string()) && message.contains("whole only from");
+    named && compacted && world.ledgers.of(partition).dropped
+}

@@ -1,0 +1,185 @@
+//! Watches the bucket. Manifests are read through the tree's public interface, on a machine of
+//! their own where no time of the run passes.
+
+use std::time::Duration;
+
+use tidemark_client::{Answer, Query, Range, Row, Store};
+use tidemark_protocol::{Direction, Generation, KeyRange};
+use tidemark_storage::Storage;
+use tidemark_tree::{Config, Error, Forest, Head, Snapshot};
+
+use crate::machine::{Clock, Executor, Host, Process};
+use crate::plan::Partition;
+use crate::world::World;
+
+const MAX_RUNS: usize = 12;
+/// One manifest in this many is compared with the log, row by row.
+const AUDIT_ONE_IN: u64 = 16;
+
+pub(crate) struct Manifest {
+    pub(crate) head: Head,
+    pub(crate) generation: Generation,
+    path: String,
+    files: Vec<String>,
+}
+
+/// The partition that an object or a folder belongs to.
+pub(crate) fn partition_of(world: &World, path: &str) -> Option<Partition> {
+    let mut steps = path.split('/').skip_while(|step| *step != crate::plan::JOB).skip(1);
+    Some(world.plan.partition(steps.next()?, steps.next()?.parse().ok()?))
+}
+
+/// Checks an object that `node` has just written.
+pub(crate) fn written(world: &World, node: &Process, path: &str) {
+    let Some(partition) = partition_of(world, path).filter(|_| path.starts_with("manifests/"))
+    else {
+        return;
+    };
+    let read = inspect(world, partition, async |snapshot| {
+        let (head, generation) = (snapshot.head().clone(), snapshot.generation());
+        let files = snapshot.files().map(str::to_owned).collect();
+        Ok((Manifest { head, generation, path: path.to_owned(), files }, snapshot.runs()))
+    });
+    let mut ledger = world.ledgers.of(partition);
+    let (new, runs) = match read {
+        Ok(Some(read)) => read,
+        // It only vouches for uploads, ahead of the first open.
+        Ok(None) if ledger.manifest.is_none() => return,
+        Ok(None) => return world.violate("manifest went back", format!("{node:?} emptied {path}")),
+        Err(error) => return world.violate("unreadable manifest", error.to_string()),
+    };
+    world.note(format_args!("{path}: generation {}, {runs} runs, {:?}", new.generation, new.head));
+    let is_missing =
+        |file: &&String| world.objects.object(file).is_none() && !ledger.damaged.contains(file);
+    if let Some(file) = new.files.iter().find(is_missing) {
+        world.violate("live file deleted", format!("{node:?} named {file}, which is gone"));
+    }
+    if runs > MAX_RUNS {
+        world.violate("too many runs", format!("{path} has {runs}"));
+    } else if runs == MAX_RUNS {
+        world.trace.count("tree at its cap of runs");
+    }
+    if let Some(old) = &ledger.manifest {
+        if !new.may_follow(old) {
+            let (from, to) = ((old.generation, &old.head), (new.generation, &new.head));
+            world.violate(
+                "manifest went back",
+                format!("{node:?} took {path} from {from:?} to {to:?}"),
+            );
+        }
+        world.trace.count(new.change_from(old));
+    }
+    ledger.durable_offsets.insert(new.head.offset);
+    (ledger.manifest, ledger.holder) = (Some(new), Some(node.clone()));
+    drop(ledger);
+    if world.dice.one_in(AUDIT_ONE_IN) {
+        audit(world, partition);
+    }
+}
+
+impl Manifest {
+    fn may_follow(&self, old: &Self) -> bool {
+        let (new_head, old_head) = (&self.head, &old.head);
+        let progress =
+            |head: &Head| (head.incarnation, head.dropped, head.offset, head.stream_time);
+        self.generation >= old.generation
+            && new_head.epoch >= old_head.epoch
+            && progress(new_head) >= progress(old_head)
+    }
+
+    fn change_from(&self, old: &Self) -> &'static str {
+        if self.generation > old.generation {
+            "takeover"
+        } else if self.head.incarnation > old.head.incarnation {
+            "store made again"
+        } else if self.head == old.head {
+            "merge"
+        } else {
+            "flush"
+        }
+    }
+}
+
+/// Checks an object that `node` has just deleted.
+pub(crate) fn deleted(world: &World, node: &Process, path: &str) {
+    let Some(partition) = partition_of(world, path) else { return };
+    world.trace.count("file deleted");
+    if is_live(world, partition, path) {
+        world.violate("live file deleted", format!("{node:?} deleted {path}"));
+    }
+}
+
+pub(crate) fn is_live(world: &World, partition: Partition, path: &str) -> bool {
+    let names = |manifest: &Manifest| {
+        manifest.path == path || manifest.files.iter().any(|file| file == path)
+    };
+    world.ledgers.of(partition).manifest.as_ref().is_some_and(names)
+}
+
+/// One of a partition's files, or its manifest. Without files, a partition that has lost its
+/// manifest could not be told from a new one.
+pub(crate) fn any_live_object(world: &World, partition: Partition) -> Option<String> {
+    let ledger = world.ledgers.of(partition);
+    let manifest = ledger.manifest.as_ref()?;
+    let file = world.dice.any(&manifest.files)?;
+    Some(if world.dice.one_in(4) { &manifest.path } else { file }.clone())
+}
+
+/// The files that no manifest names.
+pub(crate) fn orphans(world: &World) -> Vec<String> {
+    let mut paths = world.objects.paths();
+    paths.retain(|path| is_orphan(world, path));
+    paths
+}
+
+pub(crate) fn is_orphan(world: &World, path: &str) -> bool {
+    partition_of(world, path).is_some_and(|partition| !is_live(world, partition, path))
+}
+
+/// Compares what is durable with the log at the durable offset.
+pub(crate) fn audit(world: &World, partition: Partition) {
+    let read = inspect(world, partition, async |snapshot| {
+        let page =
+            snapshot.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?;
+        Ok((snapshot.head().clone(), page.rows))
+    });
+    let (head, rows) = match read {
+        Ok(Some((head, rows))) if head.offset >= head.ready_at => (head, rows),
+        Ok(_) => return,
+        Err(Error::Damaged { object, .. })
+            if world.ledgers.of(partition).damaged.contains(&object) =>
+        {
+            return;
+        }
+        Err(error) => return world.violate("unreadable tree", error.to_string()),
+    };
+    world.trace.count("durable state audited");
+    let log = world.log.task(partition.task);
+    let state = log.stores[partition.store].history.state(head.offset, head.settings.retention_ms);
+    let rows = rows.into_iter().map(|row| Row { key: row.key, value: row.value }).collect();
+    let everything = Query::Range(Store(partition.store), Range::all());
+    if let Some(dispute) = state.dispute(&everything, &Answer::Range(rows)) {
+        world.violate(
+            "wrong durable state",
+            format!("{} at {}: {dispute}", partition.id(), head.offset),
+        );
+    }
+}
+
+fn inspect<T>(
+    world: &World,
+    partition: Partition,
+    look: impl AsyncFnOnce(Snapshot) -> Result<T, Error>,
+) -> Result<Option<T>, Error> {
+    let executor = Executor::new(0, Duration::ZERO);
+    let env = Process::start(&executor, Host::Nature, Clock::TRUE).env();
+    let storage = Storage::new(env.clone(), world.objects.clone());
+    let config = Config { memory_bytes: 1 << 20, gets_per_s: 1_000_000, ..Config::default() };
+    let tree = Forest::new(env, storage, None, config).tree(partition.id());
+    let seen = executor.run(async {
+        let Some(snapshot) = tree.refresh().await? else { return Ok(None) };
+        look(snapshot).await.map(Some)
+    });
+    executor.shut_down();
+    seen.expect("a bucket that answers at once holds nobody up")
+}

@@ -1,0 +1,157 @@
+//! What one seed runs. Sizes are tiny, so that seconds of work reach what takes days in production.
+
+use std::time::Duration;
+
+use tidemark_client::StoreSpec;
+use tidemark_protocol::{PartitionId, Settings, TaskId};
+use tidemark_tree::Warmth;
+
+use crate::dice::Dice;
+use crate::faults::Fault;
+
+pub(crate) const MAX_NODES: usize = 4;
+pub(crate) const JOB: &str = "job";
+const STORE_NAMES: [&str; 3] = ["cards", "seen", "windows"];
+
+/// One store of one task, by their indexes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Partition {
+    pub(crate) task: usize,
+    pub(crate) store: usize,
+}
+
+impl Partition {
+    pub(crate) fn id(self) -> PartitionId {
+        PartitionId::new(JOB, STORE_NAMES[self.store], self.task as u32).expect("these are names")
+    }
+}
+
+pub(crate) fn task_id(task: usize) -> TaskId {
+    Partition { task, store: 0 }.id().task
+}
+
+pub(crate) fn address(node: usize) -> String {
+    format!("node{node}:7070")
+}
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    pub(crate) nodes: usize,
+    pub(crate) workers: usize,
+    pub(crate) tasks: usize,
+    /// Every task has these stores.
+    pub(crate) stores: Vec<Settings>,
+    pub(crate) node: tidemark_node::Config,
+    pub(crate) client: tidemark_client::Config,
+    pub(crate) disk_bytes: Option<u64>,
+
+    /// How many different bytes may stand at each place of a key.
+    pub(crate) key_letters: usize,
+    pub(crate) value_bytes: u64,
+    /// Now and then a transaction is too large for one request.
+    pub(crate) huge_values: bool,
+    /// The usual time between two of an owner's calls.
+    pub(crate) pace: Duration,
+
+    pub(crate) log_epochs: bool,
+    pub(crate) log_read_bytes: usize,
+    pub(crate) log_latency: Duration,
+    pub(crate) bucket_latency: Duration,
+    pub(crate) network_latency: Duration,
+    pub(crate) stall: Duration,
+    pub(crate) drift_ppm: u64,
+
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) fault_gap: Duration,
+    pub(crate) storm: Duration,
+}
+
+impl Plan {
+    pub(crate) fn draw(dice: &Dice) -> Self {
+        let millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
+        let store = |_| Settings {
+            retention_ms: dice.pick(&[0, 0, 300, 5_000]),
+            prefix_bytes: dice.pick(&[0, 1, 2]),
+        };
+        let huge_values = dice.one_in(16);
+        Self {
+            nodes: dice.pick(&[1, 2, 2, 3, 3, MAX_NODES]),
+            workers: dice.pick(&[2, 3]),
+            tasks: dice.pick(&[1, 1, 2, 3]),
+            stores: (0..dice.pick(&[1, 1, 2, 3])).map(store).collect(),
+            node: node_config(dice, huge_values),
+            client: client_config(dice),
+            disk_bytes: dice.pick(&[None, Some(4 << 10), Some(64 << 10), Some(1 << 30)]),
+            key_letters: dice.pick(&[2, 4, 7]),
+            value_bytes: dice.pick(&[1, 40, 300]),
+            huge_values,
+            pace: millis(&[30, 80, 250]),
+            log_epochs: dice.one_in(2),
+            log_read_bytes: dice.pick(&[1 << 10, 8 << 10, usize::MAX]),
+            log_latency: millis(&[1, 5, 20]),
+            bucket_latency: millis(&[1, 10, 40]),
+            network_latency: Duration::from_micros(dice.pick(&[100, 1_000, 10_000])),
+            stall: millis(&[0, 2, 50]),
+            drift_ppm: dice.pick(&[0, 500, 70_000]),
+            faults: Fault::draw(dice),
+            fault_gap: millis(&[2_000, 6_000, 15_000]),
+            storm: dice.millis(20_000..90_000),
+        }
+    }
+
+    pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {
+        let stores = self.stores.len();
+        (0..self.tasks)
+            .flat_map(move |task| (0..stores).map(move |store| Partition { task, store }))
+    }
+
+    pub(crate) fn any_partition(&self, dice: &Dice) -> Partition {
+        Partition { task: dice.below(self.tasks), store: dice.below(self.stores.len()) }
+    }
+
+    /// The partition that a request names.
+    pub(crate) fn partition(&self, store: &str, task: u32) -> Partition {
+        let store = STORE_NAMES[..self.stores.len()].iter().position(|name| *name == store);
+        Partition { task: task as usize, store: store.expect("nobody uses another store") }
+    }
+
+    pub(crate) fn specs(&self) -> Vec<StoreSpec> {
+        let spec = |(settings, name): (&Settings, &str)| {
+            let spec = StoreSpec::new(name).prefix_bytes(settings.prefix_bytes);
+            match settings.retention_ms {
+                0 => spec,
+                retention_ms => spec.retention(Duration::from_millis(retention_ms)),
+            }
+        };
+        self.stores.iter().zip(STORE_NAMES).map(spec).collect()
+    }
+}
+
+fn node_config(dice: &Dice, huge_values: bool) -> tidemark_node::Config {
+    let millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
+    let mut config = tidemark_node::Config::new(String::new());
+    config.cluster.lease = millis(&[2_000, 4_000]);
+    config.cluster.slots = dice.pick(&[1, 3, 16, 64]);
+    config.tree.memory_bytes =
+        dice.pick(&[64 << 10, 1 << 20, 64 << 20]) + if huge_values { 2 << 20 } else { 0 };
+    config.tree.file_bytes = dice.pick(&[600, 4 << 10, 1 << 20]);
+    config.tree.block_bytes = dice.pick(&[64, 400, 4 << 10]);
+    config.tree.delete_grace = millis(&[0, 1_000, 10_000]);
+    config.tree.gets_per_s = dice.pick(&[100, 1_000]);
+    config.tree.warmth = dice.pick(&[Warmth::None, Warmth::HotSet, Warmth::Everything]);
+    config.flush_bytes = dice.pick(&[200, 2 << 10, 1 << 20]);
+    config.flush_age = millis(&[300, 3_000, 20_000]);
+    config.standby_patience = millis(&[20, 2_000]);
+    config
+}
+
+fn client_config(dice: &Dice) -> tidemark_client::Config {
+    let millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
+    let mut config = tidemark_client::Config::new((0..MAX_NODES).map(address));
+    config.cache_bytes = dice.pick(&[0, 4 << 10, 32 << 10, 16 << 20]);
+    config.tail_bytes = dice.pick(&[1 << 10, 16 << 10, 16 << 20]);
+    config.send_bytes = dice.pick(&[1, 500, 1 << 20]);
+    config.hedge_after = millis(&[1, 20, 200]);
+    config.patience = millis(&[3_000, 30_000]);
+    config
+}

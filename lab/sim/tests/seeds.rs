@@ -1,0 +1,62 @@
+//! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
+
+use tidemark_sim::{Campaign, run};
+
+const SEEDS: u64 = 400;
+
+/// Seeds that once failed; `journal/simulation.md` says how.
+const REGRESSIONS: &[u64] = &[];
+
+/// If a change to the store or the workload makes one of these unreachable, passing means less.
+const SITUATIONS: &[&str] = &[
+    "abort",
+    "answer lost",
+    "answer overtaken by the floor",
+    "damaged object named",
+    "drain finished",
+    "durable state audited",
+    "file deleted",
+    "holder stopped before a delete",
+    "holder stopped before a swap",
+    "holder stopped in a merge",
+    "idle owner lost its holder",
+    "merge",
+    "millisecond blocked on a full tail",
+    "outside read",
+    "owner read",
+    "part of a segment accepted",
+    "pipelined commit",
+    "read cancelled",
+    "read from a pinned view",
+    "read from disk",
+    "read sent to the standby",
+    "replay",
+    "request carried out late",
+    "segment sent again",
+    "silent stream given up",
+    "stale segment at an old holder",
+    "stale segment at the right offset",
+    "store dropped under a stopped holder",
+    "store made again",
+    "takeover",
+    "tree at its cap of runs",
+    "BUSY",
+    "WRONG_OFFSET",
+];
+
+#[test]
+fn no_seed_breaks_a_promise_and_the_rare_situations_are_reached() {
+    let campaign = Campaign::run(0..SEEDS, 2, 5, |_| ());
+    let failures: Vec<_> = campaign.failures.iter().map(|it| (it.seed, &it.violation)).collect();
+    assert!(failures.is_empty(), "`tidemark-sim replay SEED` tells the story of {failures:#?}");
+    for situation in SITUATIONS.iter().copied().chain(tidemark_sim::fault_names()) {
+        assert!(campaign.counts.get(situation) > Some(&0), "never reached: {situation}");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for &seed in REGRESSIONS {
+        assert_eq!(run(seed).violation, None, "seed {seed}");
+    }
+}
