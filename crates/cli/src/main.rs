@@ -3,6 +3,7 @@
 mod bench;
 mod bench_worker;
 mod demo;
+mod chaos;
 mod dev;
 mod endpoints;
 mod log;
@@ -43,6 +44,10 @@ enum Command {
     Verify(verify::Args),
     /// Make a damaged partition anew, from a log that still covers it
     Rebuild(rebuild::Args),
+    /// Run a cluster under load and faults, and check each promise
+    Chaos(chaos::Args),
+    #[command(hide = true)]
+    ChaosWorker,
     /// Run a stand-in for S3, with faults that can be set while it runs
     S3(s3::Args),
     /// Run a stand-in for a transactional log
@@ -69,6 +74,8 @@ fn main() -> ExitCode {
         Command::Node(args) => node::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Rebuild(args) => rebuild::run(args),
+        Command::Chaos(args) => chaos::run(args),
+        Command::ChaosWorker => chaos::work(),
         Command::S3(args) => s3::run(args),
         Command::Log(args) => log::run(args),
     };

@@ -1,0 +1,108 @@
+//! `tidemark chaos`, and the workers that it starts.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::builder::PossibleValuesParser;
+use clap::value_parser;
+use humantime::parse_duration;
+use tidemark_chaos::{Options, Remote, Report};
+use tokio::runtime::Builder;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// For how long faults strike; the cluster then gets time to converge
+    #[arg(long, default_value = "60", value_name = "N")]
+    seconds: u64,
+    /// Decides the load and the order of the faults
+    #[arg(long, default_value = "1", value_name = "N")]
+    seed: u64,
+    /// Also write the report to this file
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Where to make the run's folder, which is kept only if the run fails [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// How many tasks the job has
+    #[arg(long, default_value = "12", value_name = "N", value_parser = value_parser!(u32).range(1..=512))]
+    tasks: u32,
+    /// The most reads and writes a second, of all tasks together
+    #[arg(long, default_value = "120000", value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    rate: u64,
+    /// Only these kinds of fault [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "KIND,...", value_parser = PossibleValuesParser::new(tidemark_chaos::fault_names()))]
+    faults: Vec<String>,
+    /// How long each step of convergence may take
+    #[arg(long, default_value = "120s", value_parser = parse_duration, value_name = "TIME")]
+    patience: Duration,
+    /// Use the cluster of these nodes instead of starting one; only the workers get faults from here
+    #[arg(long, value_delimiter = ',', value_name = "ADDR,...", requires = "log")]
+    nodes: Vec<String>,
+    /// The shards of that cluster's log, in order
+    #[arg(long, value_delimiter = ',', value_name = "ADDR,...", requires = "nodes")]
+    log: Vec<String>,
+    /// That cluster's S3 stand-ins, to look for orphaned files in the bucket `tidemark`
+    #[arg(long, value_delimiter = ',', value_name = "ADDR,...", requires = "nodes")]
+    s3: Vec<SocketAddr>,
+    /// The job's name, which must be new to the cluster [default: chaos-SEED]
+    #[arg(long, value_name = "NAME")]
+    job: Option<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let parent = std::path::absolute(args.dir.unwrap_or_else(std::env::temp_dir))?;
+    let dir = parent.join(format!("tidemark-chaos-{}-{}", args.seed, std::process::id()));
+    fs::create_dir_all(&parent).and_then(|()| fs::create_dir(&dir)).with_context(|| format!("cannot make {}", dir.display()))?;
+    let remote = Remote { nodes: args.nodes, logs: args.log, storage: args.s3 };
+    let options = Options {
+        binary: std::env::current_exe()?,
+        dir: dir.clone(),
+        duration: Duration::from_secs(args.seconds),
+        seed: args.seed,
+        job: args.job.unwrap_or_else(|| format!("chaos-{}", args.seed)),
+        tasks: args.tasks,
+        operations_per_s: args.rate,
+        faults: args.faults,
+        patience: args.patience,
+        remote: (!remote.nodes.is_empty()).then_some(remote),
+    };
+    let kept = format!("the processes' logs and data are kept in {}", dir.display());
+    let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let report = runtime.block_on(tidemark_chaos::run(options)).context(kept.clone())?;
+    print(&report);
+    if let Some(path) = args.json {
+        let json = serde_json::to_string_pretty(&report)? + "\n";
+        fs::write(&path, json).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    if report.verdict.violations > 0 {
+        eprintln!("{kept}");
+        return Ok(ExitCode::FAILURE);
+    }
+    fs::remove_dir_all(&dir)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn work() -> anyhow::Result<ExitCode> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(tidemark_chaos::work()).map(|()| ExitCode::SUCCESS)
+}
+
+fn print(Report { faults, verdict, .. }: &Report) {
+    let tables = [("faults", faults), ("checked", &verdict.checked), ("reached", &verdict.reached)];
+    for (title, counts) in tables {
+        println!("{title}");
+        counts.iter().for_each(|(name, count)| println!("  {name:<44}{count:>12}"));
+    }
+    verdict.shown.iter().for_each(|violation| println!("\n{violation}"));
+    println!(
+        "\n{} operations checked, {} too old to check, {} faults, {} violations",
+        verdict.operations,
+        verdict.too_old_to_check,
+        faults.values().sum::<u64>(),
+        verdict.violations
+    );
+}

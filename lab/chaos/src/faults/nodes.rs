@@ -1,0 +1,259 @@
+//! Faults of nodes and their disks.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use tidemark_protocol::wire::{self, request};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Strike, WAIT};
+use crate::claims::{Claim, Thing};
+use crate::clock::{eventually, until};
+use crate::link::Cut;
+use crate::message::Presence;
+use crate::shim::Dial;
+use crate::site::{LEASE, NODES, Node, Site};
+use crate::stage::Stage;
+
+const MERGES_METRIC: &str = "running_merges";
+/// How the deletion of a file begins, alone or in bulk.
+const DELETIONS: &[&str] = &["DELETE /tidemark/files/", "<Key>files/"];
+
+pub(super) enum Target {
+    Any,
+    Planner,
+}
+
+impl<'a> Strike<'a> {
+    async fn target(&mut self, target: Target) -> Result<(&'a Node, Claim<'a>)> {
+        if matches!(target, Target::Any) {
+            return self.node();
+        }
+        for (index, node) in self.stage.site()?.nodes.iter().enumerate() {
+            if self.stage.status(&node.direct()).await.is_ok_and(|status| status.planner) {
+                return Ok((node, self.stage.claims.take([Thing::Node(index)])?));
+            }
+        }
+        bail!("no node is the planner")
+    }
+
+    fn node_with_links(&mut self) -> Result<(&'a Node, [Claim<'a>; 2])> {
+        let (index, claim) = self.pick(NODES, Thing::Node)?;
+        let links = self.stage.claims.take([Thing::NodeLinks(index)])?;
+        Ok((&self.stage.site()?.nodes[index], [claim, links]))
+    }
+
+    async fn kill_node(&self, node: &Node) {
+        self.remark(format_args!("{} is killed", node.server.process.spec().name)).await;
+        self.stage.kill(&node.server.process).await;
+    }
+
+    /// Stops a node whose requests to storage are held back. Once others have taken over, the
+    /// requests arrive and it wakes.
+    async fn sleep_through_takeover(&mut self, node: &Node) -> Result<()> {
+        let (stage, process) = (self.stage, &node.server.process);
+        process.pause();
+        self.remark(format_args!("{} stops", process.spec().name)).await;
+        sleep(LEASE).await;
+        let taken_over = eventually(WAIT, || async {
+            for task in 0..stage.options.tasks {
+                ensure!(stage.holder(task).await? != node.advertised(), "nobody has taken over");
+            }
+            Ok(())
+        });
+        let taken_over = taken_over.await;
+        self.linger(4).await;
+        node.to_storage.heal(false);
+        process.resume();
+        taken_over
+    }
+}
+
+pub(super) async fn kill(mut strike: Strike<'_>, target: Target) -> Result<()> {
+    let (node, _claim) = strike.target(target).await?;
+    strike.kill_node(node).await;
+    if strike.rng.bool() {
+        strike.linger(6).await;
+    }
+    strike.stage.restart(&node.server.process).await;
+    Ok(())
+}
+
+pub(super) async fn stop(mut strike: Strike<'_>, target: Target) -> Result<()> {
+    let (node, _claim) = strike.target(target).await?;
+    strike.stop_for_a_while(&node.server.process, 4).await;
+    Ok(())
+}
+
+pub(super) async fn wipe_all(strike: Strike<'_>) -> Result<()> {
+    let stage = strike.stage;
+    let _claim = eventually(WAIT, || async { stage.claims.take((0..NODES).map(Thing::Node)) }).await?;
+    strike.remark("now").await;
+    wipe_every_node(stage, stage.site()?).await
+}
+
+/// The caller has claimed them.
+pub(crate) async fn wipe_every_node(stage: &Stage, site: &Site) -> Result<()> {
+    join_all(site.nodes.iter().map(|node| stage.kill(&node.server.process))).await;
+    let wiped = site.nodes.iter().try_for_each(Node::wipe);
+    join_all(site.nodes.iter().map(|node| stage.restart(&node.server.process))).await;
+    Ok(wiped?)
+}
+
+pub(super) async fn drain_and_join(mut strike: Strike<'_>) -> Result<()> {
+    let (node, _claim) = strike.node()?;
+    let process = &node.server.process;
+    strike.remark(&process.spec().name).await;
+    strike.stage.call(&node.direct(), request::Body::Drain(wire::Drain {})).await?;
+    let drained = timeout(2 * WAIT, process.wait()).await;
+    process.kill().await;
+    let wiped = node.wipe();
+    strike.linger(4).await;
+    strike.stage.restart(process).await;
+    ensure!(drained.context("it did not finish draining")?.success(), "it ended in an error");
+    Ok(wiped?)
+}
+
+pub(super) async fn kill_under_idle_owner(mut strike: Strike<'_>) -> Result<()> {
+    let (stage, (task, _claim)) = (strike.stage, strike.task()?);
+    let (crew, (node, _node)) = (&stage.crew, strike.holder(task).await?);
+    crew.set_idle(task, true);
+    let struck = async {
+        let idle = || crew.seat(task, crew.post(task).worker).presence == Presence::Idle;
+        ensure!(until(WAIT, idle).await, "the owner did not become idle");
+        let end = crew.post(task).ends[0];
+        ensure!(stage.describe(task, 0).await?.durable < end, "the owner has no tail");
+        strike.kill_node(node).await;
+        stage.restart(&node.server.process).await;
+        let sent_again = eventually(WAIT, || async {
+            ensure!(stage.describe(task, 0).await?.applied >= end, "the tail is missing");
+            Ok(())
+        });
+        // Another fault may be in the way. The run's end demands this when none is.
+        if sent_again.await.is_ok() {
+            stage.reach("idle_owner_sent_its_tail_again");
+        }
+        Ok(())
+    };
+    let result = struck.await;
+    crew.set_idle(task, false);
+    result
+}
+
+pub(super) async fn bring_back_old_disk(mut strike: Strike<'_>) -> Result<()> {
+    let (stage, (node, _claim)) = (strike.stage, strike.node()?);
+    let old = node.cache_dir.with_extension("old");
+    let files = files_in(&node.cache_dir)?;
+    ensure!(!files.is_empty(), "the disk is empty");
+    for file in files {
+        let copy = old.join(file.strip_prefix(&node.cache_dir)?);
+        copy.parent().map(fs::create_dir_all).transpose()?;
+        // The node is running, and may have deleted it.
+        drop(tokio::fs::copy(file, copy).await);
+    }
+    strike.linger(10).await;
+    strike.kill_node(node).await;
+    let swapped = node.wipe().and_then(|()| fs::rename(&old, &node.cache_dir));
+    stage.restart(&node.server.process).await;
+    Ok(swapped?)
+}
+
+/// Damages the disk under the running node, and then has the node come back to it.
+pub(super) async fn damage_disk(mut strike: Strike<'_>) -> Result<()> {
+    let (node, _claim) = strike.node()?;
+    strike.remark(&node.server.process.spec().name).await;
+    let mut damaged_files = 0;
+    for path in files_in(&node.cache_dir)? {
+        let Ok(file) = fs::File::options().write(true).open(path) else { continue };
+        let len = file.metadata()?.len();
+        if len == 0 {
+            continue;
+        }
+        damaged_files += 1;
+        if strike.rng.u8(..8) == 0 {
+            file.set_len(strike.rng.u64(..len))?;
+            continue;
+        }
+        for _ in 0..=len / 16_384 {
+            file.write_all_at(&[strike.rng.u8(..)], strike.rng.u64(..len))?;
+        }
+    }
+    ensure!(damaged_files > 0, "the disk is empty");
+    strike.linger(4).await;
+    strike.kill_node(node).await;
+    strike.stage.restart(&node.server.process).await;
+    Ok(())
+}
+
+pub(super) async fn fill_disk(mut strike: Strike<'_>) -> Result<()> {
+    let (node, _claim) = strike.node()?;
+    let dials = &node.server.dials;
+    let before = dials.get(Dial::RefusedWrites)?;
+    dials.set(Dial::DiskFull, 1)?;
+    strike.linger(3).await;
+    strike.kill_node(node).await;
+    strike.stage.restart(&node.server.process).await;
+    strike.linger(8).await;
+    dials.set(Dial::DiskFull, 0)?;
+    ensure!(dials.get(Dial::RefusedWrites)? > before, "no write met the full disk");
+    Ok(())
+}
+
+pub(super) async fn wake_in_merge(mut strike: Strike<'_>) -> Result<()> {
+    let (stage, (node, _claims)) = (strike.stage, strike.node_with_links()?);
+    let merging = || async {
+        let status = stage.status(&node.direct()).await;
+        status.is_ok_and(|status| status.metrics.get(MERGES_METRIC).is_some_and(|&merges| merges > 0))
+    };
+    let deadline = Instant::now() + WAIT;
+    while Instant::now() < deadline {
+        if merging().await {
+            // A merge that still runs after the cut cannot end.
+            node.to_storage.cut(Cut::Requests);
+            sleep(Duration::from_millis(20)).await;
+            if merging().await {
+                return strike.sleep_through_takeover(node).await;
+            }
+            node.to_storage.heal(false);
+        }
+        sleep(Duration::from_millis(2)).await;
+    }
+    bail!("no merge was caught")
+}
+
+pub(super) async fn wake_deleting(mut strike: Strike<'_>) -> Result<()> {
+    let (node, _claims) = strike.node_with_links()?;
+    node.to_storage.cut_at(DELETIONS);
+    if !until(WAIT, || node.to_storage.has_bitten()).await {
+        node.to_storage.heal(false);
+        bail!("no deletion was caught");
+    }
+    strike.sleep_through_takeover(node).await
+}
+
+pub(super) async fn wake_after_drop(mut strike: Strike<'_>) -> Result<()> {
+    let (task, _claim) = strike.task()?;
+    let (node, _node) = strike.holder(task).await?;
+    let process = &node.server.process;
+    process.pause();
+    strike.remark(format_args!("{} stops", process.spec().name)).await;
+    let result = strike.drop_and_remake(task).await;
+    strike.linger(3).await;
+    process.resume();
+    result
+}
+
+fn files_in(dir: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        match entry?.path() {
+            path if path.is_dir() => files.extend(files_in(&path)?),
+            path => files.push(path),
+        }
+    }
+    Ok(files)
+}

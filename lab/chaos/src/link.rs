@@ -1,0 +1,161 @@
+//! A TCP proxy that can be cut in either direction.
+//!
+//! A cut holds bytes back, as a network that loses packets does. When it heals they arrive late,
+//! unless the connections are broken first.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+const CHUNK_BYTES: usize = 32 << 10;
+
+/// What a cut stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cut {
+    Requests,
+    Answers,
+    Both,
+}
+
+#[derive(Default)]
+struct State {
+    target: Option<SocketAddr>,
+    cut: Option<Cut>,
+    /// A request that holds any of these cuts the link for requests, itself included.
+    tripwires: &'static [&'static str],
+    /// Whether the cut has held anything back.
+    bit: bool,
+    /// Connections from before the last break end.
+    breaks: u64,
+}
+
+pub(crate) struct Link {
+    pub address: SocketAddr,
+    state: Arc<watch::Sender<State>>,
+}
+
+impl Link {
+    /// Serves for as long as the runtime does, and leads nowhere until it is aimed.
+    pub async fn open() -> std::io::Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let link = Self { address: listener.local_addr()?, state: Arc::default() };
+        let state = link.state.clone();
+        tokio::spawn(async move {
+            loop {
+                if let Ok((caller, _)) = listener.accept().await {
+                    tokio::spawn(carry(caller, state.clone()));
+                }
+            }
+        });
+        Ok(link)
+    }
+
+    pub async fn to(target: SocketAddr) -> std::io::Result<Self> {
+        let link = Self::open().await?;
+        link.aim(target);
+        Ok(link)
+    }
+
+    pub fn aim(&self, target: SocketAddr) {
+        self.state.send_modify(|state| state.target = Some(target));
+    }
+
+    pub fn cut(&self, cut: Cut) {
+        self.state.send_modify(|state| state.cut = Some(cut));
+    }
+
+    pub fn cut_at(&self, tripwires: &'static [&'static str]) {
+        self.state.send_modify(|state| state.tripwires = tripwires);
+    }
+
+    pub fn has_bitten(&self) -> bool {
+        self.state.borrow().bit
+    }
+
+    /// Ends the cut, and tells whether it held anything back.
+    pub fn heal(&self, break_connections: bool) -> bool {
+        let bit = self.has_bitten();
+        self.state.send_modify(|state| {
+            let breaks = state.breaks + u64::from(break_connections);
+            *state = State { target: state.target, breaks, ..State::default() };
+        });
+        bit
+    }
+}
+
+async fn carry(mut caller: TcpStream, state: Arc<watch::Sender<State>>) -> std::io::Result<()> {
+    let (target, breaks) = {
+        let state = state.borrow();
+        (state.target, state.breaks)
+    };
+    let mut callee = TcpStream::connect(target.ok_or(std::io::ErrorKind::NotConnected)?).await?;
+    caller.set_nodelay(true)?;
+    callee.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+    let both = futures::future::join(
+        pump(from_caller, to_callee, Cut::Requests, &state),
+        pump(from_callee, to_caller, Cut::Answers, &state),
+    );
+    let mut changes = state.subscribe();
+    tokio::select! {
+        biased;
+        _ = changes.wait_for(|state| state.breaks != breaks) => Ok(()),
+        _ = both => Ok(()),
+    }
+}
+
+async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, way: Cut, state: &watch::Sender<State>) {
+    let is_cut = |state: &State| state.cut.is_some_and(|cut| cut == way || cut == Cut::Both);
+    let mut buffer = vec![0; CHUNK_BYTES];
+    loop {
+        let len = from.read(&mut buffer).await.unwrap_or(0);
+        let chunk = &buffer[..len];
+        let holds = |wire: &&str| chunk.windows(wire.len()).any(|part| part == wire.as_bytes());
+        let mut held = false;
+        state.send_if_modified(|state| {
+            if way == Cut::Requests && state.tripwires.iter().any(holds) {
+                state.cut = Some(Cut::Requests);
+            }
+            held = is_cut(state);
+            state.bit |= held && len > 0;
+            false
+        });
+        if held {
+            drop(state.subscribe().wait_for(|state| !is_cut(state)).await);
+        }
+        if len == 0 || to.write_all(chunk).await.is_err() {
+            return drop(to.shutdown().await);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::clock::until;
+
+    #[tokio::test]
+    async fn a_one_way_cut_holds_a_request_back_and_lets_an_answer_pass() {
+        let server = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let link = Link::to(server.local_addr().unwrap()).await.unwrap();
+        link.cut_at(&["DELETE"]);
+        let mut caller = TcpStream::connect(link.address).await.unwrap();
+        let (mut callee, _) = server.accept().await.unwrap();
+        caller.write_all(b"DELETE").await.unwrap();
+        assert!(until(Duration::from_secs(60), || link.has_bitten()).await);
+        callee.write_u8(7).await.unwrap();
+        assert_eq!(caller.read_u8().await.unwrap(), 7);
+        assert!(callee.try_read(&mut [0]).is_err());
+        drop(caller);
+        assert!(link.heal(false));
+        let mut late = Vec::new();
+        callee.read_to_end(&mut late).await.unwrap();
+        assert_eq!(late, b"DELETE");
+    }
+}

@@ -1,0 +1,97 @@
+//! What passes between the run and a worker. A pipe keeps what was written before a kill.
+
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidemark_checker::Entry;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::clock::Clock;
+
+/// The first message to a worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Briefing {
+    pub process: u16,
+    pub seed: u64,
+    pub clock: Clock,
+    pub job: String,
+    pub tasks: u32,
+    pub task_operations_per_s: u64,
+    pub logs: Vec<String>,
+    /// The address that each node advertises, and the one by which this worker reaches it.
+    pub nodes: BTreeMap<String, String>,
+}
+
+/// What a worker is to do with one task.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Assign(Duty),
+    /// Whether to keep the task open without using it.
+    Idle(bool),
+    Arm(Trap),
+    /// Disarms a trap. If a newer owner has opened, what it held is delivered now.
+    Release { trap: Trap, superseded: bool },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Duty {
+    /// Flush and close.
+    #[default]
+    Leave,
+    /// Go on until fenced, like a worker that has missed a rebalance.
+    Linger,
+    /// Open, and open again after any error.
+    Own,
+}
+
+/// Brings about a moment that chance would rarely find.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Trap {
+    /// No segment leaves.
+    Segment,
+    /// No open leaves.
+    Open,
+    /// The replay does not begin.
+    Replay,
+    /// The next commit happens, and its answer is lost.
+    CommitAnswer,
+    /// The next commit is lost on its way to the log.
+    Commit,
+    /// A prefetch is answered only after later writes to its keys have left the tail.
+    ReadAnswer,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Presence {
+    #[default]
+    Absent,
+    Busy,
+    Idle,
+}
+
+/// From a worker. A frame holds several.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    Entry(Entry),
+    Presence(u32, Presence),
+    Sprung(u32, Trap),
+    /// What a trap held has been delivered.
+    Delivered(u32),
+    /// A commit of the task had to wait for room in a full tail.
+    Blocked,
+}
+
+pub(crate) fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("messages are plain data");
+    let len = u32::try_from(frame.len() - 4).expect("a frame is far below 4 GiB");
+    frame[..4].copy_from_slice(&len.to_be_bytes());
+    frame
+}
+
+/// `None` at the pipe's end, also if that is in the middle of a frame.
+pub(crate) async fn next<T: DeserializeOwned>(pipe: &mut (impl AsyncRead + Unpin)) -> Option<T> {
+    let mut frame = vec![0; pipe.read_u32().await.ok()? as usize];
+    pipe.read_exact(&mut frame).await.ok()?;
+    Some(postcard::from_bytes(&frame).expect("both ends are the same program"))
+}

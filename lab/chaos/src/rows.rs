@@ -1,0 +1,160 @@
+//! The stores of the load, and the bytes that stand for the checker's keys and values.
+//!
+//! A key is a group and a slot in it. A value's bytes follow from its number, so any that a read
+//! returns either name the write that made them, or are known to be garbled.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tidemark_checker::{Key, OwnerId, Query, Row, Value, Write};
+use tidemark_client::{Direction, KeyRange, PartitionId, Range, StoreSpec};
+use tidemark_protocol::Record;
+
+pub(crate) const STORES: [&str; 3] = ["plain", "grouped", "window"];
+pub(crate) const RETENTIONS_MS: [u64; 3] = [0, 0, 8000];
+const PREFIX_BYTES: [u32; 3] = [0, 3, 3];
+
+const GROUPS: u32 = 1024;
+const HOT_GROUPS: u32 = 16;
+/// The keys of a group are `GROUP_SPAN` apart from those of the next.
+pub(crate) const GROUP_SPAN: u32 = 256;
+/// The first key of the group that holds huge values. No other write goes there.
+pub(crate) const HUGE_KEYS: Key = GROUPS * GROUP_SPAN;
+const HUGE_BYTES: usize = 300 << 10;
+
+pub(crate) const EMPTY: Value = Value(0);
+const GARBLED: Value = Value(u64::MAX);
+const HUGE: u64 = 1 << 31;
+
+pub(crate) const EVERYTHING: Query =
+    Query::Range { start: 0, end: None, reverse: false, limit: usize::MAX };
+
+pub(crate) fn specs() -> Vec<StoreSpec> {
+    let spec = |store: usize| {
+        let spec = StoreSpec::new(STORES[store]).prefix_bytes(PREFIX_BYTES[store]);
+        match RETENTIONS_MS[store] {
+            0 => spec,
+            ms => spec.retention(Duration::from_millis(ms)),
+        }
+    };
+    (0..STORES.len()).map(spec).collect()
+}
+
+pub(crate) fn partition(job: &str, task: u32, store: usize) -> PartitionId {
+    PartitionId::new(job, STORES[store], task).expect("the job's name was checked")
+}
+
+/// The owner's value number `count`. Processes count from 1, so it is never [`EMPTY`].
+pub(crate) fn value(owner: OwnerId, count: u32, huge: bool) -> Value {
+    let owner = u64::from(owner.process) << 48 | u64::from(owner.open) << 32;
+    Value(owner | u64::from(count) | if huge { HUGE } else { 0 })
+}
+
+/// Half of all keys are drawn from a few groups, so that reads meet recent writes.
+pub(crate) fn random_key(rng: &mut Rng) -> Key {
+    let groups = if rng.bool() { HOT_GROUPS } else { GROUPS };
+    // The slots wrap round to 255, which lies at the very end of its prefix.
+    rng.u32(..groups) * GROUP_SPAN + u32::from(rng.u8(..16).wrapping_sub(1))
+}
+
+pub(crate) fn random_range(rng: &mut Rng) -> Query {
+    let key = random_key(rng);
+    let group = key - key % GROUP_SPAN;
+    let few = rng.usize(1..12);
+    let (start, end, limit) = match rng.u8(..10) {
+        0..4 => (group, Some(group + GROUP_SPAN), usize::MAX),
+        4..6 => (group, Some(group + GROUP_SPAN), few),
+        6..8 => (key, Some(group + rng.u32(..20)), usize::MAX),
+        8 => (key, Some(key + rng.u32(..4 * GROUP_SPAN)), usize::MAX),
+        _ => (key, Some(HUGE_KEYS), few),
+    };
+    Query::Range { start, end, reverse: rng.bool(), limit }
+}
+
+pub(crate) fn key_bytes(key: Key) -> Bytes {
+    let padding = std::iter::repeat_n(b'k', key as usize % 7);
+    key.to_be_bytes().into_iter().chain(padding).collect()
+}
+
+pub(crate) fn value_bytes(value: Value) -> Vec<u8> {
+    if value == EMPTY {
+        return Vec::new();
+    }
+    let mut rng = Rng::with_seed(value.0);
+    let len = match rng.u16(..2000) {
+        _ if value.0 & HUGE != 0 => HUGE_BYTES,
+        0 => rng.usize(8..20_000),
+        _ => rng.usize(8..120),
+    };
+    // The second half stays zero, so that blocks compress.
+    let mut bytes = vec![0; len];
+    rng.fill(&mut bytes[..len / 2]);
+    bytes[..8].copy_from_slice(&value.0.to_be_bytes());
+    bytes
+}
+
+/// The keys that a query asks for, as a range.
+pub(crate) fn range(query: Query) -> Range {
+    let (start, end, reverse, limit) = match query {
+        Query::Get(key) => (key, Some(key + 1), false, 1),
+        Query::Range { start, end, reverse, limit } => (start, end, reverse, limit),
+    };
+    let keys = if start % GROUP_SPAN == 0 && end == Some(start + GROUP_SPAN) {
+        KeyRange::prefix(&start.to_be_bytes()[..3])
+    } else {
+        KeyRange { start: key_bytes(start), end: end.map(key_bytes) }
+    };
+    Range { keys, direction: if reverse { Direction::Reverse } else { Direction::Forward }, limit }
+}
+
+pub(crate) fn parse_row(row: &tidemark_client::Row) -> Row {
+    (parse_key(&row.key), parse_value(&row.value))
+}
+
+pub(crate) fn parse_lookup(key: Key, value: Option<Bytes>) -> Vec<Row> {
+    value.map(|value| (key, parse_value(&value))).into_iter().collect()
+}
+
+pub(crate) fn parse_record(record: Record<'_>) -> Write {
+    let (key, value) = (parse_key(record.key), record.value.map(parse_value));
+    Write { key, value, timestamp_ms: record.timestamp.0 }
+}
+
+fn parse_key(bytes: &[u8]) -> Key {
+    let key = bytes.first_chunk().map(|&head| Key::from_be_bytes(head));
+    key.filter(|&key| key_bytes(key) == bytes).unwrap_or(Key::MAX)
+}
+
+fn parse_value(bytes: &[u8]) -> Value {
+    let value = bytes.first_chunk().map_or(EMPTY, |&head| Value(u64::from_be_bytes(head)));
+    if value_bytes(value) == bytes { value } else { GARBLED }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_damaged_byte_shows() {
+        let value = value(OwnerId { process: 1, open: 2 }, 3, false);
+        let bytes = value_bytes(value);
+        assert_eq!(parse_value(&bytes), value);
+        for index in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 1;
+            assert_ne!(parse_value(&damaged), value);
+            assert_ne!(parse_value(&bytes[..index]), value);
+        }
+    }
+
+    #[test]
+    fn a_range_of_bytes_holds_the_keys_of_its_range_of_numbers() {
+        let mut rng = Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let (query, key) = (random_range(&mut rng), random_key(&mut rng));
+            let Query::Range { start, end: Some(end), .. } = query else { panic!("{query:?}") };
+            assert_eq!(range(query).keys.contains(&key_bytes(key)), (start..end).contains(&key));
+        }
+    }
+}

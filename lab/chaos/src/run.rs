@@ -1,0 +1,214 @@
+//! One run, from the first process to the report.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, join3};
+use serde::Serialize;
+use tidemark_checker::{Checker, Entry, Promise, Verdict};
+use tidemark_client::{Client, Config};
+use tidemark_env::Env;
+use tidemark_harness::ClusterSpec;
+use tidemark_log::LogClient;
+use tidemark_protocol::Name;
+use tidemark_rpc::{Grpc, Peers};
+use tidemark_s3::Control;
+use tokio::sync::mpsc;
+
+use crate::clock::{Clock, eventually, until};
+use crate::convergence::converge;
+use crate::crew::{Crew, WORKERS};
+use crate::message::Briefing;
+use crate::rows::RETENTIONS_MS;
+use crate::shim::Shim;
+use crate::site::{Node, Site};
+use crate::stage::{Stage, Tally};
+use crate::witness::{self, Follower};
+use crate::{faults, nemesis};
+
+/// The checker may be this many batches behind before workers wait for it.
+const MAX_UNCHECKED_BATCHES: usize = 1024;
+const PROGRESS_EVERY_US: u64 = 10_000_000;
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `tidemark` binary.
+    pub binary: PathBuf,
+    /// An empty folder for the processes' logs and data.
+    pub dir: PathBuf,
+    /// For how long new faults begin.
+    pub duration: Duration,
+    /// Decides the load and the order of the faults, though not how the machine interleaves them.
+    pub seed: u64,
+    /// The job's name. It must be new to the cluster.
+    pub job: String,
+    /// How many tasks the job has.
+    pub tasks: u32,
+    /// The most reads and writes a second, of all tasks together.
+    pub operations_per_s: u64,
+    /// The kinds of fault to draw from. Empty for all that can be done to the cluster.
+    pub faults: Vec<String>,
+    /// How long each step of convergence may take.
+    pub patience: Duration,
+    /// A cluster to use instead of starting one.
+    pub remote: Option<Remote>,
+}
+
+/// A cluster that was started by hand. Its faults come from outside, and must end with the run's.
+#[derive(Clone, Debug)]
+pub struct Remote {
+    /// Any of its nodes.
+    pub nodes: Vec<String>,
+    /// The log's shards, in order.
+    pub logs: Vec<String>,
+    /// The S3 stand-ins. Without them, orphaned files are not looked for.
+    pub storage: Vec<SocketAddr>,
+}
+
+/// What a run did and found.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The run's seed.
+    pub seed: u64,
+    /// For how long new faults began.
+    pub seconds: u64,
+    /// How long a long stop was.
+    pub long_stop_seconds: u64,
+    /// How often each kind of fault really happened.
+    pub faults: BTreeMap<&'static str, u64>,
+    /// The operations and the violations.
+    #[serde(flatten)]
+    pub verdict: Verdict,
+}
+
+impl Options {
+    pub(crate) fn long_stop(&self) -> Duration {
+        (self.duration / 4).min(Duration::from_secs(30))
+    }
+}
+
+/// Runs the load under faults, lets the cluster converge, and checks all of it. An error means
+/// that the run could not take place; a broken promise is in the report.
+pub async fn run(options: Options) -> Result<Report> {
+    let (record, entries) = mpsc::channel(MAX_UNCHECKED_BATCHES);
+    let checking = tokio::task::spawn_blocking(|| check(entries));
+    let stage = set_up(options.clone(), record).await?;
+    let follower = Follower::new(&stage);
+    let readers = join_all((0..options.tasks).map(|task| witness::read_outside(&stage, task)));
+    tokio::select! {
+        biased;
+        () = play(&stage) => {}
+        _ = join3(follower.follow(), readers, witness::watch_for_crashes(&stage)) => {}
+    }
+    // An outside read may name any offset that was decided before the readers stopped.
+    if let Err(error) = eventually(options.patience, || async { Ok(follower.catch_up().await?) }).await {
+        stage.broken(Promise::Saved, format!("the log cannot be read: {error:#}")).await;
+    }
+    look_for_panics(&stage).await?;
+    let Tally { faults: happened, mut reached } = stage.tally.lock().clone();
+    reached.insert("commit_blocked_by_a_full_tail", stage.crew.roster().blocked_commits);
+    drop(stage);
+    let mut verdict = checking.await.context("the checker failed")?;
+    verdict.reached.append(&mut reached);
+    Ok(Report {
+        seed: options.seed,
+        seconds: options.duration.as_secs(),
+        long_stop_seconds: options.long_stop().as_secs(),
+        faults: faults::names().map(|name| (name, 0)).chain(happened).collect(),
+        verdict,
+    })
+}
+
+async fn play(stage: &Stage) {
+    let all_commit = || stage.crew.roster().tasks.iter().all(|post| post.commits > 0);
+    if until(stage.options.patience, all_commit).await {
+        stage.remark("every task commits, and the faults begin".into()).await;
+        nemesis::rage(stage).await;
+        stage.remark("the faults are over".into()).await;
+    }
+    converge(stage).await;
+}
+
+async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Stage> {
+    let (job, clock) = (Name::new(&options.job)?, Clock::start());
+    let (spec, shim) = (ClusterSpec::new(&options.binary, &options.dir), Shim::build(&options.dir)?);
+    let (site, remote) = match options.remote.clone() {
+        Some(remote) => (None, remote),
+        None => {
+            let site = Site::start(spec.clone(), &shim, WORKERS).await?;
+            let nodes = site.nodes.iter().map(Node::advertised).collect();
+            let (log, storage) = (site.log.process.address(), site.storage.process.address());
+            (Some(site), Remote { nodes, logs: vec![log.to_string()], storage: vec![storage] })
+        }
+    };
+    let log = LogClient::new(&remote.logs).with_patience(Duration::from_secs(5));
+    let partitions = log.partitions(&job).await.context("cannot reach the log")?;
+    ensure!(partitions.is_empty(), "the log has a job {job} already: name another");
+    let worker = |index: usize| {
+        let (logs, nodes) = match &site {
+            Some(site) => (vec![site.log_links[index].address.to_string()], site.routes(index)),
+            None => (remote.logs.clone(), remote.nodes.iter().map(|node| (node.clone(), node.clone())).collect()),
+        };
+        let Options { seed, tasks, .. } = options;
+        let task_operations_per_s = options.operations_per_s.div_ceil(tasks.into());
+        let job = job.to_string();
+        let briefing = Briefing { process: 0, seed, clock, job, tasks, task_operations_per_s, logs, nodes };
+        (spec.process(&format!("worker-{index}"), ["chaos-worker"]), briefing)
+    };
+    let crew = Crew::start((0..WORKERS).map(worker).collect(), &shim, record.clone()).await?;
+    let mut config = Config::new(&remote.nodes);
+    config.patience = Duration::from_secs(12);
+    Ok(Stage {
+        options,
+        clock,
+        crew,
+        site,
+        storage: (!remote.storage.is_empty()).then(|| Control::new(remote.storage)),
+        client: Client::new(config),
+        peers: Peers::new(Env::system(), Arc::new(Grpc)),
+        log,
+        claims: Default::default(),
+        tally: Default::default(),
+        record,
+    })
+}
+
+fn check(mut batches: mpsc::Receiver<Vec<Entry>>) -> Verdict {
+    let mut checker = Checker::new(&RETENTIONS_MS);
+    let (mut shown, mut next_progress) = (0, PROGRESS_EVERY_US);
+    while let Some(batch) = batches.blocking_recv() {
+        let at = batch.last().map_or(0, |entry| entry.at);
+        batch.into_iter().for_each(|entry| checker.observe(entry));
+        let Verdict { operations, violations, shown: found, .. } = checker.verdict();
+        for violation in &found[std::mem::replace(&mut shown, found.len())..] {
+            tracing::error!("{:?}: {}", violation.promise, violation.summary);
+        }
+        if at >= next_progress {
+            next_progress = at + PROGRESS_EVERY_US;
+            tracing::info!(operations, violations, "checked so far");
+        }
+    }
+    checker.finish()
+}
+
+/// A panic does not end its process in every build.
+async fn look_for_panics(stage: &Stage) -> Result<()> {
+    for entry in fs::read_dir(&stage.options.dir)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "log") {
+            let log = String::from_utf8_lossy(&fs::read(&path)?).into_owned();
+            let from_panic = log.lines().skip_while(|line| !line.contains("panicked at"));
+            let panic = from_panic.take(2).collect::<Vec<_>>().join(" ");
+            if !panic.is_empty() {
+                stage.broken(Promise::Recovers, format!("{}: {panic}", path.display())).await;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,135 @@
+//! What the parts of a run share.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use tidemark_checker::{Entry, Event, Micros, Observation, Promise, Sighting};
+use tidemark_client::{Client, PartitionId, TaskId};
+use tidemark_harness::Process;
+use tidemark_log::LogClient;
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_rpc::{CallError, Lane, Peers};
+use tidemark_s3::Control;
+use tokio::sync::mpsc;
+
+use crate::Options;
+use crate::claims::Claims;
+use crate::clock::{Clock, eventually};
+use crate::crew::Crew;
+use crate::rows::{self, STORES};
+use crate::site::Site;
+
+const CALL_LIMIT: Duration = Duration::from_secs(20);
+
+pub(crate) struct Stage {
+    pub options: Options,
+    pub clock: Clock,
+    pub crew: Crew,
+    /// The cluster, unless it was started by hand.
+    pub site: Option<Site>,
+    pub storage: Option<Control>,
+    pub client: Client,
+    pub peers: Peers,
+    pub log: LogClient,
+    pub claims: Claims,
+    pub tally: Mutex<Tally>,
+    pub record: mpsc::Sender<Vec<Entry>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Tally {
+    pub faults: BTreeMap<&'static str, u64>,
+    pub reached: BTreeMap<&'static str, u64>,
+}
+
+impl Stage {
+    pub fn site(&self) -> Result<&Site> {
+        self.site.as_ref().context("the cluster was started by hand")
+    }
+
+    pub fn partition(&self, task: u32, store: usize) -> PartitionId {
+        rows::partition(&self.options.job, task, store)
+    }
+
+    /// Each task with each of its stores.
+    pub fn places(&self) -> impl Iterator<Item = (u32, usize)> + use<> {
+        (0..self.options.tasks).flat_map(|task| (0..STORES.len()).map(move |store| (task, store)))
+    }
+
+    pub async fn record(&self, events: impl IntoIterator<Item = Event>) {
+        let at = self.clock.now();
+        let entries = events.into_iter().map(|event| Entry { at, event }).collect();
+        drop(self.record.send(entries).await);
+    }
+
+    pub async fn sight(&self, task: u32, store: usize, sent: Micros, sighting: Sighting) {
+        self.record([Event::Partition { task, store, sent, sighting }]).await;
+    }
+
+    pub async fn remark(&self, remark: String) {
+        tracing::info!("[{:.3}s] {remark}", self.clock.now() as f64 / 1e6);
+        self.record([Event::Remark(remark)]).await;
+    }
+
+    pub async fn broken(&self, promise: Promise, what: String) {
+        self.record([Event::Broken(promise, what)]).await;
+    }
+
+    pub fn reach(&self, situation: &'static str) {
+        *self.tally.lock().reached.entry(situation).or_default() += 1;
+    }
+
+    /// Describes a partition that exists, and records what it hears.
+    pub async fn describe(&self, task: u32, store: usize) -> Result<wire::Description> {
+        let (sent, partition) = (self.clock.now(), self.partition(task, store));
+        let description = self.client.describe(&partition).await?;
+        let wire::Description { exists: true, incarnation, applied, durable, .. } = description
+        else {
+            bail!("{partition} does not exist")
+        };
+        let stream_time_ms = Some(description.stream_time_ms);
+        let state = Observation { incarnation, applied, durable, stream_time_ms };
+        self.sight(task, store, sent, Sighting::Offsets(state)).await;
+        Ok(description)
+    }
+
+    /// The address that the task's holder advertises.
+    pub async fn holder(&self, task: u32) -> Result<String> {
+        Ok(self.client.locate(&TaskId::new(&self.options.job, task)?).await?.holder)
+    }
+
+    pub async fn call(&self, address: &str, body: request::Body) -> Result<reply::Body, CallError> {
+        self.peers.call(address, Lane::Bulk, body, CALL_LIMIT).await
+    }
+
+    /// Asks once, and does not wait for a node that is stopped.
+    pub async fn status(&self, address: &str) -> Result<wire::NodeStatus> {
+        let body = request::Body::Status(wire::Status {});
+        match self.peers.call(address, Lane::Quick, body, Duration::from_secs(1)).await? {
+            reply::Body::Status(status) => Ok(status),
+            _ => bail!("the answer is no status"),
+        }
+    }
+
+    /// Reports a process that has ended though nothing was done to it.
+    pub async fn expect_alive(&self, process: &Process) {
+        if let Some(status) = process.exit_status() {
+            let what = format!("{} ended with {status}:\n{}", process.spec().name, process.log_end());
+            self.broken(Promise::Recovers, what).await;
+        }
+    }
+
+    pub async fn kill(&self, process: &Process) {
+        self.expect_alive(process).await;
+        process.kill().await;
+    }
+
+    /// A node may refuse to start while another fault keeps it from its storage, but not for ever.
+    pub async fn restart(&self, process: &Process) {
+        if let Err(error) = eventually(self.options.patience, || process.restart()).await {
+            self.broken(Promise::Recovers, format!("{error:#}")).await;
+        }
+    }
+}

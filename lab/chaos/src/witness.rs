@@ -1,0 +1,158 @@
+//! Records what can be seen from outside the tasks: the log, outside reads, offsets and crashes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use fastrand::Rng;
+use futures::TryStreamExt;
+use futures::future::{join, join_all};
+use tidemark_checker::{Event, Promise, Query, Sighting};
+use tidemark_client::{Error, LogError, Offset};
+use tidemark_log::Span;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use crate::claims::Thing;
+use crate::rows::{self, EVERYTHING, STORES};
+use crate::stage::Stage;
+
+const FOLLOW_EVERY: Duration = Duration::from_millis(100);
+const FOLLOW_BYTES: usize = 1 << 20;
+const READ_EVERY: Duration = Duration::from_millis(25);
+const READ_WAIT: Duration = Duration::from_millis(500);
+
+/// Copies the committed log into the record.
+pub(crate) struct Follower<'a> {
+    stage: &'a Stage,
+    /// Each partition, and how far it has been recorded.
+    cursors: Vec<(u32, usize, Mutex<Offset>)>,
+}
+
+impl<'a> Follower<'a> {
+    pub fn new(stage: &'a Stage) -> Self {
+        let cursors = stage.places().map(|(task, store)| (task, store, Mutex::default()));
+        Self { stage, cursors: cursors.collect() }
+    }
+
+    pub async fn follow(&self) {
+        loop {
+            if let Err(error @ LogError::Lost(_)) = self.catch_up().await {
+                self.stage.broken(Promise::Saved, error.to_string()).await;
+            }
+            sleep(FOLLOW_EVERY).await;
+        }
+    }
+
+    /// Records all that is decided by now.
+    pub async fn catch_up(&self) -> Result<(), LogError> {
+        let each = self.cursors.iter().map(|(task, store, cursor)| self.copy(*task, *store, cursor));
+        join_all(each).await.into_iter().collect()
+    }
+
+    async fn copy(&self, task: u32, store: usize, cursor: &Mutex<Offset>) -> Result<(), LogError> {
+        let (partition, mut cursor) = (self.stage.partition(task, store), cursor.lock().await);
+        loop {
+            let history = self.stage.log.history(&partition, *cursor, Offset(u64::MAX), FOLLOW_BYTES);
+            let history = history.await?;
+            if history.end <= *cursor {
+                return Ok(());
+            }
+            let mut records = Vec::new();
+            for span in &history.spans {
+                match span {
+                    Span::Committed { offset, records: packed } => {
+                        records.extend((offset.0..).zip(packed.iter().map(rows::parse_record)));
+                    }
+                    Span::Aborted { .. } => self.stage.reach("aborted_records_in_the_log"),
+                    Span::Marker { .. } => {}
+                }
+            }
+            self.stage.record([Event::Log { task, store, records, end: history.end.0 }]).await;
+            *cursor = history.end;
+        }
+    }
+}
+
+/// Reads one task's stores from outside, for ever.
+pub(crate) async fn read_outside(stage: &Stage, task: u32) {
+    let mut rng = Rng::with_seed(stage.options.seed ^ u64::from(task) << 8);
+    loop {
+        sleep(READ_EVERY).await;
+        let store = rng.usize(..STORES.len());
+        let committed = stage.crew.post(task).ends[store];
+        // Any state will do, or the last commit, or one that is yet to come.
+        let at_least = [0, committed, committed, committed + rng.u64(..50)][rng.usize(..4)];
+        let result = match rng.u32(..1000) {
+            0 => scan(stage, task, store, at_least, EVERYTHING).await,
+            1..100 => stage.describe(task, store).await.map(drop).or(Ok(())),
+            100..500 => scan(stage, task, store, at_least, rows::random_range(&mut rng)).await,
+            _ => get(stage, task, store, at_least, &mut rng).await,
+        };
+        if let Err(error @ Error::Corrupt(_)) = result {
+            stage.broken(Promise::Recovers, format!("an outside read of task {task}: {error}")).await;
+        }
+    }
+}
+
+async fn get(stage: &Stage, task: u32, store: usize, at_least: u64, rng: &mut Rng) -> Result<(), Error> {
+    let keys: Vec<_> = (0..rng.usize(1..24)).map(|_| rows::random_key(rng)).collect();
+    let bytes: Vec<_> = keys.iter().map(|&key| rows::key_bytes(key)).collect();
+    let reader = stage.client.reader(stage.partition(task, store), Offset(at_least), READ_WAIT);
+    let sent = stage.clock.now();
+    let answer = reader.multi_get(&bytes).await?;
+    assert_eq!(answer.value.len(), keys.len(), "each key has one answer");
+    let event = |(key, value)| {
+        let (offset, rows) = (answer.offset.0, rows::parse_lookup(key, value));
+        let sighting = Sighting::Read { at_least, offset, query: Query::Get(key), rows };
+        Event::Partition { task, store, sent, sighting }
+    };
+    stage.record(keys.into_iter().zip(answer.value).map(event).collect::<Vec<_>>()).await;
+    Ok(())
+}
+
+pub(crate) async fn scan(
+    stage: &Stage,
+    task: u32,
+    store: usize,
+    at_least: u64,
+    query: Query,
+) -> Result<(), Error> {
+    let reader = stage.client.reader(stage.partition(task, store), Offset(at_least), READ_WAIT);
+    let sent = stage.clock.now();
+    let answer = reader.scan(rows::range(query)).await?;
+    let rows = answer.value.map_ok(|row| rows::parse_row(&row)).try_collect().await?;
+    let sighting = Sighting::Read { at_least, offset: answer.offset.0, query, rows };
+    stage.sight(task, store, sent, sighting).await;
+    Ok(())
+}
+
+/// Reports and restarts any process that ends while no fault is at work on it.
+pub(crate) async fn watch_for_crashes(stage: &Stage) {
+    let workers = stage.crew.members.iter().enumerate().map(|(worker, member)| async move {
+        loop {
+            sleep(FOLLOW_EVERY).await;
+            if member.process.exit_status().is_some()
+                && let Ok(_claim) = stage.claims.take([Thing::Worker(worker)])
+            {
+                stage.expect_alive(&member.process).await;
+                drop(stage.crew.restart(worker).await);
+            }
+        }
+    });
+    let servers = stage.site.iter().flat_map(|site| {
+        let nodes = site.nodes.iter().enumerate().map(|(index, node)| (Thing::Node(index), &node.server));
+        nodes.chain([(Thing::Log, &site.log), (Thing::Storage, &site.storage)])
+    });
+    let servers = servers.map(|(thing, server)| async move {
+        loop {
+            sleep(FOLLOW_EVERY).await;
+            if server.process.exit_status().is_some()
+                && let Ok(_claim) = stage.claims.take([thing])
+            {
+                stage.expect_alive(&server.process).await;
+                stage.restart(&server.process).await;
+            }
+        }
+    });
+    join(join_all(workers), join_all(servers)).await;
+}

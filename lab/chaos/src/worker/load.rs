@@ -1,0 +1,221 @@
+//! What a task does: random transactions over every kind of read and write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidemark_checker::{Event, Key, Promise, Query, Value, Write};
+use tidemark_client::{Client, Error, Store};
+use tidemark_log::LogClient;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Worker;
+use super::log_tap::LogTap;
+use super::session::Session;
+use crate::clock::until;
+use crate::message::{Duty, News, Presence, Trap};
+use crate::rows::{self, EMPTY, GROUP_SPAN, HUGE_KEYS, STORES};
+
+const PAUSE: Duration = Duration::from_millis(25);
+
+struct Load {
+    worker: Arc<Worker>,
+    task: u32,
+    session: Session,
+    rng: Rng,
+    /// Added to timestamps. An aborted transaction may be far ahead, and must leave no trace.
+    ahead_ms: u64,
+    /// Reads that were prefetched, perhaps some transactions ago.
+    prefetched: Vec<(usize, Query)>,
+}
+
+/// Owns the task whenever it is assigned here.
+pub(super) async fn attend(worker: Arc<Worker>, client: Client, log: LogClient, task: u32) {
+    let briefing = &worker.briefing;
+    let mut rng = Rng::with_seed(briefing.seed ^ u64::from(briefing.process) << 48 ^ u64::from(task) << 24);
+    loop {
+        sleep(PAUSE).await;
+        if worker.desk(task).duty != Duty::Own {
+            continue;
+        }
+        worker.tell(News::Presence(task, Presence::Busy));
+        let tap = LogTap { worker: worker.clone(), task, log: log.clone(), heard: Arc::default() };
+        let result = match Session::open(&client, tap).await {
+            Err(error) => Err(error),
+            Ok(session) => {
+                let (worker, rng, prefetched) = (worker.clone(), rng.fork(), Vec::new());
+                let mut load = Load { worker, task, session, rng, ahead_ms: 0, prefetched };
+                let result = load.run().await;
+                load.session.close(result.clone().map_or_else(|why| why.to_string(), |()| "it left".into()));
+                result
+            }
+        };
+        if let Err(error) = result {
+            tracing::info!(task, %error, "the task is dropped");
+            if matches!(error, Error::Invalid(_) | Error::Corrupt(_)) {
+                worker.record(Event::Broken(Promise::Recovers, format!("task {task}: {error}")));
+            }
+        }
+        worker.tell(News::Presence(task, Presence::Absent));
+    }
+}
+
+impl Load {
+    async fn run(&mut self) -> Result<(), Error> {
+        let (worker, task) = (self.worker.clone(), self.task);
+        let orders = || {
+            let desk = worker.desk(task);
+            (desk.duty, desk.idle)
+        };
+        loop {
+            match orders() {
+                (Duty::Leave, _) | (Duty::Linger, true) => {
+                    self.session.settle().await?;
+                    return self.session.task.flush().await;
+                }
+                (Duty::Own, true) => {
+                    self.session.settle().await?;
+                    worker.tell(News::Presence(task, Presence::Idle));
+                    until(Duration::MAX, || orders() != (Duty::Own, true)).await;
+                    worker.tell(News::Presence(task, Presence::Busy));
+                }
+                _ if worker.desk(task).armed.contains(&Trap::ReadAnswer) => {
+                    worker.desk(task).armed.remove(&Trap::ReadAnswer);
+                    self.outrun_an_answer().await?;
+                }
+                _ => {
+                    let (began, before) = (Instant::now(), self.session.operations);
+                    self.transaction().await?;
+                    let operations = (self.session.operations - before) as f64;
+                    let seconds = operations / worker.briefing.task_operations_per_s as f64;
+                    sleep_until(began + Duration::from_secs_f64(seconds)).await;
+                }
+            }
+        }
+    }
+
+    async fn transaction(&mut self) -> Result<(), Error> {
+        let aborts = self.rng.u8(..8) == 0;
+        self.ahead_ms = if aborts && self.rng.bool() { self.rng.u64(..20_000) } else { 0 };
+        let key = rows::random_key(&mut self.rng);
+        self.put(0, key)?;
+        // Short transactions leave some stores out.
+        let most_steps = if self.rng.u8(..4) == 0 { 3 } else { 80 };
+        for _ in 0..self.rng.usize(..most_steps) {
+            match self.step().await {
+                Ok(()) | Err(Error::Retry(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        match aborts {
+            true => self.session.abort().await,
+            false => self.session.commit(self.rng.bool()).await,
+        }
+    }
+
+    async fn step(&mut self) -> Result<(), Error> {
+        let (store, key) = (self.rng.usize(..STORES.len()), rows::random_key(&mut self.rng));
+        match self.rng.u32(..100_000) {
+            0 => self.put_huge_values(store),
+            1..4 => {
+                let reverse = self.rng.bool();
+                let query = Query::Range { start: 0, end: None, reverse, limit: usize::MAX };
+                self.session.scan(store, query).await
+            }
+            4..1000 => self.session.scan(store, rows::random_range(&mut self.rng)).await,
+            1000..3000 => self.session.range(store, rows::random_range(&mut self.rng)).await,
+            3000..8000 => self.session.get(store, key).await,
+            8000..12_000 => {
+                let queries = self.random_queries();
+                self.session.read(&queries).await
+            }
+            12_000..18_000 => {
+                let next = self.random_queries();
+                self.session.prefetch(&next);
+                let due = std::mem::replace(&mut self.prefetched, next);
+                self.session.read(&due).await
+            }
+            18_000..32_000 => self.write(store, key, None),
+            32_000..33_000 => self.write(store, key, Some(EMPTY)),
+            _ => self.put(store, key),
+        }
+    }
+
+    fn random_queries(&mut self) -> Vec<(usize, Query)> {
+        let rng = &mut self.rng;
+        let count = rng.usize(1..64);
+        let query = |_| match rng.u8(..10) {
+            0 => (rng.usize(..STORES.len()), rows::random_range(rng)),
+            _ => (rng.usize(..STORES.len()), Query::Get(rows::random_key(rng))),
+        };
+        (0..count).map(query).collect()
+    }
+
+    fn put(&mut self, store: usize, key: Key) -> Result<(), Error> {
+        let value = self.session.new_value(false);
+        self.write(store, key, Some(value))
+    }
+
+    /// Enough for a segment in parts, and for a scan of several pages.
+    fn put_huge_values(&mut self, store: usize) -> Result<(), Error> {
+        (HUGE_KEYS..HUGE_KEYS + 5).try_for_each(|key| {
+            let value = self.session.new_value(true);
+            self.write(store, key, Some(value))
+        })
+    }
+
+    fn write(&mut self, store: usize, key: Key, value: Option<Value>) -> Result<(), Error> {
+        if !self.session.has_written(store) && value.is_none_or(|value| value == EMPTY) {
+            let other = rows::random_key(&mut self.rng);
+            self.put(store, other)?;
+        }
+        // Some records are later than the retention.
+        let late_ms = if self.rng.u8(..5) == 0 { self.rng.u64(..20_000) } else { 0 };
+        let now_ms = self.worker.briefing.clock.now() / 1000 + self.ahead_ms;
+        self.session.write(store, Write { key, value, timestamp_ms: now_ms.saturating_sub(late_ms) })
+    }
+
+    /// Prefetches, overwrites the keys, and lets the answer in once those writes have left the tail.
+    async fn outrun_an_answer(&mut self) -> Result<(), Error> {
+        let (worker, task) = (self.worker.clone(), self.task);
+        let store = self.rng.usize(..STORES.len());
+        let keys: Vec<Key> = (0..16).map(|_| rows::random_key(&mut self.rng)).collect();
+        let group = |key: Key| {
+            let start = key - key % GROUP_SPAN;
+            Query::Range { start, end: Some(start + GROUP_SPAN), reverse: false, limit: usize::MAX }
+        };
+        let query = |&key: &Key| (store, if key % 4 == 0 { group(key) } else { Query::Get(key) });
+        let queries: Vec<_> = keys.iter().map(query).collect();
+        worker.desk(task).held_answers = Some(Vec::new());
+        self.session.prefetch(&queries);
+        let answered = || worker.desk(task).held_answers.as_ref().is_some_and(|held| !held.is_empty());
+        until(Duration::from_millis(500), answered).await;
+        let overwritten = self.overwrite(store, &keys).await;
+        let floor = self.session.task.offsets(Store(store)).floor.0;
+        let held = worker.desk(task).held_answers.take().into_iter().flatten();
+        if held.map(|answer| (answer.offset < floor) & answer.deliver()).fold(false, |a, b| a | b) {
+            worker.tell(News::Sprung(task, Trap::ReadAnswer));
+        }
+        overwritten?;
+        // Now and then the answer has arrived before the read, and now and then it has not.
+        sleep(Duration::from_millis(self.rng.u64(..3))).await;
+        self.session.read(&queries).await
+    }
+
+    async fn overwrite(&mut self, store: usize, keys: &[Key]) -> Result<(), Error> {
+        self.ahead_ms = 0;
+        self.put(0, keys[0])?;
+        keys.iter().try_for_each(|&key| self.put(store, key))?;
+        self.session.commit(true).await?;
+        self.session.task.flush().await?;
+        let task = &mut self.session.task;
+        for _ in 0..40 {
+            let offsets = task.offsets(Store(store));
+            if offsets.floor == offsets.committed {
+                break;
+            }
+            sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+}

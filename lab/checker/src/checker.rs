@@ -1,0 +1,89 @@
+use std::collections::BTreeMap;
+
+use crate::task::Task;
+use crate::verdict::{Seconds, Trail};
+use crate::{Entry, Event, Micros, Verdict};
+
+/// State is kept for this long after the log has moved on, and for as long as an owner needs it.
+const MEMORY: Micros = 90_000_000;
+const FORGET_EVERY: Micros = 1_000_000;
+
+/// Checks one job's record as it comes.
+pub struct Checker {
+    retentions_ms: Vec<u64>,
+    tasks: BTreeMap<u32, Task>,
+    remarks: Trail,
+    forgot_at: Micros,
+    verdict: Verdict,
+}
+
+impl Checker {
+    /// For tasks with one store for each retention given. 0 keeps rows for ever.
+    pub fn new(retentions_ms: &[u64]) -> Self {
+        Self {
+            retentions_ms: retentions_ms.to_vec(),
+            tasks: BTreeMap::new(),
+            remarks: Trail::default(),
+            forgot_at: 0,
+            verdict: Verdict::default(),
+        }
+    }
+
+    /// Takes the next line of the record.
+    ///
+    /// # Panics
+    /// If the record itself is malformed, which no behaviour of the store can cause.
+    pub fn observe(&mut self, Entry { at, event }: Entry) {
+        match event {
+            Event::Owner { task, owner, act } => {
+                self.on_task(task, |task, verdict| task.act(at, owner, act, verdict));
+            }
+            Event::Log { task, store, records, end } => {
+                self.on_task(task, |task, verdict| task.extend(at, store, &records, end, verdict));
+            }
+            Event::Partition { task, store, sent, sighting } => {
+                self.on_task(task, |task, verdict| task.sight(at, store, sent, sighting, verdict));
+            }
+            Event::ProcessEnded(process) => {
+                self.on_every_task(|task, verdict| task.end_process(at, process, verdict));
+            }
+            Event::Remark(remark) => self.remarks.push(at, remark),
+            Event::Broken(promise, what) => {
+                let summary = format!("{} {what}", Seconds(at));
+                self.verdict.violate(promise, summary, self.remarks.lines().collect());
+            }
+        }
+        if at >= self.forgot_at + FORGET_EVERY {
+            self.forgot_at = at;
+            self.on_every_task(|task, verdict| task.forget_before(at.saturating_sub(MEMORY), verdict));
+        }
+    }
+
+    /// What has been found so far.
+    pub fn verdict(&self) -> &Verdict {
+        &self.verdict
+    }
+
+    /// Ends a record that holds the whole log.
+    pub fn finish(mut self) -> Verdict {
+        self.on_every_task(Task::finish);
+        self.verdict
+    }
+
+    fn on_every_task(&mut self, check: impl Fn(&mut Task, &mut Verdict)) {
+        for index in self.tasks.keys().copied().collect::<Vec<_>>() {
+            self.on_task(index, &check);
+        }
+    }
+
+    /// Runs a check, and adds the task's recent past to whatever it finds.
+    fn on_task(&mut self, index: u32, check: impl FnOnce(&mut Task, &mut Verdict)) {
+        let task = self.tasks.entry(index).or_insert_with(|| Task::new(&self.retentions_ms));
+        let known = self.verdict.shown.len();
+        check(task, &mut self.verdict);
+        for violation in &mut self.verdict.shown[known..] {
+            violation.summary.insert_str(0, &format!("task {index}: "));
+            violation.history.extend(task.trail.lines().chain(self.remarks.lines()));
+        }
+    }
+}

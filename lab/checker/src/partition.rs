@@ -1,0 +1,239 @@
+//! Checks what nodes say about one partition: outside reads, offsets and segments.
+
+use std::collections::BTreeMap;
+
+use crate::changelog::{Changelog, Overlay};
+use crate::ledger::Ledger;
+use crate::staircase::Staircase;
+use crate::verdict::Seconds;
+use crate::{
+    Digest, Forgery, Micros, Observation, Promise, Query, Reply, Row, Sighting, Verdict, Write,
+};
+
+#[derive(Default)]
+pub(crate) struct Partition {
+    pub store: usize,
+    pub log: Changelog,
+    pub ledger: Ledger,
+    /// The end of the last confirmed commit.
+    pub confirmed: Staircase<u64>,
+    log_end: Staircase<u64>,
+    /// The [`rank`] of the lowest epoch that is not fenced.
+    epoch: Staircase<u64>,
+    /// The incarnation and its durable offset.
+    durable: Staircase<(u64, u64)>,
+    /// The incarnation, and the offset below which it serves no outside reader.
+    filled_at: Staircase<(u64, u64)>,
+    /// As last reported.
+    applied: u64,
+    /// Sightings by the offset that the log must reach before they can be checked.
+    waiting: BTreeMap<u64, Vec<(Micros, Sighting)>>,
+}
+
+impl Partition {
+    pub fn new(store: usize, retention_ms: u64) -> Self {
+        Self { store, log: Changelog::new(retention_ms), ..Self::default() }
+    }
+
+    pub fn extend(&mut self, at: Micros, records: &[(u64, Write)], end: u64, verdict: &mut Verdict) {
+        self.log.extend(records, end);
+        self.log_end.raise(at, end);
+        self.ledger.settle(&self.log, 0, verdict);
+        while let Some(first) = self.waiting.first_entry().filter(|first| *first.key() <= end) {
+            for (at, sighting) in first.remove() {
+                self.compare(at, &sighting, verdict);
+            }
+        }
+    }
+
+    /// Checks the order of events now, and the content once the log has come far enough.
+    pub fn sight(&mut self, sent: Micros, at: Micros, sighting: Sighting, verdict: &mut Verdict) {
+        let needed = match sighting {
+            Sighting::Read { at_least, offset, .. } => {
+                self.check_freshness(sent, at_least, offset, verdict);
+                offset
+            }
+            Sighting::Granted { epoch, log_end, state } => {
+                self.check_grant(sent, at, epoch, verdict);
+                if state.applied == 0 && self.filled_at.before(Micros::MAX).0 < state.incarnation {
+                    self.filled_at.raise(at, (state.incarnation, log_end));
+                }
+                self.check_offsets(sent, at, state, verdict)
+            }
+            Sighting::Offsets(state) => self.check_offsets(sent, at, state, verdict),
+            Sighting::Segment { epoch, start, end, reply, .. } => {
+                self.check_fencing(sent, epoch, start, reply, verdict);
+                end
+            }
+            Sighting::Forged(forgery, reply) => return self.check_forgery(forgery, reply, verdict),
+            Sighting::Dropped => return self.epoch.raise(at, self.epoch.before(sent) | DROPPED),
+        };
+        if needed <= self.log.end() {
+            self.compare(at, &sighting, verdict);
+        } else {
+            self.waiting.entry(needed).or_default().push((at, sighting));
+        }
+    }
+
+    /// Forgets what is older than `moment`, but no state from `pinned` on.
+    pub fn forget_before(&mut self, moment: Micros, pinned: u64, verdict: &mut Verdict) {
+        let old = self.log_end.before(moment);
+        self.ledger.settle(&self.log, old, verdict);
+        self.log.forget_below(old.min(pinned).min(self.ledger.settled()));
+        self.log_end.forget_before(moment);
+        self.confirmed.forget_before(moment);
+        self.durable.forget_before(moment);
+    }
+
+    /// The whole log has been told, so whatever still waits for it is wrong.
+    pub fn finish(&mut self, verdict: &mut Verdict) {
+        self.ledger.settle(&self.log, u64::MAX, verdict);
+        for (offset, sightings) in std::mem::take(&mut self.waiting) {
+            let (store, end, at) = (self.store, self.log.end(), Seconds(sightings[0].0));
+            let summary = format!("{at} store {store} named offset {offset}; its log ends at {end}");
+            verdict.violate(Promise::ExactPrefix, summary, Vec::new());
+        }
+    }
+
+    fn check_freshness(&self, sent: Micros, at_least: u64, offset: u64, verdict: &mut Verdict) {
+        let read = || format!("{} a read of store {} was answered", Seconds(sent), self.store);
+        if offset < at_least {
+            let summary = format!("{} at offset {offset}, but named {at_least}", read());
+            verdict.violate(Promise::Fresh, summary, Vec::new());
+        }
+        let (_, filled_at) = self.filled_at.before(sent);
+        if offset < filled_at {
+            let summary = format!("{} at {offset}, during a replay from empty to {filled_at}", read());
+            verdict.violate(Promise::Fresh, summary, Vec::new());
+        }
+    }
+
+    fn check_grant(&mut self, sent: Micros, at: Micros, epoch: u64, verdict: &mut Verdict) {
+        if rank(epoch) < self.epoch.before(sent) {
+            let (sent, store) = (Seconds(sent), self.store);
+            let summary = format!("{sent} store {store} issued epoch {epoch}, which it had fenced");
+            verdict.violate(Promise::Fenced, summary, Vec::new());
+        }
+        self.epoch.raise(at, rank(epoch));
+    }
+
+    fn check_offsets(
+        &mut self,
+        sent: Micros,
+        at: Micros,
+        state: Observation,
+        verdict: &mut Verdict,
+    ) -> u64 {
+        let earlier = self.durable.before(sent);
+        if (state.incarnation, state.durable) < earlier || state.applied < state.durable {
+            let summary = format!(
+                "{} store {} reported {state:?}, after (incarnation, durable) was {earlier:?}",
+                Seconds(sent),
+                self.store
+            );
+            verdict.violate(Promise::Saved, summary, Vec::new());
+        }
+        self.durable.raise(at, (state.incarnation, state.durable));
+        self.applied = state.applied;
+        state.applied
+    }
+
+    fn check_fencing(&self, sent: Micros, epoch: u64, start: u64, reply: Reply, verdict: &mut Verdict) {
+        if rank(epoch) >= self.epoch.before(sent) {
+            if reply == Reply::WrongOffset {
+                verdict.reach("segment_at_a_wrong_offset");
+            }
+            return;
+        }
+        match reply {
+            Reply::Accepted => {
+                let summary = format!(
+                    "{} store {} accepted a segment of epoch {epoch} at offset {start}, sent after \
+                     a newer open or a drop had been answered",
+                    Seconds(sent),
+                    self.store
+                );
+                verdict.violate(Promise::Fenced, summary, Vec::new());
+            }
+            Reply::NotHolder => verdict.reach("stale_segment_at_an_old_holder"),
+            _ if start == self.applied => verdict.reach("stale_segment_at_the_right_offset"),
+            _ => verdict.reach("stale_segment_at_another_offset"),
+        }
+    }
+
+    fn check_forgery(&self, forgery: Forgery, reply: Reply, verdict: &mut Verdict) {
+        verdict.count("forgeries", 1);
+        if reply == Reply::Accepted {
+            let promise = match forgery {
+                Forgery::Overlap | Forgery::Gap => Promise::ExactPrefix,
+                _ => Promise::Fenced,
+            };
+            let summary = format!("store {} accepted a forged request: {forgery:?}", self.store);
+            verdict.violate(promise, summary, Vec::new());
+        }
+    }
+
+    fn compare(&self, at: Micros, sighting: &Sighting, verdict: &mut Verdict) {
+        match *sighting {
+            Sighting::Read { offset, query, ref rows, .. } => {
+                self.compare_read(at, offset, query, rows, verdict);
+            }
+            Sighting::Segment { start, end, digest: Some(digest), .. } => {
+                self.compare_segment(at, start, end, digest, verdict);
+            }
+            Sighting::Granted { state, .. } | Sighting::Offsets(state) => {
+                self.compare_stream_time(at, state, verdict);
+            }
+            _ => {}
+        }
+    }
+
+    fn compare_read(&self, at: Micros, offset: u64, query: Query, got: &[Row], verdict: &mut Verdict) {
+        if offset < self.log.horizon() {
+            return verdict.too_old_to_check += 1;
+        }
+        verdict.count("outside_reads", 1);
+        let nothing = Overlay::new(self.log.stream_time_ms(offset), []);
+        let right = self.log.answer(offset, &nothing, query);
+        if right != got {
+            let (at, store) = (Seconds(at), self.store);
+            let summary = format!("{at} store {store} at offset {offset} got {query:?} wrong");
+            let history = self.log.explain(offset, &nothing, &right, got);
+            verdict.violate(Promise::ExactPrefix, summary, history);
+        }
+    }
+
+    fn compare_segment(&self, at: Micros, start: u64, end: u64, got: Digest, verdict: &mut Verdict) {
+        if start < self.log.horizon() {
+            return verdict.too_old_to_check += 1;
+        }
+        verdict.count("segments", 1);
+        let right: Digest = self.log.between(start, end).map(|record| record.1).collect();
+        if right != got {
+            let summary = format!(
+                "{} a segment [{start}, {end}) of store {} held {got:?}; the log has {right:?}",
+                Seconds(at),
+                self.store
+            );
+            verdict.violate(Promise::ExactPrefix, summary, Vec::new());
+        }
+    }
+
+    fn compare_stream_time(&self, at: Micros, state: Observation, verdict: &mut Verdict) {
+        let right_ms = self.log.stream_time_ms(state.applied);
+        let known = state.applied >= self.log.horizon();
+        if known && state.stream_time_ms.is_some_and(|got_ms| got_ms != right_ms) {
+            let (at, store) = (Seconds(at), self.store);
+            let summary = format!("{at} store {store} reported {state:?}; stream time is {right_ms}");
+            verdict.violate(Promise::ExactPrefix, summary, Vec::new());
+        }
+    }
+}
+
+/// A drop fences an epoch as the next one would, and may or may not use up a number itself.
+const DROPPED: u64 = 1;
+
+/// Orders epochs with room for a drop after each.
+fn rank(epoch: u64) -> u64 {
+    epoch << 1
+}
