@@ -56,7 +56,9 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let parent = std::path::absolute(args.dir.unwrap_or_else(std::env::temp_dir))?;
     let dir = parent.join(format!("tidemark-chaos-{}-{}", args.seed, std::process::id()));
-    fs::create_dir_all(&parent).and_then(|()| fs::create_dir(&dir)).with_context(|| format!("cannot make {}", dir.display()))?;
+    fs::create_dir_all(&parent)
+        .and_then(|()| fs::create_dir(&dir))
+        .with_context(|| format!("cannot make {}", dir.display()))?;
     let remote = Remote { nodes: args.nodes, logs: args.log, storage: args.s3 };
     let options = Options {
         binary: std::env::current_exe()?,

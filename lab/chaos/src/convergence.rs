@@ -30,10 +30,13 @@ pub(crate) async fn converge(stage: &Stage) {
         }
         result.is_ok()
     };
-    let running = step(Promise::Recovers, "a commit by every task", commit_and_idle(stage).await).await
-        && step(Promise::NeverDropped, "durability of the whole log", all_durable(stage).await).await;
+    let running = step(Promise::Recovers, "a commit by every task", commit_and_idle(stage).await)
+        .await
+        && step(Promise::NeverDropped, "durability of the whole log", all_durable(stage).await)
+            .await;
     if running && let Some(storage) = &stage.storage {
-        step(Promise::Recovers, "the deletion of orphaned files", no_orphans(stage, storage).await).await;
+        step(Promise::Recovers, "the deletion of orphaned files", no_orphans(stage, storage).await)
+            .await;
     }
     if running && stage.site.is_some() {
         let result = idle_owners_survive_their_holders(stage).await;
@@ -47,7 +50,8 @@ pub(crate) async fn converge(stage: &Stage) {
         stage.crew.kill(worker).await;
     }
     if running {
-        step(Promise::Saved, "a read of everything from storage alone", read_all(stage).await).await;
+        step(Promise::Saved, "a read of everything from storage alone", read_all(stage).await)
+            .await;
     }
 }
 
@@ -87,11 +91,15 @@ async fn all_durable(stage: &Stage) -> Result<()> {
         let partition = stage.partition(task, store);
         let end = stage.log.extent(&partition).await?.end.0;
         let wire::Description { applied, durable, .. } = stage.describe(task, store).await?;
-        ensure!(durable == end, "{partition} is applied to {applied} and durable to {durable} of {end}");
+        ensure!(
+            durable == end,
+            "{partition} is applied to {applied} and durable to {durable} of {end}"
+        );
         Ok(())
     };
     let patience = stage.options.patience;
-    let each = stage.places().map(|(task, store)| eventually(patience, move || durable(task, store)));
+    let each =
+        stage.places().map(|(task, store)| eventually(patience, move || durable(task, store)));
     try_join_all(each).await.map(drop)
 }
 
@@ -100,15 +108,19 @@ async fn no_orphans(stage: &Stage, storage: &Control) -> Result<()> {
     eventually(stage.options.patience, || async {
         let mut stored: BTreeMap<String, Vec<_>> = BTreeMap::new();
         for object in storage.list(BUCKET).await? {
-            if let ["files", _, job, store, task, ..] = object.key.split('/').collect::<Vec<_>>()[..] {
+            if let ["files", _, job, store, task, ..] =
+                object.key.split('/').collect::<Vec<_>>()[..]
+            {
                 stored.entry(format!("{job}/{store}/{task}")).or_default().push(object);
             }
         }
         for (task, store) in stage.places() {
             let partition = stage.partition(task, store);
-            let verify = request::Body::Verify(wire::Verify { partition: Some(partition.to_wire()) });
+            let verify =
+                request::Body::Verify(wire::Verify { partition: Some(partition.to_wire()) });
             let answer = stage.call(&stage.holder(task).await?, verify).await;
-            let reply::Body::Verified(named) = answer.with_context(|| format!("{partition}"))? else {
+            let reply::Body::Verified(named) = answer.with_context(|| format!("{partition}"))?
+            else {
                 bail!("the answer to Verify is of another kind");
             };
             let objects = stored.remove(&partition.to_string()).unwrap_or_default();

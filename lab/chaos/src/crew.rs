@@ -66,7 +66,8 @@ impl Crew {
         record: mpsc::Sender<Vec<Entry>>,
     ) -> Result<Self> {
         let post = |task| Post { worker: task as usize % WORKERS, ..Post::default() };
-        let roster = Roster { tasks: (0..workers[0].1.tasks).map(post).collect(), ..Roster::default() };
+        let roster =
+            Roster { tasks: (0..workers[0].1.tasks).map(post).collect(), ..Roster::default() };
         let mut crew = Self { members: Vec::new(), roster: Arc::new(Mutex::new(roster)), record };
         for (index, (mut spec, briefing)) in workers.into_iter().enumerate() {
             spec.piped = true;
@@ -182,7 +183,9 @@ impl Roster {
     fn hear(&mut self, worker: usize, news: News) -> Option<Entry> {
         match news {
             News::Presence(task, presence) => self.seat(task, worker).presence = presence,
-            News::Sprung(task, trap) => *self.seat(task, worker).sprung.entry(trap).or_default() += 1,
+            News::Sprung(task, trap) => {
+                *self.seat(task, worker).sprung.entry(trap).or_default() += 1
+            }
             News::Delivered(task) => self.seat(task, worker).deliveries += 1,
             News::Blocked => self.blocked_commits += 1,
             News::Entry(entry) => {

@@ -108,7 +108,12 @@ async fn carry(mut caller: TcpStream, state: Arc<watch::Sender<State>>) -> std::
     }
 }
 
-async fn pump(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, way: Cut, state: &watch::Sender<State>) {
+async fn pump(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    way: Cut,
+    state: &watch::Sender<State>,
+) {
     let is_cut = |state: &State| state.cut.is_some_and(|cut| cut == way || cut == Cut::Both);
     let mut buffer = vec![0; CHUNK_BYTES];
     loop {

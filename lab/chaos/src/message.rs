@@ -31,7 +31,10 @@ pub(crate) enum Order {
     Idle(bool),
     Arm(Trap),
     /// Disarms a trap. If a newer owner has opened, what it held is delivered now.
-    Release { trap: Trap, superseded: bool },
+    Release {
+        trap: Trap,
+        superseded: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

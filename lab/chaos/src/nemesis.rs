@@ -41,7 +41,8 @@ pub(crate) async fn rage(stage: &Stage) {
         begun: Cell::new(0),
     };
     let start = Instant::now();
-    let lane = |share| nemesis.lane(start + options.duration.mul_f64(share), start + options.duration);
+    let lane =
+        |share| nemesis.lane(start + options.duration.mul_f64(share), start + options.duration);
     join_all(LANES.map(lane)).await;
 }
 

@@ -107,7 +107,9 @@ pub async fn run(options: Options) -> Result<Report> {
         _ = join3(follower.follow(), readers, witness::watch_for_crashes(&stage)) => {}
     }
     // An outside read may name any offset that was decided before the readers stopped.
-    if let Err(error) = eventually(options.patience, || async { Ok(follower.catch_up().await?) }).await {
+    if let Err(error) =
+        eventually(options.patience, || async { Ok(follower.catch_up().await?) }).await
+    {
         stage.broken(Promise::Saved, format!("the log cannot be read: {error:#}")).await;
     }
     look_for_panics(&stage).await?;
@@ -137,7 +139,8 @@ async fn play(stage: &Stage) {
 
 async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Stage> {
     let (job, clock) = (Name::new(&options.job)?, Clock::start());
-    let (spec, shim) = (ClusterSpec::new(&options.binary, &options.dir), Shim::build(&options.dir)?);
+    let (spec, shim) =
+        (ClusterSpec::new(&options.binary, &options.dir), Shim::build(&options.dir)?);
     let (site, remote) = match options.remote.clone() {
         Some(remote) => (None, remote),
         None => {
@@ -153,12 +156,16 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
     let worker = |index: usize| {
         let (logs, nodes) = match &site {
             Some(site) => (vec![site.log_links[index].address.to_string()], site.routes(index)),
-            None => (remote.logs.clone(), remote.nodes.iter().map(|node| (node.clone(), node.clone())).collect()),
+            None => (
+                remote.logs.clone(),
+                remote.nodes.iter().map(|node| (node.clone(), node.clone())).collect(),
+            ),
         };
         let Options { seed, tasks, .. } = options;
         let task_operations_per_s = options.operations_per_s.div_ceil(tasks.into());
         let job = job.to_string();
-        let briefing = Briefing { process: 0, seed, clock, job, tasks, task_operations_per_s, logs, nodes };
+        let briefing =
+            Briefing { process: 0, seed, clock, job, tasks, task_operations_per_s, logs, nodes };
         (spec.process(&format!("worker-{index}"), ["chaos-worker"]), briefing)
     };
     let crew = Crew::start((0..WORKERS).map(worker).collect(), &shim, record.clone()).await?;

@@ -39,7 +39,8 @@ impl Shim {
 
     pub fn preload(&self, spec: &mut ProcessSpec) -> std::io::Result<Dials> {
         let path = spec.log.with_extension("dials");
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
         file.set_len((Dial::RefusedWrites as u64 + 1) * DIAL_BYTES)?;
         if let Some(library) = &self.0 {
             spec.env.push(("LD_PRELOAD".into(), library.display().to_string()));

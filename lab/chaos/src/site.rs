@@ -68,7 +68,10 @@ impl Site {
         for (index, variant) in NODE_VARIANTS.into_iter().enumerate() {
             let from_peers = Link::open().await?;
             let to_storage = Link::to(storage.process.address()).await?;
-            let args = format!("{NODE_ARGS} {variant} --lease {LEASE:?} --advertise {}", from_peers.address);
+            let args = format!(
+                "{NODE_ARGS} {variant} --lease {LEASE:?} --advertise {}",
+                from_peers.address
+            );
             spec.node_args = args.split(' ').map(String::from).collect();
             let node = spec.node(index, &format!("http://{}/{BUCKET}", to_storage.address));
             let cache_dir = spec.dir.join(&node.name);
@@ -92,7 +95,8 @@ impl Site {
 
     /// The address that each node advertises, and the one by which `worker` reaches it.
     pub fn routes(&self, worker: usize) -> BTreeMap<String, String> {
-        let route = |node: &Node| (node.advertised(), node.from_workers[worker].address.to_string());
+        let route =
+            |node: &Node| (node.advertised(), node.from_workers[worker].address.to_string());
         self.nodes.iter().map(route).collect()
     }
 }

@@ -116,7 +116,8 @@ impl Stage {
     /// Reports a process that has ended though nothing was done to it.
     pub async fn expect_alive(&self, process: &Process) {
         if let Some(status) = process.exit_status() {
-            let what = format!("{} ended with {status}:\n{}", process.spec().name, process.log_end());
+            let what =
+                format!("{} ended with {status}:\n{}", process.spec().name, process.log_end());
             self.broken(Promise::Recovers, what).await;
         }
     }

@@ -45,14 +45,16 @@ impl<'a> Follower<'a> {
 
     /// Records all that is decided by now.
     pub async fn catch_up(&self) -> Result<(), LogError> {
-        let each = self.cursors.iter().map(|(task, store, cursor)| self.copy(*task, *store, cursor));
+        let each =
+            self.cursors.iter().map(|(task, store, cursor)| self.copy(*task, *store, cursor));
         join_all(each).await.into_iter().collect()
     }
 
     async fn copy(&self, task: u32, store: usize, cursor: &Mutex<Offset>) -> Result<(), LogError> {
         let (partition, mut cursor) = (self.stage.partition(task, store), cursor.lock().await);
         loop {
-            let history = self.stage.log.history(&partition, *cursor, Offset(u64::MAX), FOLLOW_BYTES);
+            let history =
+                self.stage.log.history(&partition, *cursor, Offset(u64::MAX), FOLLOW_BYTES);
             let history = history.await?;
             if history.end <= *cursor {
                 return Ok(());
@@ -89,12 +91,20 @@ pub(crate) async fn read_outside(stage: &Stage, task: u32) {
             _ => get(stage, task, store, at_least, &mut rng).await,
         };
         if let Err(error @ Error::Corrupt(_)) = result {
-            stage.broken(Promise::Recovers, format!("an outside read of task {task}: {error}")).await;
+            stage
+                .broken(Promise::Recovers, format!("an outside read of task {task}: {error}"))
+                .await;
         }
     }
 }
 
-async fn get(stage: &Stage, task: u32, store: usize, at_least: u64, rng: &mut Rng) -> Result<(), Error> {
+async fn get(
+    stage: &Stage,
+    task: u32,
+    store: usize,
+    at_least: u64,
+    rng: &mut Rng,
+) -> Result<(), Error> {
     let keys: Vec<_> = (0..rng.usize(1..24)).map(|_| rows::random_key(rng)).collect();
     let bytes: Vec<_> = keys.iter().map(|&key| rows::key_bytes(key)).collect();
     let reader = stage.client.reader(stage.partition(task, store), Offset(at_least), READ_WAIT);
@@ -140,7 +150,8 @@ pub(crate) async fn watch_for_crashes(stage: &Stage) {
         }
     });
     let servers = stage.site.iter().flat_map(|site| {
-        let nodes = site.nodes.iter().enumerate().map(|(index, node)| (Thing::Node(index), &node.server));
+        let nodes =
+            site.nodes.iter().enumerate().map(|(index, node)| (Thing::Node(index), &node.server));
         nodes.chain([(Thing::Log, &site.log), (Thing::Storage, &site.storage)])
     });
     let servers = servers.map(|(thing, server)| async move {

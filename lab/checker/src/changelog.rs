@@ -128,7 +128,13 @@ impl Changelog {
     }
 
     /// Shows where a wrong answer first differs from the right one, and that key's history.
-    pub fn explain(&self, offset: u64, overlay: &Overlay, right: &[Row], got: &[Row]) -> Vec<String> {
+    pub fn explain(
+        &self,
+        offset: u64,
+        overlay: &Overlay,
+        right: &[Row],
+        got: &[Row],
+    ) -> Vec<String> {
         let index = right.iter().zip(got).take_while(|(right, got)| right == got).count();
         let (right_row, got_row) = (right.get(index), got.get(index));
         let mut lines = vec![format!(

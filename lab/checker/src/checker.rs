@@ -55,7 +55,9 @@ impl Checker {
         }
         if at >= self.forgot_at + FORGET_EVERY {
             self.forgot_at = at;
-            self.on_every_task(|task, verdict| task.forget_before(at.saturating_sub(MEMORY), verdict));
+            self.on_every_task(|task, verdict| {
+                task.forget_before(at.saturating_sub(MEMORY), verdict)
+            });
         }
     }
 

@@ -58,7 +58,9 @@ pub struct Digest {
 
 impl FromIterator<Write> for Digest {
     fn from_iter<I: IntoIterator<Item = Write>>(writes: I) -> Self {
-        let mix = |hash: u64, word: u64| (hash.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mix = |hash: u64, word: u64| {
+            (hash.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        };
         writes.into_iter().fold(Self { count: 0, hash: 0 }, |digest, write| {
             let value = write.value.map_or(u64::MAX - 1, |value| value.0);
             let words = [write.key.into(), value, write.timestamp_ms];

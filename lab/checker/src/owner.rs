@@ -45,7 +45,8 @@ impl Owner {
 
     /// Checks as many acts as the log allows.
     pub fn advance(&mut self, partitions: &mut [Partition], verdict: &mut Verdict) {
-        while let Some((at, act)) = self.waiting.pop_front_if(|(_, act)| is_ready(act, partitions)) {
+        while let Some((at, act)) = self.waiting.pop_front_if(|(_, act)| is_ready(act, partitions))
+        {
             match act {
                 Act::Opened { position, .. } => {
                     self.check_position(at, position, &partitions[0], verdict);
@@ -87,7 +88,8 @@ impl Owner {
     /// The whole log has been told, so an act that still waits for it names offsets that are lost.
     pub fn finish(&self, verdict: &mut Verdict) {
         if let Some((at, act)) = self.waiting.front() {
-            let summary = format!("{} the log never got as far as {}'s {act:?}", Seconds(*at), self.id);
+            let summary =
+                format!("{} the log never got as far as {}'s {act:?}", Seconds(*at), self.id);
             verdict.violate(Promise::Saved, summary, Vec::new());
         }
     }
@@ -105,7 +107,13 @@ impl Owner {
         self.overlays = partitions.iter().map(overlay).collect();
     }
 
-    fn check_position(&self, at: Micros, got: Option<u64>, first: &Partition, verdict: &mut Verdict) {
+    fn check_position(
+        &self,
+        at: Micros,
+        got: Option<u64>,
+        first: &Partition,
+        verdict: &mut Verdict,
+    ) {
         if self.base[0] < first.log.horizon() {
             return verdict.too_old_to_check += 1;
         }

@@ -35,7 +35,13 @@ impl Partition {
         Self { store, log: Changelog::new(retention_ms), ..Self::default() }
     }
 
-    pub fn extend(&mut self, at: Micros, records: &[(u64, Write)], end: u64, verdict: &mut Verdict) {
+    pub fn extend(
+        &mut self,
+        at: Micros,
+        records: &[(u64, Write)],
+        end: u64,
+        verdict: &mut Verdict,
+    ) {
         self.log.extend(records, end);
         self.log_end.raise(at, end);
         self.ledger.settle(&self.log, 0, verdict);
@@ -90,7 +96,8 @@ impl Partition {
         self.ledger.settle(&self.log, u64::MAX, verdict);
         for (offset, sightings) in std::mem::take(&mut self.waiting) {
             let (store, end, at) = (self.store, self.log.end(), Seconds(sightings[0].0));
-            let summary = format!("{at} store {store} named offset {offset}; its log ends at {end}");
+            let summary =
+                format!("{at} store {store} named offset {offset}; its log ends at {end}");
             verdict.violate(Promise::ExactPrefix, summary, Vec::new());
         }
     }
@@ -103,7 +110,8 @@ impl Partition {
         }
         let (_, filled_at) = self.filled_at.before(sent);
         if offset < filled_at {
-            let summary = format!("{} at {offset}, during a replay from empty to {filled_at}", read());
+            let summary =
+                format!("{} at {offset}, during a replay from empty to {filled_at}", read());
             verdict.violate(Promise::Fresh, summary, Vec::new());
         }
     }
@@ -138,7 +146,14 @@ impl Partition {
         state.applied
     }
 
-    fn check_fencing(&self, sent: Micros, epoch: u64, start: u64, reply: Reply, verdict: &mut Verdict) {
+    fn check_fencing(
+        &self,
+        sent: Micros,
+        epoch: u64,
+        start: u64,
+        reply: Reply,
+        verdict: &mut Verdict,
+    ) {
         if rank(epoch) >= self.epoch.before(sent) {
             if reply == Reply::WrongOffset {
                 verdict.reach("segment_at_a_wrong_offset");
@@ -188,7 +203,14 @@ impl Partition {
         }
     }
 
-    fn compare_read(&self, at: Micros, offset: u64, query: Query, got: &[Row], verdict: &mut Verdict) {
+    fn compare_read(
+        &self,
+        at: Micros,
+        offset: u64,
+        query: Query,
+        got: &[Row],
+        verdict: &mut Verdict,
+    ) {
         if offset < self.log.horizon() {
             return verdict.too_old_to_check += 1;
         }
@@ -203,7 +225,14 @@ impl Partition {
         }
     }
 
-    fn compare_segment(&self, at: Micros, start: u64, end: u64, got: Digest, verdict: &mut Verdict) {
+    fn compare_segment(
+        &self,
+        at: Micros,
+        start: u64,
+        end: u64,
+        got: Digest,
+        verdict: &mut Verdict,
+    ) {
         if start < self.log.horizon() {
             return verdict.too_old_to_check += 1;
         }
@@ -224,7 +253,8 @@ impl Partition {
         let known = state.applied >= self.log.horizon();
         if known && state.stream_time_ms.is_some_and(|got_ms| got_ms != right_ms) {
             let (at, store) = (Seconds(at), self.store);
-            let summary = format!("{at} store {store} reported {state:?}; stream time is {right_ms}");
+            let summary =
+                format!("{at} store {store} reported {state:?}; stream time is {right_ms}");
             verdict.violate(Promise::ExactPrefix, summary, Vec::new());
         }
     }

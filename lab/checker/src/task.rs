@@ -107,7 +107,13 @@ impl Task {
     }
 
     /// The store must rank owners as the log does, or a zombie that opens late would win.
-    fn check_succession(&mut self, at: Micros, log_epoch: u64, epochs: &[u64], verdict: &mut Verdict) {
+    fn check_succession(
+        &mut self,
+        at: Micros,
+        log_epoch: u64,
+        epochs: &[u64],
+        verdict: &mut Verdict,
+    ) {
         let rises = |older: &[u64], newer: &[u64]| older.iter().zip(newer).all(|(a, b)| a < b);
         let earlier = self.epochs.range(..log_epoch).next_back().map(|open| open.1);
         let later = self.epochs.range(log_epoch..).next().map(|open| open.1);

@@ -1,8 +1,8 @@
 //! A sound history passes, and each kind of violation is caught once it is doctored in.
 
 use tidemark_checker::{
-    Act, Checker, Entry, Event, Forgery, Observation, OwnerId, Promise, Query, Reply, Row, Sighting,
-    Value, Verdict, Write,
+    Act, Checker, Entry, Event, Forgery, Observation, OwnerId, Promise, Query, Reply, Row,
+    Sighting, Value, Verdict, Write,
 };
 
 const RETENTION_MS: u64 = 100;
@@ -236,7 +236,8 @@ fn old_state_is_forgotten_unless_an_owner_still_needs_it() {
         let minutes = std::iter::repeat_n(Event::Remark(String::new()), 100_000);
         let old = [act(NEW, Act::Closed(String::new()))].into_iter().chain(minutes);
         let sound = sound.filter(|event| last.is_empty() || *event != Event::ProcessEnded(1));
-        let reads = [outside(0, 3, &[(1, 11), (2, 12)]), outside(9, 9, &[(2, 12), (3, 14), (4, 15)])];
+        let reads =
+            [outside(0, 3, &[(1, 11), (2, 12)]), outside(9, 9, &[(2, 12), (3, 14), (4, 15)])];
         let verdict = check(sound.chain(old).chain(reads).chain(last.to_vec()));
         (verdict.too_old_to_check, verdict.violations)
     };

@@ -43,7 +43,9 @@ async fn send_each(Strike { stage, .. }: &Strike<'_>, task: u32, store: usize) -
             anyhow::bail!("the holder did not answer");
         };
         stage.sight(task, store, sent, Sighting::Forged(forgery, reply)).await;
-        if forgery == Forgery::OldEpoch && stage.describe(task, store).await?.applied == before.applied {
+        if forgery == Forgery::OldEpoch
+            && stage.describe(task, store).await?.applied == before.applied
+        {
             stage.reach("forged_stale_segment_at_the_right_offset");
         }
     }
@@ -70,7 +72,8 @@ fn request(forgery: Forgery, partition: wire::Partition, now: &wire::Description
         Forgery::Gap => (now.epoch, now.applied + (1 << 30)),
     };
     let mut records = RecordsBuilder::default();
-    let record = Record { key: &rows::key_bytes(0), value: Some(b"forged"), timestamp: Timestamp::ZERO };
+    let record =
+        Record { key: &rows::key_bytes(0), value: Some(b"forged"), timestamp: Timestamp::ZERO };
     records.push(record).expect("the row is small");
     let records = records.finish();
     request::Body::Append(wire::Append {

@@ -91,7 +91,8 @@ pub(super) async fn stop(mut strike: Strike<'_>, target: Target) -> Result<()> {
 
 pub(super) async fn wipe_all(strike: Strike<'_>) -> Result<()> {
     let stage = strike.stage;
-    let _claim = eventually(WAIT, || async { stage.claims.take((0..NODES).map(Thing::Node)) }).await?;
+    let _claim =
+        eventually(WAIT, || async { stage.claims.take((0..NODES).map(Thing::Node)) }).await?;
     strike.remark("now").await;
     wipe_every_node(stage, stage.site()?).await
 }
@@ -207,7 +208,8 @@ pub(super) async fn wake_in_merge(mut strike: Strike<'_>) -> Result<()> {
     let (stage, (node, _claims)) = (strike.stage, strike.node_with_links()?);
     let merging = || async {
         let status = stage.status(&node.direct()).await;
-        status.is_ok_and(|status| status.metrics.get(MERGES_METRIC).is_some_and(|&merges| merges > 0))
+        status
+            .is_ok_and(|status| status.metrics.get(MERGES_METRIC).is_some_and(|&merges| merges > 0))
     };
     let deadline = Instant::now() + WAIT;
     while Instant::now() < deadline {

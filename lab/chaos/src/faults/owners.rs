@@ -43,7 +43,11 @@ impl<'a> Armed<'a> {
     fn deliver(&self) -> impl Future<Output = Result<()>> {
         let count = || self.crew.seat(self.task, self.worker).deliveries;
         let before = count();
-        self.crew.order(self.worker, self.task, Order::Release { trap: self.trap, superseded: true });
+        self.crew.order(
+            self.worker,
+            self.task,
+            Order::Release { trap: self.trap, superseded: true },
+        );
         async move {
             ensure!(until(WAIT, || count() > before).await, "no node answered what was held");
             Ok(())
@@ -53,7 +57,11 @@ impl<'a> Armed<'a> {
 
 impl Drop for Armed<'_> {
     fn drop(&mut self) {
-        self.crew.order(self.worker, self.task, Order::Release { trap: self.trap, superseded: false });
+        self.crew.order(
+            self.worker,
+            self.task,
+            Order::Release { trap: self.trap, superseded: false },
+        );
     }
 }
 

@@ -94,8 +94,10 @@ pub(super) async fn jump_clocks(mut strike: Strike<'_>) -> Result<()> {
     let _claim = stage.claims.take([Thing::Clocks])?;
     let nodes: Vec<&Dials> = site.nodes.iter().map(|node| &node.server.dials).collect();
     let others = stage.crew.members.iter().map(|member| &member.dials);
-    let all: Vec<&Dials> = others.chain([&site.log.dials, &site.storage.dials]).chain(nodes.clone()).collect();
-    let skewed_reads = || nodes.iter().map(|dials| dials.get(Dial::SkewedReads)).sum::<Result<i64, _>>();
+    let all: Vec<&Dials> =
+        others.chain([&site.log.dials, &site.storage.dials]).chain(nodes.clone()).collect();
+    let skewed_reads =
+        || nodes.iter().map(|dials| dials.get(Dial::SkewedReads)).sum::<Result<i64, _>>();
     let before = skewed_reads()?;
     strike.remark("now").await;
     for dials in &all {

@@ -32,7 +32,8 @@ struct Load {
 /// Owns the task whenever it is assigned here.
 pub(super) async fn attend(worker: Arc<Worker>, client: Client, log: LogClient, task: u32) {
     let briefing = &worker.briefing;
-    let mut rng = Rng::with_seed(briefing.seed ^ u64::from(briefing.process) << 48 ^ u64::from(task) << 24);
+    let mut rng =
+        Rng::with_seed(briefing.seed ^ u64::from(briefing.process) << 48 ^ u64::from(task) << 24);
     loop {
         sleep(PAUSE).await;
         if worker.desk(task).duty != Duty::Own {
@@ -46,7 +47,9 @@ pub(super) async fn attend(worker: Arc<Worker>, client: Client, log: LogClient, 
                 let (worker, rng, prefetched) = (worker.clone(), rng.fork(), Vec::new());
                 let mut load = Load { worker, task, session, rng, ahead_ms: 0, prefetched };
                 let result = load.run().await;
-                load.session.close(result.clone().map_or_else(|why| why.to_string(), |()| "it left".into()));
+                load.session.close(
+                    result.clone().map_or_else(|why| why.to_string(), |()| "it left".into()),
+                );
                 result
             }
         };
@@ -172,7 +175,8 @@ impl Load {
         // Some records are later than the retention.
         let late_ms = if self.rng.u8(..5) == 0 { self.rng.u64(..20_000) } else { 0 };
         let now_ms = self.worker.briefing.clock.now() / 1000 + self.ahead_ms;
-        self.session.write(store, Write { key, value, timestamp_ms: now_ms.saturating_sub(late_ms) })
+        self.session
+            .write(store, Write { key, value, timestamp_ms: now_ms.saturating_sub(late_ms) })
     }
 
     /// Prefetches, overwrites the keys, and lets the answer in once those writes have left the tail.
@@ -188,7 +192,8 @@ impl Load {
         let queries: Vec<_> = keys.iter().map(query).collect();
         worker.desk(task).held_answers = Some(Vec::new());
         self.session.prefetch(&queries);
-        let answered = || worker.desk(task).held_answers.as_ref().is_some_and(|held| !held.is_empty());
+        let answered =
+            || worker.desk(task).held_answers.as_ref().is_some_and(|held| !held.is_empty());
         until(Duration::from_millis(500), answered).await;
         let overwritten = self.overwrite(store, &keys).await;
         let floor = self.session.task.offsets(Store(store)).floor.0;

@@ -66,6 +66,7 @@ pub async fn work() -> anyhow::Result<()> {
     });
     let network = Arc::new(NetworkTap::new(worker.clone()));
     let client = Client::on(Env::system(), network.clone(), config);
+    tracing::info!("TEMP {:?}", client.metrics());
     let peers = Arc::new(Peers::new(Env::system(), network));
     for task in 0..worker.briefing.tasks {
         tokio::spawn(load::attend(worker.clone(), client.clone(), log.clone(), task));

@@ -134,7 +134,8 @@ impl Stream {
                 reply::Body::Refusal(refusal) => refused(refusal),
                 _ => Reply::Accepted,
             };
-            worker.record(place.event(sent, Sighting::Segment { epoch, start, end, digest, reply }));
+            worker
+                .record(place.event(sent, Sighting::Segment { epoch, start, end, digest, reply }));
         }
         match (call, body) {
             (Call::Open { place, log_end }, reply::Body::Description(description)) => {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use tidemark_checker::{Act, Event, Key, OwnerId, Query, Row, Value, Write};
-use tidemark_client::{self as client, Client, Error, PendingCommit, Store, Task, TaskId, Timestamp};
+use tidemark_client::{
+    self as client, Client, Error, PendingCommit, Store, Task, TaskId, Timestamp,
+};
 
 use super::log_tap::LogTap;
 use crate::message::News;
