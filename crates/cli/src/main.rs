@@ -2,8 +2,8 @@
 
 mod bench;
 mod bench_worker;
-mod demo;
 mod chaos;
+mod demo;
 mod dev;
 mod endpoints;
 mod log;

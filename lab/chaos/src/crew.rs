@@ -35,7 +35,8 @@ pub(crate) struct Member {
 #[derive(Default)]
 pub(crate) struct Roster {
     pub tasks: Vec<Post>,
-    pub blocked_commits: u64,
+    /// The sum over all workers' lives.
+    pub counters: BTreeMap<String, u64>,
     processes: u16,
 }
 
@@ -187,7 +188,7 @@ impl Roster {
                 *self.seat(task, worker).sprung.entry(trap).or_default() += 1
             }
             News::Delivered(task) => self.seat(task, worker).deliveries += 1,
-            News::Blocked => self.blocked_commits += 1,
+            News::Counted(name, more) => *self.counters.entry(name).or_default() += more,
             News::Entry(entry) => {
                 match &entry.event {
                     &Event::Owner { task, act: Act::Opened { .. }, .. } => {

@@ -81,8 +81,8 @@ pub(crate) enum News {
     Sprung(u32, Trap),
     /// What a trap held has been delivered.
     Delivered(u32),
-    /// A commit of the task had to wait for room in a full tail.
-    Blocked,
+    /// One of the client's own counters has risen by this much.
+    Counted(String, u64),
 }
 
 pub(crate) fn frame(message: &impl Serialize) -> Vec<u8> {

@@ -82,6 +82,8 @@ pub struct Report {
     pub long_stop_seconds: u64,
     /// How often each kind of fault really happened.
     pub faults: BTreeMap<&'static str, u64>,
+    /// How often the workers' clients say that they took their rare paths.
+    pub client_counters: BTreeMap<String, u64>,
     /// The operations and the violations.
     #[serde(flatten)]
     pub verdict: Verdict,
@@ -114,7 +116,7 @@ pub async fn run(options: Options) -> Result<Report> {
     }
     look_for_panics(&stage).await?;
     let Tally { faults: happened, mut reached } = stage.tally.lock().clone();
-    reached.insert("commit_blocked_by_a_full_tail", stage.crew.roster().blocked_commits);
+    let client_counters = stage.crew.roster().counters.clone();
     drop(stage);
     let mut verdict = checking.await.context("the checker failed")?;
     verdict.reached.append(&mut reached);
@@ -123,6 +125,7 @@ pub async fn run(options: Options) -> Result<Report> {
         seconds: options.duration.as_secs(),
         long_stop_seconds: options.long_stop().as_secs(),
         faults: faults::names().map(|name| (name, 0)).chain(happened).collect(),
+        client_counters,
         verdict,
     })
 }

@@ -25,12 +25,21 @@ use crate::message::{self, Briefing, Duty, News, Order, Trap};
 
 pub(crate) use self::network_tap::reply_of;
 
+/// The client's counters that show how often its rare paths ran. Nothing is checked against them.
+const COUNTERS: [&str; 6] = [
+    "blocked_ms",
+    "discarded_answers",
+    "fenced_segments",
+    "replayed_records",
+    "resent_segments",
+    "standby_reads",
+];
 const FLUSH_EVERY: Duration = Duration::from_millis(20);
 
 /// What the parts of a worker share.
 struct Worker {
     briefing: Briefing,
-    tail_bytes: u64,
+
     desks: Vec<Mutex<Desk>>,
     unsent: Mutex<Vec<News>>,
     opens: Mutex<u16>,
@@ -58,7 +67,6 @@ pub async fn work() -> anyhow::Result<()> {
     let log = LogClient::new(&briefing.logs).with_patience(Duration::from_secs(5));
     let log = log.with_buffer_bytes(0);
     let worker = Arc::new(Worker {
-        tail_bytes: config.tail_bytes,
         desks: (0..briefing.tasks).map(|_| Mutex::default()).collect(),
         briefing,
         unsent: Mutex::default(),
@@ -66,12 +74,12 @@ pub async fn work() -> anyhow::Result<()> {
     });
     let network = Arc::new(NetworkTap::new(worker.clone()));
     let client = Client::on(Env::system(), network.clone(), config);
-    tracing::info!("TEMP {:?}", client.metrics());
+
     let peers = Arc::new(Peers::new(Env::system(), network));
     for task in 0..worker.briefing.tasks {
         tokio::spawn(load::attend(worker.clone(), client.clone(), log.clone(), task));
     }
-    tokio::spawn(worker.clone().flush_regularly());
+    tokio::spawn(worker.clone().flush_regularly(client));
     while let Some((task, order)) = message::next(&mut orders).await {
         let mut desk = worker.desk(task);
         match order {
@@ -129,9 +137,18 @@ impl Worker {
         }
     }
 
-    async fn flush_regularly(self: Arc<Self>) {
+    async fn flush_regularly(self: Arc<Self>, client: Client) {
+        let mut told = BTreeMap::new();
         loop {
             tokio::time::sleep(FLUSH_EVERY).await;
+            for (name, count) in client.metrics() {
+                if COUNTERS.contains(&name) {
+                    self.tell(News::Counted(
+                        name.into(),
+                        count - told.insert(name, count).unwrap_or(0),
+                    ));
+                }
+            }
             self.flush();
         }
     }

@@ -9,7 +9,7 @@ use tidemark_client::{
 };
 
 use super::log_tap::LogTap;
-use crate::message::News;
+
 use crate::rows::{self, STORES};
 
 pub(super) struct Session {
@@ -118,7 +118,7 @@ impl Session {
         let position = std::mem::take(&mut self.firsts)[0].expect("it wrote to store 0").0;
         self.record(Act::Submitted);
         self.tap.worker.flush();
-        self.note_a_full_tail();
+
         loop {
             let result = match wait {
                 true => self.task.commit(position).await.map(|()| None),
@@ -161,10 +161,6 @@ impl Session {
         // If the log never said so, the checker will find none of the writes below these ends.
         let ends = self.tap.heard.lock().commits.remove(&position);
         self.record(Act::Confirmed(ends.unwrap_or_else(|| vec![0; STORES.len()])));
-    }
-
-    fn note_a_full_tail(&self) {
-        let _ = (self.tap.worker.tail_bytes, News::Blocked);
     }
 
     fn record_read(&mut self, store: usize, query: Query, found: Vec<Row>) {

@@ -1,0 +1,49 @@
+//! A short chaos run. `tidemark chaos --seconds 600` with other seeds is the long one.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use tidemark_harness::{Cluster, ClusterSpec};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
+
+/// Runs chaos at a rate that two busy cores can bear, and expects no violation.
+fn chaos(dir: &Path, args: &[&str]) -> Value {
+    let json = dir.join("report.json");
+    let mut command = Command::new(BINARY);
+    command.args(["chaos", "--tasks", "6", "--rate", "6000"]).args(args);
+    let Output { status, stdout, stderr } = command.arg("--json").arg(&json).output().unwrap();
+    let [stdout, stderr] = [&stdout, &stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(status.success(), "{stderr}\n{stdout}");
+    let report: Value = serde_json::from_slice(&std::fs::read(json).unwrap()).unwrap();
+    assert_eq!(report["violations"], 0);
+    for kind in ["gets", "ranges", "writes", "commits", "aborts", "segments", "outside_reads"] {
+        assert!(report["checked"][kind].as_u64() > Some(0), "no {kind} were checked");
+    }
+    report
+}
+
+fn faults(report: &Value) -> u64 {
+    report["faults"].as_object().unwrap().values().filter_map(Value::as_u64).sum()
+}
+
+#[test]
+fn the_promises_hold_under_faults() {
+    let dir = tempfile::tempdir().unwrap();
+    let report = chaos(dir.path(), &["--seconds", "30", "--seed", "1"]);
+    assert!(faults(&report) > 0, "{report}");
+}
+
+#[tokio::test]
+async fn the_load_and_the_checker_run_against_a_cluster_started_by_hand() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut spec = ClusterSpec::new(BINARY, dir.path());
+    spec.node_args = ["--flush-age", "1s", "--delete-grace", "1s"].map(String::from).into();
+    let cluster = Cluster::start(spec).await.unwrap();
+    let [node, log, s3] =
+        [&cluster.nodes, &cluster.logs, &cluster.s3].map(|all| all[0].address().to_string());
+    let report =
+        chaos(dir.path(), &["--seconds", "5", "--nodes", &node, "--log", &log, "--s3", &s3]);
+    assert_eq!(report["faults"]["node_kill"], 0);
+}
