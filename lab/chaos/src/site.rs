@@ -22,7 +22,7 @@ const NODE_ARGS: &str = "--cache-dir {dir} --cache-size 64MiB --flush-size 128Ki
 const NODE_VARIANTS: [&str; NODES] = [
     "--memory 32MiB --standby everything",
     "--memory 64MiB --standby hot-set",
-    "--memory 128MiB --standby everything",
+    "--memory 128MiB --standby none",
 ];
 
 /// A process of the cluster.

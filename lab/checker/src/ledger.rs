@@ -45,6 +45,7 @@ impl Ledger {
                 self.settled = log.end();
                 return;
             };
+            self.settled = offset;
             let writes = first.value.and_then(|value| self.submitted.get(&value));
             let logged: Vec<_> = records.take(writes.map_or(0, Vec::len)).collect();
             match (writes, logged.last()) {

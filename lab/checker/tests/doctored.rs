@@ -136,6 +136,17 @@ fn a_sound_history_passes() {
 }
 
 #[test]
+fn a_log_that_is_told_before_the_owners_record_changes_nothing() {
+    let last = [act(NEW, Act::Submitted), act(NEW, Act::Confirmed(vec![11]))];
+    let events = sound().into_iter().map(|line| line.1).chain(last);
+    let events = events.chain([log(&[(9, put(5, 21, 150))], 11)]);
+    let (logs, rest): (Vec<_>, Vec<_>) =
+        events.partition(|event| matches!(event, Event::Log { .. }));
+    let verdict = check(logs.into_iter().chain(rest));
+    assert_eq!((verdict.operations, verdict.violations), (16, 0), "{verdict:#?}");
+}
+
+#[test]
 fn a_confirmed_commit_that_the_log_lacks_is_caught() {
     caught(Promise::Saved, "first log", &[log(&[(0, put(1, 11, 10))], 3)]);
     let lost = [act(NEW, Act::Submitted), act(NEW, Act::Confirmed(vec![11]))];

@@ -19,7 +19,8 @@ use crate::shim::Dial;
 use crate::site::{LEASE, NODES, Node, Site};
 use crate::stage::Stage;
 
-const MERGES_METRIC: &str = "running_merges";
+/// Above zero while a merge is due or under way.
+const MERGES_METRIC: &str = "merge_debt_bytes";
 /// How the deletion of a file begins, alone or in bulk.
 const DELETIONS: &[&str] = &["DELETE /tidemark/files/", "<Key>files/"];
 
@@ -214,7 +215,7 @@ pub(super) async fn wake_in_merge(mut strike: Strike<'_>) -> Result<()> {
     let deadline = Instant::now() + WAIT;
     while Instant::now() < deadline {
         if merging().await {
-            // A merge that still runs after the cut cannot end.
+            // A merge that has not ended by now cannot end.
             node.to_storage.cut(Cut::Requests);
             sleep(Duration::from_millis(20)).await;
             if merging().await {
