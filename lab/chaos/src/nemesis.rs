@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::faults::{FAULTS, Fault, Strike};
 use crate::stage::Stage;
 
 /// Each lane runs one fault after another. They join at these shares of the run.
 const LANES: [f64; 3] = [0.0, 0.15, 0.4];
-/// A fault that finds its target busy, or misses its moment, is tried this often.
-const ATTEMPTS: usize = 3;
+/// A fault that finds its target busy, or misses its moment, is tried again for this long.
+const PERSISTENCE: Duration = Duration::from_secs(8);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 struct Nemesis<'a> {
     stage: &'a Stage,
@@ -50,18 +51,14 @@ impl Nemesis<'_> {
     async fn lane(&self, start: Instant, end: Instant) {
         sleep_until(start).await;
         let longest_rest = (self.stage.options.duration / 30).min(Duration::from_secs(6));
-        loop {
+        while Instant::now() < end {
             let rest = longest_rest.mul_f64(self.rng.borrow_mut().f64());
             sleep_until(end.min(Instant::now() + rest)).await;
             let Some(fault) = self.draw() else { return sleep_until(end).await };
             let mut rng = self.rng.borrow_mut().fork();
-            for _ in 0..ATTEMPTS {
-                if Instant::now() >= end {
-                    return;
-                }
-                if self.strike(fault, rng.fork()).await {
-                    break;
-                }
+            let last_attempt = end.min(Instant::now() + PERSISTENCE);
+            while Instant::now() < last_attempt && !self.strike(fault, rng.fork()).await {
+                sleep(RETRY_AFTER).await;
             }
         }
     }
