@@ -8,20 +8,23 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use humantime::parse_duration;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidemark_disk::{DiskCache, OpenError};
 use tidemark_env::Env;
 use tidemark_node::{Config, Node};
 use tidemark_rpc::Grpc;
 use tidemark_storage::{Bucket, Cloud, ProbeError, Storage, Striped};
-use tidemark_tree::Warmth;
+use tidemark_tree::{FileCache, Warmth};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A node that starts during an outage waits this long for storage before it gives up.
 const STORAGE_PATIENCE: Duration = Duration::from_secs(120);
+const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -125,6 +128,30 @@ fn threads(name: &str, count: usize) -> std::io::Result<Runtime> {
     Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()
 }
 
+/// A disk that fails is only a cache lost, so the node runs without it.
+async fn open_disk_cache(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache>>> {
+    let Some(path) = &args.cache_dir else { return Ok(None) };
+    // The more files the cache may keep open, the fewer reads have to open one.
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let (folder, size_bytes) = (path.clone(), args.cache_size.as_u64());
+    let opening = tokio::task::spawn_blocking(move || DiskCache::open(&folder, size_bytes));
+    let opened = match tokio::time::timeout(DISK_PATIENCE, opening).await {
+        Ok(opened) => opened?,
+        Err(elapsed) => Err(OpenError::Io(elapsed.into())),
+    };
+    match opened {
+        Ok(cache) => Ok(Some(Arc::new(cache))),
+        Err(error @ OpenError::InUse) => {
+            bail!("cannot use --cache-dir {}: {error}", path.display())
+        }
+        Err(OpenError::Io(error)) => {
+            tracing::error!("running without a disk cache: {}: {error}", path.display());
+            Ok(None)
+        }
+    }
+}
+
 async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let env = Env::system();
     let mut buckets = Vec::<Arc<dyn Bucket>>::new();
@@ -136,10 +163,12 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let listening = listener.local_addr()?;
 
+    let disk = open_disk_cache(&args).await?;
     let start = async || {
         let bucket = Arc::new(Striped::join(&env, buckets.clone()).await?);
         let storage = Storage::new(env.clone(), bucket);
-        Node::start(env.clone(), storage, None, Arc::new(Grpc), args.config(listening)).await
+        Node::start(env.clone(), storage, disk.clone(), Arc::new(Grpc), args.config(listening))
+            .await
     };
     let give_up = env.now() + STORAGE_PATIENCE;
     let node = loop {

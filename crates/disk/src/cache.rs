@@ -1,0 +1,103 @@
+//! The cache as the tree sees it.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tidemark_tree::FileCache;
+
+use crate::folder::{Folder, OpenError};
+use crate::index::{Entry, Index};
+use crate::name::Key;
+use crate::reader::{Reader, Way};
+use crate::writer::Writer;
+
+/// A [`FileCache`] in a local folder. Whatever happens to the disk, callers only see misses. They
+/// must be on a Tokio runtime that has timers.
+pub struct DiskCache {
+    shelf: Arc<Shelf>,
+    reader: Reader,
+    writer: Writer,
+}
+
+/// What the reader and the writer share.
+pub(crate) struct Shelf {
+    pub folder: Folder,
+    pub index: RwLock<Index>,
+}
+
+impl Shelf {
+    /// Removes this copy of a file, and no later one. False if it was gone already.
+    pub fn forget(&self, entry: &Entry) -> bool {
+        let mut index = self.index.write();
+        let is_cached = !entry.removed.load(SeqCst);
+        if is_cached {
+            index.remove(entry.name.key);
+        }
+        is_cached
+    }
+}
+
+impl DiskCache {
+    /// Locks the folder at `path`, making it if need be, and takes in what an earlier run left
+    /// there. Other files in it are left alone. This blocks.
+    pub fn open(path: &Path, capacity_bytes: u64) -> Result<Self, OpenError> {
+        let folder = Folder::lock(path)?;
+        let way = if folder.in_memory { Way::Inline } else { Way::FOR_A_DISK };
+        Ok(Self::start(folder, path, capacity_bytes, way)?)
+    }
+
+    fn start(folder: Folder, path: &Path, capacity_bytes: u64, way: Way) -> io::Result<Self> {
+        let mut index = Index::default();
+        folder.scan(path)?.into_iter().for_each(|name| index.add(name));
+        tracing::info!(?path, ?way, found_bytes = index.used_bytes, "opened the disk cache");
+        let shelf = Arc::new(Shelf { folder, index: index.into() });
+        let reader = Reader::start(shelf.clone(), way)?;
+        let writer = Writer::start(shelf.clone(), capacity_bytes)?;
+        Ok(Self { shelf, reader, writer })
+    }
+}
+
+#[async_trait]
+impl FileCache for DiskCache {
+    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+        let key = Key::of(path);
+        let entry = self.shelf.index.read().get(key)?.clone();
+        if range.start > range.end || range.end > entry.name.size_bytes {
+            return None;
+        }
+        entry.reads.fetch_add(1, Relaxed);
+        self.reader.read(entry, range).await
+    }
+
+    async fn insert(&self, path: &str, bytes: Bytes) {
+        if !self.contains(path) {
+            self.writer.offer(Key::of(path), bytes).await;
+        }
+    }
+
+    fn contains(&self, path: &str) -> bool {
+        self.shelf.index.read().get(Key::of(path)).is_some()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.writer.free_bytes()
+    }
+
+    fn remove(&self, path: &str) {
+        self.shelf.index.write().remove(Key::of(path));
+    }
+}
+
+/// The thread is never joined, since a hung disk may hold it for ever. It ends when its queue closes.
+pub(crate) fn start_thread(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    std::thread::Builder::new().name(name.into()).spawn(work).map(drop)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,176 @@
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+
+const WAYS: [Way; 3] = [Way::Inline, Way::Pool, Way::FOR_A_DISK];
+const PAGE: u64 = 4096;
+
+fn open(folder: &TempDir, capacity_bytes: u64, way: Way) -> DiskCache {
+    let path = folder.path();
+    DiskCache::start(Folder::lock(path).unwrap(), path, capacity_bytes, way).unwrap()
+}
+
+fn contents(size_bytes: u64) -> Bytes {
+    let mut random = fastrand::Rng::with_seed(size_bytes);
+    (0..size_bytes).map(|_| random.u8(..)).collect()
+}
+
+fn files(folder: &TempDir) -> Vec<PathBuf> {
+    fs::read_dir(folder).unwrap().map(|item| item.unwrap().path()).collect()
+}
+
+/// A busy machine may make a write overdue, but it still happens.
+async fn insert(cache: &DiskCache, path: &str, size_bytes: u64) -> Bytes {
+    let bytes = contents(size_bytes);
+    cache.insert(path, bytes.clone()).await;
+    until(async || cache.contains(path)).await;
+    bytes
+}
+
+/// A busy machine may make a read overdue too. A wrong answer is never asked again.
+async fn read(cache: &DiskCache, path: &str, range: Range<u64>) -> Option<Bytes> {
+    let mut answer = None;
+    until(async || {
+        answer = cache.read(path, range.clone()).await;
+        answer.is_some() || !cache.contains(path)
+    })
+    .await;
+    answer
+}
+
+async fn until(mut holds: impl AsyncFnMut() -> bool) {
+    for _ in 0..3000 {
+        if holds().await {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    panic!("it never came to hold");
+}
+
+#[tokio::test]
+async fn any_range_reads_back_in_every_way() {
+    for way in WAYS {
+        let folder = tempdir().unwrap();
+        let cache = &open(&folder, 1 << 30, way);
+        for size in [0, 1, 511, PAGE, 70_001, (2 << 20) + 13] {
+            let path = &format!("{}/{size}", "long".repeat(200));
+            let bytes = &insert(cache, path, size).await;
+            assert_eq!(read(cache, path, 0..size).await.as_ref(), Some(bytes));
+            assert_eq!(cache.read(path, 0..size + 1).await, None);
+            // More at once than a ring holds.
+            let reads = (0..700).map(|seed| async move {
+                let mut random = fastrand::Rng::with_seed(seed);
+                let start = random.u64(..=size);
+                let end = random.u64(start..=size.min(start + 9000));
+                let expected = bytes.slice(start as usize..end as usize);
+                assert_eq!(read(cache, path, start..end).await, Some(expected));
+            });
+            join_all(reads).await;
+        }
+        assert_eq!(cache.read("another", 0..1).await, None);
+    }
+}
+
+#[tokio::test]
+async fn a_stream_of_unread_files_evicts_no_hot_one_and_stays_within_the_size() {
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 100 * PAGE, Way::Inline);
+    let hot: Vec<_> = (0..20).map(|number| format!("hot/{number}")).collect();
+    for path in &hot {
+        insert(&cache, path, PAGE).await;
+    }
+    for number in 0..400 {
+        for path in hot.iter().filter(|_| number % 4 == 0) {
+            assert!(cache.read(path, 0..1).await.is_some(), "{path} was evicted");
+        }
+        insert(&cache, &format!("cold/{number}"), PAGE).await;
+        assert!(files(&folder).len() <= 100);
+    }
+    assert_eq!((files(&folder).len(), cache.free_bytes()), (100, 0));
+    cache.insert("too large", contents(101 * PAGE)).await;
+    assert_eq!((files(&folder).len(), cache.contains("too large")), (100, false));
+}
+
+#[tokio::test]
+async fn a_restart_keeps_whole_files_and_deletes_only_its_own() {
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 1 << 20, Way::Inline);
+    insert(&cache, "torn", 9000).await;
+    File::options().write(true).open(&files(&folder)[0]).unwrap().set_len(PAGE).unwrap();
+    let whole = insert(&cache, "whole", 5000).await;
+    insert(&cache, "removed", 5000).await;
+    cache.remove("removed");
+    let foreign = ["0-0-1.tidemark", "notes.txt"].map(|name| folder.path().join(name));
+    foreign.iter().for_each(|path| fs::write(path, "x").unwrap());
+    until(async || files(&folder).len() == 4).await;
+    drop(cache);
+
+    let cache = DiskCache::open(folder.path(), 1 << 20).unwrap();
+    assert_eq!(read(&cache, "whole", 0..5000).await, Some(whole));
+    assert!(!cache.contains("torn") && !cache.contains("removed"));
+    assert_eq!(cache.free_bytes(), (1 << 20) - 2 * PAGE);
+    drop(cache);
+
+    let _smaller = DiskCache::open(folder.path(), PAGE).unwrap();
+    assert!(files(&folder).len() == 2 && foreign.iter().all(|path| path.exists()));
+}
+
+#[test]
+fn two_caches_never_share_a_folder() {
+    let folder = tempdir().unwrap();
+    let _first = open(&folder, PAGE, Way::Inline);
+    assert!(matches!(DiskCache::open(folder.path(), PAGE), Err(OpenError::InUse)));
+}
+
+#[tokio::test]
+async fn a_file_that_is_cut_short_or_gone_is_a_miss_and_can_be_cached_again() {
+    for way in WAYS {
+        let folder = tempdir().unwrap();
+        let cache = open(&folder, 1 << 20, way);
+        let cut = |path| File::options().write(true).open(path).unwrap().set_len(100).unwrap();
+        let harms: [&dyn Fn(PathBuf); 2] = [&cut, &|path| fs::remove_file(path).unwrap()];
+        for harm in harms {
+            insert(&cache, "file", 9000).await;
+            harm(files(&folder).remove(0));
+            assert_eq!(read(&cache, "file", 50..5000).await, None);
+        }
+        let bytes = insert(&cache, "file", 9000).await;
+        assert_eq!(read(&cache, "file", 0..9000).await, Some(bytes));
+    }
+}
+
+#[tokio::test]
+async fn a_folder_that_cannot_be_written_declines_files_and_shows_no_room() {
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 1 << 20, Way::FOR_A_DISK);
+    fs::remove_dir(&folder).unwrap();
+    fs::create_dir(&folder).unwrap();
+    cache.insert("file", contents(100)).await;
+    until(async || cache.free_bytes() == 0).await;
+    assert!(!cache.contains("file") && files(&folder).is_empty());
+}
+
+#[tokio::test]
+async fn a_hung_read_is_a_miss_and_later_reads_do_not_wait_for_it() {
+    for way in [Way::Pool, Way::FOR_A_DISK] {
+        let folder = tempdir().unwrap();
+        let cache = open(&folder, 1 << 20, way);
+        insert(&cache, "hangs", 100).await;
+        // Opening a pipe blocks until it has a writer.
+        let pipe = files(&folder).remove(0);
+        fs::remove_file(&pipe).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let sound = insert(&cache, "sound", 100).await;
+        assert_eq!(cache.read("hangs", 0..100).await, None);
+        assert_eq!(cache.read("sound", 0..100).now_or_never(), Some(None));
+        let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
+        assert_eq!(read(&cache, "sound", 0..100).await, Some(sound));
+    }
+}

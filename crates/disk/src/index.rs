@@ -1,0 +1,84 @@
+//! What is cached, and what goes next. No I/O.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use indexmap::IndexMap;
+
+use crate::buffer::PAGE_BYTES;
+use crate::name::{Key, Name};
+
+/// The coldest of this many files is evicted.
+const SAMPLE: usize = 32;
+/// A file is new, and spared, until this fraction of the cache has been written after it.
+const NEW_FRACTION: u64 = 8;
+
+pub(crate) struct Entry {
+    pub name: Name,
+    /// The index's `written_bytes` once the file was added.
+    added_at: u64,
+    pub reads: AtomicU64,
+    pub removed: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    entries: IndexMap<Key, Arc<Entry>, foldhash::fast::RandomState>,
+    pub used_bytes: u64,
+    /// All that was ever added. It is the clock by which files age.
+    written_bytes: u64,
+    /// Files that have left the index but not yet the disk. They go before any more is written.
+    pub doomed: Vec<Name>,
+}
+
+/// What a file takes on disk.
+pub(crate) fn footprint_bytes(size_bytes: u64) -> u64 {
+    size_bytes.max(1).next_multiple_of(PAGE_BYTES as u64)
+}
+
+impl Index {
+    pub fn get(&self, key: Key) -> Option<&Arc<Entry>> {
+        self.entries.get(&key)
+    }
+
+    pub fn add(&mut self, name: Name) {
+        self.remove(name.key);
+        self.used_bytes += footprint_bytes(name.size_bytes);
+        self.written_bytes += footprint_bytes(name.size_bytes);
+        let (reads, removed) = Default::default();
+        let entry = Entry { name, added_at: self.written_bytes, reads, removed };
+        self.entries.insert(name.key, Arc::new(entry));
+    }
+
+    pub fn remove(&mut self, key: Key) {
+        if let Some(entry) = self.entries.swap_remove(&key) {
+            entry.removed.store(true, SeqCst);
+            self.used_bytes -= footprint_bytes(entry.name.size_bytes);
+            self.doomed.push(entry.name);
+        }
+    }
+
+    /// Evicts one file if more than `limit_bytes` are used. False once they are not.
+    pub fn evict_above(&mut self, limit_bytes: u64) -> bool {
+        if self.used_bytes <= limit_bytes {
+            return false;
+        }
+        let count = self.entries.len();
+        let pick = |draw| if count <= SAMPLE { draw } else { fastrand::usize(..count) };
+        let sample = (0..count.min(SAMPLE)).map(|draw| &self.entries[pick(draw)]);
+        let coldest =
+            sample.min_by_key(|entry| self.worth(entry)).expect("something uses the bytes");
+        self.remove(coldest.name.key);
+        true
+    }
+
+    /// Whether it is new, and then its rate of reads for each byte that it takes.
+    fn worth(&self, entry: &Entry) -> (bool, u64) {
+        let age_bytes = self.written_bytes - entry.added_at;
+        let cost = footprint_bytes(entry.name.size_bytes) as f64 * (age_bytes + 1) as f64;
+        let rate = (entry.reads.load(Relaxed) + 1) as f64 / cost;
+        // The bits of positive floats order as the floats do.
+        (age_bytes < self.used_bytes / NEW_FRACTION, rate.to_bits())
+    }
+}

@@ -1,0 +1,153 @@
+//! Reads, by the cheapest way that never blocks the caller's thread on a disk.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tokio::sync::oneshot;
+
+use crate::buffer::{Buffer, PAGE_BYTES};
+use crate::cache::{Shelf, start_thread};
+use crate::index::Entry;
+use crate::watchdog::Watchdog;
+
+/// Past this, object storage would have answered.
+const DEADLINE: Duration = Duration::from_millis(250);
+const MAX_QUEUED: usize = 16_384;
+const POOL_THREADS: usize = 32;
+/// Most devices allow this. One that does not says so, and gets whole pages from then on.
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Way {
+    /// On the caller's thread. Only for a folder in memory.
+    Inline,
+    /// Through io_uring, or the pool if the kernel refuses.
+    #[cfg(target_os = "linux")]
+    Ring,
+    Pool,
+}
+
+pub(crate) struct Reader {
+    source: Arc<Source>,
+    /// `None` when reading inline.
+    queue: Option<SyncSender<Request>>,
+}
+
+pub(crate) struct Request {
+    pub entry: Arc<Entry>,
+    pub range: Range<u64>,
+    pub answer: oneshot::Sender<Option<Bytes>>,
+}
+
+/// The steps of a read before and after the system call, whichever way that is made.
+pub(crate) struct Source {
+    shelf: Arc<Shelf>,
+    alignment: AtomicUsize,
+    pub watchdog: Watchdog,
+}
+
+impl Way {
+    #[cfg(target_os = "linux")]
+    pub const FOR_A_DISK: Self = Self::Ring;
+    #[cfg(not(target_os = "linux"))]
+    pub const FOR_A_DISK: Self = Self::Pool;
+}
+
+impl Reader {
+    pub fn start(shelf: Arc<Shelf>, way: Way) -> io::Result<Self> {
+        let alignment = if shelf.folder.in_memory { 1 } else { SECTOR_BYTES }.into();
+        let watchdog = Watchdog::new(DEADLINE);
+        let source = Arc::new(Source { shelf: shelf.clone(), alignment, watchdog });
+        let (queue, requests) = sync_channel(MAX_QUEUED);
+        match way {
+            Way::Inline => return Ok(Self { source, queue: None }),
+            #[cfg(target_os = "linux")]
+            Way::Ring => match crate::ring::Ring::new(source.clone()) {
+                Ok(ring) => start_thread("disk-read", move || ring.run(&requests))?,
+                Err(error) => {
+                    tracing::warn!(%error, "no io_uring, so reads of the disk cache cost more CPU");
+                    return Self::start(shelf, Way::Pool);
+                }
+            },
+            Way::Pool => start_pool(&source, requests)?,
+        }
+        Ok(Self { source, queue: Some(queue) })
+    }
+
+    pub async fn read(&self, entry: Arc<Entry>, range: Range<u64>) -> Option<Bytes> {
+        let Some(queue) = &self.queue else { return self.source.read(&entry, range) };
+        if self.source.watchdog.is_hung() {
+            return None;
+        }
+        let (size_bytes, (answer, answered)) = (range.end - range.start, oneshot::channel());
+        queue.try_send(Request { entry, range, answer }).ok()?;
+        self.source.watchdog.wait(size_bytes, answered).await?
+    }
+}
+
+fn start_pool(source: &Arc<Source>, requests: Receiver<Request>) -> io::Result<()> {
+    let requests = Arc::new(Mutex::new(requests));
+    (0..POOL_THREADS).try_for_each(|_| {
+        let (source, requests) = (source.clone(), requests.clone());
+        start_thread("disk-read", move || {
+            let wanted = std::iter::from_fn(|| requests.lock().recv().ok());
+            for request in wanted.filter(|request| !request.answer.is_closed()) {
+                let bytes = source.read(&request.entry, request.range);
+                source.watchdog.note_progress();
+                let _ = request.answer.send(bytes);
+            }
+        })
+    })
+}
+
+impl Source {
+    fn read(&self, entry: &Entry, range: Range<u64>) -> Option<Bytes> {
+        let (file, mut buffer) = self.prepare(entry, range)?;
+        let offset = buffer.offset;
+        let filled = file.read_at(buffer.stretch(), offset);
+        self.finish(entry, buffer, filled)
+    }
+
+    pub fn prepare(&self, entry: &Entry, range: Range<u64>) -> Option<(Arc<File>, Buffer)> {
+        let file = self.shelf.folder.open(entry).map_err(|error| self.fail(entry, &error)).ok()?;
+        Some((file, Buffer::covering(range, self.alignment.load(Relaxed))))
+    }
+
+    pub fn finish(
+        &self,
+        entry: &Entry,
+        buffer: Buffer,
+        filled: io::Result<usize>,
+    ) -> Option<Bytes> {
+        let may_be_misaligned = buffer.alignment < PAGE_BYTES;
+        match filled.and_then(|filled| {
+            buffer.into_wanted(filled).ok_or(io::ErrorKind::UnexpectedEof.into())
+        }) {
+            Ok(bytes) => return Some(bytes),
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput && may_be_misaligned => {
+                self.alignment.store(PAGE_BYTES, Relaxed);
+            }
+            Err(error) => self.fail(entry, &error),
+        }
+        None
+    }
+
+    /// Forgets the file, unless the trouble is the process's.
+    fn fail(&self, entry: &Entry, error: &io::Error) {
+        let passing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::INTR];
+        let is_passing = Errno::from_io_error(error).is_some_and(|errno| passing.contains(&errno));
+        if !is_passing && self.shelf.forget(entry) {
+            tracing::warn!(file = %entry.name, %error, "dropping a file from the disk cache");
+        }
+    }
+}

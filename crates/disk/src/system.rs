@@ -1,0 +1,34 @@
+//! What only Linux offers. Elsewhere the cache goes through the page cache.
+
+pub(crate) use self::this::{bypass_page_cache, is_in_memory};
+
+#[cfg(target_os = "linux")]
+mod this {
+    use std::fs::File;
+
+    use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, fstatfs};
+
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+
+    pub fn is_in_memory(folder: &File) -> bool {
+        fstatfs(folder).is_ok_and(|system| system.f_type as u32 == TMPFS_MAGIC)
+    }
+
+    /// If the file system refuses, it is at least told not to read ahead.
+    pub fn bypass_page_cache(file: &File) {
+        if fcntl_setfl(file, OFlags::DIRECT).is_err() {
+            let _ = fadvise(file, 0, None, Advice::Random);
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod this {
+    use std::fs::File;
+
+    pub fn is_in_memory(_: &File) -> bool {
+        false
+    }
+
+    pub fn bypass_page_cache(_: &File) {}
+}
