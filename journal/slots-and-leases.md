@@ -66,6 +66,10 @@ moves, and the placement carries a slot's load to its next holder.
 Of the GETs, 2,000 a second are conditional ones for the placement. That one object is the limit: S3
 allows 5,500 reads a second to a prefix.
 
+Five rules were broken on purpose, one at a time, to see the tests fail: the read after a lapse,
+counting from the send, the release, the holder's share of the lease, and watching one's own renewals.
+Counting from the send went unnoticed at first, and now has a test of its own.
+
 ## Wrong guesses
 
 - Smoothing and a 15% tolerance were meant to be enough against flapping. But when a job starts, load

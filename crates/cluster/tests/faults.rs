@@ -92,6 +92,20 @@ async fn a_few_requests_that_hang_lapse_no_lease() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_renewal_whose_answer_is_slow_gives_no_longer_a_lease() {
+    let mut world = World::running(1, 3, 12).await;
+    let path = format!("cluster/leases/{}", world.members()[0]);
+    let before = world.store.lock().objects[&path].clone();
+    world.nodes[0].link.faults.lock().answer_delay = Duration::from_secs(2);
+    while world.store.lock().objects[&path] == before {
+        world.tick().await;
+    }
+    world.nodes[0].link.faults.lock().cut = true;
+    world.run(10).await;
+    assert_eq!(world.held(), [0, 6, 6]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_planner_that_wakes_from_a_pause_revokes_nobody_and_joins_anew() {
     let mut world = World::running(1, 3, 12).await;
     let members = world.members();

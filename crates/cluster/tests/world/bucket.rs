@@ -17,6 +17,7 @@ pub struct Faults {
     /// No request is answered.
     pub cut: bool,
     pub writes_fail: bool,
+    pub answer_delay: Duration,
     /// This many requests in a hundred hang, lose their answer, or are applied again much later.
     pub flaky_percent: u64,
 }
@@ -61,6 +62,9 @@ impl Link {
             });
         }
         one_way().await;
+        if !faults.answer_delay.is_zero() {
+            self.env.sleep(faults.answer_delay).await;
+        }
         if flaw == Some(2) { Err(Error::Unavailable("the answer was lost".into())) } else { answer }
     }
 }
