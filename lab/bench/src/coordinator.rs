@@ -168,6 +168,9 @@ impl<'a> Run<'a> {
     }
 
     async fn load(&mut self) -> Result<()> {
+        if let Some(processes) = &self.site.local {
+            processes.slow_storage(&self.scenario.storage).await?;
+        }
         let mut reading = self.probe.read(self.site).await;
         let origin = Instant::now();
         self.crew.tell_all(Order::Start).await?;

@@ -126,7 +126,7 @@ impl Scenario {
             })?,
         };
         let scenario: Self = toml::from_str(&text).with_context(|| format!("in {name}"))?;
-        scenario.check().with_context(|| format!("in {name}"))?;
+        scenario.check_sizes().with_context(|| format!("in {name}"))?;
         Ok(scenario)
     }
 
@@ -161,7 +161,13 @@ impl Scenario {
         cards * 350 + payments_per_s * retention.as_secs() * 250
     }
 
+    /// Runs once the scale and the lengths have been set.
     pub(crate) fn check(&self) -> Result<()> {
+        self.check_sizes()?;
+        self.check_events()
+    }
+
+    fn check_sizes(&self) -> Result<()> {
         self.workload.check().map_err(|rule| anyhow!(rule))?;
         let Self { workers, nodes, .. } = self;
         ensure!(self.load > 0.0 && self.load <= 1e6, "the load must be above 0 and at most 1e6");
@@ -175,6 +181,10 @@ impl Scenario {
             "the tick must be from 1ms up to commit_every"
         );
         ensure!((0.0..=1.0).contains(&workers.abort_share), "abort_share must be 0 to 1");
+        Ok(())
+    }
+
+    fn check_events(&self) -> Result<()> {
         ensure!(self.events.is_sorted_by_key(|event| event.at), "events must be in order of time");
         for Event { at, action, .. } in &self.events {
             ensure!(*at < self.duration, "the event at {at:?} comes after the end");

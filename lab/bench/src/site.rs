@@ -8,11 +8,11 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use tempfile::TempDir;
 use tidemark_harness::{Cluster, ClusterSpec, Process};
-use tidemark_s3::Control;
+use tidemark_s3::{Control, Faults};
 use tokio::net::TcpListener;
 
 use crate::Scenario;
-use crate::scenario::Action;
+use crate::scenario::{Action, Storage};
 
 const TMPFS: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -128,15 +128,10 @@ impl Processes {
         let folders = Folders::make(local, scenario)?;
         let rate = scenario.workload.payments_per_s as f64 * scenario.load.max(1.0);
         let stand_ins = (rate / PAYMENTS_PER_S_PER_STAND_IN).ceil().min(32.0) as usize;
-        let storage = &scenario.storage;
         let spec = ClusterSpec {
             s3_count: stand_ins,
             log_count: stand_ins,
             node_count: 0,
-            s3_args: vec![
-                format!("--latency={}", storage.latency),
-                format!("--bandwidth={}", storage.bandwidth.0),
-            ],
             ..ClusterSpec::new(&local.binary, folders.stand_ins.path())
         };
         let mut cluster = Cluster::start(spec).await?;
@@ -152,6 +147,15 @@ impl Processes {
         });
         let workers = try_join_all(workers).await?;
         Ok(Self { cluster, workers, killed: Vec::new(), folders })
+    }
+
+    /// Storage starts out as fast as it can be, for the sake of the preload.
+    pub async fn slow_storage(&self, storage: &Storage) -> Result<()> {
+        let (latency, bytes_per_s) = (storage.latency, Some(storage.bandwidth.0));
+        self.cluster
+            .control()
+            .set_faults(&Faults { latency, bytes_per_s, ..Faults::default() })
+            .await
     }
 
     pub async fn kill_node(&mut self, address: &str) -> Result<()> {
