@@ -113,12 +113,14 @@ impl File {
         self.metadata.load()
     }
 
-    pub async fn load_metadata(self: &Arc<Self>, urgency: Urgency) -> Result<Arc<Resident>, Error> {
+    pub async fn load_metadata(
+        self: &Arc<Self>,
+        mut urgency: Urgency,
+    ) -> Result<Arc<Resident>, Error> {
         if let Some(metadata) = self.metadata.load_full() {
             return Ok(metadata);
         }
         let (forest, file) = (&self.home.forest, self.clone());
-        let mut urgency = urgency;
         if urgency == Urgency::Background && !self.is_on_disk() {
             forest.gets.background_turn().await;
             urgency = Urgency::Admitted;

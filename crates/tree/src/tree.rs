@@ -8,6 +8,7 @@ use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::Spawned;
+use tidemark_storage::Object;
 
 use crate::file::File;
 use crate::format::Bulletin;
@@ -130,7 +131,7 @@ impl Local {
     }
 
     /// As [`Home::fetch_manifest`], but a manifest that this copy has seen has to be there.
-    pub async fn fetch_manifest(&self) -> Result<Option<tidemark_storage::Object>, Error> {
+    pub async fn fetch_manifest(&self) -> Result<Option<Object>, Error> {
         let existed = self.version().is_some();
         match self.home.fetch_manifest().await? {
             None if existed => Err(Error::damaged(&self.home.manifest_path, "it is missing")),

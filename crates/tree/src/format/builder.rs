@@ -68,6 +68,11 @@ impl FileBuilder {
     }
 
     pub fn push(&mut self, entry: Entry<'_>, hot: bool) {
+        // A read of a small row must not have to fetch a huge one.
+        let is_huge = entry.value.is_some_and(|value| value.len() > MAX_TARGET_BYTES);
+        if is_huge && self.block.size_bytes() > 0 {
+            self.close_block();
+        }
         let info = &mut self.info;
         if info.rows == 0 {
             self.first_key = entry.key.into();

@@ -37,11 +37,22 @@ struct Separator<'a> {
 
 impl<'a> Separator<'a> {
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
-        let number = |bytes: &mut &[u8]| u32::try_from(decode_varint(bytes).ok()?).ok();
         let (shared_bytes, rest_bytes) = (number(bytes)? as usize, number(bytes)? as usize);
         let rest = bytes.split_off(..rest_bytes)?;
         Some(Self { shared_bytes, rest, block_bytes: number(bytes)? })
     }
+}
+
+/// Takes a varint. Nearly all are of one or two bytes, and a search reads dozens.
+#[inline]
+fn number(bytes: &mut &[u8]) -> Option<u32> {
+    let (number, rest) = match **bytes {
+        [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+        [low, high @ ..0x80, ref rest @ ..] => (u32::from(low & 0x7f) | u32::from(high) << 7, rest),
+        _ => return decode_varint(bytes).ok()?.try_into().ok(),
+    };
+    *bytes = rest;
+    Some(number)
 }
 
 struct Group {

@@ -14,7 +14,7 @@ use crate::error::Problem;
 /// No manifest has more runs, whatever the debt.
 pub const MAX_RUNS: usize = 12;
 const MANIFEST_FORMAT: u32 = 1;
-const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
+pub const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
 const BULLETIN_SEED: u32 = u32::from_le_bytes(*b"news");
 const MALFORMED: Problem = "it is malformed";
 

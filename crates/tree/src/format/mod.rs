@@ -12,6 +12,8 @@ pub(crate) mod key;
 mod manifest;
 mod metadata;
 mod seal;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use self::block::{Block, Entry, Packed};
 pub(crate) use self::builder::{Built, FileBuilder};

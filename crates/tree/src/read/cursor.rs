@@ -184,8 +184,8 @@ impl<'a> Cursor<'a> {
         Stand::AtRow
     }
 
-    /// For a stalled one: whether loading is quick, and bounds may spare older runs the trouble.
-    pub fn is_worth_waiting_for(&self, query: &Query<'_>) -> bool {
+    /// For a stalled one: whether its load is quick, and may spare older runs theirs.
+    pub fn is_cheap_to_load(&self, query: &Query<'_>) -> bool {
         let Source::Files(files) = &self.source else { return false };
         files
             .file(query)

@@ -122,7 +122,7 @@ impl<'a> Scan<'a> {
     async fn load(&mut self, mut position: usize) -> Result<(), Error> {
         let (query, first) = (self.query, self.waiting[position]);
         self.loads += 1;
-        let frugal = self.cursors[first].is_worth_waiting_for(query);
+        let frugal = self.cursors[first].is_cheap_to_load(query);
         let most = if frugal { self.loads.div_ceil(2) } else { usize::MAX };
         let mut stalled = Indexes::from_slice(&[first]);
         position += 1;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_protocol::Generation;
+use tidemark_protocol::{Generation, Offset};
 use tidemark_storage::{Object, Swap, Tag};
 use tokio::sync::watch;
 
@@ -29,8 +29,8 @@ pub struct Holder {
     current: ArcSwap<Version>,
     seat: tokio::sync::Mutex<Seat>,
     pub upkeep: Mutex<Upkeep>,
-    /// The bytes of the last manifest, while `news` is made of them.
-    announced: Mutex<(tidemark_protocol::Offset, Bytes)>,
+    /// The offset and the bytes of the last manifest. Locked before `upkeep`.
+    announced: Mutex<(Offset, Bytes)>,
     pub news: watch::Sender<News>,
     pub superseded: watch::Sender<bool>,
 }

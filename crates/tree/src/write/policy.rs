@@ -14,6 +14,8 @@ use crate::format::MAX_RUNS;
 
 /// A tree at rest has no more runs.
 const TARGET_RUNS: usize = 8;
+/// A larger tree has one more, or it would rewrite its rows more than 8 times.
+const LARGE_TREE_BYTES: u64 = 8 << 30;
 /// Everything is merged once younger runs could replace this share of the oldest.
 const REPLACED_SHARE: f64 = 0.8;
 /// A run is rewritten once expired rows in it make up this share of the tree.
@@ -21,7 +23,7 @@ const EXPIRED_SHARE: f64 = 0.45;
 /// In a smaller tree, space is cheaper than the requests to reclaim it.
 const SMALL_TREE_BYTES: u64 = 1 << 20;
 /// A run is left to expire once its oldest row has lived this share of its time.
-const RETIRING_SHARE: f64 = 0.55;
+const RETIRING_SHARE: f64 = 0.45;
 const MAX_RETIRED_RUNS: usize = 4;
 /// A larger merge leaves out its small young runs, to keep places free while it lasts.
 const LONG_MERGE_BYTES: f64 = 256e6;
@@ -61,7 +63,7 @@ pub fn choose(
     let total = |of: fn(&Shape) -> u64| runs.iter().map(of).fold(0, u64::saturating_add);
     let dies_of_age = settings.retention_ms != 0
         && total(|run| run.replaced_rows.saturating_add(run.tombstones))
-            <= total(|run| run.rows) / 8;
+            <= total(|run| run.rows) / 16;
 
     if busy == 0 && total(|run| run.bytes) >= SMALL_TREE_BYTES {
         let younger: f64 = weights[1..].iter().sum();
@@ -77,7 +79,8 @@ pub fn choose(
         dies_of_age && age_ms as f64 >= RETIRING_SHARE * settings.retention_ms as f64
     };
     let first = runs.iter().take(MAX_RETIRED_RUNS).take_while(is_retired).count().max(busy);
-    let places = if busy == 0 { TARGET_RUNS } else { (TARGET_RUNS + 1).max(busy + 1) };
+    let target = TARGET_RUNS + usize::from(total(|run| run.bytes) > LARGE_TREE_BYTES);
+    let places = if busy == 0 { target } else { target.max(busy) + 1 };
     (runs.len() > places).then(|| shorten(first + ripest(&runs[first..], places - first), &weights))
 }
 
@@ -129,3 +132,6 @@ pub fn delay(runs: usize, absorbed: u32, size_bytes: u64) -> Duration {
     let seconds = size_bytes as f64 / FIRST_LIMIT_BYTES_PER_S * halvings.exp2();
     Duration::from_secs_f64(seconds.min(LONGEST_DELAY.as_secs_f64()))
 }
+
+#[cfg(test)]
+mod tests;

@@ -162,14 +162,12 @@ impl Holder {
 
     async fn merge(self: Arc<Self>, number: u64, inputs: Vec<Arc<Run>>, rules: Rules) {
         if let Err(error) = self.try_merge(number, &inputs, rules).await
-            && let error @ Error::Damaged { .. } = self.explain(error).await
+            && let Error::Damaged { object, problem } = self.explain(error).await
         {
-            tracing::error!(partition = %self.home.partition, %error, "a merge failed");
+            tracing::error!(object, problem, "a merge met a damaged file");
             self.home.count(Counter::FailedMerges, 1);
-            if let Error::Damaged { object, .. } = error {
-                let until = self.home.forest.env.now() + QUARANTINE;
-                self.upkeep.lock().quarantined.push((object, until));
-            }
+            let until = self.home.forest.env.now() + QUARANTINE;
+            self.upkeep.lock().quarantined.push((object, until));
         }
         // This drops the task's own handle, so nothing after it may wait.
         self.upkeep.lock().merges.retain(|merge| merge.number != number);

@@ -1,4 +1,10 @@
 //! Trees on a bucket in memory, under a paused clock.
 
+mod caches;
+mod damage;
+mod fixture;
+mod holders;
+mod merges;
 mod model;
+mod sizes;
 mod world;

@@ -10,11 +10,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_protocol::{
-    Incarnation, PartitionId, Record, Records, RecordsBuilder, Settings, Timestamp,
+    Direction, Incarnation, KeyRange, PartitionId, Record, Records, RecordsBuilder, Settings,
+    Timestamp,
 };
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
-use tidemark_tree::{Config, FileCache, Forest, Head, Tree};
+use tidemark_tree::{Config, FileCache, Forest, Head, Row, Snapshot, Tree, Writer};
 
+pub const MANIFEST: &str = "manifests/job/store/1";
 pub const LATENCY: Duration = Duration::from_millis(20);
 
 pub struct World {
@@ -46,6 +48,14 @@ impl World {
         self.files().await.iter().map(|file| file.size_bytes).sum()
     }
 
+    pub async fn read(&self, path: &str) -> Bytes {
+        self.cloud.get(path, None).await.unwrap().bytes
+    }
+
+    pub async fn write(&self, path: &str, bytes: impl Into<Bytes>) {
+        self.cloud.put(path, bytes.into(), Condition::None).await.unwrap();
+    }
+
     /// Lets merges, sweeps and deletions end.
     pub async fn settle(&self) {
         self.env.sleep(Duration::from_secs(200)).await;
@@ -59,6 +69,22 @@ pub struct Node {
 }
 
 impl Node {
+    pub async fn claim(&self) -> Writer {
+        self.tree.claim(&|| true).await.unwrap()
+    }
+
+    pub async fn refresh(&self) -> Snapshot {
+        self.tree.refresh().await.unwrap().unwrap()
+    }
+
+    pub fn requests(&self) -> u64 {
+        self.link.state.lock().requests
+    }
+
+    pub fn set_down(&self, is_down: bool) {
+        self.link.state.lock().is_down = is_down;
+    }
+
     pub fn metric(&self, name: &str) -> u64 {
         self.forest.metrics().iter().find(|metric| metric.0 == name).unwrap().1
     }
@@ -177,4 +203,32 @@ pub fn records(updates: impl IntoIterator<Item = Update>) -> Records {
         builder.push(record).unwrap();
     }
     builder.finish()
+}
+
+pub fn key(number: u64) -> Bytes {
+    number.to_be_bytes().to_vec().into()
+}
+
+/// 100 bytes that do not compress.
+pub fn value(number: u64) -> Vec<u8> {
+    let mut value = vec![0; 100];
+    fastrand::Rng::with_seed(number).fill(&mut value);
+    value
+}
+
+pub fn numbered(numbers: impl IntoIterator<Item = u64>) -> Records {
+    records(numbers.into_iter().map(|number| (key(number).into(), Some(value(number)), 0)))
+}
+
+/// Publishes the rows of `numbers`, in a store with no settings.
+pub async fn put(
+    writer: &Writer,
+    numbers: impl IntoIterator<Item = u64>,
+) -> Result<(), tidemark_tree::Error> {
+    let batch = writer.batch(numbered(numbers), Timestamp::ZERO);
+    writer.publish(vec![batch], head(Settings::default())).await
+}
+
+pub async fn all_rows(snapshot: &Snapshot) -> Result<Vec<Row>, tidemark_tree::Error> {
+    Ok(snapshot.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?.rows)
 }

@@ -1,0 +1,196 @@
+//! The policy, run on sizes alone. `--nocapture` shows the figures.
+
+use super::*;
+
+const ROW_BYTES: f64 = 200.0;
+const FLUSH_BYTES: f64 = 16e6;
+
+/// Flush number `n` is written at stream time `n`.
+#[derive(Clone, Copy, Debug, Default)]
+struct Load {
+    flushes: u64,
+    /// Rows overwrite each other at random among this many flushes' worth of keys. 0: never.
+    key_space: f64,
+    retention: u64,
+    /// Flushes differ in size by up to this factor, around the same mean.
+    unevenness: f64,
+    /// Merges write this many flushes' worth between two flushes. 0: they take no time.
+    speed: f64,
+}
+
+#[derive(Debug, Default)]
+struct Outcome {
+    amplification: f64,
+    most_runs: usize,
+    most_space: f64,
+}
+
+/// A run is the flushes of some span, and a merge the runs that it takes and the bytes left to write.
+#[derive(Default)]
+struct Simulation {
+    load: Load,
+    /// The bytes of all flushes before each one.
+    written: Vec<f64>,
+    runs: Vec<(Range<u64>, u64)>,
+    merges: Vec<(Range<u64>, f64)>,
+    merged_bytes: f64,
+}
+
+impl Simulation {
+    fn now(&self) -> u64 {
+        self.written.len() as u64 - 2
+    }
+
+    fn live(&self, span: Range<u64>) -> Range<u64> {
+        let Load { retention, .. } = self.load;
+        let first = if retention == 0 { 0 } else { (self.now() + 1).saturating_sub(retention) };
+        span.start.max(first).min(span.end)..span.end
+    }
+
+    fn bytes(&self, span: &Range<u64>) -> f64 {
+        let written = self.written[span.end as usize] - self.written[span.start as usize];
+        let keys = self.load.key_space * FLUSH_BYTES;
+        if keys == 0.0 { written } else { keys * (1.0 - (-written / keys).exp()) }
+    }
+
+    fn shapes(&self) -> Vec<Shape> {
+        let shape = |(span, replaced_rows): &(Range<u64>, u64)| Shape {
+            bytes: self.bytes(span) as u64,
+            rows: (self.bytes(span) / ROW_BYTES) as u64,
+            tombstones: 0,
+            replaced_rows: *replaced_rows,
+            oldest: Timestamp(span.start),
+            newest: Timestamp(span.end - 1),
+        };
+        self.runs.iter().map(shape).collect()
+    }
+
+    fn busy(&self) -> usize {
+        let end = self.merges.iter().map(|(span, _)| span.end).max().unwrap_or(0);
+        self.runs.partition_point(|(span, _)| span.end <= end)
+    }
+
+    fn replace(&mut self, span: Range<u64>) {
+        let inputs = self.runs.extract_if(.., |(run, _)| span.contains(&run.start));
+        let inputs: Vec<_> = inputs.map(|(run, _)| run).collect();
+        let input_bytes: f64 = inputs.into_iter().map(|run| self.bytes(&self.live(run))).sum();
+        let span = self.live(span);
+        self.merged_bytes += self.bytes(&span);
+        let replaced_rows = ((input_bytes - self.bytes(&span)) / ROW_BYTES) as u64;
+        self.runs.extend((!span.is_empty()).then_some((span, replaced_rows)));
+        self.runs.sort_by_key(|(span, _)| span.start);
+    }
+
+    fn flush(&mut self, bytes: f64) {
+        self.written.push(self.written[self.written.len() - 1] + bytes);
+        let now = self.now();
+        while self.busy() == 0
+            && self.runs.first().is_some_and(|run| self.live(run.0.clone()).is_empty())
+        {
+            self.runs.remove(0);
+        }
+        self.runs.push((now..now + 1, 0));
+        if self.runs.len() > MAX_RUNS {
+            assert!(self.busy() < MAX_RUNS);
+            self.replace(self.runs[MAX_RUNS - 1].0.start..now + 1);
+        }
+    }
+
+    /// Spends `budget` bytes on merges, the smallest first.
+    fn merge(&mut self, mut budget: f64) {
+        let settings = Settings { retention_ms: self.load.retention, prefix_bytes: 0 };
+        loop {
+            while let Some(runs) =
+                choose(&self.shapes(), self.busy(), settings, Timestamp(self.now()))
+            {
+                let span = self.runs[runs.start].0.start..self.runs[runs.end - 1].0.end;
+                self.merges.push((span.clone(), self.bytes(&self.live(span))));
+            }
+            self.merges.sort_by(|a, b| b.1.total_cmp(&a.1));
+            let Some((span, left)) = self.merges.pop() else { return };
+            if left > budget {
+                return self.merges.push((span, left - budget));
+            }
+            budget -= left;
+            self.replace(span);
+        }
+    }
+}
+
+fn simulate(load: Load) -> Outcome {
+    let mut tree = Simulation { load, written: vec![0.0], ..Simulation::default() };
+    let (mut rng, mut outcome) = (fastrand::Rng::with_seed(1), Outcome::default());
+    let sizes: Vec<_> =
+        (0..load.flushes).map(|_| load.unevenness.max(1.0).powf(rng.f64())).collect();
+    let mean = sizes.iter().sum::<f64>() / sizes.len() as f64;
+    for (flush, size) in (0..).zip(sizes) {
+        tree.flush(FLUSH_BYTES * size / mean);
+        tree.merge(if load.speed == 0.0 { f64::MAX } else { load.speed * FLUSH_BYTES });
+        let stored: f64 = tree.runs.iter().map(|(span, _)| tree.bytes(span)).sum();
+        outcome.most_runs = outcome.most_runs.max(tree.runs.len());
+        if flush > load.flushes / 2 {
+            outcome.most_space =
+                outcome.most_space.max(stored / tree.bytes(&tree.live(0..flush + 1)));
+        }
+    }
+    outcome.amplification = 1.0 + tree.merged_bytes / tree.written[tree.written.len() - 1];
+    println!("{load:?}: {outcome:.2?}");
+    outcome
+}
+
+/// Trees of up to 33 GB that grow, are overwritten, expire, or both.
+fn loads() -> impl Iterator<Item = Load> {
+    [40, 300, 2000].into_iter().flat_map(|size| {
+        let steady = Load { flushes: 10 * size, ..Load::default() };
+        [
+            Load { flushes: size, ..steady },
+            Load { key_space: size as f64, ..steady },
+            Load { retention: size, ..steady },
+            Load { retention: size, key_space: size as f64 / 4.0, ..steady },
+            Load { retention: size, key_space: size as f64, ..steady },
+        ]
+    })
+}
+
+#[test]
+fn runs_space_and_rewriting_stay_within_their_bounds() {
+    for load in loads().flat_map(|load| [load, Load { unevenness: 30.0, ..load }]) {
+        let outcome = simulate(load);
+        assert!(outcome.most_runs <= TARGET_RUNS + usize::from(load.flushes > 400));
+        assert!(outcome.amplification <= 8.0 && outcome.most_space < 2.0);
+    }
+}
+
+#[test]
+fn merges_that_take_time_cost_little_more() {
+    for load in loads() {
+        let outcome = simulate(Load { speed: 20.0, ..load });
+        assert!(outcome.amplification <= 8.0 && outcome.most_space < 2.0);
+    }
+}
+
+#[test]
+fn rows_that_die_of_age_are_rewritten_less() {
+    let load = Load { flushes: 400, ..Load::default() };
+    let expiring = simulate(Load { retention: 40, ..load }).amplification;
+    assert!(expiring < 3.0 && expiring < simulate(Load { key_space: 40.0, ..load }).amplification);
+}
+
+#[test]
+fn tombstones_bring_on_a_merge_of_everything() {
+    let rows = Shape { bytes: 200_000_000, rows: 1_000_000, ..Shape::default() };
+    let young = Shape { bytes: 9_000_000, rows: 450_000, ..Shape::default() };
+    let choice = |young| choose(&[rows, young], 0, Settings::default(), Timestamp::ZERO);
+    assert_eq!(choice(young), None);
+    assert_eq!(choice(Shape { tombstones: young.rows, ..young }), Some(0..2));
+}
+
+#[test]
+fn the_delay_starts_near_the_cap_and_at_most_doubles_at_each_step() {
+    assert_eq!(delay(TARGET_RUNS + 2, 0, 1 << 20), Duration::ZERO);
+    let steps =
+        [(MAX_RUNS - 1, 0)].into_iter().chain((0..100).map(|absorbed| (MAX_RUNS, absorbed)));
+    let delays: Vec<_> = steps.map(|(runs, absorbed)| delay(runs, absorbed, 1_000_000)).collect();
+    assert!(delays.windows(2).all(|pair| (pair[0]..=pair[0] * 2).contains(&pair[1])));
+    assert_eq!(delays.last(), Some(&LONGEST_DELAY));
+}

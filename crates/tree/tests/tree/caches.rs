@@ -1,0 +1,191 @@
+//! What reads cost, in requests.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
+use tidemark_tree::{Config, Warmth};
+
+use crate::world::{Disk, LATENCY, World, all_rows, head, key, put, records, value};
+
+async fn filled(rows: u64, config: &Config) -> World {
+    let world = World::new(1);
+    put(&world.node(config, None).claim().await, (0..2 * rows).step_by(2)).await.unwrap();
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn duplicate_misses_share_one_get_that_outlives_its_first_caller() {
+    let world = filled(1000, &Config::default()).await;
+    let node = world.node(&Config::default(), None);
+    let (snapshot, key) = (node.refresh().await, key(500));
+    world.settle().await;
+    assert!(world.env.timeout(LATENCY / 2, snapshot.get(&key)).await.is_err());
+    let rows = join_all((0..10).map(|_| snapshot.get(&key))).await;
+    assert!(rows.into_iter().all(|row| row.unwrap().unwrap().value == value(500)));
+    assert_eq!(node.metric("miss_gets"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn absent_keys_seldom_reach_storage() {
+    let world = filled(20_000, &Config::default()).await;
+    let node = world.node(&Config::default(), None);
+    let snapshot = node.refresh().await;
+    world.settle().await;
+    for number in (1..40_000).step_by(2) {
+        assert_eq!(snapshot.get(&key(number)).await, Ok(None));
+    }
+    assert!(node.metric("miss_gets") <= 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gets_keep_to_the_budget_and_reads_pass_background_work() {
+    let config = Config { gets_per_s: 20, file_bytes: 4000, ..Config::default() };
+    let world = filled(10_000, &config).await;
+    let node = world.node(&config, None);
+    let snapshot = node.refresh().await;
+    world.env.sleep(Duration::from_secs(1)).await;
+    let before = node.metric("background_gets");
+    assert!((15..=23).contains(&before));
+    snapshot.get(&key(19_000)).await.unwrap().unwrap();
+    assert!(node.metric("background_gets") - before <= 18);
+    world.settle().await;
+    assert!(node.metric("background_gets") > 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_reads_ahead_and_leaves_the_cache_alone() {
+    let world = filled(20_000, &Config::default()).await;
+    for direction in [Direction::Forward, Direction::Reverse] {
+        let node = world.node(&Config::default(), None);
+        let (snapshot, all) = (node.refresh().await, KeyRange::all());
+        let page = snapshot.page(&all, direction, usize::MAX, usize::MAX).await.unwrap();
+        assert_eq!(page.rows.len(), 20_000);
+        assert!(node.metric("miss_gets") < 12 && node.metric("cache_bytes") < 10_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_rows_of_a_prefix_take_only_the_young_runs_or_one_wait() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let writer = world.node(&Config::default(), Some(disk.clone())).claim().await;
+    for run in 0..8u8 {
+        let keys = (0..20).flat_map(|prefix| (0..6).map(move |time| vec![prefix, run, time]));
+        let batch =
+            writer.batch(records(keys.map(|key| (key, Some(value(1)), 0))), Timestamp::ZERO);
+        let settings = Settings { retention_ms: 0, prefix_bytes: 1 };
+        writer.publish(vec![batch], head(settings)).await.unwrap();
+    }
+    let range = KeyRange::prefix(&[1]);
+    let node = world.node(&Config::default(), Some(disk));
+    let snapshot = node.refresh().await;
+    world.settle().await;
+    let before = node.metric("disk_hits");
+    let page = snapshot.page(&range, Direction::Reverse, 10, usize::MAX).await.unwrap();
+    assert_eq!(page.rows[9].key[..], [1, 6, 2]);
+    assert_eq!(node.metric("disk_hits") - before, 2);
+
+    let node = world.node(&Config::default(), None);
+    let snapshot = node.refresh().await;
+    world.settle().await;
+    let page = snapshot.page(&range, Direction::Reverse, 100, usize::MAX);
+    assert_eq!(world.env.timeout(LATENCY * 3 / 2, page).await.unwrap().unwrap().rows.len(), 48);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_cool_neither_the_holder_nor_its_standby() {
+    for has_disk in [false, true] {
+        let (world, disks) = (World::new(1), [Disk::new(1 << 30), Disk::new(1 << 30)]);
+        let config = Config { file_bytes: 8000, ..Config::default() };
+        let holder = world.node(&config, has_disk.then(|| disks[0].clone()));
+        let (standby, writer) = (world.node(&config, Some(disks[1].clone())), holder.claim().await);
+        for number in 0..30 {
+            put(&writer, (number..3000).step_by(30)).await.unwrap();
+            world.settle().await;
+            let news = writer.news().borrow().clone();
+            standby.tree.follow(news.bytes).await.unwrap();
+            for node in [&holder, &standby] {
+                all_rows(&node.tree.snapshot().unwrap()).await.unwrap();
+                assert_eq!(node.metric("miss_gets"), 0);
+            }
+        }
+        world.settle().await;
+        assert!(holder.metric("merged_bytes") > 0);
+        for disk in &disks[usize::from(!has_disk)..] {
+            let live = world.files().await;
+            assert!(disk.files.lock().keys().eq(live.iter().map(|file| &file.path)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_downloads_a_long_merge_while_it_is_written() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let config = Config { file_bytes: 32 << 10, ..Config::default() };
+    let (holder, standby) = (world.node(&config, None), world.node(&config, Some(disk.clone())));
+    holder.forest.limit_merges(Some(10_000));
+    let writer = holder.claim().await;
+    put(&writer, 0..10_000).await.unwrap();
+    put(&writer, 10_000..20_000).await.unwrap();
+    let (mut news, mut most_files) = (writer.news(), 0);
+    loop {
+        let (bytes, before) = (news.borrow_and_update().bytes.clone(), standby.requests());
+        standby.tree.follow(bytes).await.unwrap();
+        if standby.tree.snapshot().unwrap().runs() == 1 {
+            assert!(standby.requests() - before <= 3 && most_files > 100);
+            break;
+        }
+        news.changed().await.unwrap();
+        most_files = disk.files.lock().len();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_loads_as_much_as_it_is_told() {
+    let world = filled(100, &Config::default()).await;
+    let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();
+    let levels =
+        [(Warmth::None, false, 0), (Warmth::HotSet, true, 0), (Warmth::Everything, true, 1)];
+    for (warmth, has_metadata, files) in levels {
+        let disk = Disk::new(1 << 30);
+        let node = world.node(&Config { warmth, ..Config::default() }, Some(disk.clone()));
+        node.tree.follow(news.bytes.clone()).await.unwrap();
+        assert_eq!(
+            (node.metric("metadata_bytes") > 0, disk.files.lock().len()),
+            (has_metadata, files)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_disk_cache_fills_by_itself_and_serves_after_a_restart() {
+    let (world, disk) = (filled(1000, &Config::default()).await, Disk::new(1 << 30));
+    let node = world.node(&Config::default(), Some(disk.clone()));
+    node.refresh().await;
+    world.settle().await;
+    drop(node);
+    let node = world.node(&Config::default(), Some(disk.clone()));
+    let snapshot = node.refresh().await;
+    assert_eq!(all_rows(&snapshot).await.unwrap().len(), 1000);
+    assert_eq!(node.requests(), 1);
+
+    world.settle().await;
+    disk.files.lock().clear();
+    for number in (200..2000).step_by(100) {
+        snapshot.get(&key(number)).await.unwrap().unwrap();
+    }
+    assert!(node.metric("miss_gets") <= 6 && disk.files.lock().len() == 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn metadata_that_does_not_fit_is_evicted_and_loaded_again() {
+    let config = Config { memory_bytes: 30_000, file_bytes: 40_000, ..Config::default() };
+    let world = filled(20_000, &config).await;
+    let node = world.node(&config, None);
+    let snapshot = node.refresh().await;
+    for number in (0..80_000).step_by(314).map(|number| number % 40_000) {
+        assert_eq!(snapshot.get(&key(number)).await.unwrap().unwrap().value, value(number));
+        assert!(node.metric("metadata_bytes") + node.metric("cache_bytes") <= config.memory_bytes);
+    }
+    assert!(node.metric("metadata_evictions") > 0);
+}

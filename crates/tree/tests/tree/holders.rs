@@ -1,0 +1,154 @@
+//! Claims, fencing, and which files may be deleted.
+
+use std::time::Duration;
+
+use tidemark_protocol::{Settings, Timestamp};
+use tidemark_tree::{Config, Error};
+
+use crate::world::{LATENCY, MANIFEST, World, all_rows, head, numbered, put};
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_without_a_permit_or_without_a_manifest_writes_nothing() {
+    let world = World::new(1);
+    let (a, b) = (world.node(&Config::default(), None), world.node(&Config::default(), None));
+    let (first, second) = (a.claim().await, b.claim().await);
+    assert!(first.snapshot().is_none() && a.tree.refresh().await.unwrap().is_none());
+    put(&first, 0..5).await.unwrap();
+    assert_eq!(put(&second, 5..9).await, Err(Error::Superseded));
+
+    let manifest = world.read(MANIFEST).await;
+    assert!(matches!(b.tree.claim(&|| false).await, Err(Error::Superseded)));
+    assert_eq!(world.read(MANIFEST).await, manifest);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_in_the_very_first_flush_leaves_no_damage() {
+    for steps in 0..8 {
+        let world = World::new(1);
+        let writer = world.node(&Config::default(), None).claim().await;
+        let _ = world.env.timeout(LATENCY * steps / 2, put(&writer, 0..5)).await;
+        drop(writer);
+        let writer = world.node(&Config::default(), None).claim().await;
+        let published = usize::from(writer.snapshot().is_some());
+        world.settle().await;
+        assert_eq!(world.files().await.len(), published);
+    }
+}
+
+/// The old holder is cut off at each moment of a flush and of the merge and the deletions after it.
+/// Answers to its writes get lost. It wakes once the new holder has written, merged and swept.
+#[tokio::test(start_paused = true)]
+async fn an_old_holder_that_wakes_at_any_moment_deletes_nothing_live() {
+    let config = Config { delete_grace: LATENCY, file_bytes: 2000, ..Config::default() };
+    for (steps, new_flushes) in (0..40).flat_map(|steps| [(steps, 0), (steps, 12)]) {
+        let world = World::new(steps.into());
+        let (old, new) = (world.node(&config, None), world.node(&config, None));
+        let zombie = old.claim().await;
+        for number in 0..8 {
+            put(&zombie, 10 * number..10 * number + 10).await.unwrap();
+        }
+        old.link.state.lock().lost_answers_percent = 50;
+        let take_over = async {
+            world.env.sleep(LATENCY * steps).await;
+            old.set_down(true);
+            let writer = new.claim().await;
+            for number in 0..new_flushes {
+                put(&writer, number..number + 1).await.unwrap();
+            }
+            world.settle().await;
+            old.set_down(false);
+            writer
+        };
+        let (flushed, writer) = tokio::join!(biased; put(&zombie, 80..90), take_over);
+        assert_eq!(put(&zombie, 90..99).await, Err(Error::Superseded));
+        world.settle().await;
+
+        let snapshot = world.node(&config, None).refresh().await;
+        let rows = all_rows(&snapshot).await.unwrap().len();
+        assert!(rows == 90 || rows == 80 && flushed.is_err());
+        put(&writer, 0..0).await.unwrap();
+        world.settle().await;
+        assert_eq!(snapshot.verify().await, Ok(world.files().await.len() as u64));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_tells_its_holder_of_a_takeover() {
+    let world = World::new(1);
+    let old = world.node(&Config::default(), None);
+    old.forest.limit_merges(Some(0));
+    let zombie = old.claim().await;
+    for number in 0..9 {
+        put(&zombie, number..number + 1).await.unwrap();
+    }
+    let _writer = world.node(&Config::default(), None).claim().await;
+    old.forest.limit_merges(None);
+    world.env.timeout(Duration::from_secs(60), zombie.superseded()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_file_outlives_its_snapshots_the_grace_and_an_outage() {
+    let world = World::new(1);
+    let node = world.node(&Config::default(), None);
+    let writer = node.claim().await;
+    put(&writer, 0..5).await.unwrap();
+    let (snapshot, first) = (writer.snapshot().unwrap(), world.files().await.remove(0));
+    for number in 1..9 {
+        put(&writer, 5 * number..5 * number + 5).await.unwrap();
+    }
+    world.settle().await;
+    drop(snapshot);
+    world.env.sleep(Config::default().delete_grace - LATENCY).await;
+    assert!(world.files().await.contains(&first));
+    node.set_down(true);
+    world.settle().await;
+    node.set_down(false);
+    world.settle().await;
+    assert!(!world.files().await.contains(&first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spill_frees_memory_survives_sweeps_and_is_deleted_if_it_is_dropped() {
+    let world = World::new(1);
+    let node = world.node(&Config::default(), None);
+    let (writer, mut spills) = (node.claim().await, Vec::new());
+    for number in 0..40 {
+        let batch = writer.batch(numbered(number..number + 10), Timestamp::ZERO);
+        assert!(node.forest.unflushed_share() > 0.0);
+        spills.push(writer.spill(vec![batch]).await.unwrap());
+        assert_eq!(node.metric("unflushed_bytes"), 0);
+    }
+    world.settle().await;
+    put(&writer, 0..0).await.unwrap();
+    world.settle().await;
+    assert_eq!(world.files().await.len(), 40);
+
+    spills.pop();
+    writer.publish(spills, head(Settings::default())).await.unwrap();
+    world.settle().await;
+    assert_eq!(world.files().await.len(), 1);
+    assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len(), 48);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refreshes_share_gets_but_not_one_that_had_started() {
+    let world = World::new(1);
+    put(&world.node(&Config::default(), None).claim().await, 0..0).await.unwrap();
+    let node = world.node(&Config::default(), None);
+    futures::future::join_all((0..20).map(|_| node.refresh())).await;
+    assert_eq!(node.requests(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_tree_makes_no_request() {
+    let world = World::new(1);
+    let node = world.node(&Config::default(), None);
+    let writer = node.claim().await;
+    for number in 0..20 {
+        put(&writer, number..number + 5).await.unwrap();
+    }
+    world.settle().await;
+    let requests = node.requests();
+    world.env.sleep(Duration::from_secs(1_000_000)).await;
+    assert_eq!(node.requests(), requests);
+}
