@@ -65,7 +65,7 @@ async fn main() {
             flushing += published - start;
             merging += published.elapsed();
         }
-        let metric = |name| forest.metrics().iter().find(|it| it.0 == name).unwrap().1 as f64;
+        let metric = |name| metric(&forest, name);
         let (rows, passes) = (metric("rows"), metric("merged_bytes") / metric("flushed_bytes"));
         println!(
             "{name}: {} runs, {:.1} bytes a row, metadata {:.2}; flush {:.0} ns, {passes:.2} merges of {:.0} ns",
@@ -76,11 +76,15 @@ async fn main() {
             merging.as_nanos() as f64 / rows / passes,
         );
         rng.shuffle(&mut keys);
-        read(&tree.snapshot().unwrap(), &keys, prefix_bytes, &mut rng).await;
+        read(&forest, &tree.snapshot().unwrap(), &keys, &mut rng).await;
     }
 }
 
-async fn read(snapshot: &Snapshot, keys: &[Bytes], prefix_bytes: u32, rng: &mut Rng) {
+fn metric(forest: &Forest, name: &str) -> f64 {
+    forest.metrics().iter().find(|metric| metric.0 == name).unwrap().1 as f64
+}
+
+async fn read(forest: &Forest, snapshot: &Snapshot, keys: &[Bytes], rng: &mut Rng) {
     let absent: Vec<Bytes> = (0..READS).map(|_| key(rng, 0, 0).into()).collect();
     for (name, keys) in [("present", keys), ("absent", &absent)] {
         let start = Instant::now();
@@ -89,12 +93,13 @@ async fn read(snapshot: &Snapshot, keys: &[Bytes], prefix_bytes: u32, rng: &mut 
         }
         println!("  get, {name}: {:?}", start.elapsed() / keys.len() as u32);
     }
-    if prefix_bytes > 0 {
+    if snapshot.head().settings.prefix_bytes > 0 {
         let ranges: Vec<_> = (0..READS).map(|_| KeyRange::prefix(&prefix(rng))).collect();
-        let start = Instant::now();
+        let (hits, start) = (metric(forest, "cache_hits"), Instant::now());
         for range in &ranges {
             snapshot.page(range, Direction::Reverse, 10, usize::MAX).await.unwrap();
         }
-        println!("  newest 10: {:?}", start.elapsed() / READS);
+        let blocks = (metric(forest, "cache_hits") - hits) / f64::from(READS);
+        println!("  newest 10: {:?}, {blocks:.2} blocks", start.elapsed() / READS);
     }
 }

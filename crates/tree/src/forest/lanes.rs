@@ -1,12 +1,12 @@
 //! Bounds on bulk work, by the memory that it takes.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tidemark_env::{Env, Instant};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 
+use super::metrics::Gauge;
 use crate::Config;
 
 /// Even the smallest job counts as this large, which bounds their number.
@@ -47,7 +47,8 @@ pub struct MergeQueue {
     /// When the bytes written so far are paid for, plus [`PACE_SLACK`].
     paid: Mutex<Instant>,
     /// The input of the merges that are waiting or running.
-    pub debt_bytes: AtomicU64,
+    pub debt_bytes: Gauge,
+    pub running: Gauge,
 }
 
 impl MergeQueue {
@@ -58,7 +59,8 @@ impl MergeQueue {
             file_bytes: config.file_bytes as u64,
             bytes_per_s: watch::Sender::new(None),
             paid: Mutex::default(),
-            debt_bytes: AtomicU64::default(),
+            debt_bytes: Gauge::default(),
+            running: Gauge::default(),
         }
     }
 

@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -56,16 +57,41 @@ impl Counters {
     }
 }
 
-/// Rows and stored bytes are those of every copy, standbys included.
+/// The sum of its live [`Part`]s.
+#[derive(Default)]
+pub struct Gauge(Arc<AtomicU64>);
+
+pub struct Part(Arc<AtomicU64>, u64);
+
+impl Gauge {
+    pub fn add(&self, amount: u64) -> Part {
+        self.0.fetch_add(amount, Relaxed);
+        Part(self.0.clone(), amount)
+    }
+
+    fn value(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+impl Drop for Part {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+/// Runs, rows and stored bytes are those of every copy, standbys included.
 pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
     let versions: Vec<_> = forest.trees.all().iter().filter_map(|tree| tree.version()).collect();
     let runs = || versions.iter().flat_map(|version| &version.runs);
     let max_runs = versions.iter().map(|version| version.runs.len()).max().unwrap_or(0);
     let gauges = [
         ("max_runs", max_runs as u64),
+        ("runs", runs().count() as u64),
         ("rows", runs().map(|run| run.shape.rows).sum()),
         ("stored_bytes", runs().map(|run| run.shape.bytes).sum()),
-        ("merge_debt_bytes", forest.merges.debt_bytes.load(Relaxed)),
+        ("merge_debt_bytes", forest.merges.debt_bytes.value()),
+        ("running_merges", forest.merges.running.value()),
         ("metadata_bytes", forest.memory.held_bytes(Purpose::Metadata)),
         ("unflushed_bytes", forest.memory.held_bytes(Purpose::Unflushed)),
         ("buffer_bytes", forest.memory.held_bytes(Purpose::Buffers)),

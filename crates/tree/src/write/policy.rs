@@ -67,10 +67,11 @@ pub fn choose(
 
     if busy == 0 && total(|run| run.bytes) >= SMALL_TREE_BYTES {
         let younger: f64 = weights[1..].iter().sum();
-        if !dies_of_age && younger > REPLACED_SHARE * oldest.bytes as f64 {
+        let expired = expired_bytes(oldest, settings, now);
+        if !dies_of_age && younger > REPLACED_SHARE * (oldest.bytes as f64 - expired) {
             return Some(shorten(0, &weights));
         }
-        if expired_bytes(oldest, settings, now) > EXPIRED_SHARE * total(|run| run.bytes) as f64 {
+        if expired > EXPIRED_SHARE * total(|run| run.bytes) as f64 {
             return Some(0..1);
         }
     }

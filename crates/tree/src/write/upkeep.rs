@@ -1,7 +1,6 @@
 //! A holder's background work. It starts when a swap calls for it, so an idle tree has none.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidemark_env::{Instant, Pool, Spawned};
@@ -11,7 +10,7 @@ use super::output::{Cause, Output, Rules};
 use super::sweep::Sweeps;
 use super::{merge, policy};
 use crate::Error;
-use crate::forest::Counter;
+use crate::forest::{Counter, Part};
 use crate::format::{FileInfo, MAX_RUNS};
 use crate::home::Home;
 use crate::version::{Run, Version};
@@ -36,23 +35,8 @@ struct Merge {
     number: u64,
     inputs: Vec<Arc<Run>>,
     uploaded: Vec<FileInfo>,
-    _debt: Debt,
+    _debt: Part,
     _task: Spawned<()>,
-}
-
-struct Debt(Arc<Home>, u64);
-
-impl Debt {
-    fn new(home: &Arc<Home>, bytes: u64) -> Self {
-        home.forest.merges.debt_bytes.fetch_add(bytes, Relaxed);
-        Self(home.clone(), bytes)
-    }
-}
-
-impl Drop for Debt {
-    fn drop(&mut self) {
-        self.0.forest.merges.debt_bytes.fetch_sub(self.1, Relaxed);
-    }
 }
 
 impl Upkeep {
@@ -149,7 +133,7 @@ impl Holder {
             upkeep.merges_started += 1;
             let number = upkeep.merges_started;
             let task = env.spawn_on(Pool::Merge, self.clone().merge(number, inputs.clone(), rules));
-            let debt = Debt::new(&self.home, merge::input_bytes(&inputs));
+            let debt = self.home.forest.merges.debt_bytes.add(merge::input_bytes(&inputs));
             upkeep.merges.push(Merge {
                 number,
                 inputs,
@@ -183,6 +167,7 @@ impl Holder {
         let (forest, input_bytes) = (&self.home.forest, merge::input_bytes(inputs));
         let room =
             forest.merges.enter(input_bytes, Output::buffer_bytes(forest, input_bytes)).await;
+        let _running = forest.merges.running.add(1);
         let merged = merge::merge(self, inputs, rules, Cause::Merge(number)).await?;
         drop(room);
         self.swap(|base| replace(base, inputs, merged)).await
