@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use tidemark_client::{Changelog, Client, LogError, Offset, Range, TaskId};
+use tidemark_client::{Changelog, Client, Error, LogError, Offset, Range, TaskId};
 use tidemark_log::LogClient;
 use tidemark_payments::{Findings, Input, Ledger, Model, Receipt, Table, Verdict};
 use tokio::sync::{Semaphore, watch};
@@ -20,6 +20,7 @@ const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 1 << 20;
 /// How many tasks' state is scanned at once.
 const SCANS: usize = 32;
+const SCAN_TRIES: usize = 3;
 /// How long the last segments may take to reach their holder.
 const SCAN_WAIT: Duration = Duration::from_secs(60);
 /// Only this many wrong reads are described.
@@ -194,7 +195,18 @@ impl Follower {
         Ok(self.log.trim(&partition, durable.min(self.offsets[table as usize])).await?)
     }
 
-    async fn audit(&self, table: Table) -> Result<Findings> {
+    /// Starts over if the task moves to another node on the way.
+    async fn audit(&self, table: Table) -> Result<Findings, Error> {
+        for _ in 1..SCAN_TRIES {
+            match self.scan(table).await {
+                Err(Error::Retry(reason)) => tracing::warn!("scanning again: {reason}"),
+                findings => return findings,
+            }
+        }
+        self.scan(table).await
+    }
+
+    async fn scan(&self, table: Table) -> Result<Findings, Error> {
         let (partition, end) = (stores::partition(&self.task, table), self.offsets[table as usize]);
         let mut rows = self.client.reader(partition, end, SCAN_WAIT).scan(Range::all()).await?;
         let mut audit = self.ledger.audit(table);

@@ -31,13 +31,18 @@ struct Member {
     orders: Outbox<Order>,
     /// From the order to pause until its stale tasks are gone. It gets no task meanwhile.
     paused: bool,
+    /// It is frozen until this moment at least.
+    frozen_until: Instant,
 }
 
+#[derive(Default)]
 struct Assignment {
     worker: usize,
     ready: bool,
     /// When it was told to move, until its first commit.
     moving_since: Option<Instant>,
+    /// When its last move ended.
+    moved_at: Option<Instant>,
     final_position: Option<u64>,
 }
 
@@ -62,14 +67,13 @@ impl<'a> Crew<'a> {
             let briefing = Briefing { worker: worker as u32, ..briefing.clone() };
             orders.send(&Order::Brief(briefing.into())).await?;
             listeners.spawn(listen(worker, inbox, models.clone(), sender.clone()));
-            members.push(Member { orders, paused: false });
+            members.push(Member { orders, paused: false, frozen_until: Instant::now() });
         }
         let mut tasks = Vec::new();
         for task in 0..briefing.workload.tasks {
             let worker = task as usize % members.len();
             members[worker].orders.send(&Order::Take(task)).await?;
-            let (moving_since, final_position) = (None, None);
-            tasks.push(Assignment { worker, ready: false, moving_since, final_position });
+            tasks.push(Assignment { worker, ..Assignment::default() });
         }
         Ok(Self { members, tasks, news, _listeners: listeners, narrator })
     }
@@ -109,7 +113,7 @@ impl<'a> Crew<'a> {
     pub async fn pause_workers(&mut self, share: f64, duration: Duration) -> Result<()> {
         let count = portion(share, self.members.len());
         for member in self.members.iter_mut().rev().filter(|member| !member.paused).take(count) {
-            member.paused = true;
+            (member.paused, member.frozen_until) = (true, Instant::now() + duration);
             member.orders.send(&Order::Pause(duration)).await?;
         }
         Ok(())
@@ -130,6 +134,7 @@ impl<'a> Crew<'a> {
             News::Ready(task) => self.tasks[task as usize].ready = true,
             News::Running(task) if owns(task) => {
                 if let Some(since) = self.tasks[task as usize].moving_since.take() {
+                    self.tasks[task as usize].moved_at = Some(at);
                     timeline.moves.record(at - since);
                     if self.tasks.len() <= TASKS_TOLD {
                         let took = (at - since).as_secs_f64();
@@ -160,7 +165,14 @@ impl<'a> Crew<'a> {
                 }
             }
             News::Woke { refused, applied } => {
-                self.members[worker].paused = false;
+                let member = &mut self.members[worker];
+                member.paused = false;
+                // An owner that wakes before its successor has opened the task is not stale.
+                let was_stale = |task: &&u32| {
+                    let moved_at = self.tasks[**task as usize].moved_at;
+                    moved_at.is_some_and(|moved_at| moved_at < member.frozen_until)
+                };
+                let applied = applied.iter().filter(was_stale).count() as u64;
                 let (tried, all_applied) = timeline.stale.get_or_insert_default();
                 *tried += refused + applied;
                 *all_applied += applied;
@@ -169,9 +181,9 @@ impl<'a> Crew<'a> {
                 ));
             }
             News::Failed(reason) => bail!("worker {worker}: {reason}"),
-            // From an owner that has been replaced, or already checked.
-            News::Running(_) | News::Dropped { .. } | News::Finished { .. } | News::Receipts(_) => {
-            }
+            // From an owner that has been replaced.
+            News::Running(_) | News::Dropped { .. } | News::Finished { .. } => {}
+            News::Receipts(_) => unreachable!("the listener checks them"),
         }
         Ok(())
     }
@@ -185,6 +197,7 @@ impl<'a> Crew<'a> {
         let new = others.filter(|&other| !self.members[other].paused).min_by_key(|&w| counts[w]);
         let assignment = &mut self.tasks[task];
         assignment.worker = new.context("no other worker is awake to take a task")?;
+        assignment.moved_at = None;
         assignment.moving_since.get_or_insert_with(Instant::now);
         self.members[assignment.worker].orders.send(&Order::Take(task as u32)).await
     }

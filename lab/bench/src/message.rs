@@ -55,8 +55,9 @@ pub(crate) enum News {
     Second { index: usize, work: Box<Work> },
     /// The worker is about to freeze.
     Paused,
-    /// It has woken, and all its tasks have been fenced. These are the answers to its segments.
-    Woke { refused: u64, applied: u64 },
+    /// It has woken, and all its tasks have been fenced. Nodes refused this many of its segments,
+    /// and applied one for each entry of `applied`, which names the task.
+    Woke { refused: u64, applied: Vec<u32> },
     /// The run cannot go on.
     Failed(String),
 }

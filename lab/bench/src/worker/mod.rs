@@ -135,14 +135,15 @@ impl Worker {
         let refused_before = self.metrics().get("fenced_segments");
         std::thread::sleep(duration);
         let caught = self.gate.open();
-        let mut applied = 0;
+        let mut applied = Vec::new();
         for (task, owner) in tasks {
             if let (Ok(Some(offsets)), Some(ends)) = (owner.await, caught.get(&task)) {
-                applied += offsets.iter().zip(ends).filter(|(offset, end)| offset >= end).count();
+                let reached = offsets.iter().zip(ends).filter(|(offset, end)| offset >= end);
+                applied.extend(reached.map(|_| task));
             }
         }
         let refused = self.metrics().get("fenced_segments") - refused_before;
-        self.desk.send(News::Woke { refused, applied: applied as u64 }).await;
+        self.desk.send(News::Woke { refused, applied }).await;
     }
 
     async fn report_seconds(self: Rc<Self>) {
