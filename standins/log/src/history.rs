@@ -61,7 +61,8 @@ impl History {
 
     /// Cuts the whole batches that the log sent down to what was asked for. `None` if they leave a
     /// gap or are not as described.
-    pub(crate) fn cut(
+    #[doc(hidden)]
+    pub fn cut(
         pieces: &[(Offset, Piece)],
         mut payload: Bytes,
         Range { start, end: until }: Range<Offset>,

@@ -5,14 +5,21 @@
 //! passes the journal through the ledger again.
 
 mod client;
-mod frame;
 mod history;
 mod journal;
-mod layout;
-mod ledger;
-mod message;
-mod recovery;
 mod server;
+
+// These do no I/O, and are public only for the fuzzer.
+#[doc(hidden)]
+pub mod frame;
+#[doc(hidden)]
+pub mod layout;
+#[doc(hidden)]
+pub mod ledger;
+#[doc(hidden)]
+pub mod message;
+#[doc(hidden)]
+pub mod recovery;
 
 pub use crate::client::LogClient;
 pub use crate::history::{History, Span};

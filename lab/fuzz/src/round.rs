@@ -1,0 +1,100 @@
+//! Some inputs in a row, on a thread and a clock of their own.
+
+use std::cell::Cell;
+use std::ops::AddAssign;
+use std::sync::Once;
+
+use fastrand::Rng;
+use futures::future::LocalBoxFuture;
+
+use crate::memory;
+
+thread_local! {
+    static PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// One kind of input, and the code that is fed with it.
+pub struct Target {
+    /// What the command line calls it.
+    pub name: &'static str,
+    /// How many inputs share one setting.
+    pub round_inputs: u64,
+    /// How many rounds a full run has.
+    pub rounds: u64,
+    /// The most memory that one input may take.
+    pub limit_bytes: usize,
+    /// Feeds inputs for as long as [`Round::wants_input`].
+    pub run: fn(&mut Round) -> LocalBoxFuture<'_, ()>,
+}
+
+/// What some rounds have done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    /// How many inputs there were.
+    pub inputs: u64,
+    /// How many of them got past the decoder. Too few would mean that little was tested.
+    pub accepted: u64,
+    /// The most memory that one took.
+    pub peak_bytes: usize,
+}
+
+/// A target's view of its round.
+pub struct Round {
+    /// The source of all choices.
+    pub random: Rng,
+    target: &'static Target,
+    tally: Tally,
+}
+
+impl Target {
+    /// Runs the round that follows from `seed`. If it fails, stderr says why.
+    pub fn round(&'static self, seed: u64) -> Option<Tally> {
+        // Tokio swallows the panic of a task that nobody waits for.
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| {
+            let print = std::panic::take_hook();
+            std::panic::set_hook(Box::new(move |panic| {
+                PANICKED.set(true);
+                print(panic);
+            }));
+        });
+        let run = move || {
+            let mut round =
+                Round { random: Rng::with_seed(seed), target: self, tally: Tally::default() };
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            let runtime = builder.enable_all().start_paused(true).build().expect("no runtime");
+            runtime.block_on((self.run)(&mut round));
+            drop(runtime);
+            (!PANICKED.get()).then_some(round.tally)
+        };
+        let thread = std::thread::Builder::new().name(format!("{} --seed {seed}", self.name));
+        thread.spawn(run).expect("no thread").join().ok()?
+    }
+}
+
+impl Round {
+    /// Judges the input before, and tells whether there is to be another.
+    pub fn wants_input(&mut self) -> bool {
+        let (bytes, input) = (memory::take_peak_bytes(), self.tally.inputs);
+        if input > 0 {
+            assert!(bytes <= self.target.limit_bytes, "input {input} took {bytes} bytes");
+            self.tally.peak_bytes = self.tally.peak_bytes.max(bytes);
+        }
+        let wanted = input < self.target.round_inputs && !PANICKED.get();
+        self.tally.inputs += u64::from(wanted);
+        wanted
+    }
+
+    /// Notes whether the present input got past the decoder.
+    pub fn note(&mut self, accepted: bool) {
+        self.tally.accepted += u64::from(accepted);
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.inputs += other.inputs;
+        self.accepted += other.accepted;
+        self.peak_bytes = self.peak_bytes.max(other.peak_bytes);
+    }
+}

@@ -1,0 +1,108 @@
+//! Leases and the placement, overwritten under running members.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidemark_cluster::{Config, Member, Role, TaskReport, Tenant};
+use tidemark_env::Env;
+use tidemark_protocol::TaskId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::bucket::Memory;
+use crate::{Round, mutation, protobuf};
+
+const LEASE: Duration = Duration::from_secs(4);
+const ADDRESSES: [&str; 4] = ["a:1", "b:1", "c:1", "d:1"];
+const TASKS: u32 = 6;
+
+/// Reports uneven and growing work, so that leases carry loads and the planner moves slots.
+struct Busy(Env);
+
+impl Tenant for Busy {
+    fn report(&self) -> Vec<TaskReport> {
+        let elapsed_ms = (self.0.now() - Default::default()).as_millis() as u64;
+        let report = |task: TaskId| TaskReport {
+            work: elapsed_ms << task.index,
+            warm_on: ADDRESSES.map(String::from).into(),
+            task,
+        };
+        tasks().map(report).collect()
+    }
+}
+
+fn tasks() -> impl Iterator<Item = TaskId> {
+    (0..TASKS).map(|index| TaskId::new("job", index).unwrap())
+}
+
+/// No member ever believes a damaged object.
+pub async fn run(round: &mut Round) {
+    let check = |members: &[Member]| {
+        for task in tasks() {
+            let writes = |member: &&Member| matches!(member.role(&task), Role::Holder(tenure) if member.may_write(&task, tenure));
+            assert!(members.iter().filter(writes).count() <= 1, "a task has two holders");
+            for route in members.iter().map(|member| member.route(&task)) {
+                assert!(route.members.iter().all(|address| ADDRESSES.contains(&&address[..])));
+            }
+        }
+    };
+    overwrite(round, mutation::spoil, check).await;
+}
+
+/// An object with a good checksum may say anything, but must not bring a member down.
+pub async fn resealed(round: &mut Round) {
+    let spoil = |random: &mut Rng, object: &mut Vec<u8>| {
+        let mut message = object[1..object.len() - 8].to_vec();
+        protobuf::spoil(random, &mut message);
+        object.splice(1.., message);
+        object.extend(xxh3_64(object).to_le_bytes());
+    };
+    let ask = |members: &[Member]| {
+        for (member, task) in members.iter().cycle().zip(tasks()) {
+            drop((
+                member.role(&task),
+                member.route(&task),
+                member.followers(&task),
+                member.status(),
+            ));
+        }
+    };
+    overwrite(round, spoil, ask).await;
+}
+
+/// An input counts as accepted if the members are still acting on a new placement after it.
+async fn overwrite(round: &mut Round, spoil: fn(&mut Rng, &mut Vec<u8>), check: fn(&[Member])) {
+    let (env, bucket) = (Env::seeded(round.random.u64(..)), Memory::default());
+    let join = |at: usize| {
+        let config = Config { lease: LEASE, slots: 8, ..Config::new(ADDRESSES[at].into()) };
+        Member::join(env.clone(), bucket.storage(&env), config, Arc::new(Busy(env.clone())))
+    };
+    let mut members: Vec<_> = (0..ADDRESSES.len()).map(join).collect();
+    env.sleep(LEASE).await;
+    let mut replaced = None;
+    while round.wants_input() {
+        let (random, before) = (&mut round.random, members[0].status().placement_version);
+        if random.u32(..4) == 0 {
+            let at = random.usize(..members.len());
+            members[at] = join(at);
+        }
+        {
+            // What nobody has overwritten is put back, or one bad placement would end all planning.
+            let mut objects = bucket.0.lock();
+            if let Some((path, good, bad)) = replaced.take()
+                && objects.get(&path) == Some(&bad)
+            {
+                objects.insert(path, good);
+            }
+            let at = if random.bool() { objects.len() - 1 } else { random.usize(..objects.len()) };
+            let (path, object) = objects.iter_mut().nth(at).unwrap();
+            let mut bytes = object.to_vec();
+            spoil(random, &mut bytes);
+            let good = std::mem::replace(object, bytes.into());
+            replaced = Some((path.clone(), good, object.clone()));
+        }
+        env.sleep(LEASE / random.u32(1..8)).await;
+        check(&members);
+        round.note(members[0].status().placement_version != before);
+    }
+}

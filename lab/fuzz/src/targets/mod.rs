@@ -1,0 +1,33 @@
+//! What is fuzzed.
+
+mod cluster;
+mod log;
+mod rpc;
+mod segment;
+
+use crate::Target;
+
+macro_rules! targets {
+    ($($name:literal: $run:path, $rounds:literal x $inputs:literal, $limit_mib:literal MiB;)*) => {
+        &[$(Target {
+            name: $name,
+            rounds: $rounds,
+            round_inputs: $inputs,
+            limit_bytes: $limit_mib << 20,
+            run: |round| Box::pin($run(round)),
+        }),*]
+    };
+}
+
+/// Every target. Those that are `resealed` repair checksums, to reach the parsers behind them.
+pub static TARGETS: &[Target] = targets! {
+    "segment": segment::run, 1000 x 2000, 1 MiB;
+    "log-request": log::requests, 4000 x 500, 20 MiB;
+    "log-answer": log::answers, 2000 x 500, 40 MiB;
+    "log-file": log::files, 2000 x 500, 2 MiB;
+    "log-file-resealed": log::resealed_files, 2000 x 500, 2 MiB;
+    "cluster": cluster::run, 2500 x 20, 2 MiB;
+    "cluster-resealed": cluster::resealed, 15000 x 20, 48 MiB;
+    "request": rpc::requests, 5000 x 400, 64 MiB;
+    "socket": rpc::socket, 500 x 200, 64 MiB;
+};

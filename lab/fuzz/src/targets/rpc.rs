@@ -1,0 +1,306 @@
+//! A real node, fed with spoiled requests and with garbage on its socket. A bystander's rows, in
+//! the same task as the store that the requests name, must come to no harm.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use fastrand::Rng;
+use futures::{FutureExt, StreamExt, stream};
+use prost::Message;
+use tidemark_env::Env;
+use tidemark_node::{Config, Node};
+use tidemark_protocol::wire::request::Body;
+use tidemark_protocol::wire::{self, Request, Requests, reply};
+use tidemark_protocol::{Parcel, Record, Records, RecordsBuilder, Timestamp};
+use tidemark_rpc::{Grpc, Lane, Peers, Service, Session, exchange, serve};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+
+use super::segment;
+use crate::bucket::Memory;
+use crate::mutation::{self, noise};
+use crate::{Round, protobuf};
+
+const TARGET: &str = "target";
+const BYSTANDER: &str = "bystander";
+const BYSTANDER_ROWS: u8 = 40;
+/// Longer than any request may take.
+const PATIENCE: Duration = Duration::from_secs(7200);
+
+struct Victim {
+    env: Env,
+    bucket: Memory,
+    node: Arc<Node>,
+    session: Arc<dyn Session>,
+    /// The last view that a read pinned.
+    view: u64,
+}
+
+impl Victim {
+    /// Half of the bystander's rows are flushed, and half are not.
+    async fn start(random: &mut Rng) -> Self {
+        let (env, bucket) = (Env::seeded(random.u64(..)), Memory::default());
+        let mut config = Config::new("node:1".into());
+        (config.cluster.slots, config.cluster.lease) = (4, Duration::from_secs(600));
+        (config.flush_bytes, config.tree.block_bytes) = (1000, 128);
+        let node = Node::start(env.clone(), bucket.storage(&env), None, Arc::new(Grpc), config);
+        let node = Arc::new(node.await.unwrap());
+        node.joined().await;
+        let victim = Self { env, bucket, session: node.session(), node, view: 0 };
+        for store in [TARGET, BYSTANDER] {
+            victim.call(open(store, &Default::default())).await.unwrap();
+        }
+        for keys in [0..BYSTANDER_ROWS / 2, BYSTANDER_ROWS / 2..BYSTANDER_ROWS] {
+            let (mut builder, flush) = (RecordsBuilder::default(), keys.start == 0);
+            for key in keys {
+                let (key, timestamp) = (&[key], Timestamp(1));
+                builder.push(Record { key, value: Some(key), timestamp }).unwrap();
+            }
+            let append = append(BYSTANDER, &victim.describe(BYSTANDER).await, &builder.finish());
+            victim.call(Body::Append(wire::Append { flush, ..append })).await.unwrap();
+            victim.env.sleep(Duration::from_secs(1)).await;
+        }
+        victim
+    }
+
+    async fn call(&self, body: Body) -> Result<reply::Body, wire::Refusal> {
+        self.env.timeout(PATIENCE, self.session.clone().answer(body)).await.expect("no answer")
+    }
+
+    async fn describe(&self, store: &str) -> wire::Description {
+        match self.call(Body::Describe(wire::Describe { partition: partition(store) })).await {
+            Ok(reply::Body::Description(description)) => description,
+            _ => wire::Description::default(),
+        }
+    }
+
+    /// A request that would succeed.
+    async fn sample(&self, random: &mut Rng) -> Request {
+        let (state, partition) = (self.describe(TARGET).await, partition(TARGET));
+        let wire::Description { epoch, incarnation, applied, durable, .. } = state;
+        let body = match random.u32(..64) {
+            0..4 => open(TARGET, &state),
+            4..32 if !state.exists => open(TARGET, &state),
+            4..26 => {
+                let mut records = segment::sample(random).bytes().to_vec();
+                if random.u32(..4) == 0 {
+                    mutation::spoil(random, &mut records);
+                }
+                let mut append = append(TARGET, &state, &Records::default());
+                append.checksum = crc_fast::crc32_iscsi(&records);
+                (append.records, append.end, append.flush) =
+                    (records.into(), applied.wrapping_add(20), random.bool());
+                let part = wire::Part { upload: 1, index: random.u32(..2), last: random.bool() };
+                Body::Append(wire::Append { part: random.bool().then_some(part), ..append })
+            }
+            26..30 => {
+                let (floor, wait_ms, flush) = (durable, 1, true);
+                Body::Watch(wire::Watch { partition, epoch, applied, floor, wait_ms, flush })
+            }
+            30 => Body::DropStore(wire::DropStore { partition, incarnation }),
+            31 => Body::Verify(wire::Verify { partition }),
+            32 => Body::Describe(wire::Describe { partition }),
+            33 => Body::Locate(wire::Locate { job: "job".into(), task: 1 }),
+            34 => Body::Unpin(wire::Unpin { view: self.view }),
+            35 => Body::Status(wire::Status {}),
+            36 => Body::LimitMerges(wire::LimitMerges { bytes_per_s: random.choice([1, 1 << 20]) }),
+            37..39 => {
+                let objects = self.bucket.0.lock();
+                let news = random.choice(objects.values()).cloned().unwrap_or_default();
+                Body::Follow(wire::Follow { partition, news })
+            }
+            _ => read(self.store_read(random, &state)),
+        };
+        Request { id: 1, body: Some(body) }
+    }
+
+    fn store_read(&self, random: &mut Rng, state: &wire::Description) -> wire::StoreRead {
+        let (start, end) =
+            (noise(random, 1).into(), random.bool().then(|| noise(random, 2).into()));
+        wire::StoreRead {
+            store: TARGET.into(),
+            at_least: state.durable,
+            incarnation: if random.bool() { state.incarnation } else { 0 },
+            keys: vec![noise(random, 1).into(), Bytes::new()],
+            ranges: vec![wire::Range {
+                start,
+                end,
+                reverse: random.bool(),
+                limit: random.u32(..4),
+            }],
+            pin: random.bool(),
+            view: if random.u32(..8) == 0 { self.view } else { 0 },
+        }
+    }
+}
+
+fn partition(store: &str) -> Option<wire::Partition> {
+    Some(wire::Partition { job: "job".into(), store: store.into(), task: 1 })
+}
+
+fn open(store: &str, state: &wire::Description) -> Body {
+    let fresh = wire::Settings { retention_ms: 1000, prefix_bytes: 1 };
+    Body::Open(wire::Open {
+        partition: partition(store),
+        settings: state.settings.filter(|_| state.exists).or(Some(fresh)),
+        changelog_id: if state.exists { state.changelog_id.clone() } else { "log".into() },
+        log_end: state.applied,
+        claim: Some(wire::open::Claim::AfterEpoch(state.epoch)),
+    })
+}
+
+fn append(store: &str, state: &wire::Description, records: &Records) -> wire::Append {
+    wire::Append {
+        partition: partition(store),
+        epoch: state.epoch,
+        start: state.applied,
+        end: state.applied.wrapping_add(records.len() as u64),
+        records: records.bytes().clone(),
+        checksum: records.checksum(),
+        ..Default::default()
+    }
+}
+
+fn read(store: wire::StoreRead) -> Body {
+    Body::Read(wire::Read { job: "job".into(), task: 1, stores: vec![store], wait_ms: 1 })
+}
+
+fn read_bystander() -> Body {
+    let ranges = vec![wire::Range::default()];
+    read(wire::StoreRead { store: BYSTANDER.into(), ranges, ..Default::default() })
+}
+
+fn check_bystander(reply: reply::Body) {
+    let reply::Body::Answers(answers) = reply else { panic!("not an answer") };
+    let rows =
+        answers.stores[0].pages[0].rows.iter().map(|row| (row.key.to_vec(), row.value.to_vec()));
+    assert!(
+        rows.eq((0..BYSTANDER_ROWS).map(|key| (vec![key], vec![key]))),
+        "the bystander is harmed"
+    );
+}
+
+/// A drain is no fault, but it would end the round.
+fn drains(bytes: &[u8]) -> bool {
+    let is_drain = |request: &Request| matches!(request.body, Some(Body::Drain(_)));
+    Requests::unpack(bytes).is_ok_and(|batch| batch.requests.iter().any(is_drain))
+}
+
+/// Every request gets one reply. An input counts as accepted if one of them is no refusal.
+pub async fn requests(round: &mut Round) {
+    let mut victim = Victim::start(&mut round.random).await;
+    while round.wants_input() {
+        let random = &mut round.random;
+        let good = victim.sample(random).await.body.unwrap();
+        if let Ok(reply::Body::Answers(answers)) = victim.call(good).await {
+            victim.view = Some(answers.stores[0].view).filter(|&it| it != 0).unwrap_or(victim.view);
+        }
+        let mut bytes = Requests { requests: vec![victim.sample(random).await] }.encode_to_vec();
+        protobuf::spoil(random, &mut bytes);
+        let Some(batch) = Requests::unpack(&bytes[..]).ok().filter(|_| !drains(&bytes)) else {
+            continue;
+        };
+        let (env, asked) = (victim.env.clone(), batch.requests.len());
+        let replies = exchange(env.clone(), victim.session.clone(), stream::iter([batch]).boxed());
+        let replies = replies.flat_map(|batch| stream::iter(batch.replies));
+        let refusals = replies.map(|reply| matches!(reply.body, Some(reply::Body::Refusal(_))));
+        let refusals: Vec<_> = env.timeout(PATIENCE, refusals.collect()).await.expect("no answer");
+        assert_eq!(refusals.len(), asked);
+        round.note(refusals.contains(&false));
+        env.sleep(Duration::from_millis(round.random.u64(..100))).await;
+        check_bystander(victim.call(read_bystander()).await.unwrap());
+    }
+}
+
+/// Sockets do not replay exactly. An input counts as accepted if the node sent a reply to it.
+pub async fn socket(round: &mut Round) {
+    let victim = Victim::start(&mut round.random).await;
+    tokio::time::resume();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (env, address) = (victim.env.clone(), listener.local_addr().unwrap());
+    let _server = env.spawn(serve(env.clone(), victim.node.clone(), listener).map(drop));
+    while round.wants_input() {
+        let message = Requests { requests: vec![victim.sample(&mut round.random).await] };
+        let bytes = spoiled_connection(&mut round.random, message.encode_to_vec());
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        // A reset leaves no port waiting, of which there would be too few.
+        stream.set_zero_linger().unwrap();
+        let _ = stream.write_all(&bytes).await;
+        for _ in 0..16 {
+            tokio::task::yield_now().await;
+        }
+        let mut answer = Vec::with_capacity(4096);
+        let _ = stream.try_read_buf(&mut answer);
+        round.note(holds_data(&answer));
+    }
+    // A spoiled frame may have turned into a drain, which is no fault.
+    let status = victim.call(Body::Status(wire::Status {})).await;
+    if !matches!(status, Ok(reply::Body::Status(status)) if status.draining) {
+        let (peers, address) = (Peers::new(env, Arc::new(Grpc)), address.to_string());
+        check_bystander(
+            peers.call(&address, Lane::Quick, read_bystander(), PATIENCE).await.unwrap(),
+        );
+    }
+}
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+
+/// One call over HTTP/2, with one of its layers spoiled.
+fn spoiled_connection(random: &mut Rng, mut message: Vec<u8>) -> Vec<u8> {
+    const END_HEADERS: u8 = 4;
+    let mut headers = Vec::new();
+    for (name, value) in [
+        (":method", "POST"),
+        (":scheme", "http"),
+        (":path", "/tidemark.v1.Tidemark/Exchange"),
+        ("content-type", "application/grpc"),
+        ("grpc-timeout", "10S"),
+    ] {
+        let texts = [name, value].map(|text| [&[text.len() as u8], text.as_bytes()].concat());
+        headers.extend([&[0][..], &texts[0], &texts[1]].concat());
+    }
+    let layer = random.u32(..10);
+    if layer < 2 {
+        protobuf::spoil(random, &mut message);
+        message.truncate(if drains(&message) { 0 } else { usize::MAX });
+    }
+    let mut data = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+    match layer {
+        2..4 => mutation::spoil(random, &mut data),
+        4..6 => mutation::spoil(random, &mut headers),
+        _ => {}
+    }
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let mut frames =
+        vec![(SETTINGS, 0, 0, vec![]), (HEADERS, END_HEADERS, 1, headers), (DATA, 0, 1, data)];
+    if layer == 6 {
+        let stray = (random.u8(..10), random.u8(..), random.u32(..4), noise(random, 12));
+        frames.insert(random.usize(..=3), stray);
+    }
+    for (kind, flags, stream, payload) in frames {
+        bytes.put_uint(payload.len() as u64, 3);
+        bytes.extend([kind, flags]);
+        bytes.put_u32(stream);
+        bytes.extend(payload);
+    }
+    match layer {
+        7..9 => mutation::spoil(random, &mut bytes),
+        9 => bytes = noise(random, 200),
+        _ => {}
+    }
+    bytes
+}
+
+fn holds_data(mut frames: &[u8]) -> bool {
+    while let [high, middle, low, kind, ..] = *frames {
+        if kind == DATA {
+            return true;
+        }
+        frames =
+            frames.get(9 + u32::from_be_bytes([0, high, middle, low]) as usize..).unwrap_or(&[]);
+    }
+    false
+}

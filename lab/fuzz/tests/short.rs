@@ -1,0 +1,36 @@
+//! A short run of every target, and proof that a round can fail.
+
+use tidemark_fuzz::{TARGETS, Tally, Target};
+
+#[test]
+fn every_target_survives_a_short_run_that_reaches_behind_its_decoder() {
+    for target in TARGETS {
+        let mut tally = Tally::default();
+        for seed in 0..target.rounds.div_ceil(500) {
+            tally += target.round(seed).unwrap_or_else(|| panic!("{} --seed {seed}", target.name));
+        }
+        assert!(tally.accepted * 100 >= tally.inputs, "{}: {tally:?}", target.name);
+    }
+}
+
+#[test]
+fn a_round_fails_on_too_much_memory_and_on_a_panic_that_nobody_waits_for() {
+    static GREEDY: Target = Target {
+        name: "greedy",
+        round_inputs: 1,
+        rounds: 1,
+        limit_bytes: 1 << 20,
+        run: |round| {
+            while round.wants_input() {
+                std::hint::black_box(vec![0u8; 2 << 20]);
+            }
+            Box::pin(async {})
+        },
+    };
+    static FRAIL: Target = Target {
+        name: "frail",
+        run: |_| Box::pin(async { drop(tokio::spawn(async { panic!("on purpose") }).await) }),
+        ..GREEDY
+    };
+    assert!(GREEDY.round(0).is_none() && FRAIL.round(0).is_none());
+}
