@@ -118,6 +118,10 @@ impl Placement {
     }
 
     pub fn check(&self) -> Result<(), Damaged> {
+        // It would bar every new id, and nodes would draw one after another without a pause.
+        if self.admits_from > self.version {
+            return Err(Damaged("it admits members only from a later version"));
+        }
         let seated = |seat: u32| (seat as usize) < self.seats.len();
         let sound = |slot: &Slot| {
             [Some(slot.holder), slot.standby, slot.target()].into_iter().flatten().all(seated)

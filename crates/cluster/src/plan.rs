@@ -33,7 +33,7 @@ pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option
     let is_fit = |at: usize| reports.get(&seats[at].id).is_some_and(|report| !report.late);
     let seat_of: BTreeMap<_, _> = seats.iter().map(|seat| seat.id).zip(0..).collect();
     let step = Step {
-        version: present.version + 1,
+        version: present.version.checked_add(1)?,
         seats: &seats,
         stripe: Stripe::new(&seats, is_fit),
         calm: (0..seats.len()).all(is_fit),

@@ -50,6 +50,20 @@ fn spoil_once(random: &mut Rng, message: &mut Vec<u8>) {
             _ => spoil_value(random, &mut fields[at]),
         }
     }
+    encode(fields, message);
+}
+
+/// Lets `change` at the value of every field that the tags of `path` lead to, in a good message.
+pub fn visit(message: &mut Vec<u8>, path: &[u32], change: &mut dyn FnMut(&mut Vec<u8>)) {
+    let Some((&tag, deeper)) = path.split_first() else { return change(message) };
+    let mut fields = parse(message).expect("the message is well-formed");
+    for field in fields.iter_mut().filter(|field| field.tag == tag) {
+        visit(&mut field.value, deeper, change);
+    }
+    encode(fields, message);
+}
+
+fn encode(fields: Vec<Field>, message: &mut Vec<u8>) {
     message.clear();
     for Field { tag, kind, value } in fields {
         encode_key(tag, kind, message);

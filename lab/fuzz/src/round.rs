@@ -2,12 +2,16 @@
 
 use std::cell::Cell;
 use std::ops::AddAssign;
-use std::sync::Once;
+use std::sync::{Once, mpsc};
+use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::LocalBoxFuture;
 
 use crate::memory;
+
+/// A round takes well under a second. One that takes this long is going round in circles.
+const ROUND_LIMIT: Duration = Duration::from_secs(120);
 
 thread_local! {
     static PANICKED: Cell<bool> = const { Cell::new(false) };
@@ -58,6 +62,7 @@ impl Target {
                 print(panic);
             }));
         });
+        let (finish, finished) = mpsc::channel();
         let run = move || {
             let mut round =
                 Round { random: Rng::with_seed(seed), target: self, tally: Tally::default() };
@@ -65,10 +70,15 @@ impl Target {
             let runtime = builder.enable_all().start_paused(true).build().expect("no runtime");
             runtime.block_on((self.run)(&mut round));
             drop(runtime);
-            (!PANICKED.get()).then_some(round.tally)
+            let _ = finish.send((!PANICKED.get()).then_some(round.tally));
         };
         let thread = std::thread::Builder::new().name(format!("{} --seed {seed}", self.name));
-        thread.spawn(run).expect("no thread").join().ok()?
+        thread.spawn(run).expect("no thread");
+        let result = finished.recv_timeout(ROUND_LIMIT);
+        if let Err(mpsc::RecvTimeoutError::Timeout) = result {
+            eprintln!("'{} --seed {seed}' does not end", self.name);
+        }
+        result.ok()?
     }
 }
 
@@ -76,7 +86,7 @@ impl Round {
     /// Judges the input before, and tells whether there is to be another.
     pub fn wants_input(&mut self) -> bool {
         let (bytes, input) = (memory::take_peak_bytes(), self.tally.inputs);
-        if input > 0 {
+        if input > 0 && !PANICKED.get() {
             assert!(bytes <= self.target.limit_bytes, "input {input} took {bytes} bytes");
             self.tally.peak_bytes = self.tally.peak_bytes.max(bytes);
         }

@@ -2,8 +2,10 @@
 
 mod cluster;
 mod log;
+mod reseal;
 mod rpc;
 mod segment;
+mod tree;
 
 use crate::Target;
 
@@ -22,6 +24,10 @@ macro_rules! targets {
 /// Every target. Those that are `resealed` repair checksums, to reach the parsers behind them.
 pub static TARGETS: &[Target] = targets! {
     "segment": segment::run, 1000 x 2000, 1 MiB;
+    "tree-object": tree::objects, 3000 x 500, 16 MiB;
+    "tree-cache": tree::cache, 1000 x 500, 16 MiB;
+    "tree-resealed": tree::resealed, 6000 x 500, 64 MiB;
+    "tree-news": tree::news, 2000 x 500, 64 MiB;
     "log-request": log::requests, 4000 x 500, 20 MiB;
     "log-answer": log::answers, 2000 x 500, 40 MiB;
     "log-file": log::files, 2000 x 500, 2 MiB;

@@ -1,0 +1,290 @@
+//! A tree's manifest, files and news, through its public interface.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tidemark_env::Env;
+use tidemark_protocol::{
+    Direction, Incarnation, KeyRange, Offset, PartitionId, Record, RecordsBuilder, Settings,
+};
+use tidemark_tree::{Config, Error, FileCache, Forest, Head, Snapshot, Tree, Writer};
+
+use super::reseal;
+use crate::bucket::{Memory, Objects};
+use crate::{Round, mutation};
+
+const MANIFEST: &str = "manifests/job/store/0";
+/// Longer than anything may take while storage answers.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+type Rows = BTreeMap<Bytes, Bytes>;
+
+/// A tree of a few runs of small files, and what it holds.
+struct Sample {
+    env: Env,
+    objects: Objects,
+    /// The files that the manifest names.
+    files: Vec<String>,
+    news: Bytes,
+    rows: Rows,
+}
+
+impl Sample {
+    async fn new(random: &mut Rng) -> Self {
+        let (env, bucket, mut rows) = (Env::seeded(random.u64(..)), Memory::default(), Rows::new());
+        let writer = open(&env, &bucket, None).claim(&|| true).await.unwrap();
+        let settings =
+            Settings { retention_ms: random.u64(..2) * 1000, prefix_bytes: random.u32(..3) };
+        let mut head = Head { incarnation: Incarnation(1), settings, ..Head::default() };
+        for count in [40, 12, 6, 3].into_iter().take(random.usize(1..=4)) {
+            head = write(random, &writer, head, count, &mut rows).await.unwrap();
+        }
+        let news = writer.news().borrow().bytes.clone();
+        let objects = bucket.0.lock().clone();
+        let is_named = |path: &&String| reseal::names(&objects[MANIFEST], path);
+        let files = objects.keys().filter(is_named).cloned().collect();
+        Self { env, objects, files, news, rows }
+    }
+
+    fn bucket(&self) -> Memory {
+        Memory(Arc::new(Mutex::new(self.objects.clone())))
+    }
+
+    fn file(&self, random: &mut Rng) -> &str {
+        random.choice(&self.files).expect("the sample has rows")
+    }
+
+    async fn in_time<T>(&self, work: impl Future<Output = T>) -> T {
+        self.env.timeout(PATIENCE, work).await.expect("it never ends")
+    }
+}
+
+fn open(env: &Env, bucket: &Memory, disk: Option<Arc<dyn FileCache>>) -> Tree {
+    let config =
+        Config { memory_bytes: 4 << 20, file_bytes: 700, block_bytes: 100, ..Config::default() };
+    let forest = Forest::new(env.clone(), bucket.storage(env), disk, config);
+    forest.tree(PartitionId::new("job", "store", 0).unwrap())
+}
+
+/// One of about a hundred, many of them prefixes of others.
+fn key(random: &mut Rng) -> Bytes {
+    (0..random.usize(..5).max(random.usize(..5)))
+        .map(|_| random.choice([0, 1, 255]).unwrap())
+        .collect()
+}
+
+/// Publishes some puts and deletes. Some values compress, so that blocks are of both kinds.
+async fn write(
+    random: &mut Rng,
+    writer: &Writer,
+    mut head: Head,
+    count: u64,
+    rows: &mut Rows,
+) -> Result<Head, Error> {
+    let (mut builder, before) = (RecordsBuilder::default(), head.stream_time);
+    head.stream_time = before.next();
+    head.offset = Offset(head.offset.0.saturating_add(count));
+    for _ in 0..count {
+        let (key, timestamp) = (key(random), head.stream_time);
+        let value = match random.u32(..8) {
+            0 => None,
+            1..3 => Some(vec![random.u8(..); 40]),
+            _ => Some(mutation::noise(random, 50)),
+        };
+        builder.push(Record { key: &key, value: value.as_deref(), timestamp }).unwrap();
+        match value {
+            Some(value) => rows.insert(key, value.into()),
+            None => rows.remove(&key),
+        };
+    }
+    writer.publish(vec![writer.batch(builder.finish(), before)], head.clone()).await?;
+    Ok(head)
+}
+
+/// Gets and ranges. Gives their errors, and checks their answers if the right ones are known.
+async fn read(random: &mut Rng, snapshot: &Snapshot, rows: Option<&Rows>) -> Vec<Error> {
+    let mut errors = Vec::new();
+    for _ in 0..12 {
+        let key = key(random);
+        match snapshot.get(&key).await.map(|row| row.map(|row| row.value)) {
+            Ok(value) => {
+                assert!(rows.is_none_or(|rows| rows.get(&key) == value.as_ref()), "a wrong get")
+            }
+            Err(error) => errors.push(error),
+        }
+    }
+    let between = KeyRange::between(&key(random), &key(random));
+    for range in [KeyRange::prefix(&key(random)), between, KeyRange::all()] {
+        let direction = random.choice([Direction::Forward, Direction::Reverse]).unwrap();
+        let max_rows = random.choice([3, 1000]).unwrap();
+        match (snapshot.page(&range, direction, max_rows, 1 << 20).await, rows) {
+            (Ok(page), Some(rows)) => {
+                let mut right: Vec<_> =
+                    rows.iter().filter(|(key, _)| range.contains(key)).collect();
+                if direction == Direction::Reverse {
+                    right.reverse();
+                }
+                right.truncate(if page.more { page.rows.len() } else { usize::MAX });
+                assert!(
+                    page.rows.iter().map(|row| (&row.key, &row.value)).eq(right),
+                    "a wrong page"
+                );
+            }
+            (Ok(_), None) => {}
+            (Err(error), _) => errors.push(error),
+        }
+    }
+    errors
+}
+
+/// As the holder: flushes until merges have to read the sample's files.
+async fn hold(random: &mut Rng, env: &Env, tree: &Tree, rows: &mut Rows) -> Result<(), Error> {
+    let writer = tree.claim(&|| true).await?;
+    let mut head = writer.snapshot().map(|snapshot| snapshot.head().clone()).unwrap_or_default();
+    for _ in 0..10 {
+        head = write(random, &writer, head, 20, rows).await?;
+        env.sleep(Duration::from_secs(2)).await;
+    }
+    Ok(())
+}
+
+/// With one object spoiled, replaced or missing, every answer is right or else names that object,
+/// also after merges, and a verification always notices. Accepted: no read needed the bad bytes.
+pub async fn objects(round: &mut Round) {
+    let sample = Sample::new(&mut round.random).await;
+    while round.wants_input() {
+        let (random, bucket) = (&mut round.random, sample.bucket());
+        let path = if random.u32(..4) == 0 { MANIFEST } else { sample.file(random) };
+        let mut bytes = sample.objects[path].to_vec();
+        match random.u32(..32) {
+            0 => bytes = sample.objects[sample.file(random)].to_vec(),
+            1..16 => mutation::overwrite(random, &mut bytes),
+            _ => mutation::spoil(random, &mut bytes),
+        }
+        match random.u32(..32) {
+            0 => bucket.0.lock().remove(path),
+            _ => bucket.0.lock().insert(path.into(), bytes.into()),
+        };
+        let is_intact = bucket.0.lock().get(path) == sample.objects.get(path);
+        let (tree, mut rows) = (open(&sample.env, &bucket, None), sample.rows.clone());
+        let attempt = async {
+            let verified =
+                async { tree.refresh().await?.expect("it reads as absent").verify().await };
+            let mut errors = Vec::from_iter(verified.await.err());
+            assert_eq!(errors.is_empty(), is_intact, "the verification is wrong");
+            if random.u32(..32) == 0 {
+                errors.extend(hold(random, &sample.env, &tree, &mut rows).await.err());
+            }
+            if let Some(snapshot) = tree.snapshot() {
+                errors.extend(read(random, &snapshot, Some(&rows)).await);
+            }
+            errors
+        };
+        let errors = sample.in_time(attempt).await;
+        for error in &errors {
+            assert!(matches!(error, Error::Damaged { object, .. } if object == path), "{error}");
+        }
+        round.note(path != MANIFEST && errors.len() <= 1);
+    }
+}
+
+/// A disk cache that has every file, one of them spoiled, and never forgets it.
+struct Rotten(Objects);
+
+#[async_trait]
+impl FileCache for Rotten {
+    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+        let file = self.0.get(path)?;
+        Some(file.slice(file.len().min(range.start as usize)..file.len().min(range.end as usize)))
+    }
+
+    async fn insert(&self, _: &str, _: Bytes) {}
+
+    fn contains(&self, path: &str) -> bool {
+        self.0.contains_key(path)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        0
+    }
+
+    fn remove(&self, _: &str) {}
+}
+
+/// A damaged disk cache causes neither a wrong answer nor an error.
+pub async fn cache(round: &mut Round) {
+    let sample = Sample::new(&mut round.random).await;
+    while round.wants_input() {
+        let (random, mut cached) = (&mut round.random, sample.objects.clone());
+        let file = cached.get_mut(sample.file(random)).unwrap();
+        let mut bytes = file.to_vec();
+        mutation::spoil(random, &mut bytes);
+        *file = bytes.into();
+        let tree = open(&sample.env, &sample.bucket(), Some(Arc::new(Rotten(cached))));
+        let mut rows = sample.rows.clone();
+        if random.u32(..32) == 0 {
+            sample.in_time(hold(random, &sample.env, &tree, &mut rows)).await.unwrap();
+        }
+        let snapshot = tree.refresh().await.unwrap().unwrap();
+        assert_eq!(sample.in_time(read(random, &snapshot, Some(&rows))).await, []);
+        round.note(true);
+    }
+}
+
+/// Behind good checksums a tree may hold any rows, but it must not bring its node down. Accepted:
+/// every read was answered.
+pub async fn resealed(round: &mut Round) {
+    let sample = Sample::new(&mut round.random).await;
+    while round.wants_input() {
+        let (random, bucket) = (&mut round.random, sample.bucket());
+        let (mut manifest, path) = (sample.objects[MANIFEST].to_vec(), sample.file(random));
+        let mut file = sample.objects[path].to_vec();
+        match random.u32(..3) {
+            0 => reseal::manifest(random, &mut manifest),
+            1 => reseal::metadata(random, &mut manifest, path, &mut file),
+            _ => reseal::block(random, &manifest, path, &mut file),
+        }
+        bucket.0.lock().extend([(MANIFEST.into(), manifest.into()), (path.into(), file.into())]);
+        let tree = open(&sample.env, &bucket, None);
+        let attempt = async {
+            let snapshot = tree.refresh().await.ok()??;
+            let errors = read(random, &snapshot, None).await;
+            let _ = snapshot.verify().await;
+            if random.u32(..8) == 0 {
+                let _ = hold(random, &sample.env, &tree, &mut Rows::new()).await;
+            }
+            Some(errors)
+        };
+        let errors = sample.in_time(attempt).await;
+        round.note(errors.is_some_and(|errors| errors.is_empty()));
+    }
+}
+
+/// A standby that takes news with a bad checksum has the right rows still; with a good one, it lives.
+pub async fn news(round: &mut Round) {
+    let sample = Sample::new(&mut round.random).await;
+    while round.wants_input() {
+        let (random, mut news) = (&mut round.random, sample.news.to_vec());
+        let is_resealed = random.u32(..4) > 0;
+        match is_resealed {
+            true => reseal::news(random, &mut news),
+            false => mutation::spoil(random, &mut news),
+        }
+        let tree = open(&sample.env, &sample.bucket(), None);
+        if random.bool() {
+            tree.refresh().await.unwrap();
+        }
+        let followed = sample.in_time(tree.follow(news.into())).await;
+        if let Some(snapshot) = tree.snapshot() {
+            let rows = Some(&sample.rows).filter(|_| !is_resealed);
+            assert!(sample.in_time(read(random, &snapshot, rows)).await.is_empty() || is_resealed);
+        }
+        round.note(followed.is_ok());
+    }
+}
