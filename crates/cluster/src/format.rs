@@ -5,6 +5,8 @@ use prost::Message;
 use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT: u8 = 1;
+/// Twice the largest placement. Decoded, an object may be dozens of times as large.
+const MAX_BYTES: usize = 4 << 20;
 
 /// An object is not what any member wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +21,9 @@ pub(crate) fn seal(message: &impl Message) -> Bytes {
 }
 
 pub(crate) fn unseal<M: Message + Default>(bytes: &[u8]) -> Result<M, Damaged> {
+    if bytes.len() > MAX_BYTES {
+        return Err(Damaged("it is too long"));
+    }
     let (body, checksum) = bytes.split_last_chunk().ok_or(Damaged("it is too short"))?;
     if xxh3_64(body) != u64::from_le_bytes(*checksum) {
         return Err(Damaged("its checksum does not match"));

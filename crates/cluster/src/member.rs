@@ -8,6 +8,7 @@ use tidemark_protocol::{TaskId, wire};
 use tidemark_storage::Storage;
 use tokio::sync::{Notify, watch};
 
+use crate::placement::MAX_SLOTS;
 use crate::planner::Planner;
 use crate::view::{Shared, View};
 use crate::{Role, Tenant, Tenure, renewal};
@@ -45,9 +46,12 @@ impl Member {
     /// Starts joining, in the background.
     ///
     /// # Panics
-    /// If `config` has no slots, or a lease of under a millisecond.
+    /// If `config` has no slots or over 32,768, or a lease of under a millisecond.
     pub fn join(env: Env, storage: Storage, config: Config, tenant: Arc<dyn Tenant>) -> Self {
-        assert!(config.slots > 0 && config.lease.as_millis() > 0, "unusable: {config:?}");
+        assert!(
+            (1..=MAX_SLOTS).contains(&(config.slots as usize)) && config.lease.as_millis() > 0,
+            "unusable: {config:?}"
+        );
         let (changed, renew_now) = (watch::Sender::new(0), Notify::new());
         let view = View::default().into();
         let shared = Arc::new(Shared { env, storage, config, view, changed, renew_now });

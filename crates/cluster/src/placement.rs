@@ -1,5 +1,6 @@
 //! The one object that says where every task lives.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_protocol::TaskId;
@@ -10,6 +11,8 @@ use crate::lease::MemberId;
 use crate::{Role, Tenure};
 
 pub(crate) const PATH: &str = "cluster/placement";
+/// Every member holds all slots in memory, and the planner several times over.
+pub(crate) const MAX_SLOTS: usize = 1 << 15;
 
 /// The default, version 0, stands for a cluster that has no placement yet.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -122,6 +125,10 @@ impl Placement {
         if self.admits_from > self.version {
             return Err(Damaged("it admits members only from a later version"));
         }
+        let mut ids = BTreeSet::new();
+        if self.slots.len() > MAX_SLOTS || !self.seats.iter().all(|seat| ids.insert(seat.id)) {
+            return Err(Damaged("it has too many slots, or a member twice"));
+        }
         let seated = |seat: u32| (seat as usize) < self.seats.len();
         let sound = |slot: &Slot| {
             [Some(slot.holder), slot.standby, slot.target()].into_iter().flatten().all(seated)
@@ -161,5 +168,24 @@ impl Placement {
     /// The slots that `seat` holds or is releasing, with their numbers.
     pub fn held_by(&self, seat: u32) -> impl Iterator<Item = (u32, &Slot)> {
         (0..).zip(&self.slots).filter(move |(_, slot)| slot.holder == seat)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_placement_that_no_planner_could_have_written_is_damaged() {
+        let (seat, slot) = (Seat::default(), Slot::default());
+        let good = Placement { seats: vec![seat.clone()], slots: vec![slot], ..Default::default() };
+        assert_eq!(good.check(), Ok(()));
+        for bad in [
+            Placement { admits_from: good.version + 1, ..good.clone() },
+            Placement { seats: vec![seat; 2], ..good.clone() },
+            Placement { slots: vec![slot; MAX_SLOTS + 1], ..good.clone() },
+        ] {
+            assert!(bad.check().is_err());
+        }
     }
 }

@@ -22,13 +22,23 @@ pub struct Input {
     chunk: Option<Chunk>,
     chunk_bytes: u64,
     pool: Pool,
+    /// The block that was given out last.
+    previous: Option<Block>,
 }
 
 impl Input {
     pub fn new(run: &Run, wanted: impl Fn(&File) -> bool, chunk_bytes: u64, pool: Pool) -> Self {
         let files: Vec<_> = run.files.iter().filter(|file| wanted(file)).cloned().collect();
         let files = files.into_iter();
-        Self { files, unread: None, reads: VecDeque::new(), chunk: None, chunk_bytes, pool }
+        Self {
+            files,
+            unread: None,
+            reads: VecDeque::new(),
+            chunk: None,
+            chunk_bytes,
+            pool,
+            previous: None,
+        }
     }
 
     /// The next block, and whether reads have it in memory where nothing else is near at hand.
@@ -38,6 +48,13 @@ impl Input {
                 && let Some((number, packed)) = blocks.next()
             {
                 let block = packed.unpack().map_err(|problem| file.damaged(problem))?;
+                // Left to the output's assertion, this would bring down one holder after another.
+                let previous = self.previous.replace(block.clone());
+                let before = previous.as_ref().map(|previous| previous.key(previous.rows() - 1));
+                let keys = before.into_iter().chain((0..block.rows()).map(|row| block.key(row)));
+                if !keys.is_sorted_by(|low, high| low < high) {
+                    return Err(file.damaged("its rows are out of order"));
+                }
                 return Ok(Some((block, file.home.forest.disk.is_none() && file.is_hot(number))));
             }
             self.chunk = None;
