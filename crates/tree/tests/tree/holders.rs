@@ -152,3 +152,31 @@ async fn an_idle_tree_makes_no_request() {
     world.env.sleep(Duration::from_secs(1_000_000)).await;
     assert_eq!(node.requests(), requests);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_holder_does_not_sweep_away_the_files_of_a_new_one() {
+    let world = World::new(1);
+    put(&world.node(&Config::default(), None).claim().await, 0..5).await.unwrap();
+    let _zombie = world.node(&Config::default(), None).claim().await;
+    let writer = world.node(&Config::default(), None).claim().await;
+    put(&writer, 5..9).await.unwrap();
+    world.settle().await;
+    assert_eq!(writer.snapshot().unwrap().verify().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_spares_the_files_of_an_abandoned_swap_that_landed() {
+    let mut landed_unseen = 0;
+    for (seed, steps) in (0..8).flat_map(|seed| (1..10).map(move |steps| (seed, steps))) {
+        let world = World::new(seed);
+        put(&world.node(&Config::default(), None).claim().await, 0..5).await.unwrap();
+        let node = world.node(&Config::default(), None);
+        let writer = node.claim().await;
+        node.link.state.lock().lost_answers_percent = 50;
+        let outcome = world.env.timeout(LATENCY * steps, put(&writer, 5..9)).await;
+        world.settle().await;
+        let files = world.node(&Config::default(), None).refresh().await.verify().await.unwrap();
+        landed_unseen += u32::from(outcome.is_err() && files == 2);
+    }
+    assert!(landed_unseen > 0);
+}
