@@ -1,12 +1,15 @@
 //! An owner's read, from its queries to their answers.
 //!
-//! Nothing here changes what the task would read next, so a read may be dropped at any point.
+//! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
+//! one has been, the next goes by way of prefetches, which outlive it: a caller that keeps dropping
+//! and repeating a slow read still gets its answers.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use crate::fetch::{Fetched, Found, fetch};
 use crate::owner::{Owner, State};
-use crate::{Answer, Error, Query, Range, Row, Store};
+use crate::{Answer, Error, Query, Range, Row, Store, prefetch};
 
 /// Each further page of a range is this much longer than the last, so that a long stretch of
 /// deleted or expired rows takes few round trips.
@@ -60,19 +63,25 @@ impl Want<'_> {
 
 /// One read under way.
 pub(crate) struct Read<'a> {
-    owner: &'a Owner,
+    owner: &'a Arc<Owner>,
+    queries: &'a [Query],
+    /// Whether it goes by way of prefetches.
+    prefetches: bool,
     answers: Vec<Answer>,
     wants: Vec<Want<'a>>,
 }
 
 impl<'a> Read<'a> {
     /// Answers all that the overlay and the cache can.
-    pub(crate) fn start(owner: &'a Owner, queries: &'a [Query]) -> Result<Self, Error> {
+    pub(crate) fn start(
+        owner: &'a Arc<Owner>,
+        queries: &'a [Query],
+        last_was_dropped: bool,
+    ) -> Result<Self, Error> {
         let mut state = owner.lock()?;
         let (mut answers, mut wants) = (Vec::with_capacity(queries.len()), Vec::new());
         for (index, query) in queries.iter().enumerate() {
             if let Some(answer) = state.partitions[query.store().0].answer(query) {
-                state.prefetched.claim(query);
                 answers.push(answer);
                 continue;
             }
@@ -83,7 +92,8 @@ impl<'a> Read<'a> {
                 Query::Range(..) => Answer::Range(Vec::new()),
             });
         }
-        Ok(Self { owner, answers, wants })
+        let prefetches = last_was_dropped || !state.prefetched.is_empty();
+        Ok(Self { owner, queries, prefetches, answers, wants })
     }
 
     /// How many of the queries need a node.
@@ -92,28 +102,46 @@ impl<'a> Read<'a> {
     }
 
     pub(crate) async fn finish(mut self) -> Result<Vec<Answer>, Error> {
-        if !self.wants.is_empty() && !self.owner.lock()?.prefetched.is_empty() {
-            let is_awaited =
-                |state: &State, want: &Want<'_>| state.prefetched.is_on_its_way(&want.query);
-            self.owner
-                .until(|state| !self.wants.iter().any(|want| is_awaited(state, want)))
-                .await?;
-            self.take(|state, query| state.prefetched.claim(query))?;
-        }
+        let later_pages = if self.prefetches { self.take_prefetched().await? } else { Vec::new() };
         while !self.wants.is_empty() {
             let mut fetched = fetch(self.owner, self.wants.iter().map(query_of)).await?.into_iter();
             self.take(|_, _| fetched.next().flatten())?;
         }
+        if self.prefetches {
+            let prefetched = &mut self.owner.lock()?.prefetched;
+            self.queries.iter().chain(&later_pages).for_each(|query| prefetched.release(query));
+        }
         Ok(self.answers)
+    }
+
+    /// Reads by way of the prefetched answers, until it is done or one fails to come. Gives the
+    /// queries that it used beside the caller's.
+    async fn take_prefetched(&mut self) -> Result<Vec<Query>, Error> {
+        let (mut later_pages, mut all_came) = (Vec::new(), true);
+        while all_came && !self.wants.is_empty() {
+            let later = self.wants.iter().filter(|want| want.rest.is_some());
+            later_pages.extend(later.map(query_of).cloned());
+            let wanted = || self.wants.iter().map(query_of);
+            prefetch::start(self.owner, &mut *self.owner.lock()?, wanted(), 0);
+            self.owner
+                .until(|state| !wanted().any(|query| state.prefetched.is_on_its_way(query)))
+                .await?;
+            self.take(|state, query| {
+                let fetched = state.prefetched.get(query);
+                all_came &= fetched.is_some();
+                fetched
+            })?;
+        }
+        Ok(later_pages)
     }
 
     fn take(
         &mut self,
-        mut source: impl FnMut(&mut State, &Query) -> Option<Fetched>,
+        mut source: impl FnMut(&State, &Query) -> Option<Fetched>,
     ) -> Result<(), Error> {
         let mut state = self.owner.lock()?;
         self.wants.retain_mut(|want| {
-            let Some(fetched) = source(&mut state, &want.query) else { return true };
+            let Some(fetched) = source(&state, &want.query) else { return true };
             !want.take(self.owner, &mut state, fetched, &mut self.answers[want.index])
         });
         Ok(())

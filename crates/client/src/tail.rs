@@ -148,8 +148,7 @@ impl Tail {
             batches.extend_from_slice(&held.batches);
             end = held.end;
         }
-        // Only the segment that reaches the mark asks, or each one after it would cause a flush.
-        let flush = applied < self.flush_to && self.flush_to <= end;
+        let flush = self.durable < self.flush_to && self.flush_to <= end;
         let again = applied < self.sent;
         self.sent = self.sent.max(end);
         Action::Append(Outgoing { start: applied, end, batches, flush, again })

@@ -10,10 +10,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::committer::{Command, Ending};
 use crate::owner::{Owner, State};
-use crate::prefetch::prefetch;
 use crate::query::check_key;
 use crate::read::{Read, scan_page};
-use crate::{Answer, Error, Offsets, Query, Range, Row, Store};
+use crate::{Answer, Error, Offsets, Query, Range, Row, Store, prefetch};
 
 /// A scan's first page has this many rows, in case the caller soon has enough. Then they double.
 const FIRST_PAGE_ROWS: usize = 128;
@@ -32,6 +31,8 @@ pub struct Task {
     _senders: Vec<Spawned<()>>,
     /// Some of the open transaction has gone to the log.
     has_sent: bool,
+    /// A read has begun and not completed.
+    is_reading: bool,
     node_reads: u64,
 }
 
@@ -41,7 +42,14 @@ impl Task {
         senders: Vec<Spawned<()>>,
         owner: Arc<Owner>,
     ) -> Self {
-        Self { owner, committer, _senders: senders, has_sent: false, node_reads: 0 }
+        Self {
+            owner,
+            committer,
+            _senders: senders,
+            has_sent: false,
+            is_reading: false,
+            node_reads: 0,
+        }
     }
 
     /// The input position of the last confirmed commit, by this owner or an earlier one.
@@ -105,9 +113,12 @@ impl Task {
     /// Several reads in one round trip.
     pub async fn read(&mut self, queries: &[Query]) -> Result<Vec<Answer>, Error> {
         queries.iter().try_for_each(|query| self.check(query))?;
-        let read = Read::start(&self.owner, queries)?;
+        let read =
+            Read::start(&self.owner, queries, std::mem::replace(&mut self.is_reading, true))?;
         self.node_reads += self.count_reads(queries.len(), read.node_reads());
-        read.finish().await
+        let answers = read.finish().await;
+        self.is_reading = false;
+        answers
     }
 
     fn count_reads(&self, reads: usize, node_reads: usize) -> u64 {
@@ -120,7 +131,7 @@ impl Task {
     /// and returns at once. Later reads wait for it rather than ask again, and see any writes made
     /// in between. It changes how fast answers come, never the answers.
     pub fn prefetch(&mut self, queries: &[Query]) {
-        prefetch(&self.owner, queries.iter().filter(|query| self.check(query).is_ok()));
+        prefetch::announce(&self.owner, queries.iter().filter(|query| self.check(query).is_ok()));
     }
 
     fn check(&self, query: &Query) -> Result<(), Invalid> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tidemark_client::{
-    Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Task, TaskId, Timestamp,
+    Answer, Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Task, TaskId, Timestamp,
 };
 use tidemark_env::Env;
 use tidemark_protocol::wire::request::Body;
@@ -133,6 +133,28 @@ async fn prefetched_reads_ask_no_node_again_even_without_a_cache() {
         assert_eq!(get(&mut task, key).await.is_some(), key == "7");
     }
     assert_eq!(world.nodes.reads(FIRST), 2, "a node answers 100 keys at a time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_read_that_is_dropped_and_repeated_gets_its_answers() {
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world
+        .nodes
+        .script(|_, body| if is_read(body) { Cue::ReplyLate(ROUND_TRIP) } else { Cue::Serve });
+    let queries: Vec<_> = (0..300).map(|key| Query::Get(STORE, key.to_string().into())).collect();
+    for attempt in 0..100 {
+        if attempt == 2 {
+            // The floor passes an answer that is on its way.
+            save(&mut task, "0", "value").await;
+            task.flush().await.unwrap();
+        }
+        if let Ok(answers) = world.env.timeout(ROUND_TRIP / 10, task.read(&queries)).await {
+            return assert_eq!(answers.unwrap()[0], Answer::Get(Some("value".into())));
+        }
+    }
+    panic!("each read starts from nothing");
 }
 
 #[tokio::test(start_paused = true)]
