@@ -20,6 +20,7 @@ pub(crate) enum Fault {
     KillNode,
     KillAllNodes,
     Pause,
+    Stutter,
     JumpClock,
     MoveTask,
     Drain,
@@ -44,11 +45,12 @@ pub(crate) enum Fault {
 
 use Fault::*;
 
-const FAULTS: [(Fault, &str); 24] = [
+const FAULTS: [(Fault, &str); 25] = [
     (KillWorker, "fault: worker killed"),
     (KillNode, "fault: node killed"),
     (KillAllNodes, "fault: all nodes killed and wiped"),
     (Pause, "fault: process paused"),
+    (Stutter, "fault: process stuttered"),
     (JumpClock, "fault: clock jumped"),
     (MoveTask, "fault: task moved"),
     (Drain, "fault: node drained"),
@@ -142,6 +144,7 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
             let _paused = pause(world, any_process(world)?, partition.task);
             world.sleep(a_while(dice)).await;
         }
+        Stutter => stutter(world, any_process(world)?, partition.task).await,
         JumpClock => {
             let (process, forward) =
                 (any_process(world)?, a_while(dice) * dice.pick(&[1, 1, 1_000]));
@@ -157,7 +160,8 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         BadDisk => spoil_disk(world, dice.any(world.nodes.alive())?).await,
         TimeOutTransaction => world.log.task(partition.task).fence(),
         CompactLog | TrimLog => forget(world, partition, fault)?,
-        DropStore => world.office.drop_store(world, partition).await,
+        DropStore if dice.one_in(2) => world.office.drop_store(world, partition).await,
+        DropStore => rebuild(world, partition).await,
         DamageObject => damage(world, partition).await?,
         DieAfterCommit => {
             let owner = ambush(world, Moment::Committed, None).await?;
@@ -186,6 +190,16 @@ fn any_process(world: &World) -> Option<Process> {
 fn pause(world: &World, process: Process, task: usize) -> Caught {
     world.note(format_args!("{process:?} is paused"));
     Caught::new(process, task)
+}
+
+/// Runs only for moments, between pauses about as long as a lease.
+async fn stutter(world: &World, process: Process, task: usize) {
+    for _ in 0..8 {
+        let paused = pause(world, process.clone(), task);
+        world.sleep(world.dice.up_to(world.plan.node.cluster.lease * 3 / 2)).await;
+        drop(paused);
+        world.sleep(world.dice.up_to(world.plan.bucket_latency * 5)).await;
+    }
 }
 
 async fn crash(world: &Arc<World>, process: Process) {
@@ -264,8 +278,16 @@ fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()> {
     Some(())
 }
 
-/// Damages or removes a live object, and later restores it as from a backup.
-async fn damage(world: &World, partition: Partition) -> Option<()> {
+/// Mostly while the job stands still, since its owner would take the replay over at once.
+async fn rebuild(world: &Arc<World>, partition: Partition) {
+    let workers = world.workers.alive().into_iter().filter(|_| !world.dice.one_in(4));
+    let _paused: Vec<_> = workers.map(|worker| pause(world, worker, partition.task)).collect();
+    world.office.rebuild(world, partition).await;
+}
+
+/// Damages or removes a live object. Later it is restored as from a backup, unless a rebuild has
+/// made that needless.
+async fn damage(world: &Arc<World>, partition: Partition) -> Option<()> {
     let path = manifests::any_live_object(world, partition)?;
     if world.ledgers.of(partition).damaged.contains(&path) {
         return None;
@@ -277,6 +299,9 @@ async fn damage(world: &World, partition: Partition) -> Option<()> {
     world.ledgers.of(partition).damaged.push(path.clone());
     world.objects.tamper(&path, damaged.clone());
     world.sleep(a_while(&world.dice)).await;
+    if world.plan.faults.contains(&DropStore) && world.dice.one_in(2) {
+        rebuild(world, partition).await;
+    }
     if world.objects.object(&path) == damaged && manifests::is_live(world, partition, &path) {
         world.note(format_args!("{path} is restored"));
         world.objects.tamper(&path, Some(whole));

@@ -47,6 +47,8 @@ pub(crate) struct Plan {
 
     /// How many different bytes may stand at each place of a key.
     pub(crate) key_letters: usize,
+    /// How often a key's first byte is repeated, so that keys differ only far from their start.
+    pub(crate) key_filler_bytes: usize,
     pub(crate) value_bytes: u64,
     /// Now and then a transaction is too large for one request.
     pub(crate) huge_values: bool,
@@ -71,7 +73,7 @@ impl Plan {
         let millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
         let store = |_| Settings {
             retention_ms: dice.pick(&[0, 0, 300, 5_000]),
-            prefix_bytes: dice.pick(&[0, 1, 2]),
+            prefix_bytes: dice.pick(&[0, 1, 1, 2, 2, 8, 70]),
         };
         let huge_values = dice.one_in(16);
         Self {
@@ -83,6 +85,7 @@ impl Plan {
             client: client_config(dice),
             disk_bytes: dice.pick(&[None, Some(4 << 10), Some(64 << 10), Some(1 << 30)]),
             key_letters: dice.pick(&[2, 4, 7]),
+            key_filler_bytes: dice.pick(&[0, 0, 0, 6, 14, 62, 100]),
             value_bytes: dice.pick(&[1, 40, 300]),
             huge_values,
             pace: millis(&[30, 80, 250]),
@@ -91,7 +94,7 @@ impl Plan {
             log_latency: millis(&[1, 5, 20]),
             bucket_latency: millis(&[1, 10, 40]),
             network_latency: Duration::from_micros(dice.pick(&[100, 1_000, 10_000])),
-            stall: millis(&[0, 2, 50]),
+            stall: millis(&[0, 2, 50, 1_000]),
             drift_ppm: dice.pick(&[0, 500, 70_000]),
             faults: Fault::draw(dice),
             fault_gap: millis(&[2_000, 6_000, 15_000]),

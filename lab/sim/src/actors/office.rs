@@ -1,4 +1,4 @@
-//! Outside readers, and the operator who drops stores.
+//! Outside readers, and the operator who verifies, drops and rebuilds stores.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tidemark_client::{Answer, Client, Error, Query, Range, Reader, Store};
 use tidemark_protocol::Offset;
 
 use crate::actors::{workers, workload};
-use crate::machine::{Host, Process};
+use crate::machine::{Host, LogClient, Process};
 use crate::oracle::errors;
 use crate::plan::Partition;
 use crate::world::World;
@@ -24,8 +24,21 @@ impl Office {
     pub(crate) async fn drop_store(&self, world: &World, partition: Partition) {
         world.note(format_args!("the operator drops {}", partition.id()));
         world.ledgers.of(partition).dropped = true;
-        match self.client().drop_store(&partition.id()).await {
+        match self.desk().1.drop_store(&partition.id()).await {
             Ok(()) => world.trace.count("store dropped"),
+            Err(error) => errors::check(world, [partition], &error),
+        }
+    }
+
+    /// Drops a store and fills it from the log, unless an owner takes that over.
+    pub(crate) async fn rebuild(&self, world: &Arc<World>, partition: Partition) {
+        world.note(format_args!("the operator rebuilds {}", partition.id()));
+        world.ledgers.of(partition).dropped = true;
+        let ((process, client), settings) = (self.desk(), world.plan.stores[partition.store]);
+        let log = LogClient::new(world.clone(), process);
+        match client.rebuild(&partition.id(), &log, Some(settings)).await {
+            Ok(_) => world.trace.count("store rebuilt"),
+            Err(error) if errors::is_broken_rebuild(world, partition, &error) => {}
             Err(error) => errors::check(world, [partition], &error),
         }
     }
@@ -46,7 +59,7 @@ impl Office {
         partition: Partition,
         limit: Duration,
     ) -> bool {
-        let client = self.client();
+        let client = self.desk().1;
         let insist = async {
             while read(world, &client, partition, world.log.end(partition)).await.is_err() {
                 world.sleep(Duration::from_secs(1)).await;
@@ -61,8 +74,8 @@ impl Office {
         }
     }
 
-    fn client(&self) -> Client {
-        self.0.lock().as_ref().expect("the office is open").1.clone()
+    fn desk(&self) -> (Process, Client) {
+        self.0.lock().clone().expect("the office is open")
     }
 }
 
@@ -70,12 +83,12 @@ pub(super) fn start(world: &Arc<World>) {
     let process = world.start(Host::Office);
     let client = workers::connect(world, &process);
     for _ in 0..READERS {
-        process.detach(keep_reading(world.clone(), client.clone()));
+        process.detach(keep_reading(world.clone(), process.clone(), client.clone()));
     }
     *world.office.0.lock() = Some((process, client));
 }
 
-async fn keep_reading(world: Arc<World>, client: Client) {
+async fn keep_reading(world: Arc<World>, office: Process, client: Client) {
     let dice = &world.dice;
     loop {
         world.sleep(dice.up_to(world.plan.pace * 20)).await;
@@ -83,12 +96,29 @@ async fn keep_reading(world: Arc<World>, client: Client) {
         let end = world.log.end(partition).0;
         let at_least = Offset(dice.pick(&[0, dice.within(0..end + 1), end, end, end + 1]));
         let never_opened = world.ledgers.of(partition).epochs.is_empty();
-        match read(&world, &client, partition, at_least).await {
+        let outcome = if dice.one_in(20) {
+            verify(&world, &office, &client, partition).await
+        } else {
+            read(&world, &client, partition, at_least).await
+        };
+        match outcome {
             Err(Error::Invalid(_)) if never_opened || world.ledgers.of(partition).dropped => {}
             Err(error) => errors::check(&world, [partition], &error),
             Ok(()) => {}
         }
     }
+}
+
+async fn verify(
+    world: &Arc<World>,
+    office: &Process,
+    client: &Client,
+    partition: Partition,
+) -> Result<(), Error> {
+    let log = LogClient::new(world.clone(), office.clone());
+    client.verify(&partition.id(), &log, world.dice.pick(&[8 << 10, 1 << 20])).await?;
+    world.trace.count("store verified");
+    Ok(())
 }
 
 async fn read(

@@ -15,6 +15,9 @@ use crate::world::World;
 
 /// How often the workload may fill a request in one run, since that is slow.
 const MAX_HUGE_TRANSACTIONS: u64 = 3;
+const LONGEST_LULL: Duration = Duration::from_secs(15);
+/// In calls, made with no pause between them.
+const LONGEST_BURST: usize = 400;
 
 struct Owner<'a> {
     world: &'a World,
@@ -40,8 +43,18 @@ pub(super) async fn own(world: &Arc<World>, worker: &Process, client: &Client, i
     world.note(format_args!("{worker:?} opens task {index}"));
     let log = LogClient::new(world.clone(), worker.clone());
     let spell = async {
-        let task = client.open(task_id(index), Arc::new(log.clone()), &world.plan.specs()).await?;
-        Owner::new(world, worker, index, &log, task).work().await
+        let specs = world.plan.specs();
+        let open = client.open(task_id(index), Arc::new(log.clone()), &specs);
+        let patience = if world.dice.one_in(8) {
+            world.plan.bucket_latency * 8
+        } else {
+            Duration::from_secs(86_400)
+        };
+        let Ok(task) = worker.env().timeout(world.dice.up_to(patience), open).await else {
+            world.trace.count("open cancelled");
+            return Ok(());
+        };
+        Owner::new(world, worker, index, &log, task?).work().await
     };
     let Err(error) = spell.await else { return };
     world.note(format_args!("{worker:?} loses task {index}: {error}"));
@@ -105,18 +118,17 @@ impl<'a> Owner<'a> {
     }
 
     async fn work(mut self) -> Result<(), Error> {
-        let world = self.world;
+        let (world, mut burst) = (self.world, 0);
         while !world.workers.is_idle() {
             if world.dice.one_in(40) && !world.workers.is_assigned(self.index, self.worker) {
                 return Ok(());
             }
-            if world.dice.one_in(2) {
-                let pause = if world.dice.one_in(300) {
-                    Duration::from_secs(15)
-                } else {
-                    world.plan.pace * 4
-                };
-                self.worker.sleep(world.dice.up_to(pause)).await;
+            match world.dice.below(600) {
+                _ if burst > 0 => burst -= 1,
+                0 => self.worker.sleep(world.dice.up_to(LONGEST_LULL)).await,
+                1..4 => burst = world.dice.below(LONGEST_BURST),
+                4..300 => self.worker.sleep(world.dice.up_to(world.plan.pace * 4)).await,
+                _ => {}
             }
             match self.step().await {
                 Err(error @ Error::Retry(_)) => errors::check(world, [], &error),

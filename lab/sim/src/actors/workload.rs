@@ -16,7 +16,9 @@ pub(super) fn key(world: &World) -> Bytes {
 }
 
 fn letters(world: &World, len: usize) -> Bytes {
-    (0..len).map(|_| world.dice.pick(&LETTERS[..world.plan.key_letters])).collect()
+    let mut letters = (0..len).map(|_| world.dice.pick(&LETTERS[..world.plan.key_letters]));
+    let Some(first) = letters.next() else { return Bytes::new() };
+    std::iter::repeat_n(first, 1 + world.plan.key_filler_bytes).chain(letters).collect()
 }
 
 pub(super) fn range(world: &World) -> Range {
@@ -26,7 +28,7 @@ pub(super) fn range(world: &World) -> Range {
         1 | 2 => Range::between(&key(world), &key(world)),
         3 => {
             let prefix = letters(world, 2);
-            let bound = || [&prefix[..], &letters(world, 1)].concat();
+            let bound = || [&prefix[..], &[dice.pick(&LETTERS)]].concat();
             Range::between(&bound(), &bound())
         }
         _ => Range::prefix(&letters(world, dice.pick(&[1, 2, 2]))),

@@ -12,7 +12,7 @@ use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ambush::Moment;
-use crate::machine::{Host, Process, remote};
+use crate::machine::{Host, Process, Trouble, remote};
 use crate::oracle::manifests;
 use crate::world::World;
 
@@ -163,6 +163,11 @@ impl Bucket for BucketClient {
         let write = move |world: &World, path: &str| {
             let otherwise = if create { Condition::Absent } else { Condition::None };
             let condition = expected.as_ref().map_or(otherwise, Condition::Is);
+            // S3 reports a conflict with a rival write, even one that goes on to fail.
+            let is_flaky = world.troubles.has(Trouble::Flaky(Host::Bucket));
+            if is_flaky && !matches!(condition, Condition::None) && world.dice.one_in(4) {
+                return Err(Error::ConditionFailed);
+            }
             let tag = world.objects.write(path, bytes, condition)?;
             world.trace.absorb(tag.etag.as_deref().unwrap_or_default().as_bytes());
             manifests::written(world, &node, path);

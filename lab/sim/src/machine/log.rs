@@ -210,7 +210,9 @@ impl Changelog for LogClient {
     ) -> Result<Segment, LogError> {
         let Partition { task, store } = self.partition(partition);
         let max_bytes = max_bytes.min(self.world.plan.log_read_bytes);
-        self.world.trace.count("replay");
+        if self.fenced.lock().is_some() {
+            self.world.trace.count("replay");
+        }
         self.call(task, move |_, log| log.stores[store].read(from, until, max_bytes)).await
     }
 }
