@@ -65,6 +65,9 @@ impl Client {
     ) -> Result<Verified, Error> {
         // Described first, so that a cluster that is away is not waited for as long as the files are.
         let description = self.describe(partition).await?;
+        if !description.exists {
+            return Err(Error::Invalid(format!("{partition} was never opened, or was dropped")));
+        }
         let verify = request::Body::Verify(wire::Verify { partition: Some(partition.to_wire()) });
         let reply::Body::Verified(files) =
             self.0.router(&partition.task).request(verify, FILES_LIMIT).await?
