@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_protocol::Offset;
+
 use crate::actors::revive;
 use crate::ambush::{Caught, Moment};
 use crate::dice::Dice;
@@ -159,7 +161,7 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         }
         BadDisk => spoil_disk(world, dice.any(world.nodes.alive())?).await,
         TimeOutTransaction => world.log.task(partition.task).fence(),
-        CompactLog | TrimLog => forget(world, partition, fault)?,
+        CompactLog | TrimLog => forget(world, partition, fault).await?,
         DropStore if dice.one_in(2) => world.office.drop_store(world, partition).await,
         DropStore => rebuild(world, partition).await,
         DamageObject => damage(world, partition).await?,
@@ -264,16 +266,21 @@ async fn spoil_disk(world: &Arc<World>, process: Process) {
     }
 }
 
-/// The log forgets only what the store has made durable, as its retention is meant to be set.
-fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()> {
-    let durable = world.ledgers.of(partition).durable();
-    world.note(format_args!("{fault:?} of {} below {durable}", partition.id()));
-    let log = &mut world.log.task(partition.task).stores[partition.store];
-    match fault {
-        TrimLog => log.trim(durable),
-        // Compaction would change stream time, and with it the age of rows.
-        _ if world.plan.stores[partition.store].retention_ms != 0 => return None,
-        _ => log.compact(durable),
+/// For a while the log forgets all that the store has made durable, and no more.
+async fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()> {
+    // Compaction would change stream time, and with it the age of rows.
+    if fault == CompactLog && world.plan.stores[partition.store].retention_ms != 0 {
+        return None;
+    }
+    let (end, mut forgotten) = (world.executor.now() + a_while(&world.dice), Offset::ZERO);
+    while world.executor.now() < end {
+        let durable = world.ledgers.of(partition).durable();
+        if std::mem::replace(&mut forgotten, durable) < durable {
+            world.note(format_args!("{fault:?} of {} below {durable}", partition.id()));
+            let log = &mut world.log.task(partition.task).stores[partition.store];
+            if fault == TrimLog { log.trim(durable) } else { log.compact(durable) }
+        }
+        world.sleep(world.dice.millis(1..100)).await;
     }
     Some(())
 }
