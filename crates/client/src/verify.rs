@@ -82,21 +82,18 @@ impl Client {
         let (offset, stored) = (scan.offset, scan.value.try_fold(Digest::default(), add).await?);
         let extent = log.extent(partition).await?;
         check_log(partition, &description, offset, &extent)?;
+        let settings = description.settings.unwrap_or_default().into();
         let from = extent.replay_from.filter(|&from| offset >= from.max(extent.intact_from));
-        if let Some(from) = from {
-            let settings = description.settings.unwrap_or_default().into();
-            let history =
-                History { client: &self.0, log, partition, from, until: offset, settings };
-            let logged = history.digest((memory_bytes / BYTES_PER_KEY).max(1) as usize).await?;
-            if logged != stored {
-                return Err(Error::Corrupt(format!(
-                    "at offset {offset} the {} rows of {partition} differ from the {} of its log",
-                    stored.rows, logged.rows
-                )));
+        let compared = match from {
+            Some(from) => {
+                let history =
+                    History { client: &self.0, log, partition, from, until: offset, settings };
+                history.compare(stored, &extent, memory_bytes).await?
             }
-        }
+            None => false,
+        };
         let (files, stored_bytes) = (files.files, files.bytes);
-        Ok(Verified { files, stored_bytes, offset, rows: stored.rows, compared: from.is_some() })
+        Ok(Verified { files, stored_bytes, offset, rows: stored.rows, compared })
     }
 }
 
@@ -130,6 +127,27 @@ struct History<'a> {
 }
 
 impl History<'_> {
+    /// Says whether the log lasted for the comparison. It may forget records while they are read.
+    async fn compare(
+        &self,
+        stored: Digest,
+        extent: &Extent,
+        memory_bytes: u64,
+    ) -> Result<bool, Error> {
+        let Self { partition, until, .. } = *self;
+        let problem = match self.digest((memory_bytes / BYTES_PER_KEY).max(1) as usize).await {
+            Ok(logged) if logged == stored => return Ok(true),
+            Ok(logged) => format!(
+                "at offset {until} the {} rows of {partition} differ from the {} of its log",
+                stored.rows, logged.rows
+            ),
+            Err(Error::Corrupt(problem)) => problem,
+            Err(error) => return Err(error),
+        };
+        let has_lasted = self.log.extent(partition).await?.intact_from == extent.intact_from;
+        if has_lasted { Err(Error::Corrupt(problem)) } else { Ok(false) }
+    }
+
     async fn digest(&self, max_keys: usize) -> Result<Digest, Error> {
         let (mut digest, mut hashes) = (Digest::default(), 0..=u128::MAX);
         loop {
