@@ -19,8 +19,6 @@ use crate::shim::Dial;
 use crate::site::{LEASE, NODES, Node, Site};
 use crate::stage::Stage;
 
-/// Above zero while a merge is due or under way.
-const MERGES_METRIC: &str = "merge_debt_bytes";
 /// How the deletion of a file begins, alone or in bulk.
 const DELETIONS: &[&str] = &["DELETE /tidemark/files/", "<Key>files/"];
 
@@ -161,6 +159,10 @@ pub(super) async fn bring_back_old_disk(mut strike: Strike<'_>) -> Result<()> {
     strike.kill_node(node).await;
     let swapped = node.wipe().and_then(|()| fs::rename(&old, &node.cache_dir));
     stage.restart(&node.server.process).await;
+    strike.linger(8).await;
+    if reports(stage, node, "disk_hits").await {
+        stage.reach("disk_read_after_an_old_one_came_back");
+    }
     Ok(swapped?)
 }
 
@@ -185,9 +187,16 @@ pub(super) async fn damage_disk(mut strike: Strike<'_>) -> Result<()> {
         }
     }
     ensure!(damaged_files > 0, "the disk is empty");
-    strike.linger(4).await;
-    strike.kill_node(node).await;
-    strike.stage.restart(&node.server.process).await;
+    for restarts in [false, true] {
+        if restarts {
+            strike.kill_node(node).await;
+            strike.stage.restart(&node.server.process).await;
+        }
+        strike.linger(6).await;
+        if reports(strike.stage, node, "damaged_disk_reads").await {
+            strike.stage.reach("damaged_disk_read");
+        }
+    }
     Ok(())
 }
 
@@ -207,11 +216,7 @@ pub(super) async fn fill_disk(mut strike: Strike<'_>) -> Result<()> {
 
 pub(super) async fn wake_in_merge(mut strike: Strike<'_>) -> Result<()> {
     let (stage, (node, _claims)) = (strike.stage, strike.node_with_links()?);
-    let merging = || async {
-        let status = stage.status(&node.direct()).await;
-        status
-            .is_ok_and(|status| status.metrics.get(MERGES_METRIC).is_some_and(|&merges| merges > 0))
-    };
+    let merging = || reports(stage, node, "running_merges");
     let deadline = Instant::now() + WAIT;
     while Instant::now() < deadline {
         if merging().await {
@@ -248,6 +253,12 @@ pub(super) async fn wake_after_drop(mut strike: Strike<'_>) -> Result<()> {
     strike.linger(3).await;
     process.resume();
     result
+}
+
+/// Whether the node answers, and has this metric above zero.
+async fn reports(stage: &Stage, node: &Node, metric: &str) -> bool {
+    let status = stage.status(&node.direct()).await;
+    status.is_ok_and(|status| status.metrics.get(metric).is_some_and(|&count| count > 0))
 }
 
 fn files_in(dir: &Path) -> std::io::Result<Vec<PathBuf>> {

@@ -97,14 +97,17 @@ pub(super) async fn jump_clocks(mut strike: Strike<'_>) -> Result<()> {
     let all: Vec<&Dials> =
         others.chain([&site.log.dials, &site.storage.dials]).chain(nodes.clone()).collect();
     let skewed_reads =
-        || nodes.iter().map(|dials| dials.get(Dial::SkewedReads)).sum::<Result<i64, _>>();
-    let before = skewed_reads()?;
+        |of: &[&Dials]| of.iter().map(|dials| dials.get(Dial::SkewedReads)).sum::<Result<i64, _>>();
+    let (before, nodes_before) = (skewed_reads(&all)?, skewed_reads(&nodes)?);
     strike.remark("now").await;
     for dials in &all {
         dials.set(Dial::SkewS, JUMPS_S[strike.rng.usize(..JUMPS_S.len())])?;
     }
     strike.linger(12).await;
     all.iter().try_for_each(|dials| dials.set(Dial::SkewS, 0))?;
-    ensure!(skewed_reads()? > before, "no node read its wall clock");
+    ensure!(skewed_reads(&all)? > before, "no process read its wall clock");
+    if skewed_reads(&nodes)? > nodes_before {
+        stage.reach("node_read_a_wall_clock_that_had_jumped");
+    }
     Ok(())
 }
