@@ -62,7 +62,7 @@ that are within a format's limit and so are believed. A short run of every targe
 3. **A placement that admits members only from a later version** made each node draw a new id and write
    a new lease, for ever and without a pause. It is now damage.
 4. **A placement with the highest version** overflowed in the planner, which now plans no further.
-5. **A placement blown up to 256 KB of empty entries** took 97 MB among four members. Slots are now limited to
+5. **A placement with a list blown up by the fuzzer** took 97 MB among four members. Slots are now limited to
    32,768, no member may be seated twice, and an object over 4 MiB is not decoded.
 
 With checksums left broken, nothing was found.
