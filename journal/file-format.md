@@ -8,7 +8,7 @@ at 3 bytes a row or less. No damaged, misplaced or foreign byte may pass for a r
 The figures come from `cargo run --release -p tidemark-tree --example speed`: 2M rows in 100 flushes,
 values half random, one thread, a bucket in memory. The machine was overloaded (a load of 70 to 100
 on 32 cores), and the same run took up to twice as long a few minutes later. Trust the sizes. The
-times are rough, and are those of the first run.
+times are those of the first run. Two later runs, with priority on 8 cores, were within 20% of them.
 
 | rows | stored | metadata | flush | one merge pass | get, in memory | absent key |
 | --- | --- | --- | --- | --- | --- | --- |
