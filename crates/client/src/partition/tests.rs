@@ -299,3 +299,18 @@ fn a_cached_row_that_grows_too_large_for_the_cache_leaves_it() {
     rig.flush(0);
     rig.get(b"key");
 }
+
+#[test]
+fn absent_keys_are_cached_only_while_they_come_back() {
+    let mut rig = Rig::new(Settings::default(), 64 << 20);
+    let mut node_reads = |keys: std::ops::Range<u32>| {
+        let before = rig.node_reads;
+        keys.for_each(|number| rig.get(&number.to_be_bytes()));
+        rig.node_reads - before
+    };
+    assert_eq!((node_reads(0..100), node_reads(0..100)), (100, 0));
+    node_reads(100..10_000);
+    assert!(node_reads(9900..10_000) > 90, "keys that were read once were still being cached");
+    let rounds: Vec<_> = (0..10).map(|_| node_reads(9900..10_000)).collect();
+    assert_eq!(rounds.last(), Some(&0));
+}
