@@ -9,6 +9,7 @@ mod striped;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -69,10 +70,16 @@ impl Storage {
         self.retry(size_bytes, || self.bucket.get_range(path, range.clone())).await
     }
 
-    /// Writes an object whose name is never used for other bytes.
-    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<(), Error> {
-        let attempt = || self.bucket.put(path, bytes.clone(), Condition::None);
-        self.retry(bytes.len() as u64, attempt).await.map(drop)
+    /// Writes an object whose name is never used for other bytes. Gives the number of attempts that
+    /// it took: all but the last may yet land, even after the object has been deleted.
+    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<u32, Error> {
+        let attempts = AtomicU32::new(0);
+        let attempt = || {
+            attempts.fetch_add(1, Relaxed);
+            self.bucket.put(path, bytes.clone(), Condition::None)
+        };
+        self.retry(bytes.len() as u64, attempt).await?;
+        Ok(attempts.into_inner())
     }
 
     /// Replaces the object that has the tag `expected`, or creates it if that is `None`.

@@ -61,6 +61,8 @@ pub struct File {
     dead: AtomicBool,
     /// No manifest can name it from now on, and it is for this node to delete.
     doomed: AtomicBool,
+    /// A PUT of it has had no answer, and may yet land.
+    in_doubt: AtomicBool,
     block_loads: Flights<u32, Block>,
     metadata_load: Flights<(), Arc<Resident>>,
     download: Flights<(), ()>,
@@ -79,6 +81,7 @@ impl File {
             misses: AtomicU64::default(),
             dead: AtomicBool::default(),
             doomed: AtomicBool::default(),
+            in_doubt: AtomicBool::default(),
             block_loads: Flights::default(),
             metadata_load: Flights::default(),
             download: Flights::default(),
@@ -91,6 +94,18 @@ impl File {
 
     pub fn set_doomed(&self, doomed: bool) {
         self.doomed.store(doomed, SeqCst);
+    }
+
+    /// Writes the object, however long storage is away.
+    pub async fn upload(&self, bytes: Bytes) -> Result<(), Error> {
+        let put = || async {
+            let was_in_doubt = self.in_doubt.swap(true, Relaxed);
+            let put = self.home.forest.storage.put(&self.path, bytes.clone()).await;
+            let attempts = put.map_err(|error| Error::Unavailable(error.to_string()))?;
+            self.in_doubt.store(was_in_doubt || attempts > 1, Relaxed);
+            Ok(())
+        };
+        self.home.persist(put).await
     }
 
     pub fn damaged(&self, problem: Problem) -> Error {
@@ -344,8 +359,10 @@ impl Drop for File {
         if let Some(disk) = forest.disk.as_ref().filter(|_| doomed || *self.dead.get_mut()) {
             disk.remove(&self.path);
         }
-        if doomed {
-            forest.reaper.doom(std::mem::take(&mut self.path));
+        match (doomed, *self.in_doubt.get_mut()) {
+            (true, true) => forest.reaper.doom_twice(std::mem::take(&mut self.path)),
+            (true, false) => forest.reaper.doom(std::mem::take(&mut self.path)),
+            (false, _) => {}
         }
     }
 }

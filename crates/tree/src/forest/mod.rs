@@ -21,6 +21,7 @@ use self::memory::Memory;
 pub(crate) use self::memory::{Charge, Purpose};
 use self::metrics::Counters;
 pub(crate) use self::metrics::{Counter, Part};
+pub(crate) use self::reaper::LANDING;
 use self::reaper::Reaper;
 use self::registry::Registry;
 use crate::file::File;

@@ -4,6 +4,8 @@ use tidemark_env::{Backoff, Env, Instant, Spawned};
 use tidemark_storage::Storage;
 use tokio::sync::mpsc;
 
+/// How long a write that had no answer is taken to be able to land all the same.
+pub const LANDING: Duration = Duration::from_secs(45);
 /// As many as S3 deletes in one request.
 const BATCH_FILES: usize = 1000;
 /// Beyond this many, files are left for a sweep to find.
@@ -26,6 +28,17 @@ impl Reaper {
     /// The caller knows that no manifest will ever name `path` again.
     pub fn doom(&self, path: String) {
         let _ = self.queue.try_send((self.env.now() + self.grace, path));
+    }
+
+    /// As [`Reaper::doom`], and once more later, since the DELETE may overtake a PUT that had no
+    /// answer.
+    pub fn doom_twice(&self, path: String) {
+        self.doom(path.clone());
+        let (env, queue) = (self.env.clone(), self.queue.clone());
+        self.env.detach(async move {
+            env.sleep(LANDING).await;
+            let _ = queue.try_send((env.now(), path));
+        });
     }
 }
 

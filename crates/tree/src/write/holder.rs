@@ -64,7 +64,7 @@ impl Holder {
             holder.adopt(version.clone(), object.bytes);
             tree.expect(Vec::new());
             tree.warm(version.files(), Warmth::Everything);
-            holder.sweep_after(tree.home.forest.config.delete_grace);
+            holder.sweep_after_claim();
         }
         holder
     }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_env::{Pool, Spawned, yield_now};
 use tidemark_protocol::{Settings, Timestamp};
@@ -17,8 +16,6 @@ use crate::{Error, Head};
 const UPLOADS_AT_ONCE: usize = 2;
 /// Other work gets its turn after this many bytes of rows.
 const STEP_BYTES: usize = 256 << 10;
-/// How long an upload that was abandoned half way may take to land all the same.
-const LANDING: Duration = Duration::from_secs(5);
 
 /// Which rows a new run can do without.
 #[derive(Clone, Copy)]
@@ -165,33 +162,17 @@ impl<'a> Output<'a> {
         let is_flush = matches!(self.cause, Cause::Flush);
         let counter = if is_flush { Counter::FlushedBytes } else { Counter::MergedBytes };
         self.uploads.push_back(home.forest.env.spawn_on(self.cause.pool(), async move {
-            let mut on_its_way = OnItsWay(Some(file.clone()));
             let (home, forest) = (&file.home, &file.home.forest);
-            let put = home.persist(|| async {
-                let put = forest.storage.put(&file.path, bytes.clone()).await;
-                put.map_err(|error| Error::Unavailable(error.to_string()))
-            });
+            let put = file.upload(bytes.clone());
             let cache = async {
                 if let Some(disk) = &forest.disk {
                     disk.insert(&file.path, bytes.clone()).await;
                 }
             };
             futures::future::join(put, cache).await.0?;
-            on_its_way.0 = None;
             home.count(counter, bytes.len() as u64);
             Ok(file)
         }));
         Ok(())
-    }
-}
-
-/// Keeps the file of an abandoned upload for a while, or its DELETE could overtake its PUT.
-struct OnItsWay(Option<Arc<File>>);
-
-impl Drop for OnItsWay {
-    fn drop(&mut self) {
-        let Some(file) = self.0.take() else { return };
-        let env = file.home.forest.env.clone();
-        env.detach(async move { file.home.forest.env.sleep(LANDING).await });
     }
 }

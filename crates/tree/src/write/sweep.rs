@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_env::{Instant, Spawned};
 
 use super::holder::Holder;
+use crate::forest::LANDING;
 use crate::format::FileId;
 use crate::home::Home;
 use crate::version::Version;
@@ -13,47 +14,63 @@ use crate::version::Version;
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(3600);
 
-/// An old holder may wake and upload at any time, though less likely as time passes. So a tree that
-/// is being written is swept again and again, ever more rarely.
+/// An old holder may wake and upload at any time, though less likely as time passes. So a tree is
+/// swept again and again, ever more rarely: for [`LANDING`] after a claim, and then while it is
+/// being written.
 pub struct Sweeps {
     due: Instant,
     interval: Duration,
-    pub task: Option<Spawned<()>>,
+    after_claim: Option<Spawned<()>>,
+    after_flush: Option<Spawned<()>>,
 }
 
 impl Sweeps {
     pub fn new(home: &Home) -> Self {
-        let interval = (2 * home.forest.config.delete_grace).max(SHORTEST_INTERVAL);
-        Self { due: home.forest.env.now() + interval, interval, task: None }
+        let interval = first_interval(home);
+        let due = home.forest.env.now() + interval;
+        Self { due, interval, after_claim: None, after_flush: None }
+    }
+
+    pub fn stop(&mut self) {
+        (self.after_claim, self.after_flush) = (None, None);
     }
 }
 
-impl Holder {
-    pub fn sweep_if_due(self: &Arc<Self>) {
-        let env = &self.home.forest.env;
-        let mut upkeep = self.upkeep.lock();
-        let sweeps = &mut upkeep.sweeps;
-        if env.now() >= sweeps.due {
-            sweeps.interval = (2 * sweeps.interval).min(LONGEST_INTERVAL);
-            sweeps.due = env.now() + env.jitter(sweeps.interval);
-            drop(upkeep);
-            self.sweep_after(Duration::ZERO);
-        }
-    }
+fn first_interval(home: &Home) -> Duration {
+    (2 * home.forest.config.delete_grace).max(SHORTEST_INTERVAL)
+}
 
-    pub fn sweep_after(self: &Arc<Self>, wait: Duration) {
-        let (holder, env) = (self.clone(), &self.home.forest.env);
-        let mut upkeep = self.upkeep.lock();
-        if upkeep.is_stopped() {
-            return;
-        }
-        upkeep.sweeps.task = Some(env.spawn(async move {
-            let home = &holder.home;
-            home.forest.env.sleep(wait).await;
-            if let Ok(listed) = home.persist(|| home.list_files()).await {
-                holder.when_settled(|version| holder.doom_orphans(version, listed)).await;
+impl Holder {
+    pub fn sweep_after_claim(self: &Arc<Self>) {
+        let holder = self.clone();
+        self.upkeep.lock().sweeps.after_claim = Some(self.home.forest.env.spawn(async move {
+            let forest = &holder.home.forest;
+            let mut wait = forest.config.delete_grace;
+            let (mut waited, mut interval) = (Duration::ZERO, first_interval(&holder.home));
+            while waited < LANDING {
+                forest.env.sleep(wait).await;
+                holder.sweep().await;
+                (waited, wait, interval) = (waited + wait, interval, 2 * interval);
             }
         }));
+    }
+
+    pub fn sweep_if_due(self: &Arc<Self>) {
+        let (holder, env) = (self.clone(), &self.home.forest.env);
+        let mut upkeep = self.upkeep.lock();
+        if upkeep.is_stopped() || env.now() < upkeep.sweeps.due {
+            return;
+        }
+        let sweeps = &mut upkeep.sweeps;
+        sweeps.interval = (2 * sweeps.interval).min(LONGEST_INTERVAL);
+        sweeps.due = env.now() + env.jitter(sweeps.interval);
+        sweeps.after_flush = Some(env.spawn(async move { holder.sweep().await }));
+    }
+
+    async fn sweep(&self) {
+        if let Ok(listed) = self.home.persist(|| self.home.list_files()).await {
+            self.when_settled(|version| self.doom_orphans(version, listed)).await;
+        }
     }
 
     /// Every later manifest is made of `version`'s files, of this holder's uploads, to which it

@@ -55,7 +55,7 @@ impl Upkeep {
     pub fn stop(&mut self) {
         self.stopped = true;
         self.merges.clear();
-        self.sweeps.task = None;
+        self.sweeps.stop();
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -257,9 +257,6 @@ impl History {
         self.take_over().await;
         self.zombies.clear();
         self.world.settle().await;
-        // What an old holder uploaded after the first sweep is found once the tree is written again.
-        self.publish().await;
-        self.world.settle().await;
         self.read().await;
         let snapshot = self.writer.snapshot().unwrap();
         assert!(snapshot.runs() <= 8);
