@@ -8,7 +8,8 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use tidemark_bench::{Existing, Local, Place, Progress, Report, Scenario};
+use tidemark_bench::{Contest, Existing, Local, Place, Progress, Report, Scenario};
+use tidemark_peers::Peer;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Without a terminal, a status takes a line of its own, so fewer are shown.
@@ -45,6 +46,8 @@ pub struct Args {
     series: Option<PathBuf>,
     #[command(flatten, next_help_heading = "On this machine")]
     local: LocalArgs,
+    #[command(flatten, next_help_heading = "Against an embedded engine")]
+    contest: ContestArgs,
     #[command(flatten, next_help_heading = "On a cluster that is running already")]
     existing: ExistingArgs,
 }
@@ -60,6 +63,19 @@ pub struct LocalArgs {
     /// Copy the processes' logs here at the end
     #[arg(long, value_name = "DIR")]
     keep_logs: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct ContestArgs {
+    /// Run rocksdb or slatedb too, in turn, at the highest rate that both sides hold
+    #[arg(long, value_name = "PEER", conflicts_with_all = ["cache_on_tmpfs", "listen"])]
+    against: Option<Peer>,
+    /// How many times each side runs
+    #[arg(long, default_value = "3", value_name = "N", requires = "against")]
+    rounds: u32,
+    /// Try other settings for the peer, in the form of those in lab/peers/settings
+    #[arg(long, value_name = "FILE", requires = "against")]
+    peer_settings: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -90,6 +106,18 @@ impl LocalArgs {
     }
 }
 
+impl ContestArgs {
+    fn contest(self) -> Result<Option<Contest>> {
+        let Some(peer) = self.against else { return Ok(None) };
+        let settings = match self.peer_settings {
+            Some(path) => std::fs::read_to_string(&path)
+                .with_context(|| format!("cannot read {}", path.display()))?,
+            None => peer.settings().into(),
+        };
+        Ok(Some(Contest { peer, settings, rounds: self.rounds }))
+    }
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut scenario = Scenario::find(&args.scenario)?.scaled(args.scale)?;
     scenario.duration = args.seconds.map_or(scenario.duration, Duration::from_secs);
@@ -108,14 +136,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     // A bad path should not show only after minutes, nor an earlier report outlast a failed run.
     files.iter().try_for_each(|(path, _)| write(path, String::new()))?;
-    let report = watch(&scenario, args.seed, &place)?;
+    let report = watch(&scenario, args.contest.contest()?, args.seed, &place)?;
     print!("\n{report}");
     files.iter().try_for_each(|(path, form)| write(path, form(&report)))?;
     verdict(&report)
 }
 
 /// Runs the scenario, with its progress on stderr, until it ends or a signal comes.
-pub fn watch(scenario: &Scenario, seed: Option<u64>, place: &Place) -> Result<Report> {
+pub fn watch(
+    scenario: &Scenario,
+    contest: Option<Contest>,
+    seed: Option<u64>,
+    place: &Place,
+) -> Result<Report> {
     // Small enough for any reader of JSON to keep exact.
     let seed = seed.unwrap_or_else(|| fastrand::u32(..).into());
     eprintln!("Seed {seed}.");
@@ -127,8 +160,14 @@ pub fn watch(scenario: &Scenario, seed: Option<u64>, place: &Place) -> Result<Re
         let mut hang_up = signal(SignalKind::hangup())?;
         let last_status = Mutex::new(Instant::now());
         let narrator = |progress| show(progress, &mut last_status.lock().expect("no panic here"));
+        let running = async {
+            match contest {
+                Some(contest) => contest.run(scenario, seed, place, &narrator).await,
+                None => tidemark_bench::run(scenario, seed, place, &narrator).await,
+            }
+        };
         let report = tokio::select! {
-            report = tidemark_bench::run(scenario, seed, place, &narrator) => Some(report),
+            report = running => Some(report),
             _ = interrupt.recv() => None,
             _ = terminate.recv() => None,
             _ = hang_up.recv() => None,

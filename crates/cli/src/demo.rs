@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let report = watch(&Scenario::find("demo")?, args.seed, &args.local.place()?)?;
+    let report = watch(&Scenario::find("demo")?, None, args.seed, &args.local.place()?)?;
     println!("\n{}", report.brief());
     let code = verdict(&report)?;
     println!("Every answer was right and nothing was lost. All processes and files are gone.");

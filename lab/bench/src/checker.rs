@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tidemark_client::{Changelog, Client, Error, LogError, Offset, Range, TaskId};
 use tidemark_log::LogClient;
 use tidemark_payments::{Findings, Input, Ledger, Model, Receipt, Table, Verdict};
+use tidemark_peers::{Host, oldest_kept_ms, scan};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -23,6 +24,8 @@ const SCANS: usize = 32;
 const SCAN_TRIES: usize = 3;
 /// How long the last segments may take to reach their holder.
 const SCAN_WAIT: Duration = Duration::from_secs(60);
+/// The memory that a peer's database is opened with for its scan.
+const PEER_SCAN_BYTES: u64 = 16 << 20;
 /// Only this many wrong reads are described.
 const SHOWN: u64 = 10;
 
@@ -79,6 +82,14 @@ impl Models {
     }
 }
 
+/// Who has the state.
+#[derive(Clone)]
+pub(crate) enum Keeper {
+    Nodes(Client),
+    /// With the retention. Its databases are opened here once the workers have closed them.
+    Peer(Arc<dyn Host>, Duration),
+}
+
 /// Follows every task's log from its first record, and trims what is both checked and durable.
 pub(crate) struct Followers {
     followers: JoinSet<Result<(Findings, Findings)>>,
@@ -88,17 +99,18 @@ pub(crate) struct Followers {
 }
 
 impl Followers {
-    pub fn start(client: &Client, log: &LogClient, tasks: &[TaskId], inputs: &[Input]) -> Self {
+    pub fn start(keeper: &Keeper, log: &LogClient, tasks: &[TaskId], inputs: &[Input]) -> Self {
         let (positions, followed_bytes) = (watch::Sender::default(), Arc::<AtomicU64>::default());
         let scans = Arc::new(Semaphore::new(SCANS));
         let mut followers = JoinSet::new();
         for (task, input) in tasks.iter().zip(inputs) {
             let follower = Follower {
-                client: client.clone(),
+                keeper: keeper.clone(),
                 log: log.clone(),
                 task: task.clone(),
                 ledger: Ledger::new(input.clone()),
                 offsets: Default::default(),
+                latest_ms: [0; 3],
                 followed_bytes: followed_bytes.clone(),
             };
             let stagger = FOLLOW_EVERY * task.index / tasks.len() as u32;
@@ -130,11 +142,13 @@ impl Followers {
 }
 
 struct Follower {
-    client: Client,
+    keeper: Keeper,
     log: LogClient,
     task: TaskId,
     ledger: Ledger,
     offsets: [Offset; 3],
+    /// Each table's stream time, by the log.
+    latest_ms: [u64; 3],
     followed_bytes: Arc<AtomicU64>,
 }
 
@@ -161,12 +175,15 @@ impl Follower {
         let position = positions.borrow().as_ref().map(|all| all[self.task.index as usize]);
         let position = position.context("the run was abandoned")?;
         let _scan = scans.acquire().await?;
-        let mut state = Findings::default();
         for table in Table::ALL {
             let partition = stores::partition(&self.task, table);
             self.catch_up(table).await.with_context(|| format!("cannot follow {partition}"))?;
-            state += self.audit(table).await.with_context(|| format!("cannot scan {partition}"))?;
         }
+        let state = match &self.keeper {
+            Keeper::Nodes(client) => self.audit_nodes(client).await,
+            Keeper::Peer(host, retention) => self.audit_peer(&**host, *retention).await,
+        };
+        let state = state.with_context(|| format!("cannot scan {}", self.task))?;
         let log = self.ledger.findings(position);
         if log.wrong + log.lost + state.wrong + state.lost > 0 {
             tracing::error!("{} is wrong. In the log: {log:?}. In the state: {state:?}", self.task);
@@ -184,6 +201,8 @@ impl Follower {
                 self.ledger.record(table, record.key, record.value.unwrap_or_default());
             }
             self.followed_bytes.fetch_add(segment.records.bytes().len() as u64, Ordering::Relaxed);
+            let latest_ms = &mut self.latest_ms[table as usize];
+            *latest_ms = segment.records.latest().0.max(*latest_ms);
             *offset = segment.end;
         }
         Ok(())
@@ -191,24 +210,48 @@ impl Follower {
 
     async fn trim(&self, table: Table) -> Result<()> {
         let partition = stores::partition(&self.task, table);
-        let durable = Offset(self.client.describe(&partition).await?.durable);
-        Ok(self.log.trim(&partition, durable.min(self.offsets[table as usize])).await?)
+        let mut below = self.offsets[table as usize];
+        if let Keeper::Nodes(client) = &self.keeper {
+            below = below.min(Offset(client.describe(&partition).await?.durable));
+        }
+        Ok(self.log.trim(&partition, below).await?)
+    }
+
+    async fn audit_peer(&self, host: &dyn Host, retention: Duration) -> Result<Findings> {
+        let database = host.open(self.task.index, PEER_SCAN_BYTES).await?;
+        let mut findings = Findings::default();
+        for table in Table::ALL {
+            let mut audit = self.ledger.audit(table);
+            let oldest_ms = oldest_kept_ms(self.latest_ms[table as usize], retention);
+            scan(&*database, table, oldest_ms, |key, value| audit.row(key, value)).await?;
+            findings += audit.finish();
+        }
+        database.close().await?;
+        Ok(findings)
+    }
+
+    async fn audit_nodes(&self, client: &Client) -> Result<Findings> {
+        let mut findings = Findings::default();
+        for table in Table::ALL {
+            findings += self.audit(client, table).await.context(table.name())?;
+        }
+        Ok(findings)
     }
 
     /// Starts over if the task moves to another node on the way.
-    async fn audit(&self, table: Table) -> Result<Findings, Error> {
+    async fn audit(&self, client: &Client, table: Table) -> Result<Findings, Error> {
         for _ in 1..SCAN_TRIES {
-            match self.scan(table).await {
+            match self.scan(client, table).await {
                 Err(Error::Retry(reason)) => tracing::warn!("scanning again: {reason}"),
                 findings => return findings,
             }
         }
-        self.scan(table).await
+        self.scan(client, table).await
     }
 
-    async fn scan(&self, table: Table) -> Result<Findings, Error> {
+    async fn scan(&self, client: &Client, table: Table) -> Result<Findings, Error> {
         let (partition, end) = (stores::partition(&self.task, table), self.offsets[table as usize]);
-        let mut rows = self.client.reader(partition, end, SCAN_WAIT).scan(Range::all()).await?;
+        let mut rows = client.reader(partition, end, SCAN_WAIT).scan(Range::all()).await?;
         let mut audit = self.ledger.audit(table);
         while let Some(row) = rows.value.try_next().await? {
             audit.row(&row.key, &row.value);

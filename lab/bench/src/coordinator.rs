@@ -12,7 +12,7 @@ use tidemark_payments::Table;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::checker::{Checked, Followers, Models};
+use crate::checker::{Checked, Followers, Keeper, Models};
 use crate::crew::Crew;
 use crate::message::{Briefing, Order};
 use crate::probe::Probe;
@@ -36,7 +36,7 @@ pub async fn run(
 ) -> Result<Report> {
     scenario.check()?;
     let step = |text| narrator(Progress::Step(text));
-    let (nodes, workers) = (scenario.nodes.count, scenario.workers.count);
+    let (nodes, workers) = (scenario.node_count(), scenario.workers.count);
     if let Place::Local(_) = place {
         step(format!("Starting object storage, the log, {nodes} nodes and {workers} workers."));
     }
@@ -110,10 +110,15 @@ impl<'a> Run<'a> {
             flush_age: scenario.nodes.flush_age,
             nodes: site.nodes.clone(),
             logs: site.logs.clone(),
+            peer: site.peer(scenario),
         };
         let models = models.await?;
         let crew = Crew::brief(workers, briefing, &models, narrator).await?;
-        let followers = Followers::start(&client, &log, &tasks, &inputs);
+        let keeper = match site.peer(scenario) {
+            Some(setup) => Keeper::Peer(setup.start()?, scenario.workload.retention),
+            None => Keeper::Nodes(client.clone()),
+        };
+        let followers = Followers::start(&keeper, &log, &tasks, &inputs);
         let warm_up_s = scenario.warm_up.as_secs() as usize;
         let seconds = vec![Second::default(); warm_up_s + scenario.duration.as_secs() as usize];
         let timeline = Timeline { seconds, warm_up_s, ..Timeline::default() };

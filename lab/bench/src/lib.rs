@@ -5,6 +5,7 @@
 //! [`work`] is a worker. The two talk over TCP, so they may be on different machines.
 
 mod checker;
+mod contest;
 mod coordinator;
 mod crew;
 mod latencies;
@@ -20,6 +21,7 @@ mod stores;
 mod timeline;
 mod worker;
 
+pub use crate::contest::Contest;
 pub use crate::coordinator::run;
 pub use crate::progress::Progress;
 pub use crate::report::Report;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_payments::{Receipt, Workload};
+use tidemark_peers::Setup;
 
 use crate::scenario::Workers;
 use crate::timeline::Work;
@@ -20,6 +21,8 @@ pub(crate) struct Briefing {
     pub flush_age: Duration,
     pub nodes: Vec<String>,
     pub logs: Vec<String>,
+    /// If the state is in a peer, and not in the nodes.
+    pub peer: Option<Setup>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

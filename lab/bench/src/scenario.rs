@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tidemark_payments::Workload;
+use tidemark_peers::Peer;
 use tidemark_s3::Latency;
 
 const BUILT_IN: [(&str, &str); 2] = [
@@ -38,6 +39,22 @@ pub struct Scenario {
     pub(crate) targets: BTreeMap<String, Target>,
     #[serde(skip, default = "full_scale")]
     pub(crate) scale: f64,
+    #[serde(skip)]
+    pub(crate) embedding: Option<Embedding>,
+}
+
+/// A peer in the workers, in place of the nodes.
+#[derive(Clone, Debug)]
+pub(crate) struct Embedding {
+    pub peer: Peer,
+    pub settings: String,
+    /// Of all workers together.
+    pub memory_bytes: u64,
+}
+
+/// The keys and values of this many cards and payments, roughly.
+pub(crate) fn state_bytes(cards: u64, payments: u64) -> u64 {
+    cards * 350 + payments * 250
 }
 
 fn full_scale() -> f64 {
@@ -155,10 +172,15 @@ impl Scenario {
         self.load = payments_per_s as f64 / self.workload.payments_per_s as f64;
     }
 
+    /// How many nodes run.
+    pub(crate) fn node_count(&self) -> u32 {
+        if self.embedding.is_some() { 0 } else { self.nodes.count }
+    }
+
     /// The keys and values of all rows that are live at one time, roughly.
     pub(crate) fn state_bytes(&self) -> u64 {
         let Workload { cards, payments_per_s, retention, .. } = self.workload;
-        cards * 350 + payments_per_s * retention.as_secs() * 250
+        state_bytes(cards, payments_per_s * retention.as_secs())
     }
 
     /// Runs once the scale and the lengths have been set.

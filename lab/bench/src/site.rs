@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use tempfile::TempDir;
 use tidemark_harness::{Cluster, ClusterSpec, Process};
+use tidemark_peers::Setup;
 use tidemark_s3::{Control, Faults};
 use tokio::net::TcpListener;
 
@@ -110,6 +111,18 @@ impl Site {
         }
     }
 
+    /// A peer keeps its files where the nodes would have their disk caches.
+    pub fn peer(&self, scenario: &Scenario) -> Option<Setup> {
+        let (embedding, local) = scenario.embedding.as_ref().zip(self.local.as_ref())?;
+        Some(Setup {
+            peer: embedding.peer,
+            settings: embedding.settings.clone(),
+            dir: local.folders.caches.path().into(),
+            buckets: local.cluster.storage_url().split(',').map(Into::into).collect(),
+            memory_bytes: embedding.memory_bytes,
+        })
+    }
+
     /// Fails if a process has ended that nobody killed.
     pub fn check_alive(&self) -> Result<()> {
         let Some(Processes { cluster, workers, killed, .. }) = &self.local else { return Ok(()) };
@@ -135,7 +148,7 @@ impl Processes {
             ..ClusterSpec::new(&local.binary, folders.stand_ins.path())
         };
         let mut cluster = Cluster::start(spec).await?;
-        let nodes = (0..scenario.nodes.count as usize).map(|index| {
+        let nodes = (0..scenario.node_count() as usize).map(|index| {
             let mut node = cluster.spec.node(index, &cluster.storage_url());
             node.args.extend(node_args(scenario, &folders.caches.path().join(&node.name)));
             Process::start(node)
@@ -172,11 +185,15 @@ impl Processes {
     }
 }
 
+pub(crate) fn node_memory_bytes(Scenario { nodes, .. }: &Scenario) -> u64 {
+    (nodes.memory.0 / u64::from(nodes.count)).max(LEAST_NODE_MEMORY.0)
+}
+
 fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
     let nodes = &scenario.nodes;
     let share = |size: ByteSize| size.0 / u64::from(nodes.count);
     let mut args = vec![
-        format!("--memory={}", share(nodes.memory).max(LEAST_NODE_MEMORY.0)),
+        format!("--memory={}", node_memory_bytes(scenario)),
         format!("--flush-age={}", humantime::format_duration(nodes.flush_age)),
         format!("--standby={}", nodes.standby),
     ];

@@ -107,7 +107,8 @@ impl Second {
     /// The memory that held rows.
     pub fn row_memory_bytes(&self) -> u64 {
         let in_nodes = ["cache_bytes", "unflushed_bytes"].map(|name| self.end.gauges.get(name));
-        let in_workers = ["cache_bytes", "tail_bytes"].map(|name| self.work.client.get(name));
+        let in_workers =
+            ["cache_bytes", "tail_bytes", "unflushed_bytes"].map(|name| self.work.client.get(name));
         in_nodes.iter().chain(&in_workers).sum()
     }
 

@@ -56,6 +56,10 @@ impl Fields {
         fields.checks(&outcome.checked);
         fields.trees(&outcome.checked, &span);
         fields.storage(&span);
+        if let Some(embedding) = &outcome.scenario.embedding {
+            fields.set("memory_budget_bytes", embedding.memory_bytes);
+            fields.peer_writes(&span);
+        }
         let timeline = outcome.timeline;
         fields.set("moves", Some(timeline.moves.count()).filter(|&moves| moves > 0));
         fields.set("move_p99_s", timeline.moves.ms(0.99).map(|ms| ms / 1000.0));
@@ -155,6 +159,7 @@ impl Fields {
         self.set("state_bytes", state_bytes);
         self.set("row_memory_bytes", row_memory);
         self.set("state_to_memory", row_memory.map(|bytes| state_bytes as f64 / bytes as f64));
+        self.set("tail_bytes", span.peak(|second| second.work.client.get("tail_bytes")));
         self.set("peak_rss_bytes", span.peak(Second::rss_bytes));
         let gauge = |name| span.end.gauges.get(name) as f64;
         self.set("metadata_bytes_per_row", gauge("metadata_bytes") / gauge("rows"));
@@ -173,6 +178,13 @@ impl Fields {
         );
         let reads = span.work.reads.count() as f64 * READS_PER_PAYMENT;
         self.set("miss_gets_per_read", span.rise("miss_gets") / reads);
+    }
+
+    /// A peer counts in the workers, at the end of each second.
+    fn peer_writes(&mut self, span: &Span<'_>) {
+        let [first, last] = [0, span.seconds.len() - 1].map(|at| &span.seconds[at].work.client);
+        let rise = |name| last.get(name).saturating_sub(first.get(name)) as f64;
+        self.set("write_amplification", 1.0 + rise("merged_bytes") / rise("flushed_bytes"));
     }
 
     fn storage(&mut self, span: &Span<'_>) {

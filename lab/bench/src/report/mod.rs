@@ -2,6 +2,7 @@
 
 mod fields;
 mod html;
+mod rounds;
 mod series;
 mod summary;
 
@@ -10,6 +11,7 @@ use std::time::Duration;
 use serde_json::Value;
 
 use self::fields::Fields;
+pub(crate) use self::rounds::Round;
 use self::series::Point;
 use crate::Scenario;
 use crate::checker::Checked;
@@ -35,6 +37,8 @@ pub struct Report {
     notes: Vec<String>,
     points: Vec<Point>,
     events: Vec<(Duration, String)>,
+    /// After a contest, both sides' figures as a table.
+    rounds: String,
 }
 
 struct Judgement {
@@ -54,21 +58,38 @@ impl Judgement {
 
 impl Report {
     pub(crate) fn new(outcome: &Outcome<'_>) -> Self {
-        let mut fields = Fields::measure(outcome);
-        let judge = |(field, &target): (&String, _)| Judgement {
+        let fields = Fields::measure(outcome);
+        let judgement = |(field, &target): (&String, _)| Judgement {
             field: field.clone(),
             target,
-            measured: fields.number(field),
+            measured: None,
         };
-        let judgements: Vec<_> = outcome.scenario.targets.iter().map(judge).collect();
-        for (name, met) in [("targets_missed", Some(false)), ("targets_not_measured", None)] {
-            let such = judgements.iter().filter(|judgement| judgement.met() == met);
-            fields.set(name, such.map(|judgement| judgement.field.clone()).collect::<Value>());
+        let mut report = Self {
+            judgements: outcome.scenario.targets.iter().map(judgement).collect(),
+            notes: notes(outcome, &fields),
+            fields,
+            points: outcome.timeline.seconds.iter().enumerate().map(Point::new).collect(),
+            events: outcome.timeline.events.clone(),
+            rounds: String::new(),
+        };
+        report.judge();
+        report
+    }
+
+    /// Sets the fields that follow from the others, and from the notes.
+    fn judge(&mut self) {
+        for judgement in &mut self.judgements {
+            judgement.measured = self.fields.number(&judgement.field);
         }
-        let notes = notes(outcome, &fields);
-        fields.set("notes", notes.clone());
-        let points = outcome.timeline.seconds.iter().enumerate().map(Point::new).collect();
-        Self { fields, judgements, notes, points, events: outcome.timeline.events.clone() }
+        for (name, met) in [("targets_missed", Some(false)), ("targets_not_measured", None)] {
+            let such = self.judgements.iter().filter(|judgement| judgement.met() == met);
+            self.fields.set(name, such.map(|judgement| judgement.field.clone()).collect::<Value>());
+        }
+        self.fields.set("notes", self.notes.clone());
+    }
+
+    pub(crate) fn number(&self, name: &str) -> Option<f64> {
+        self.fields.number(name)
     }
 
     /// Whether no answer was wrong, no update was lost and no stale segment was applied.

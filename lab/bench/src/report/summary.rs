@@ -83,6 +83,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}\n{}{}", self.title(), self.brief(), self.lines(&DETAIL))?;
+        f.write_str(&self.rounds)?;
         if !self.judgements.is_empty() {
             writeln!(f, "targets")?;
         }
@@ -109,7 +110,7 @@ impl fmt::Display for Judgement {
 }
 
 /// A field's value: a size with its unit, and any other number with three digits or more.
-fn show(name: &str, number: f64) -> String {
+pub(super) fn show(name: &str, number: f64) -> String {
     if name.ends_with("_bytes") && number >= 0.0 {
         return ByteSize(number as u64).display().si().to_string();
     }

@@ -1,6 +1,7 @@
 //! A worker: one process with one thread, which runs the tasks that it is told to.
 
 mod desk;
+mod embedded;
 mod pause;
 mod remote;
 mod runner;
@@ -20,6 +21,7 @@ use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::sleep;
 
 use self::desk::Desk;
+use self::embedded::Engine;
 use self::pause::{Gate, GatedLog};
 use self::remote::Remote;
 use self::runner::Runner;
@@ -46,11 +48,14 @@ pub async fn work(address: &str) -> Result<()> {
         ..Config::new(&briefing.nodes)
     };
     let gate = Arc::new(Gate::default());
+    let inputs = briefing.workload.inputs(briefing.seed);
+    let peer = briefing.peer.as_ref().map(|setup| Engine::start(setup, &briefing, &inputs));
     let worker = Rc::new(Worker {
+        peer: peer.transpose()?,
         client: Client::new(config),
         log: Arc::new(GatedLog { log: LogClient::new(&briefing.logs), gate: gate.clone() }),
         gate,
-        inputs: briefing.workload.inputs(briefing.seed),
+        inputs,
         desk: Rc::new(Desk::new(*briefing, outbox)),
     });
     let tasks = LocalSet::new();
@@ -62,6 +67,7 @@ pub async fn work(address: &str) -> Result<()> {
 struct Worker {
     desk: Rc<Desk>,
     client: Client,
+    peer: Option<Engine>,
     log: Arc<dyn Changelog>,
     gate: Arc<Gate>,
     inputs: Vec<Input>,
@@ -112,6 +118,9 @@ impl Worker {
     async fn open_and_run(&self, task: u32, slot: &mut Option<Remote>) -> Result<u64, Error> {
         let (briefing, input) = (&self.desk.briefing, &self.inputs[task as usize]);
         let id = TaskId::new(&briefing.job, task).map_err(|e| Error::Invalid(e.to_string()))?;
+        if let Some(peer) = &self.peer {
+            return peer.run(&self.desk, &*self.log, &id, input).await;
+        }
         let specs = stores::specs(briefing.workload.retention);
         let opened = self.client.open(id, self.log.clone(), &specs).await?;
         let position = opened.position();
@@ -161,6 +170,9 @@ impl Worker {
     }
 
     fn metrics(&self) -> Metrics {
-        self.client.metrics().into_iter().collect()
+        match &self.peer {
+            Some(peer) => peer.host.metrics().into_iter().collect(),
+            None => self.client.metrics().into_iter().collect(),
+        }
     }
 }

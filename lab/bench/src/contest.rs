@@ -1,0 +1,96 @@
+//! Tidemark and a peer in turn, on the same payments at the same rate.
+
+use anyhow::{Result, bail, ensure};
+use tidemark_peers::Peer;
+
+use crate::progress::Progress;
+use crate::report::{Report, Round};
+use crate::scenario::Embedding;
+use crate::site::node_memory_bytes;
+use crate::{Place, Scenario, run};
+
+/// A side holds the rate if it commits this share of what is offered.
+const HELD: f64 = 0.99;
+/// After a side has failed, this share of what it did commit is offered.
+const STEP_DOWN: f64 = 0.9;
+const MOST_STEPS_DOWN: usize = 5;
+
+/// Whom to compare Tidemark with.
+#[derive(Clone, Debug)]
+pub struct Contest {
+    /// The engine.
+    pub peer: Peer,
+    /// In the form of [`Peer::settings`].
+    pub settings: String,
+    /// How many times each side runs.
+    pub rounds: u32,
+}
+
+impl Contest {
+    /// Starts at the scenario's rate. Whenever a side does not hold it, all rounds start again at a
+    /// lower one. Each round has the next seed. A report of Tidemark's wrong answers ends it early.
+    pub async fn run(
+        &self,
+        scenario: &Scenario,
+        seed: u64,
+        place: &Place,
+        narrator: &(dyn Fn(Progress) + Sync),
+    ) -> Result<Report> {
+        Peer::check_built()?;
+        ensure!(scenario.events.is_empty(), "a peer cannot run a scenario that has events");
+        ensure!(matches!(place, Place::Local(_)), "a peer runs only on this machine");
+        ensure!(self.rounds > 0, "there must be a round");
+        let (mut scenario, mut rounds, mut failures) = (scenario.clone(), Vec::new(), Vec::new());
+        while rounds.len() < self.rounds as usize {
+            let (number, seed) = (rounds.len() + 1, seed.wrapping_add(rounds.len() as u64));
+            let announce = |side: &str| {
+                narrator(Progress::Step(format!("Round {number} of {}: {side}.", self.rounds)));
+            };
+            announce("tidemark");
+            let ours = run(&scenario, seed, place, narrator).await?;
+            if !ours.is_correct() {
+                return Ok(ours);
+            }
+            let mut failure = shortfall("tidemark", &ours);
+            if failure.is_none() {
+                announce(&self.peer.to_string());
+                let peer = run(&self.embedded(&scenario, &ours), seed, place, narrator).await?;
+                ensure!(peer.is_correct(), "{} was wrong:\n{}", self.peer, peer.brief());
+                failure = shortfall(&self.peer.to_string(), &peer);
+                rounds.push(Round { ours, peer });
+            }
+            if let Some((held, note)) = failure {
+                narrator(Progress::Outcome(note.clone()));
+                failures.push(note);
+                if failures.len() > MOST_STEPS_DOWN || held == 0.0 {
+                    bail!("there is no rate that both hold. {}", failures.join(" "));
+                }
+                scenario.load *= held * STEP_DOWN;
+                rounds.clear();
+            }
+        }
+        let mut notes = failures;
+        if self.settings != self.peer.settings() {
+            notes.push("The peer did not have the published settings.".into());
+        }
+        Ok(Report::of_rounds(self.peer, rounds, notes))
+    }
+
+    /// The peer gets all that Tidemark's nodes and caches were allowed, and what its tails took.
+    fn embedded(&self, scenario: &Scenario, ours: &Report) -> Scenario {
+        let nodes_bytes = node_memory_bytes(scenario) * u64::from(scenario.nodes.count);
+        let tail_bytes = ours.number("tail_bytes").unwrap_or(0.0) as u64;
+        let memory_bytes = nodes_bytes + scenario.workers.cache.0 + tail_bytes;
+        let embedding =
+            Embedding { peer: self.peer, settings: self.settings.clone(), memory_bytes };
+        Scenario { embedding: Some(embedding), ..scenario.clone() }
+    }
+}
+
+/// If the side did not hold the rate, the share that it held, and that as a sentence.
+fn shortfall(side: &str, report: &Report) -> Option<(f64, String)> {
+    let [held, committed, offered] = ["rate_held", "payments_per_s", "offered_payments_per_s"]
+        .map(|name| report.number(name).unwrap_or(0.0));
+    let note = format!("Of {offered:.0} payments a second, {side} held only {committed:.0}.");
+    (held < HELD).then_some((held, note))
+}

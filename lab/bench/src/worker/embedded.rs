@@ -1,0 +1,64 @@
+//! The job's state in a peer, inside this worker.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Result;
+use tidemark_client::{Changelog, Error, TaskId};
+use tidemark_payments::{Input, Preload, Table};
+use tidemark_peers::{Embedded, Host, Setup};
+
+use super::desk::Desk;
+use super::runner::Runner;
+use crate::message::{Briefing, News};
+use crate::stores;
+
+pub(super) struct Engine {
+    pub host: Arc<dyn Host>,
+    /// For each task. Nodes pool their memory, so a peer's goes where the state is as well.
+    memory_bytes: Vec<u64>,
+}
+
+impl Engine {
+    /// `setup` has the memory of all workers together.
+    pub fn start(setup: &Setup, briefing: &Briefing, inputs: &[Input]) -> Result<Self> {
+        let per_byte = setup.memory_bytes as f64 / inputs.iter().map(state_bytes).sum::<f64>();
+        let memory_bytes: Vec<_> =
+            inputs.iter().map(|input| (state_bytes(input) * per_byte) as u64).collect();
+        let (first, step) = (briefing.worker as usize, briefing.workers.count as usize);
+        let own_bytes = memory_bytes.iter().skip(first).step_by(step).sum();
+        let host = Setup { memory_bytes: own_bytes, ..setup.clone() }.start()?;
+        Ok(Self { host, memory_bytes })
+    }
+
+    /// Preloads the task and runs it. Gives the position that is committed at the end.
+    pub async fn run(
+        &self,
+        desk: &Rc<Desk>,
+        log: &dyn Changelog,
+        id: &TaskId,
+        input: &Input,
+    ) -> Result<u64, Error> {
+        let (task, retention) = (id.index, desk.briefing.workload.retention);
+        let names = Table::ALL.map(|table| stores::partition(id, table).store);
+        let ownership = log.fence(id, &names).await?;
+        if ownership.position.is_some() {
+            return Err(Error::Invalid("it failed, and a peer cannot open it again".into()));
+        }
+        let database = self.host.open(task, self.memory_bytes[task as usize]).await;
+        let database = database.map_err(|error| Error::Invalid(format!("{error:#}")))?;
+        let mut state = Embedded::new(database, ownership.producer, retention);
+        // A peer flushes by size, so its trees get their usual shape with no flush but the last.
+        Preload::run(input, &mut state, retention).await?;
+        desk.send(News::Ready(task)).await;
+        desk.started().await;
+        let position =
+            Runner::new(desk.clone(), task, input, &mut state, input.window()).run().await?;
+        state.close().await?;
+        Ok(position)
+    }
+}
+
+fn state_bytes(input: &Input) -> f64 {
+    crate::scenario::state_bytes(input.cards().into(), input.window()) as f64
+}

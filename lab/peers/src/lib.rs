@@ -1,0 +1,26 @@
+//! The payments job's state in an embedded engine, to compare Tidemark with.
+//!
+//! A [`Peer`] starts one [`Host`] in each worker, which holds what its tasks share. The host opens a
+//! [`Database`] for each task. [`Embedded`] adds transactions and the log, in the same way for any
+//! engine. The engines are built only with the feature `engines`.
+
+mod database;
+mod embedded;
+mod peer;
+#[cfg(feature = "engines")]
+mod reads;
+#[cfg(feature = "engines")]
+mod rocksdb;
+#[cfg(feature = "engines")]
+mod row;
+mod rows;
+mod scan;
+#[cfg(feature = "engines")]
+mod slatedb;
+mod transaction;
+
+pub use crate::database::{Database, Host, Lookup, Update, Visitor, oldest_kept_ms};
+pub use crate::embedded::Embedded;
+pub use crate::peer::{Peer, Setup};
+pub use crate::rows::{Rows, Tables};
+pub use crate::scan::scan;

@@ -1,0 +1,87 @@
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::Host;
+
+const NOT_BUILT: &str = "this program was built without the peers: run scripts/build-peers, \
+    which is `cargo build --release --features peers` with what that needs";
+
+/// An embedded engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Peer {
+    /// On the worker's disk.
+    RocksDb,
+    /// On object storage, with a cache on the worker's disk.
+    SlateDb,
+}
+
+/// What one process needs to start a peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    /// Which one.
+    pub peer: Peer,
+    /// In the form of [`Peer::settings`].
+    pub settings: String,
+    /// Each task gets a folder in this one.
+    pub dir: PathBuf,
+    /// The URLs of buckets. Each task uses one.
+    pub buckets: Vec<String>,
+    /// For the rows, filters and indexes of all the process's tasks.
+    pub memory_bytes: u64,
+}
+
+impl Peer {
+    /// Fails, and says what to do, unless the engines are in this program.
+    pub fn check_built() -> Result<()> {
+        ensure!(cfg!(feature = "engines"), NOT_BUILT);
+        Ok(())
+    }
+
+    /// The best settings that are known for the payments job, as TOML.
+    pub fn settings(self) -> &'static str {
+        match self {
+            Self::RocksDb => include_str!("../settings/rocksdb.toml"),
+            Self::SlateDb => include_str!("../settings/slatedb.toml"),
+        }
+    }
+}
+
+impl Setup {
+    /// Starts what the process's tasks share.
+    #[cfg(feature = "engines")]
+    pub fn start(&self) -> Result<Arc<dyn Host>> {
+        Ok(match self.peer {
+            Peer::RocksDb => Arc::new(crate::rocksdb::RocksHost::new(self)?),
+            Peer::SlateDb => Arc::new(crate::slatedb::SlateHost::new(self)?),
+        })
+    }
+
+    /// Fails: the engines are not in this program.
+    #[cfg(not(feature = "engines"))]
+    pub fn start(&self) -> Result<Arc<dyn Host>> {
+        anyhow::bail!(NOT_BUILT)
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::RocksDb => "rocksdb",
+            Self::SlateDb => "slatedb",
+        })
+    }
+}
+
+impl FromStr for Peer {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let mut all = [Self::RocksDb, Self::SlateDb].into_iter();
+        all.find(|peer| peer.to_string() == name).ok_or("the peers are rocksdb and slatedb")
+    }
+}
