@@ -13,6 +13,7 @@ use tidemark_protocol::{Generation, Offset};
 use tidemark_storage::{Object, Swap, Tag};
 use tokio::sync::watch;
 
+use super::proposal::Proposal;
 use super::upkeep::Upkeep;
 use crate::format::Bulletin;
 use crate::home::Home;
@@ -96,30 +97,22 @@ impl Holder {
         let base = self.version();
         let Some(next) = change(&base) else { return Ok(()) };
         let bytes = next.to_manifest().encode(&home.partition, forest.env.random());
-        let added = next.files_not_in(&base);
         *seat = Seat::InDoubt;
-        added.iter().for_each(|file| file.set_doomed(false));
+        let proposal = Proposal::new(&self.tree, &base, &next);
         let attempt = || async {
             let swap = forest.storage.swap(&home.manifest_path, expected.as_ref(), bytes.clone());
             swap.await.map_err(|error| Error::Unavailable(error.to_string()))
         };
         match home.persist(attempt).await? {
             Swap::Won(tag) => {
+                proposal.won();
                 base.files_not_in(&next).iter().for_each(|file| file.set_doomed(true));
                 self.adopt(Arc::new(next), bytes);
                 *seat = Seat::Ours(tag);
                 Ok(())
             }
             Swap::Lost(found) => {
-                // Ours may have landed first, and been claimed with its files.
-                let found = found.and_then(|object| home.parse_manifest(&object.bytes).ok());
-                let found = found.map(|manifest| Version::load(&self.tree, manifest));
-                if let Some(named) =
-                    found.filter(|it| it.is_newer_than(&base)).map(|it| it.file_ids())
-                {
-                    let unnamed = added.iter().filter(|file| !named.contains(&file.info.id()));
-                    unnamed.for_each(|file| file.set_doomed(true));
-                }
+                proposal.lost_to(found);
                 Err(self.give_up())
             }
         }

@@ -10,6 +10,7 @@ mod input;
 mod merge;
 mod output;
 mod policy;
+mod proposal;
 mod sweep;
 mod upkeep;
 mod writer;

@@ -180,3 +180,19 @@ async fn a_sweep_spares_the_files_of_an_abandoned_swap_that_landed() {
     }
     assert!(landed_unseen > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_holder_that_abandons_its_flush_at_any_step_leaves_no_orphan() {
+    for steps in 0..4 {
+        let (world, config) = (World::new(1), Config::default());
+        let node = world.node(&config, None);
+        let old = node.claim().await;
+        put(&old, 0..10).await.unwrap();
+        let _new = world.node(&config, None).claim().await;
+        world.settle().await;
+        let _ = world.env.timeout(LATENCY * steps + LATENCY / 2, put(&old, 10..20)).await;
+        drop(old);
+        world.settle().await;
+        assert_eq!(world.files().await.len(), 1, "after {steps} requests");
+    }
+}
