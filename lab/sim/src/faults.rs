@@ -300,7 +300,8 @@ async fn damage(world: &Arc<World>, partition: Partition) -> Option<()> {
         return None;
     }
     let whole = world.objects.object(&path)?;
-    let mut damaged = Some(whole.clone()).filter(|_| !world.dice.one_in(3));
+    let is_removed = world.dice.one_in(3) && !manifests::is_last_object(world, partition, &path);
+    let mut damaged = (!is_removed).then(|| whole.clone());
     damaged.iter_mut().for_each(|object| object.bytes = world.dice.damage(&object.bytes));
     world.note(format_args!("{path} is {}", if damaged.is_some() { "damaged" } else { "removed" }));
     world.ledgers.of(partition).damaged.push(path.clone());

@@ -125,6 +125,11 @@ pub(crate) fn any_live_object(world: &World, partition: Partition) -> Option<Str
     Some(if world.dice.one_in(4) { &manifest.path } else { file }.clone())
 }
 
+/// Whether nothing else of the partition is left. Without it, nobody could know that it existed.
+pub(crate) fn is_last_object(world: &World, partition: Partition, path: &str) -> bool {
+    !world.objects.paths().iter().any(|other| other != path && is_live(world, partition, other))
+}
+
 /// The files that no manifest names.
 pub(crate) fn orphans(world: &World) -> Vec<String> {
     let mut paths = world.objects.paths();
