@@ -172,7 +172,8 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         StaleOwner => stale_owner(world, Moment::Committed).await?,
         LateOpen => {
             world.workers.move_task(partition.task, Host::Nature);
-            stale_owner(world, Moment::Opening).await?;
+            stale_owner(world, dice.pick(&[Moment::Opening, Moment::Opening, Moment::Opened]))
+                .await?;
         }
         StaleOwnerAndHolder => stale_owner_and_holder(world).await?,
         StaleHolder => stale_holder(world).await?,

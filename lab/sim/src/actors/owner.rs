@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_client::{Answer, Client, Error, PendingCommit, Query, Range, Store, Task};
-use tidemark_protocol::LogEpoch;
+use tidemark_protocol::{LogEpoch, Settings};
 
 use crate::actors::workload;
 use crate::machine::{LogClient, Process};
@@ -15,6 +15,7 @@ use crate::world::World;
 
 /// How often the workload may fill a request in one run, since that is slow.
 const MAX_HUGE_TRANSACTIONS: u64 = 3;
+const DAY: Duration = Duration::from_secs(86_400);
 const LONGEST_LULL: Duration = Duration::from_secs(15);
 /// In calls, made with no pause between them.
 const LONGEST_BURST: usize = 400;
@@ -45,11 +46,7 @@ pub(super) async fn own(world: &Arc<World>, worker: &Process, client: &Client, i
     let spell = async {
         let specs = world.plan.specs();
         let open = client.open(task_id(index), Arc::new(log.clone()), &specs);
-        let patience = if world.dice.one_in(8) {
-            world.plan.bucket_latency * 8
-        } else {
-            Duration::from_secs(86_400)
-        };
+        let patience = if world.dice.one_in(8) { world.plan.bucket_latency * 8 } else { DAY };
         let Ok(task) = worker.env().timeout(world.dice.up_to(patience), open).await else {
             world.trace.count("open cancelled");
             return Ok(());
@@ -79,7 +76,7 @@ impl<'a> Owner<'a> {
         if task.position() != fenced.commits.checked_sub(1) {
             world.violate("wrong position", format!("task {index} at {:?}", task.position()));
         }
-        let state = |(store, settings): (usize, &tidemark_protocol::Settings)| {
+        let state = |(store, settings): (usize, &Settings)| {
             world.log.task(index).stores[store]
                 .history
                 .state(fenced.ends[store], settings.retention_ms)

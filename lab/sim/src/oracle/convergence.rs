@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::actors::revive;
 use crate::oracle::manifests;
 use crate::plan::Partition;
 use crate::world::World;
@@ -74,7 +75,7 @@ async fn restart_a_holder(world: &Arc<World>) {
         world.note(format_args!("{holder:?} is killed"));
         holder.kill();
         world.sleep(world.dice.millis(1..8_000)).await;
-        crate::actors::revive(world, holder.host);
+        revive(world, holder.host);
     }
 }
 
