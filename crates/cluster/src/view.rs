@@ -13,6 +13,8 @@ use crate::hedge::{if_found, persist};
 use crate::lease::MemberId;
 use crate::placement::{self, Placement};
 
+const REPAIR: &str = "stop every node, delete cluster/ in the bucket, and start them again";
+
 pub(crate) struct Shared {
     pub env: Env,
     pub storage: Storage,
@@ -64,7 +66,7 @@ impl Shared {
         let placement = match Placement::read(&object.bytes) {
             Ok(placement) => placement,
             Err(damage) => {
-                tracing::error!(path = placement::PATH, %damage, "the placement is damaged");
+                tracing::error!(path = placement::PATH, %damage, "the placement is damaged; {REPAIR}");
                 return false;
             }
         };
@@ -92,7 +94,7 @@ impl Shared {
         match persist(&self.env, self.config.lease, get).await {
             Some(Some(object)) => self.adopt(object),
             None if known.is_some() => {
-                tracing::error!(path = placement::PATH, "the placement has been deleted");
+                tracing::error!(path = placement::PATH, "the placement has been deleted; {REPAIR}");
                 false
             }
             Some(None) | None => true,

@@ -48,14 +48,18 @@ impl World {
         assert!(output.status.success() == success && printed.contains(text), "{args}: {printed}");
     }
 
+    fn storage(&self) -> Storage {
+        let bucket = Cloud::open(&self.cluster.storage_url(), Env::system()).unwrap();
+        Storage::new(Env::system(), Arc::new(bucket))
+    }
+
     /// Flips a bit in the one object of `job/cards/0` that is its manifest, or that is not, and has
     /// the node forget what it knew.
     async fn damage(&self, manifest: bool) -> String {
         let listed = self.cluster.control().list(BUCKET).await.unwrap().into_iter();
         let mut paths = listed.map(|object| object.key).filter(|path| path.contains("cards"));
         let path = paths.find(|path| path.contains("manifest") == manifest).unwrap();
-        let bucket = Cloud::open(&self.cluster.storage_url(), Env::system()).unwrap();
-        let storage = Storage::new(Env::system(), Arc::new(bucket));
+        let storage = self.storage();
         let mut bytes = storage.get(&path).await.unwrap().bytes.to_vec();
         bytes[20] ^= 1;
         self.cluster.nodes[0].kill().await;
@@ -89,6 +93,21 @@ async fn a_partition_with_a_damaged_manifest_is_rebuilt_once_its_settings_are_gi
     world.expect("verify job", false, &path).await;
     world.expect("rebuild job/cards/0", false, "settings").await;
     world.expect("rebuild job/cards/0 --retention 60s --prefix-bytes 0", true, "is rebuilt").await;
+    world.expect_whole(&client).await;
+}
+
+#[tokio::test]
+async fn a_cluster_whose_placement_was_deleted_as_documented_carries_on() {
+    let (world, client) = filled().await;
+    let (mut task, storage) = (world.open(&client, &specs()).await, world.storage());
+    world.cluster.nodes[0].kill().await;
+    task.put(Store(1), b"in the tail", b"value", Timestamp::ZERO).unwrap();
+    task.commit(2).await.unwrap();
+    let objects = storage.list("cluster").await.unwrap().into_iter();
+    storage.delete(&objects.map(|object| object.path).collect::<Vec<_>>()).await.unwrap();
+    world.cluster.nodes[0].restart().await.unwrap();
+    task.flush().await.unwrap();
+    world.expect("verify job", true, "job/other/0 ok: 1 rows").await;
     world.expect_whole(&client).await;
 }
 

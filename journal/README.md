@@ -1,0 +1,22 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the
+choice, what failed, and the wrong guesses. Designs that lost are in `alternatives/`, outside the build.
+
+Unless an entry says otherwise, its figures come from a 32-core machine that was busy with other work.
+Trust its ratios more than its times.
+
+| entry | the question |
+| --- | --- |
+| [baseline](baseline.md) | What did the first complete version do? Later ones are measured against it. |
+| [protocol](protocol.md) | What do drops, late requests and a second log do to the seven rules? |
+| [transport](transport.md) | What should a read cost on the wire? |
+| [tail](tail.md) | How does an owner keep and find what it has written? |
+| [client-cache](client-cache.md) | What does a task cache, and how does that stay right? |
+| [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? |
+| [file-format](file-format.md) | How do index and filters fit 3 bytes a row? |
+| [range-path](range-path.md) | How does "the newest ten" touch few runs? |
+| [merge-policy](merge-policy.md) | Which runs are merged, and when? |
+| [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
+| [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
+| [fuzzing](fuzzing.md) | What did bad bytes find? |
