@@ -129,7 +129,7 @@ impl Followers {
     }
 
     /// Reads the rest of the log and all of the state. Gives the findings of each.
-    pub async fn finish(mut self, positions: Vec<u64>) -> Result<(Findings, Findings)> {
+    pub async fn finish(&mut self, positions: Vec<u64>) -> Result<(Findings, Findings)> {
         self.positions.send_replace(Some(positions));
         let (mut log, mut state) = Default::default();
         while let Some(findings) = self.followers.join_next().await {

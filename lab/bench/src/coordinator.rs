@@ -44,8 +44,8 @@ pub async fn run(
     if let Place::Existing(_) = place {
         step(format!("Waiting for {workers} workers at {}.", site.listener.local_addr()?));
     }
+    let mut run = Run::begin(scenario, seed, &mut site, narrator).await?;
     let report = async {
-        let mut run = Run::begin(scenario, seed, &mut site, narrator).await?;
         let (size, tasks) = (ByteSize(scenario.state_bytes()), scenario.workload.tasks);
         step(format!("Loading {} of state into {tasks} tasks.", size.display().si()));
         run.preload().await?;
@@ -60,7 +60,7 @@ pub async fn run(
     if report.is_err() {
         // A process that has died explains more than whoever noticed.
         sleep(POLL).await;
-        site.check_alive()?;
+        run.site.check_alive()?;
     }
     report
 }
@@ -228,7 +228,7 @@ impl<'a> Run<'a> {
         ));
     }
 
-    async fn finish(mut self, seed: u64) -> Result<Report> {
+    async fn finish(&mut self, seed: u64) -> Result<Report> {
         self.crew.tell_all(Order::Finish).await?;
         let began = Instant::now();
         let positions = loop {

@@ -37,6 +37,7 @@ pub(super) struct Runner<'a, S: State> {
     /// Payments below this have had their first answer. A rerun is not timed as a read again.
     answered: u64,
     prefetched: u64,
+    last_read: Duration,
     confirming: Option<JoinHandle<Result<(), S::Error>>>,
 }
 
@@ -54,6 +55,7 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
             open_updates: 0,
             answered: from,
             prefetched: from,
+            last_read: Duration::ZERO,
             confirming: None,
             desk,
         }
@@ -110,8 +112,12 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
     }
 
     /// Reads the batch, and says whether that took a node.
+    ///
+    /// To prefetch, it must drop the read, which may waste a request. So only a read that is far
+    /// slower than the last one is dropped, and each try gets twice the time.
     async fn read(&mut self) -> Result<(S::Answers, bool), S::Error> {
         let mut waited = self.open.end < self.prefetched;
+        let (began, mut patience) = (Instant::now(), STALL.max(4 * self.last_read));
         loop {
             {
                 let mut read = pin!(self.state.read(&self.batch));
@@ -120,7 +126,8 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
                     waited |= poll.is_pending();
                     poll
                 });
-                if let Ok(answers) = timeout(STALL, watched).await {
+                if let Ok(answers) = timeout(patience, watched).await {
+                    self.last_read = began.elapsed();
                     return Ok((answers?, waited));
                 }
             }
@@ -130,6 +137,7 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
             let payments: Vec<_> = ahead.map(|position| self.input.payment(position)).collect();
             self.state.prefetch(&payments);
             self.prefetched = self.prefetched.max(end);
+            patience *= 2;
         }
     }
 
