@@ -26,7 +26,10 @@ pub struct Args {
     /// Fixes the input [default: a new one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// Measure for this long instead
+    /// Spread the same state and rate over this many tasks instead
+    #[arg(long, value_name = "N")]
+    tasks: Option<u32>,
+    /// Measure for this long instead; events keep their parts of the run
     #[arg(long, value_name = "N")]
     seconds: Option<u64>,
     /// Warm up for this many seconds instead
@@ -120,7 +123,8 @@ impl ContestArgs {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut scenario = Scenario::find(&args.scenario)?.scaled(args.scale)?;
-    scenario.duration = args.seconds.map_or(scenario.duration, Duration::from_secs);
+    args.seconds.inspect(|&seconds| scenario.last(Duration::from_secs(seconds)));
+    args.tasks.inspect(|&tasks| scenario.spread(tasks));
     scenario.warm_up = args.warm_up.map_or(scenario.warm_up, Duration::from_secs);
     args.rate.inspect(|&rate| scenario.offer(rate));
     let ExistingArgs { listen, nodes, logs, s3 } = args.existing;

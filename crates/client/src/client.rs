@@ -143,6 +143,14 @@ impl Client {
         }
     }
 
+    /// Holds the merges of the node at `address` to a rate, until it restarts. `None` lifts the limit.
+    pub async fn limit_merges(&self, address: &str, bytes_per_s: Option<u64>) -> Result<(), Error> {
+        let node = self.0.nodes.node(address);
+        let body = request::Body::LimitMerges(wire::LimitMerges { bytes_per_s });
+        self.0.nodes.call(&node, Lane::Bulk, body, self.0.config.patience).await?;
+        Ok(())
+    }
+
     /// Counters and gauges over all tasks, each name ending in its unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         let mut metrics = self.0.metrics.list();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Config, TaskId};
@@ -14,13 +14,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::checker::{Checked, Followers, Keeper, Models};
 use crate::crew::Crew;
+use crate::event::{Action, Event};
 use crate::message::{Briefing, Order};
+use crate::mishaps::Mishaps;
 use crate::probe::Probe;
 use crate::progress::{Narrator, Progress};
 use crate::report::{Outcome, Report};
-use crate::scenario::{Action, Event};
-use crate::site::{Place, Site};
-use crate::timeline::{Second, Timeline};
+use crate::site::{Place, Site, storage_faults};
+use crate::timeline::{Episode, Second, Timeline};
 use crate::{Scenario, stores};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -76,6 +77,7 @@ struct Run<'a> {
     crew: Crew<'a>,
     models: Arc<Models>,
     followers: Followers,
+    mishaps: Mishaps<'a>,
     timeline: Timeline,
     preload: Duration,
 }
@@ -97,7 +99,7 @@ impl<'a> Run<'a> {
             || Arc::new(Models::new(inputs))
         });
         let (client, log) = (Client::new(Config::new(&site.nodes)), LogClient::new(&site.logs));
-        let probe = Probe::new(client.clone(), site);
+        let probe = Probe::new(client.clone());
         await_nodes(site, &probe).await?;
         let workers = accept_workers(site, scenario.workers.count).await?;
         let briefing = Briefing {
@@ -124,6 +126,7 @@ impl<'a> Run<'a> {
         let timeline = Timeline { seconds, warm_up_s, ..Timeline::default() };
         let preload = Duration::ZERO;
         Ok(Self {
+            mishaps: Mishaps::new(scenario, client.clone(), tasks[0].clone(), narrator),
             scenario,
             site,
             narrator,
@@ -174,7 +177,8 @@ impl<'a> Run<'a> {
 
     async fn load(&mut self) -> Result<()> {
         if let Some(processes) = &self.site.local {
-            processes.slow_storage(&self.scenario.storage).await?;
+            let faults = storage_faults(&self.scenario.storage, None);
+            processes.cluster.control().set_faults(&faults).await?;
         }
         let mut reading = self.probe.read(self.site).await;
         let origin = Instant::now();
@@ -185,10 +189,10 @@ impl<'a> Run<'a> {
             let end = Duration::from_secs(index as u64 + 1);
             while let Some(event) = events.next_if(|event| warm_up + event.at < end) {
                 self.attend(origin + warm_up + event.at).await?;
-                self.timeline.events.push((origin.elapsed(), event.say.clone()));
-                self.carry_out(event).await?;
+                self.carry_out(event, origin).await?;
             }
             self.attend(origin + end).await?;
+            self.mishaps.collect(self.site, &mut self.timeline)?;
             let second = &mut self.timeline.seconds[index];
             second.start = std::mem::replace(&mut reading, self.probe.read(self.site).await);
             second.end = reading.clone();
@@ -197,20 +201,16 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    async fn carry_out(&mut self, event: &Event) -> Result<()> {
+    async fn carry_out(&mut self, event: &Event, origin: Instant) -> Result<()> {
         (self.narrator)(Progress::Step(event.say.clone()));
+        let (began, say) = (origin.elapsed(), event.say.clone());
+        self.timeline.events.push(Episode { began, ended: None, action: event.action, say });
         match event.action {
             Action::MoveTasks { share } => self.crew.move_tasks(share).await,
             Action::PauseWorkers { share, duration } => {
                 self.crew.pause_workers(share, duration).await
             }
-            Action::KillNode => {
-                let holder = self.client.locate(&self.tasks[0]).await?.holder;
-                let processes = self.site.local.as_mut().context("the nodes are not ours")?;
-                processes.kill_node(&holder).await?;
-                (self.narrator)(Progress::Outcome(format!("killed the node at {holder}")));
-                Ok(())
-            }
+            _ => self.mishaps.begin(self.site, &self.timeline, origin).await,
         }
     }
 
@@ -231,6 +231,11 @@ impl<'a> Run<'a> {
     async fn finish(&mut self, seed: u64) -> Result<Report> {
         self.crew.tell_all(Order::Finish).await?;
         let began = Instant::now();
+        while !self.mishaps.are_over() {
+            self.attend(Instant::now() + POLL).await?;
+            self.mishaps.collect(self.site, &mut self.timeline)?;
+            ensure!(began.elapsed() < STUCK, "an event does not come to its end");
+        }
         let positions = loop {
             self.attend(Instant::now() + POLL).await?;
             let all = |last: &Second| last.workers == self.scenario.workers.count;

@@ -19,6 +19,10 @@ impl Latencies {
         self.0.record(time.as_micros() as u64).expect("the histogram grows");
     }
 
+    pub fn record_many(&mut self, time: Duration, count: u64) {
+        self.0.record_n(time.as_micros() as u64, count).expect("the histogram grows");
+    }
+
     pub fn add(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram grows");
     }

@@ -18,11 +18,13 @@ pub(crate) struct Probe {
     client: Client,
     /// The last that each node said.
     known: Vec<Metrics>,
+    /// The last that was said by processes that have been restarted since.
+    past: Metrics,
 }
 
 impl Probe {
-    pub fn new(client: Client, site: &Site) -> Self {
-        Self { client, known: vec![Metrics::default(); site.nodes.len()] }
+    pub fn new(client: Client) -> Self {
+        Self { client, known: Vec::new(), past: Metrics::default() }
     }
 
     /// One for each node, if it answers.
@@ -40,13 +42,20 @@ impl Probe {
         let counts = async { site.storage.as_ref()?.counts().await.ok() };
         let (statuses, counts) = tokio::join!(self.statuses(site), counts);
         reading.storage = counts;
+        self.known.resize_with(statuses.len(), Metrics::default);
         for (known, status) in self.known.iter_mut().zip(statuses) {
             if let Some(status) = status {
-                *known = status.metrics.into_iter().collect();
+                let mut said: Metrics = status.metrics.into_iter().collect();
+                said.0.insert("max_rss_bytes".into(), said.get("rss_bytes"));
+                if said.get("cpu_us") < known.get("cpu_us") {
+                    self.past.add(known);
+                }
+                *known = said;
                 reading.gauges.add(known);
             }
             reading.counters.add(known);
         }
+        reading.counters.add(&self.past);
         reading
     }
 }

@@ -10,10 +10,15 @@ use tidemark_payments::Workload;
 use tidemark_peers::Peer;
 use tidemark_s3::Latency;
 
+use crate::event::Event;
+
 const BUILT_IN: [(&str, &str); 2] = [
     ("peak", include_str!("../scenarios/peak.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
+
+/// A node needs this much whatever the scale.
+const LEAST_NODE_MEMORY: ByteSize = ByteSize::mib(64);
 
 /// A load, a cluster, what happens to them, and what counts as good.
 #[derive(Clone, Debug, Deserialize)]
@@ -98,33 +103,6 @@ pub(crate) struct Storage {
     pub bandwidth: ByteSize,
 }
 
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Event {
-    /// From the end of the warm-up.
-    #[serde(with = "humantime_serde")]
-    pub at: Duration,
-    /// What the user is told.
-    pub say: String,
-    #[serde(rename = "do")]
-    pub action: Action,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub(crate) enum Action {
-    /// Gives this share of the tasks, the busiest first, to other workers.
-    MoveTasks { share: f64 },
-    /// Freezes this share of the workers between a commit and its segments, and moves their tasks.
-    PauseWorkers {
-        share: f64,
-        #[serde(rename = "for", with = "humantime_serde")]
-        duration: Duration,
-    },
-    /// Kills the node that holds the busiest task.
-    KillNode,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Target {
@@ -153,13 +131,16 @@ impl Scenario {
         let times = |number: u64| ((number as f64 * scale).round() as u64).max(1);
         // Two are the fewest among which anything can move or stand by.
         let count = |count: u32| (times(count.into()) as u32).max(count.min(2));
+        // The loss of a node must leave others to hold its tasks and to stand by for them.
+        let loses_nodes = self.events.iter().any(|event| event.action.ends_nodes());
+        let least_nodes = if loses_nodes { self.nodes.count.min(4) } else { 1 };
         let Self { workload, workers, nodes, .. } = &mut self;
         workload.tasks = count(workload.tasks);
         workload.cards = times(workload.cards);
         workload.payments_per_s = times(workload.payments_per_s);
         workers.count = count(workers.count);
         workers.cache.0 = times(workers.cache.0);
-        nodes.count = count(nodes.count);
+        nodes.count = count(nodes.count).max(least_nodes);
         nodes.memory.0 = times(nodes.memory.0);
         nodes.disk_cache = nodes.disk_cache.map(|size| ByteSize(times(size.0)));
         self.scale *= scale;
@@ -170,6 +151,23 @@ impl Scenario {
     /// state stays the same size.
     pub fn offer(&mut self, payments_per_s: u64) {
         self.load = payments_per_s as f64 / self.workload.payments_per_s as f64;
+    }
+
+    /// Spreads the same state and rate over this many tasks.
+    pub fn spread(&mut self, tasks: u32) {
+        self.workload.tasks = tasks;
+    }
+
+    /// Makes the run this long. Events come, and last, for the same parts of it as before.
+    pub fn last(&mut self, duration: Duration) {
+        let ratio = duration.as_secs_f64() / self.duration.as_secs_f64();
+        self.events.iter_mut().for_each(|event| event.stretch(ratio));
+        self.duration = duration;
+    }
+
+    /// The memory budget of each node.
+    pub(crate) fn node_memory_bytes(&self) -> u64 {
+        (self.nodes.memory.0 / u64::from(self.nodes.count)).max(LEAST_NODE_MEMORY.0)
     }
 
     /// How many nodes run.
@@ -210,9 +208,9 @@ impl Scenario {
         ensure!(self.events.is_sorted_by_key(|event| event.at), "events must be in order of time");
         for Event { at, action, .. } in &self.events {
             ensure!(*at < self.duration, "the event at {at:?} comes after the end");
-            if let Action::MoveTasks { share } | Action::PauseWorkers { share, .. } = action {
-                ensure!(*share > 0.0 && *share <= 1.0, "a share must be above 0 and at most 1");
-            }
+            ensure!(action.lasts() < self.duration - *at, "the event at {at:?} outlasts the run");
+            let share = action.share().unwrap_or(1.0);
+            ensure!(share > 0.0 && share <= 1.0, "a share must be above 0 and at most 1");
         }
         Ok(())
     }

@@ -7,18 +7,16 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use tempfile::TempDir;
-use tidemark_harness::{Cluster, ClusterSpec, Process};
+use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
+use tidemark_s3::{Control, Faults, Outage};
 use tidemark_peers::Setup;
-use tidemark_s3::{Control, Faults};
 use tokio::net::TcpListener;
 
 use crate::Scenario;
-use crate::scenario::{Action, Storage};
+use crate::scenario::Storage;
 
 const TMPFS: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
-/// A node needs this much whatever the scale.
-const LEAST_NODE_MEMORY: ByteSize = ByteSize::mib(64);
 /// One process of each stand-in is started for this much load.
 const PAYMENTS_PER_S_PER_STAND_IN: f64 = 130_000.0;
 
@@ -67,9 +65,10 @@ pub(crate) struct Site {
 
 /// Dropping it ends the processes and deletes their files.
 pub(crate) struct Processes {
-    cluster: Cluster,
+    pub cluster: Cluster,
     workers: Vec<Process>,
-    killed: Vec<SocketAddr>,
+    /// The nodes that an event has ended, or may be ending.
+    pub down: Vec<SocketAddr>,
     // Last, so that nothing is still writing when they go.
     pub folders: Folders,
 }
@@ -97,8 +96,11 @@ impl Site {
                 })
             }
             Place::Existing(Existing { listen, nodes, logs, s3 }) => {
-                let kills = scenario.events.iter().any(|event| event.action == Action::KillNode);
-                ensure!(!kills, "this scenario kills a node, so it must start the nodes itself");
+                let signals = scenario.events.iter().any(|event| event.action.needs_processes());
+                ensure!(
+                    !signals,
+                    "this scenario stops or starts processes, so they must be its own"
+                );
                 let listener = TcpListener::bind(listen).await;
                 Ok(Self {
                     listener: listener.with_context(|| format!("cannot listen on {listen}"))?,
@@ -125,8 +127,8 @@ impl Site {
 
     /// Fails if a process has ended that nobody killed.
     pub fn check_alive(&self) -> Result<()> {
-        let Some(Processes { cluster, workers, killed, .. }) = &self.local else { return Ok(()) };
-        let spared = cluster.nodes.iter().filter(|node| !killed.contains(&node.address()));
+        let Some(Processes { cluster, workers, down, .. }) = &self.local else { return Ok(()) };
+        let spared = cluster.nodes.iter().filter(|node| !down.contains(&node.address()));
         for process in spared.chain(&cluster.logs).chain(&cluster.s3).chain(workers) {
             if let Some(status) = process.exit_status() {
                 bail!("{} ended ({status}). Its log:\n{}", process.spec().name, process.log_end());
@@ -148,35 +150,21 @@ impl Processes {
             ..ClusterSpec::new(&local.binary, folders.stand_ins.path())
         };
         let mut cluster = Cluster::start(spec).await?;
-        let nodes = (0..scenario.node_count() as usize).map(|index| {
-            let mut node = cluster.spec.node(index, &cluster.storage_url());
-            node.args.extend(node_args(scenario, &folders.caches.path().join(&node.name)));
-            Process::start(node)
-        });
+        let nodes = (0..scenario.node_count() as usize)
+            .map(|index| Process::start(node_spec(&cluster, &folders, scenario, index)));
         cluster.nodes = try_join_all(nodes).await?;
         let workers = (0..scenario.workers.count).map(|index| {
             let args = ["bench-worker", &coordinator.to_string()];
             Process::start(cluster.spec.process(&format!("worker-{index}"), args))
         });
         let workers = try_join_all(workers).await?;
-        Ok(Self { cluster, workers, killed: Vec::new(), folders })
+        Ok(Self { cluster, workers, down: Vec::new(), folders })
     }
 
-    /// Storage starts out as fast as it can be, for the sake of the preload.
-    pub async fn slow_storage(&self, storage: &Storage) -> Result<()> {
-        let (latency, bytes_per_s) = (storage.latency, Some(storage.bandwidth.0));
-        self.cluster
-            .control()
-            .set_faults(&Faults { latency, bytes_per_s, ..Faults::default() })
-            .await
-    }
-
-    pub async fn kill_node(&mut self, address: &str) -> Result<()> {
-        let node = self.cluster.nodes.iter().find(|node| node.address().to_string() == address);
-        let node = node.with_context(|| format!("there is no node at {address:?} to kill"))?;
-        self.killed.push(node.address());
-        node.kill().await;
-        Ok(())
+    /// The nodes that no event has ended.
+    pub fn live_nodes(&self) -> Vec<Process> {
+        let nodes = self.cluster.nodes.iter();
+        nodes.filter(|node| !self.down.contains(&node.address())).cloned().collect()
     }
 
     pub fn stand_in_cpu_s(&self) -> f64 {
@@ -185,15 +173,28 @@ impl Processes {
     }
 }
 
-pub(crate) fn node_memory_bytes(Scenario { nodes, .. }: &Scenario) -> u64 {
-    (nodes.memory.0 / u64::from(nodes.count)).max(LEAST_NODE_MEMORY.0)
+/// How the stand-in behaves under load. It starts out as fast as it can be, for the preload's sake.
+pub(crate) fn storage_faults(storage: &Storage, outage: Option<Outage>) -> Faults {
+    let (latency, bytes_per_s) = (storage.latency, Some(storage.bandwidth.0));
+    Faults { latency, bytes_per_s, outage, ..Faults::default() }
+}
+
+pub(crate) fn node_spec(
+    cluster: &Cluster,
+    folders: &Folders,
+    scenario: &Scenario,
+    index: usize,
+) -> ProcessSpec {
+    let mut node = cluster.spec.node(index, &cluster.storage_url());
+    node.args.extend(node_args(scenario, &folders.cache_of(&node)));
+    node
 }
 
 fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
     let nodes = &scenario.nodes;
     let share = |size: ByteSize| size.0 / u64::from(nodes.count);
     let mut args = vec![
-        format!("--memory={}", node_memory_bytes(scenario)),
+        format!("--memory={}", scenario.node_memory_bytes()),
         format!("--flush-age={}", humantime::format_duration(nodes.flush_age)),
         format!("--standby={}", nodes.standby),
     ];
@@ -223,6 +224,10 @@ impl Folders {
         };
         let keep_logs = local.keep_logs.clone();
         Ok(Self { stand_ins: make(stand_ins)?, caches: make(caches)?, keep_logs })
+    }
+
+    pub fn cache_of(&self, node: &ProcessSpec) -> PathBuf {
+        self.caches.path().join(&node.name)
     }
 
     pub fn stand_ins_on_tmpfs(&self) -> bool {

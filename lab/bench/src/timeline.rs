@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_s3::Counts;
 
+use crate::event::Action;
 use crate::latencies::Latencies;
 
 /// Counters and gauges by name, over several processes.
@@ -39,6 +40,8 @@ pub(crate) struct Work {
     pub reads: Latencies,
     /// The same, for those that had to wait for a node.
     pub node_reads: Latencies,
+    /// For each payment, from when its task issued its reads until they were answered.
+    pub issued_reads: Latencies,
     /// For each payment, from when it was due until its commit was confirmed.
     pub commits: Latencies,
     /// Committed.
@@ -59,6 +62,7 @@ impl Work {
     pub fn add(&mut self, other: &Self) {
         self.reads.add(&other.reads);
         self.node_reads.add(&other.node_reads);
+        self.issued_reads.add(&other.issued_reads);
         self.commits.add(&other.commits);
         self.updates += other.updates;
         self.aborts += other.aborts;
@@ -116,10 +120,26 @@ impl Second {
         self.work.rss_bytes + self.end.gauges.get("rss_bytes")
     }
 
+    /// How far a counter of the nodes rose.
+    pub fn rise(&self, name: &str) -> u64 {
+        self.end.counters.get(name).saturating_sub(self.start.counters.get(name))
+    }
+
     /// The requests to object storage.
     pub fn requests(&self) -> Option<Counts> {
         Some(self.end.storage?.since(&self.start.storage?))
     }
+}
+
+/// An event as it happened. Times count from the start of the warm-up.
+#[derive(Clone, Debug)]
+pub(crate) struct Episode {
+    pub began: Duration,
+    /// For one that took time: when all that it had taken away was back.
+    pub ended: Option<Duration>,
+    pub action: Action,
+    /// What the user was told.
+    pub say: String,
 }
 
 /// The whole load, warm-up included.
@@ -127,8 +147,7 @@ impl Second {
 pub(crate) struct Timeline {
     pub seconds: Vec<Second>,
     pub warm_up_s: usize,
-    /// When each event began, and what the user was told.
-    pub events: Vec<(Duration, String)>,
+    pub events: Vec<Episode>,
     /// For each move, from the order until the first commit.
     pub moves: Latencies,
     /// Segments of stale owners that a node answered, and how many of them it applied.

@@ -108,7 +108,7 @@ async fn moves_a_stale_owner_and_a_dead_node_cost_no_answer() {
         say = "A node dies."
         do = "kill_node"
     "#;
-    let ended = Bench::start(&(TINY.to_owned() + events), &["--seconds=10"]).end().await;
+    let ended = Bench::start(&(TINY.replace("\"4s\"", "\"10s\"") + events), &[]).end().await;
     assert!(ended.success);
     assert_eq!(ended.counts(["wrong_answers", "lost_updates", "stale_applied"]), [0; 3]);
     let [moves, stale_tried] = ended.counts(["moves", "stale_tried"]);

@@ -3,7 +3,7 @@
 use serde_json::{Map, Value};
 use tidemark_s3::Counts;
 
-use super::Outcome;
+use super::{Outcome, recovery};
 use crate::checker::Checked;
 use crate::latencies::Latencies;
 use crate::timeline::{Reading, Second, Work};
@@ -11,7 +11,7 @@ use crate::timeline::{Reading, Second, Work};
 const GET_USD: f64 = 0.40 / 1e6;
 const PUT_USD: f64 = 5.0 / 1e6;
 const MONTH_S: f64 = 30.0 * 86_400.0;
-const READS_PER_PAYMENT: f64 = 3.0;
+pub(super) const READS_PER_PAYMENT: f64 = 3.0;
 /// Merges come in bursts, so debt is compared between stretches of this many seconds.
 const DEBT_STRETCH_S: usize = 30;
 
@@ -56,6 +56,7 @@ impl Fields {
         fields.checks(&outcome.checked);
         fields.trees(&outcome.checked, &span);
         fields.storage(&span);
+        fields.strain(outcome, &span);
         if let Some(embedding) = &outcome.scenario.embedding {
             fields.set("memory_budget_bytes", embedding.memory_bytes);
             fields.peer_writes(&span);
@@ -119,9 +120,32 @@ impl Fields {
         self.latencies("read", &work.reads);
         self.latencies("node_read", &work.node_reads);
         self.latencies("commit", &work.commits);
-        let windows = span.seconds.windows(5).filter_map(|five| Work::total(five).reads.ms(0.99));
-        self.set("worst_5s_read_p99_ms", windows.reduce(f64::max));
-        self.set("longest_pause_s", work.reads.ms(1.0).map(|ms| ms / 1000.0));
+    }
+
+    /// How far the events threw the job and the nodes, and for how long.
+    fn strain(&mut self, Outcome { scenario, timeline, .. }: &Outcome<'_>, span: &Span<'_>) {
+        let windows: Vec<_> = span.seconds.windows(5).map(Work::total).collect();
+        let worst = |of: fn(&Work) -> &Latencies| {
+            windows.iter().filter_map(|window| of(window).ms(0.99)).reduce(f64::max)
+        };
+        self.set("worst_5s_read_p99_ms", worst(|work| &work.reads));
+        self.set("worst_5s_issued_read_p99_ms", worst(|work| &work.issued_reads));
+        self.set("longest_pause_s", span.work.reads.ms(1.0).map(|ms| ms / 1000.0));
+        let offered = self.number("offered_payments_per_s").unwrap_or_default();
+        let steady = recovery::times_s(timeline, |stretch| recovery::is_steady(stretch, offered));
+        let quick = recovery::times_s(timeline, recovery::reads_are_quick);
+        self.set("recovery_s", recovery::longest(&steady));
+        self.set("read_recovery_s", recovery::longest(&quick));
+        if !steady.is_empty() {
+            self.set("never_recovered", steady.iter().filter(|time| time.is_none()).count());
+            self.set("recoveries_s", steady);
+        }
+        let node_rss = span.peak(|second| second.end.gauges.get("max_rss_bytes"));
+        let budget_bytes = scenario.node_memory_bytes() as f64;
+        self.set("node_rss_to_budget", node_rss.map(|bytes| bytes as f64 / budget_bytes));
+        self.set("peak_tail_bytes", span.peak(|second| second.work.client.get("tail_bytes")));
+        let blocked_ms = span.peak(|second| second.work.client.get("blocked_ms"));
+        self.set("blocked_task_s", blocked_ms.map(|ms| ms as f64 / 1000.0));
     }
 
     fn latencies(&mut self, kind: &str, latencies: &Latencies) {

@@ -3,6 +3,7 @@
 use super::Report;
 use super::series::Point;
 use super::summary::significant;
+use crate::timeline::Episode;
 
 const WIDTH: f64 = 760.0;
 const HEIGHT: f64 = 130.0;
@@ -41,7 +42,7 @@ impl Report {
     /// A page that needs no other file.
     pub fn html(&self) -> String {
         let (title, summary) = (escape(&self.title()), escape(&self.to_string()));
-        let event = |(_, say): &(_, String)| format!("<li>{}</li>", escape(say));
+        let event = |event: &Episode| format!("<li>{}</li>", escape(&event.say));
         let events: String = self.events.iter().map(event).collect();
         let plots = PLOTS.map(|(heading, curves)| self.plot(heading, curves)).concat();
         format!(
@@ -68,8 +69,8 @@ impl Report {
             svg +=
                 &format!("<text x='{x}' y='{HEIGHT}' dy='15' text-anchor='middle'>{second}</text>");
         }
-        for (number, (at, _)) in (1..).zip(&self.events) {
-            let x = x(at.as_secs_f64());
+        for (number, event) in (1..).zip(&self.events) {
+            let x = x(event.began.as_secs_f64());
             svg += &format!("<path class='event' d='M{x} 0V{HEIGHT}'/>");
             svg += &format!("<text x='{x}' y='-4' text-anchor='middle'>{number}</text>");
         }

@@ -2,6 +2,7 @@
 
 mod fields;
 mod html;
+mod recovery;
 mod rounds;
 mod series;
 mod summary;
@@ -17,7 +18,7 @@ use crate::Scenario;
 use crate::checker::Checked;
 use crate::scenario::Target;
 use crate::site::Site;
-use crate::timeline::Timeline;
+use crate::timeline::{Episode, Timeline};
 
 /// All that a finished run knows.
 pub(crate) struct Outcome<'a> {
@@ -36,7 +37,7 @@ pub struct Report {
     /// Where the run departs from the rules, or a figure needs care.
     notes: Vec<String>,
     points: Vec<Point>,
-    events: Vec<(Duration, String)>,
+    events: Vec<Episode>,
     /// After a contest, both sides' figures as a table.
     rounds: String,
 }

@@ -10,7 +10,7 @@ use crate::scenario::Target;
 /// A label, and a sentence with the names of fields in braces. It is left out if one is missing.
 type Line = (&'static str, &'static str);
 
-const BRIEF: [Line; 5] = [
+const BRIEF: [Line; 6] = [
     (
         "committed",
         "{payments_per_s} payments/s of {offered_payments_per_s} offered; {updates_per_s} updates/s",
@@ -20,6 +20,10 @@ const BRIEF: [Line; 5] = [
         "p50 {read_p50_ms} ms, p99 {read_p99_ms} ms, p99.9 {read_p999_ms} ms; the longest wait {longest_pause_s} s",
     ),
     ("moves", "{moves}, p99 {move_p99_s} s"),
+    (
+        "recovery",
+        "steady again within {recovery_s} s; read p99 {worst_5s_read_p99_ms} ms in the worst 5 s",
+    ),
     ("stale", "{stale_tried} segments sent by stale owners, {stale_applied} applied"),
     (
         "checked",

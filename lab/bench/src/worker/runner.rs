@@ -98,8 +98,9 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
         self.batch.extend(positions.clone().map(|position| self.input.payment(position)));
         self.charge_rig(began);
 
+        let issued = self.desk.now();
         let (answers, reached_node) = self.read().await?;
-        self.time_reads(positions.end, reached_node);
+        self.time_reads(positions.end, issued, reached_node);
 
         let began = Instant::now();
         let receipt = Receipt::new(&self.batch, &answers);
@@ -141,8 +142,9 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
         }
     }
 
-    fn time_reads(&mut self, end: u64, reached_node: bool) {
+    fn time_reads(&mut self, end: u64, issued: Duration, reached_node: bool) {
         let (now, mut work) = (self.desk.now(), self.desk.work.borrow_mut());
+        work.issued_reads.record_many(now - issued, end.saturating_sub(self.answered));
         for position in self.answered..end {
             let latency = now.saturating_sub(self.pace.due_at(position));
             work.reads.record(latency);

@@ -1,0 +1,114 @@
+//! How long the job takes to be steady again after each event.
+
+use std::time::Duration;
+
+use super::fields::READS_PER_PAYMENT;
+use crate::event::Action;
+use crate::latencies::Latencies;
+use crate::timeline::{Episode, Second, Timeline, Work};
+
+const READ_P99_MS: f64 = 10.0;
+const COMMIT_P99_MS: f64 = 250.0;
+const MAX_RUNS: u64 = 12;
+const MISS_GETS_PER_READ: f64 = 0.001;
+/// Commits come ten times a second, so a short stretch may see a few less than were offered.
+const RATE_HELD: f64 = 0.95;
+/// A good second ends a recovery only if two stretches of this length are good from there on.
+const STRETCH_S: usize = 5;
+
+/// For each moment at which something broke or came back, the seconds until the job was `good`
+/// again. `None` if it was not before the next such moment.
+pub(super) fn times_s(timeline: &Timeline, good: impl Fn(&[Second]) -> bool) -> Vec<Option<f64>> {
+    let mut moments: Vec<_> = timeline.events.iter().flat_map(moments).collect();
+    moments.sort();
+    // What happens within one second is one blow.
+    moments
+        .dedup_by(|later, first| later.0 - first.0 < Duration::from_secs(1) && later.1 == first.1);
+    let run_s = timeline.seconds.len();
+    let second = |at: Duration| (at.as_secs() as usize).min(run_s);
+    let ends = moments.iter().skip(1).map(|(at, _)| second(*at)).chain([run_s]);
+    let spans =
+        moments.iter().zip(ends).filter(|((at, counts), end)| *counts && second(*at) < *end);
+    let time_s = |((at, _), end): (&(Duration, bool), usize)| {
+        let seconds = &timeline.seconds[..end];
+        let recovered = (second(*at)..end).find(|&first| stays_good(&seconds[first..], &good))?;
+        Some((recovered as f64 - at.as_secs_f64()).max(0.0))
+    };
+    spans.map(time_s).collect()
+}
+
+/// The longest of the times, if there is one and all came to an end.
+pub(super) fn longest(times_s: &[Option<f64>]) -> Option<f64> {
+    times_s.iter().copied().collect::<Option<Vec<_>>>()?.into_iter().reduce(f64::max)
+}
+
+/// The moments at which an event changes things, and whether a recovery counts from each.
+fn moments(Episode { began, ended, action, .. }: &Episode) -> Vec<(Duration, bool)> {
+    let woke = matches!(action, Action::PauseWorkers { .. }).then(|| *began + action.lasts());
+    let end = ended.or(woke).map(|ended| (ended, true));
+    [(*began, !action.halts_the_job())].into_iter().chain(end).collect()
+}
+
+fn stays_good(seconds: &[Second], good: impl Fn(&[Second]) -> bool) -> bool {
+    good(&seconds[..1]) && seconds.chunks(STRETCH_S).take(2).all(good)
+}
+
+pub(super) fn reads_are_quick(stretch: &[Second]) -> bool {
+    Work::total(stretch).reads.ms(0.99).is_some_and(|ms| ms < READ_P99_MS)
+}
+
+pub(super) fn is_steady(stretch: &[Second], offered_payments_per_s: f64) -> bool {
+    let work = Work::total(stretch);
+    let within = |times: &Latencies, limit| times.ms(0.99).is_none_or(|ms| ms < limit);
+    let miss_gets: u64 = stretch.iter().map(|second| second.rise("miss_gets")).sum();
+    work.commits.count() as f64 >= RATE_HELD * offered_payments_per_s * stretch.len() as f64
+        && within(&work.reads, READ_P99_MS)
+        && within(&work.node_reads, READ_P99_MS)
+        && within(&work.commits, COMMIT_P99_MS)
+        && stretch.iter().all(|second| second.end.gauges.get("max_runs") <= MAX_RUNS)
+        && miss_gets as f64 <= MISS_GETS_PER_READ * READS_PER_PAYMENT * work.reads.count() as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_s3::Outage;
+
+    use super::*;
+
+    /// In `reads`, each `x` is a second of slow reads and each `.` one of quick reads.
+    fn recoveries(reads: &str, events: &[(u64, Option<u64>, Action)]) -> Vec<Option<f64>> {
+        let second = |mark| {
+            let mut second = Second::default();
+            second.work.reads.record(Duration::from_millis(if mark == 'x' { 50 } else { 2 }));
+            second
+        };
+        let episode = |&(began, ended, action): &(u64, Option<u64>, Action)| Episode {
+            began: Duration::from_secs(began),
+            ended: ended.map(Duration::from_secs),
+            action,
+            say: String::new(),
+        };
+        let (seconds, events) = (reads.chars().map(second), events.iter().map(episode));
+        let timeline = Timeline {
+            seconds: seconds.collect(),
+            events: events.collect(),
+            ..Timeline::default()
+        };
+        times_s(&timeline, reads_are_quick)
+    }
+
+    #[test]
+    fn a_relapse_within_ten_seconds_belongs_to_the_recovery() {
+        let kill = [(2, None, Action::KillNode)];
+        assert_eq!(recoveries("..................", &kill), [Some(0.0)]);
+        assert_eq!(recoveries("..xx.....x..........x", &kill), [Some(8.0)]);
+        assert_eq!(recoveries("..xxxxxxxx", &kill), [None]);
+    }
+
+    #[test]
+    fn an_outage_counts_from_its_end_and_only_until_the_next_event() {
+        let outage = Action::StopStorage { requests: Outage::Hang, duration: Duration::ZERO };
+        let events = [(1, Some(5), outage), (10, Some(12), Action::WipeNodes)];
+        assert_eq!(recoveries(".xxxxxx...xxxxx...", &events), [Some(2.0), Some(3.0)]);
+    }
+}
