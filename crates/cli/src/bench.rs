@@ -18,7 +18,7 @@ const ERASE_LINE: &str = "\r\x1b[K";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A built-in scenario (peak, demo), or the path of a TOML file
+    /// A built-in scenario (peak, failover and others), or the path of a TOML file
     scenario: String,
     /// Multiplies tasks, workers, nodes, data, memory and rate together
     #[arg(long, default_value = "1", value_name = "X")]

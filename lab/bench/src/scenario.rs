@@ -12,8 +12,12 @@ use tidemark_s3::Latency;
 
 use crate::event::Event;
 
-const BUILT_IN: [(&str, &str); 2] = [
+const BUILT_IN: &[(&str, &str)] = &[
     ("peak", include_str!("../scenarios/peak.toml")),
+    ("rebalance", include_str!("../scenarios/rebalance.toml")),
+    ("failover", include_str!("../scenarios/failover.toml")),
+    ("rolling-restart", include_str!("../scenarios/rolling-restart.toml")),
+    ("outage", include_str!("../scenarios/outage.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
 
@@ -116,7 +120,7 @@ impl Scenario {
         let text = match BUILT_IN.iter().find(|built_in| built_in.0 == name) {
             Some((_, text)) => (*text).to_owned(),
             None => std::fs::read_to_string(name).with_context(|| {
-                let names = BUILT_IN.map(|(name, _)| name).join(", ");
+                let names = BUILT_IN.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", ");
                 format!("{name} is neither a built-in scenario ({names}) nor a readable file")
             })?,
         };
@@ -222,7 +226,7 @@ mod tests {
 
     #[test]
     fn every_built_in_scenario_is_sound_at_any_scale() {
-        for (name, _) in BUILT_IN {
+        for &(name, _) in BUILT_IN {
             for scale in [1e-6, 0.05, 1.0, 10.0] {
                 let scenario = Scenario::find(name).unwrap().scaled(scale).unwrap();
                 scenario.check().unwrap();
