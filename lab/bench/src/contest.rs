@@ -6,7 +6,6 @@ use tidemark_peers::Peer;
 use crate::progress::Progress;
 use crate::report::{Report, Round};
 use crate::scenario::Embedding;
-use crate::site::node_memory_bytes;
 use crate::{Place, Scenario, run};
 
 /// A side holds the rate if it commits this share of what is offered.

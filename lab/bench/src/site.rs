@@ -8,8 +8,8 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use tempfile::TempDir;
 use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
-use tidemark_s3::{Control, Faults, Outage};
 use tidemark_peers::Setup;
+use tidemark_s3::{Control, Faults, Outage};
 use tokio::net::TcpListener;
 
 use crate::Scenario;
