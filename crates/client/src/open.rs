@@ -66,7 +66,13 @@ pub(crate) async fn open(
     let owner = Arc::new(Owner::new(client.clone(), client.router(&task), stores, position));
     let senders = sender::start(&owner);
     let replays = targets.iter().enumerate();
-    try_join_all(replays.map(|(store, target)| replay(&owner, store, log, &target.extent))).await?;
+    let replays = replays.map(|(store, target)| replay(&owner, store, log, &target.extent));
+    let replayed = try_join_all(replays).await;
+    if let Err(Error::Corrupt(_)) = replayed {
+        // The log may forget what a newer owner has made durable meanwhile.
+        producer.confirm().await?;
+    }
+    replayed?;
     Ok(Task::new(committer::start(&owner, producer), senders, owner))
 }
 
