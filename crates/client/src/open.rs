@@ -125,6 +125,10 @@ impl Target {
             claim: Some(claim),
         };
         let description = client.description(&self.id.task, request::Body::Open(open)).await?;
+        // Imports share an epoch, so only they can find a store moving under their open.
+        if matches!(claim, Claim::Import(_)) && description.applied > description.durable {
+            return Err(Error::Fenced(format!("another rebuild is filling {}", self.id)));
+        }
         if description.applied != description.durable || description.incarnation == 0 {
             return Err(Error::malformed("it does not describe a store that has just been opened"));
         }
