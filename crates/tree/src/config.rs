@@ -5,7 +5,7 @@ use std::time::Duration;
 pub struct Config {
     /// One budget for all trees: unflushed batches, metadata, merge buffers and the cache.
     pub memory_bytes: u64,
-    /// A file is closed once it is this large.
+    /// A file is closed once it is this large, or sooner where memory is too small for such buffers.
     pub file_bytes: usize,
     /// A block is closed once it is this large, before compression.
     pub block_bytes: usize,

@@ -8,6 +8,7 @@ use tidemark_storage::{Error as StorageError, Object};
 use crate::Error;
 use crate::forest::{Counter, Shared};
 use crate::format::{FileId, Manifest, key};
+use crate::waste::Waste;
 
 /// Where a partition's objects are.
 pub struct Home {
@@ -15,6 +16,7 @@ pub struct Home {
     pub partition: PartitionId,
     pub hash: u64,
     pub manifest_path: String,
+    pub waste: Waste,
     /// Starts with a hash, since object storage limits the rate of requests to each prefix.
     folder: String,
 }
@@ -24,7 +26,7 @@ impl Home {
         let hash = key::hash(partition.to_string().as_bytes());
         let manifest_path = format!("manifests/{partition}");
         let folder = format!("files/{:03x}/{partition}", hash >> 52);
-        Self { forest, partition, hash, manifest_path, folder }
+        Self { forest, partition, hash, manifest_path, waste: Waste::default(), folder }
     }
 
     pub fn file_path(&self, id: FileId) -> String {

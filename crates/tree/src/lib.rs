@@ -22,6 +22,7 @@ mod read;
 mod tree;
 mod version;
 mod warmer;
+mod waste;
 mod write;
 
 pub use crate::batch::Batch;

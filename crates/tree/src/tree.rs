@@ -1,8 +1,9 @@
 //! One node's copy of one partition.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
@@ -94,6 +95,8 @@ impl Tree {
             return Ok(());
         }
         let upcoming = bulletin.upcoming.into_iter().map(|info| File::open(home, info));
+        let upcoming: Vec<_> = upcoming.collect();
+        warmer::fetch_ahead(home, local.unexpected(&upcoming));
         let files: Vec<_> = version.files().cloned().chain(upcoming).collect();
         local.expect(files.clone());
         match current {
@@ -161,6 +164,13 @@ impl Local {
         version.files().for_each(|file| file.set_dead(false));
         self.current.store(Some(version));
         true
+    }
+
+    /// Those of `files` that the last news did not name.
+    fn unexpected(&self, files: &[Arc<File>]) -> Vec<Weak<File>> {
+        let known: BTreeSet<_> =
+            self.warming.lock().expected.iter().map(|it| it.info.id()).collect();
+        warmer::handles(files.iter().filter(|file| !known.contains(&file.info.id())))
     }
 
     /// Holds on to `files` in place of those that were expected before.

@@ -60,6 +60,18 @@ pub async fn catch_up(home: &Home, files: Vec<Arc<File>>) -> Result<(), Error> {
     run(files.iter().map(load_metadata).collect(), METADATA_LOADS).await
 }
 
+/// Downloads what a running merge has written. Other warming starts over with each piece of news,
+/// and so would never keep up with a fast merge.
+pub fn fetch_ahead(home: &Home, files: Vec<Weak<File>>) {
+    let forest = home.forest.clone();
+    if forest.config.warmth == Warmth::Everything && !files.is_empty() {
+        home.forest.env.detach(async move {
+            let downloads = files.iter().map(|file| download(file, &forest.warming.bulk));
+            let _ = run(downloads.collect(), DOWNLOADS).await;
+        });
+    }
+}
+
 async fn run<F>(loads: Vec<F>, at_once: usize) -> Result<(), Error>
 where
     F: Future<Output = Result<(), Error>>,

@@ -9,12 +9,24 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use super::metrics::Gauge;
 use crate::Config;
 
+/// The buffers of a merge or a flush come to at most this many files.
+pub const BUFFERED_FILES: u64 = 6;
+/// The part of the memory budget that each lane of merges has, the smallest merges first.
+const LANE_PARTS: [u64; 4] = [8, 8, 16, 16];
+/// Below this, more requests would cost more than the memory is worth.
+const SMALLEST_FILE_BYTES: u64 = 1 << 20;
 /// Even the smallest job counts as this large, which bounds their number.
 const UNIT_BYTES: u64 = 64 << 10;
 /// Each lane takes merges this many times as large as the one before.
 const LANE_RATIO: u64 = 8;
 /// Makes up for timers that fire late.
 const PACE_SLACK: Duration = Duration::from_millis(20);
+
+/// The size of file at which any merge fits in its lane.
+pub fn fitting_file_bytes(config: &Config) -> usize {
+    let lane_bytes = config.memory_bytes / LANE_PARTS[LANE_PARTS.len() - 1];
+    config.file_bytes.min((lane_bytes / BUFFERED_FILES).max(SMALLEST_FILE_BYTES) as usize)
+}
 
 /// Admits jobs in turn while their memory fits. One that is too large runs alone.
 pub struct Lane {
@@ -55,7 +67,7 @@ impl MergeQueue {
     pub fn new(env: Env, config: &Config) -> Self {
         Self {
             env,
-            lanes: [8, 16, 32, 32].map(|part| Lane::new(config.memory_bytes / part)),
+            lanes: LANE_PARTS.map(|part| Lane::new(config.memory_bytes / part)),
             file_bytes: config.file_bytes as u64,
             bytes_per_s: watch::Sender::new(None),
             paid: Mutex::default(),

@@ -16,7 +16,7 @@ use tidemark_storage::Storage;
 
 pub use self::disk::FileCache;
 use self::gets::GetBudget;
-pub(crate) use self::lanes::{Lane, MergeQueue};
+pub(crate) use self::lanes::{BUFFERED_FILES, Lane, MergeQueue};
 use self::memory::Memory;
 pub(crate) use self::memory::{Charge, Purpose};
 use self::metrics::Counters;
@@ -43,6 +43,9 @@ pub(crate) struct Shared {
     pub memory: Arc<Memory>,
     pub gets: GetBudget,
     pub merges: MergeQueue,
+    pub flushes: Lane,
+    /// For what a flush has to merge, so that a tree at its cap holds up no other tree's flush.
+    pub overflows: Lane,
     pub warming: WarmingLanes,
     pub reaper: Reaper,
     pub counters: Counters,
@@ -60,10 +63,13 @@ impl Forest {
         disk: Option<Arc<dyn FileCache>>,
         config: Config,
     ) -> Self {
+        let config = Config { file_bytes: lanes::fitting_file_bytes(&config), ..config };
         Self(Arc::new(Shared {
             memory: Arc::new(Memory::new(config.memory_bytes)),
             gets: GetBudget::new(env.clone(), config.gets_per_s),
             merges: MergeQueue::new(env.clone(), &config),
+            flushes: Lane::new(config.memory_bytes / 4),
+            overflows: Lane::new(config.memory_bytes / 8),
             warming: WarmingLanes::new(&config),
             reaper: Reaper::new(env.clone(), storage.clone(), config.delete_grace),
             counters: Counters::default(),

@@ -6,10 +6,13 @@ use tidemark_env::yield_now;
 use tidemark_protocol::Direction;
 
 use super::cursor::{Cursor, Query, Stand};
+use crate::waste::Waste;
 use crate::{Error, Page, Row};
 
 /// A long page lets other reads run after this many rows, live or not.
 const ROWS_PER_TURN: usize = 1024;
+/// This many dead rows in a row are worth telling the holder of.
+const WASTEFUL_ROWS: u64 = 256;
 
 type Indexes = SmallVec<[usize; 16]>;
 
@@ -30,8 +33,13 @@ impl<'a> Scan<'a> {
         Self { query, cursors, open: Indexes::new(), waiting, loads: 0 }
     }
 
-    pub async fn page(&mut self, max_rows: usize, max_bytes: usize) -> Result<Page, Error> {
-        let (mut page, mut size_bytes) = (Page::default(), 0);
+    pub async fn page(
+        &mut self,
+        max_rows: usize,
+        max_bytes: usize,
+        waste: &Waste,
+    ) -> Result<Page, Error> {
+        let (mut page, mut size_bytes, mut dead_rows) = (Page::default(), 0, 0);
         for step in 1.. {
             while let Some(stalled) = self.open_contenders() {
                 self.load(stalled).await?;
@@ -40,6 +48,7 @@ impl<'a> Scan<'a> {
             let (entry, bytes) = self.cursors[next].entry(self.query);
             let expired = self.query.settings.expired(entry.written, self.query.now);
             if let Some(value) = entry.value.filter(|_| !expired) {
+                dead_rows = 0;
                 size_bytes += entry.key.len() + value.len();
                 if page.rows.is_empty() {
                     page.rows.reserve(max_rows.min(16));
@@ -49,6 +58,11 @@ impl<'a> Scan<'a> {
                 if page.rows.len() >= max_rows || size_bytes >= max_bytes {
                     page.more = true;
                     break;
+                }
+            } else {
+                dead_rows += 1;
+                if dead_rows == WASTEFUL_ROWS {
+                    waste.add(std::mem::take(&mut dead_rows));
                 }
             }
             while let Some(&hidden) = self.open.last().filter(|&&it| self.key(it) == self.key(next))

@@ -92,7 +92,7 @@ impl Snapshot {
             Layer::Held(held) => Cursor::in_memory(held, &query),
             Layer::Run(run) => Cursor::in_files(run, &query),
         }));
-        match Scan::new(&query, cursors).page(max_rows, max_bytes).await {
+        match Scan::new(&query, cursors).page(max_rows, max_bytes, &self.version.home.waste).await {
             Err(error) => Err(Box::pin(self.explain(error)).await),
             page => page,
         }

@@ -6,7 +6,7 @@ use tidemark_env::Pool;
 use tidemark_protocol::Timestamp;
 
 use super::holder::Holder;
-use super::merge::merge;
+use super::merge::{input_bytes, merge};
 use super::output::{Cause, Output, Rules};
 use crate::batch::{Contents, Held, latest_by_key};
 use crate::version::{Run, Version};
@@ -19,7 +19,7 @@ pub async fn spill(holder: Arc<Holder>, batches: Vec<Batch>) -> Result<Batch, Er
     // The head that it will be published under is not known, so no row can be dropped.
     let mut head = holder.version().head.clone().unwrap_or_default();
     head.stream_time = Timestamp::ZERO;
-    let runs = write_runs(&holder, &batches, Rules::new(&head, false)).await?;
+    let runs = write_runs(&holder, &batches, &Rules::new(&head, None)).await?;
     let size_bytes = batches.iter().map(Batch::size_bytes).sum();
     Ok(Batch(Arc::new(Contents::Spilled { runs, generation: holder.generation, size_bytes })))
 }
@@ -30,12 +30,17 @@ pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> R
     let (mut absorbed, mut run) = (None, None);
     if !head.dropped && batches.iter().any(|batch| batch.size_bytes() > 0) {
         absorbed = if afresh { None } else { holder.take_run_at_cap() };
-        let rules = Rules::new(&head, afresh || holder.version().runs.is_empty());
+        let mut older = if afresh { Vec::new() } else { holder.version().runs.clone() };
+        older.retain(|run| !is_same(absorbed.as_ref(), run));
+        let rules = Rules { older: Some(older), ..Rules::new(&head, None) };
         let flush = flush(holder.clone(), absorbed.clone(), batches, rules);
         run = match holder.home.forest.env.spawn_on(Pool::Flush, flush).await {
             Ok(run) => run,
             Err(error) => return Err(holder.explain(error).await),
         };
+        if let (Some(run), None) = (&run, &absorbed) {
+            holder.upkeep.lock().traffic.note_flush(run.shape.bytes);
+        }
     }
     let change = |base: &Version| {
         let mut runs = Vec::new();
@@ -43,7 +48,7 @@ pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> R
             holder.upkeep.lock().cancel_merges();
         } else {
             runs = unexpired(holder, base, &head);
-            runs.retain(|run| absorbed.as_ref().is_none_or(|absorbed| !Arc::ptr_eq(run, absorbed)));
+            runs.retain(|run| !is_same(absorbed.as_ref(), run));
         }
         runs.extend(run);
         Some(base.next(Some(head), runs))
@@ -51,6 +56,10 @@ pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> R
     let swapped = holder.swap(change).await;
     holder.upkeep.lock().end_flush();
     swapped
+}
+
+fn is_same(absorbed: Option<&Arc<Run>>, run: &Arc<Run>) -> bool {
+    absorbed.is_some_and(|absorbed| Arc::ptr_eq(absorbed, run))
 }
 
 /// The runs of `base` without the files that have wholly expired.
@@ -78,17 +87,24 @@ async fn flush(
     rules: Rules,
 ) -> Result<Option<Arc<Run>>, Error> {
     // A tombstone may hide a row in another part of the same flush.
-    let partial = Rules { is_oldest: false, ..rules };
-    let is_whole = batches.iter().all(|batch| held(batch).is_some());
+    let (partial, rules) = (&Rules { older: None, ..rules }, &rules);
+    let is_whole = under.is_none() && batches.iter().all(|batch| held(batch).is_some());
     let mut runs = Vec::from_iter(under);
     runs.extend(write_runs(&holder, &batches, if is_whole { rules } else { partial }).await?);
     drop(batches);
+    let forest = &holder.home.forest;
     while runs.len() > 1 {
         let rules = if runs.len() <= FAN_IN { rules } else { partial };
         for group in std::mem::take(&mut runs).chunks(FAN_IN) {
             runs.extend(match group {
                 [single] => Some(single.clone()),
-                _ => merge(&holder, group, rules, Cause::Overflow).await?,
+                _ => {
+                    let _room = forest
+                        .overflows
+                        .enter(Output::buffer_bytes(forest, input_bytes(group)))
+                        .await;
+                    merge(&holder, group, rules, Cause::Overflow).await?
+                }
             });
         }
     }
@@ -106,7 +122,7 @@ fn held(batch: &Batch) -> Option<&Held> {
 async fn write_runs(
     holder: &Arc<Holder>,
     batches: &[Batch],
-    rules: Rules,
+    rules: &Rules,
 ) -> Result<Vec<Arc<Run>>, Error> {
     holder.prepare_for_uploads().await?;
     let (mut written, mut stretch) = (Vec::new(), Vec::new());
@@ -129,13 +145,15 @@ async fn write_runs(
 async fn write_run(
     holder: &Arc<Holder>,
     batches: Vec<&Held>,
-    rules: Rules,
+    rules: &Rules,
 ) -> Result<Option<Arc<Run>>, Error> {
+    let forest = &holder.home.forest;
+    let size_bytes = batches.iter().map(|held| held.bytes().len() as u64).sum();
+    let _room = forest.flushes.enter(Output::buffer_bytes(forest, size_bytes)).await;
     let mut entries = Vec::with_capacity(batches.iter().map(|held| held.records()).sum());
     for held in &batches {
         entries.extend(held.entries().map(|(_, entry)| entry));
     }
-    let size_bytes = batches.iter().map(|held| held.bytes().len() as u64).sum();
     let mut output = Output::new(holder, rules, Cause::Flush, size_bytes);
     for index in latest_by_key(&entries) {
         if output.push(entries[index], true) {

@@ -1,4 +1,4 @@
-//! Merges runs into one, a few blocks at a time.
+//! Merges runs into one, a few blocks at a time. A file that no other row falls into stays as it is.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -11,7 +11,9 @@ use crate::file::File;
 use crate::format::{Block, key};
 use crate::version::Run;
 
-const SMALLEST_CHUNK_BYTES: u64 = 256 << 10;
+/// An input reads at least this part of a file at a time, unless that is very little.
+const MOST_CHUNKS_PER_FILE: u64 = 64;
+const SMALLEST_CHUNK_BYTES: u64 = 32 << 10;
 
 pub fn input_bytes(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.shape.bytes).sum()
@@ -63,19 +65,21 @@ fn settle(fronts: &mut [Front]) {
 pub async fn merge(
     holder: &Arc<Holder>,
     runs: &[Arc<Run>],
-    rules: Rules,
+    rules: &Rules,
     cause: Cause,
 ) -> Result<Option<Arc<Run>>, Error> {
-    let total_bytes = input_bytes(runs);
+    let (total_bytes, file_bytes) =
+        (input_bytes(runs), holder.home.forest.config.file_bytes as u64);
     let mut output = Output::new(holder, rules, cause, total_bytes);
     let mut inputs = Vec::with_capacity(runs.len());
     for run in runs {
         // Each is read at a pace that follows its size, and so gets that share of the buffers.
         let share = run.shape.bytes as f64 / total_bytes as f64;
-        let chunk_bytes = (share * holder.home.forest.config.file_bytes as f64 / 3.0) as u64;
+        let chunk_bytes = ((share * file_bytes as f64 / 3.0) as u64)
+            .max(file_bytes / MOST_CHUNKS_PER_FILE)
+            .max(SMALLEST_CHUNK_BYTES);
         let wanted = |file: &File| !file.info.expired(rules.settings, rules.now);
-        let mut input =
-            Input::new(run, wanted, chunk_bytes.max(SMALLEST_CHUNK_BYTES), cause.pool());
+        let mut input = Input::new(run, wanted, chunk_bytes, cause.pool());
         input.read_ahead().await?;
         inputs.push(input);
     }
@@ -86,12 +90,23 @@ pub async fn merge(
     }
     let (mut is_hidden, mut replaced_rows) = (false, 0);
     while let Some((front, others)) = fronts.split_last_mut() {
-        replaced_rows += u64::from(is_hidden);
-        if !is_hidden && output.push(front.block.entry(front.row), front.is_hot) {
-            output.pause().await?;
+        let mut passed: &[_] = &[];
+        if front.row == 0 && !is_hidden {
+            let limit = others.last().map(|next| key::clip(next.block.key(next.row)));
+            passed = inputs[front.rank].pass(|file| {
+                limit.is_none_or(|limit| *file.info.last < *limit) && output.can_adopt(file)
+            });
         }
-        is_hidden = others.last().is_some_and(|next| next.compare(front).is_eq());
-        if !front.step() {
+        if passed.is_empty() {
+            replaced_rows += u64::from(is_hidden);
+            if !is_hidden && output.push(front.block.entry(front.row), front.is_hot) {
+                output.pause().await?;
+            }
+            is_hidden = others.last().is_some_and(|next| next.compare(front).is_eq());
+        } else {
+            output.adopt(passed).await?;
+        }
+        if !passed.is_empty() || !front.step() {
             let Some(block) = inputs[front.rank].next().await? else {
                 fronts.pop();
                 continue;

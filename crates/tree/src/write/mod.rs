@@ -12,6 +12,7 @@ mod output;
 mod policy;
 mod proposal;
 mod sweep;
+mod traffic;
 mod upkeep;
 mod writer;
 

@@ -8,8 +8,8 @@ use tidemark_protocol::{Settings, Timestamp};
 
 use super::holder::Holder;
 use crate::file::File;
-use crate::forest::{Charge, Counter, Purpose, Shared};
-use crate::format::{Built, Entry, FileBuilder, FileId};
+use crate::forest::{BUFFERED_FILES, Charge, Counter, Purpose, Shared};
+use crate::format::{Built, Entry, FileBuilder, FileId, key};
 use crate::version::Run;
 use crate::{Error, Head};
 
@@ -18,18 +18,27 @@ const UPLOADS_AT_ONCE: usize = 2;
 const STEP_BYTES: usize = 256 << 10;
 
 /// Which rows a new run can do without.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Rules {
     pub settings: Settings,
     /// A row that has expired by then can go: the rows that it hides were written no later.
     pub now: Timestamp,
-    /// No run is older, so tombstones hide nothing.
-    pub is_oldest: bool,
+    /// All runs under the new one, if they are known. They can only lose keys while it is written.
+    pub older: Option<Vec<Arc<Run>>>,
 }
 
 impl Rules {
-    pub fn new(head: &Head, is_oldest: bool) -> Self {
-        Self { settings: head.settings, now: head.stream_time, is_oldest }
+    pub fn new(head: &Head, older: Option<&[Arc<Run>]>) -> Self {
+        Self { settings: head.settings, now: head.stream_time, older: older.map(Vec::from) }
+    }
+
+    /// Whether the filters in memory show that a tombstone for `key` would hide nothing.
+    fn is_absent(&self, key: &[u8]) -> bool {
+        let (Some(older), hash) = (&self.older, key::hash(key)) else { return false };
+        let lacks = |file: &Arc<File>| {
+            (file.metadata().as_ref()).is_some_and(|it| it.locate(&file.info, key, hash).is_none())
+        };
+        older.iter().rev().flat_map(|run| run.files_for(key)).all(lacks)
     }
 }
 
@@ -51,7 +60,7 @@ impl Cause {
 
 pub struct Output<'a> {
     holder: &'a Holder,
-    rules: Rules,
+    rules: &'a Rules,
     cause: Cause,
     expected_bytes: u64,
     /// With a disk cache, a new block is cheap to read when it is wanted.
@@ -66,13 +75,13 @@ pub struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    /// The memory that it takes to write a run from `input_bytes`: a file that is being built, two
-    /// that are being uploaded, and as much again as one for reading.
+    /// The memory that it takes to write a run from `input_bytes`: two files that are being
+    /// uploaded, and two each for reading and for the one that is being built, with its filter.
     pub fn buffer_bytes(forest: &Shared, input_bytes: u64) -> u64 {
-        (2 * input_bytes).min((UPLOADS_AT_ONCE as u64 + 2) * forest.config.file_bytes as u64)
+        (2 * input_bytes).min(BUFFERED_FILES * forest.config.file_bytes as u64)
     }
 
-    pub fn new(holder: &'a Holder, rules: Rules, cause: Cause, input_bytes: u64) -> Self {
+    pub fn new(holder: &'a Holder, rules: &'a Rules, cause: Cause, input_bytes: u64) -> Self {
         let forest = &holder.home.forest;
         Self {
             holder,
@@ -93,10 +102,12 @@ impl<'a> Output<'a> {
 
     /// Takes the next row in key order. Says whether [`Output::pause`] is due.
     pub fn push(&mut self, entry: Entry<'_>, is_hot: bool) -> bool {
-        let Rules { settings, now, is_oldest } = self.rules;
+        let Rules { settings, now, .. } = *self.rules;
         self.step_bytes +=
             size_of::<Entry>() + entry.key.len() + entry.value.map_or(0, <[u8]>::len);
-        if settings.expired(entry.written, now) || is_oldest && entry.value.is_none() {
+        if settings.expired(entry.written, now)
+            || entry.value.is_none() && self.rules.is_absent(entry.key)
+        {
             return self.step_bytes >= STEP_BYTES;
         }
         let builder = self.builder.get_or_insert_with(|| {
@@ -123,15 +134,35 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
+    /// Whether rewriting `file` alone would gain nothing. Small files are rewritten, or they would
+    /// pile up.
+    pub fn can_adopt(&self, file: &File) -> bool {
+        file.info.tombstones == 0
+            && !self.rules.settings.expired(Timestamp(file.info.oldest), self.rules.now)
+            && file.info.size_bytes() >= self.holder.home.forest.config.file_bytes as u64 / 4
+    }
+
+    /// Takes `files` as they are, for the next rows.
+    pub async fn adopt(&mut self, files: &[Arc<File>]) -> Result<(), Error> {
+        self.drain().await?;
+        self.files.extend_from_slice(files);
+        Ok(())
+    }
+
     /// The run, once all of it is in storage and in the caches. `None` if it has no rows.
     pub async fn finish(mut self, replaced_rows: u64) -> Result<Option<Arc<Run>>, Error> {
+        self.drain().await?;
+        Ok(Run::new(self.files, replaced_rows))
+    }
+
+    async fn drain(&mut self) -> Result<(), Error> {
         if let Some(builder) = self.builder.take() {
             self.upload(builder).await?;
         }
         while let Some(upload) = self.uploads.pop_front() {
             self.files.push(upload.await?);
         }
-        Ok(Run::new(self.files, replaced_rows))
+        Ok(())
     }
 
     async fn pace(&mut self, size_bytes: usize) {

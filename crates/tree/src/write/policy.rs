@@ -1,21 +1,23 @@
 //! Which runs to merge. Pure: it sees their shapes and returns a choice.
 //!
 //! The base is the binomial schedule, which rewrites least for a bounded number of runs. It is
-//! stated in sizes rather than in counts of flushes, so it has no state, and fits any tree that it
-//! is given. Two rules on top keep space under twice the live data, and one spares rows that will
-//! soon expire.
+//! stated in sizes rather than in counts of flushes, so it fits any tree that it is given. Two
+//! rules on top keep space under twice the live data, one spares rows that will soon expire, and
+//! one purges dead rows that slow ranges down.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_protocol::{Settings, Timestamp};
 
+use super::traffic::Traffic;
 use crate::format::MAX_RUNS;
 
 /// A tree at rest has no more runs.
 const TARGET_RUNS: usize = 8;
-/// A larger tree has one more, or it would rewrite its rows more than 8 times.
-const LARGE_TREE_BYTES: u64 = 8 << 30;
+/// A tree has one more for each of these numbers of flushes that it holds, or it would rewrite its
+/// rows more than 8 times.
+const DEEP_FLUSHES: [f64; 2] = [1000.0, 4500.0];
 /// Everything is merged once younger runs could replace this share of the oldest.
 const REPLACED_SHARE: f64 = 0.8;
 /// A run is rewritten once expired rows in it make up this share of the tree.
@@ -27,8 +29,11 @@ const RETIRING_SHARE: f64 = 0.45;
 const MAX_RETIRED_RUNS: usize = 4;
 /// A larger merge leaves out its small young runs, to keep places free while it lasts.
 const LONG_MERGE_BYTES: f64 = 256e6;
-/// Writers are held to this rate at the first sign of debt. Each further sign halves it.
+const MOST_LEFT_OUT_SHARE: f64 = 1.0 / 16.0;
+/// The writer of a tree at its cap is held to this rate at first.
 const FIRST_LIMIT_BYTES_PER_S: f64 = 512e6;
+/// It halves for each this much in the run that every flush then rewrites.
+const HALVING_BYTES: f64 = 16e6;
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
 
 /// What the policy knows of a run.
@@ -53,23 +58,29 @@ pub fn choose(
     busy: usize,
     settings: Settings,
     now: Timestamp,
+    traffic: &Traffic,
 ) -> Option<Range<usize>> {
     let runs = &runs[..runs.len().min(MAX_RUNS - 1)];
-    let oldest = runs.first()?;
-    let row_bytes = oldest.bytes as f64 / oldest.rows.max(1) as f64;
-    // A tombstone is small, but stands for a dead row, and takes that row from the live ones.
-    let weight = |run: &Shape| run.bytes as f64 + 2.0 * run.tombstones as f64 * row_bytes;
-    let weights: Vec<f64> = runs.iter().map(weight).collect();
+    let (oldest, weights) = (runs.first()?, weights(runs));
+    let shorten = |start| shorten(start, &weights, traffic.intake());
     let total = |of: fn(&Shape) -> u64| runs.iter().map(of).fold(0, u64::saturating_add);
     let dies_of_age = settings.retention_ms != 0
         && total(|run| run.replaced_rows.saturating_add(run.tombstones))
             <= total(|run| run.rows) / 16;
 
+    let has_dead_rows = |run: &Shape| run.tombstones > 0 || settings.expired(run.oldest, now);
+    if busy == 0 && traffic.pays_for_purge(total(|run| run.rows)) && runs.iter().any(has_dead_rows)
+    {
+        // The young runs have the tombstones, so they cannot be left out. Merged first, they take
+        // one place.
+        let young = shorten(0).end..runs.len();
+        return Some(if young.len() > 2 { young } else { 0..runs.len() });
+    }
     if busy == 0 && total(|run| run.bytes) >= SMALL_TREE_BYTES {
         let younger: f64 = weights[1..].iter().sum();
         let expired = expired_bytes(oldest, settings, now);
         if !dies_of_age && younger > REPLACED_SHARE * (oldest.bytes as f64 - expired) {
-            return Some(shorten(0, &weights));
+            return Some(shorten(0));
         }
         if expired > EXPIRED_SHARE * total(|run| run.bytes) as f64 {
             return Some(0..1);
@@ -80,9 +91,19 @@ pub fn choose(
         dies_of_age && age_ms as f64 >= RETIRING_SHARE * settings.retention_ms as f64
     };
     let first = runs.iter().take(MAX_RETIRED_RUNS).take_while(is_retired).count().max(busy);
-    let target = TARGET_RUNS + usize::from(total(|run| run.bytes) > LARGE_TREE_BYTES);
-    let places = if busy == 0 { target } else { target.max(busy) + 1 };
-    (runs.len() > places).then(|| shorten(first + ripest(&runs[first..], places - first), &weights))
+    let smallest = runs.iter().map(|run| run.bytes.max(1) as f64).fold(f64::MAX, f64::min);
+    let flush_bytes = traffic.flush_bytes().unwrap_or(smallest);
+    let flushes = total(|run| run.bytes) as f64 / flush_bytes;
+    let target = TARGET_RUNS + DEEP_FLUSHES.iter().filter(|&&deep| flushes > deep).count();
+    let places = if busy == 0 { target } else { (target + 1).min(MAX_RUNS - 2).max(busy + 1) };
+    (runs.len() > places)
+        .then(|| shorten(first + ripest(&runs[first..], places - first, flush_bytes)))
+}
+
+/// A tombstone is small, but stands for a dead row, and takes that row from the live ones.
+fn weights(runs: &[Shape]) -> Vec<f64> {
+    let row_bytes = runs[0].bytes as f64 / runs[0].rows.max(1) as f64;
+    runs.iter().map(|run| run.bytes as f64 + 2.0 * run.tombstones as f64 * row_bytes).collect()
 }
 
 /// Where a merge of the youngest runs should start, so that `runs` fit in `places`.
@@ -90,9 +111,8 @@ pub fn choose(
 /// In the binomial schedule, a run that has `p` places for itself and younger ones, and has been
 /// merged `d` times, holds `C(p + d, d)` flushes. It is merged again when the younger ones add up
 /// to `p / (d + 1)` of it.
-fn ripest(runs: &[Shape], places: usize) -> usize {
+fn ripest(runs: &[Shape], places: usize, flush_bytes: f64) -> usize {
     let size = |run: &Shape| run.bytes.max(1) as f64;
-    let flush_bytes = runs.iter().map(size).fold(f64::MAX, f64::min);
     let ripeness = |index: usize| {
         let (bytes, places) = (size(&runs[index]), (places - index) as f64);
         let (mut merges, mut due_bytes) = (0.0, flush_bytes);
@@ -107,11 +127,14 @@ fn ripest(runs: &[Shape], places: usize) -> usize {
     (0..places).rev().max_by(|&a, &b| ripeness(a).total_cmp(&ripeness(b))).unwrap_or(0)
 }
 
-/// The runs from `start` on, less the youngest if they are a small part of a long merge.
-fn shorten(start: usize, weights: &[f64]) -> Range<usize> {
+/// The runs from `start` on, less the youngest if they are smaller than what will be flushed
+/// during a long merge. That keeps places free for those flushes, but costs some rewriting.
+fn shorten(start: usize, weights: &[f64], intake: f64) -> Range<usize> {
     let weight_from = |index: usize| weights[index..].iter().sum::<f64>();
     let total = weight_from(start);
-    let is_small = |&end: &usize| total > LONG_MERGE_BYTES && weight_from(end) < total / 16.0;
+    let is_small = |&end: &usize| {
+        total > LONG_MERGE_BYTES && weight_from(end) < total * intake.min(MOST_LEFT_OUT_SHARE)
+    };
     start..(start + 2..weights.len()).find(is_small).unwrap_or(weights.len())
 }
 
@@ -125,11 +148,9 @@ fn expired_bytes(run: &Shape, settings: Settings, now: Timestamp) -> f64 {
     run.bytes as f64 * (expired_ms / span_ms).min(1.0)
 }
 
-/// How long to hold back `size_bytes` from a tree of `runs`, whose last `absorbed` flushes found no
-/// place of their own.
-pub fn delay(runs: usize, absorbed: u32, size_bytes: u64) -> Duration {
-    let Some(beyond) = runs.checked_sub(MAX_RUNS - 1) else { return Duration::ZERO };
-    let halvings = beyond as f64 + f64::from(absorbed.min(64));
+/// How long to hold back `size_bytes` from a tree at its cap, whose youngest run has `run_bytes`.
+pub fn delay(run_bytes: u64, size_bytes: u64) -> Duration {
+    let halvings = (run_bytes as f64 / HALVING_BYTES).min(64.0);
     let seconds = size_bytes as f64 / FIRST_LIMIT_BYTES_PER_S * halvings.exp2();
     Duration::from_secs_f64(seconds.min(LONGEST_DELAY.as_secs_f64()))
 }

@@ -1,5 +1,7 @@
-//! A holder's background work. It starts when a swap calls for it, so an idle tree has none.
+//! A holder's background work. It starts when a swap or a slow range calls for it,
+//! so an idle tree has none.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use tidemark_env::{Instant, Pool, Spawned};
 use super::holder::Holder;
 use super::output::{Cause, Output, Rules};
 use super::sweep::Sweeps;
+use super::traffic::Traffic;
 use super::{merge, policy};
 use crate::Error;
 use crate::forest::{Counter, Part};
@@ -17,6 +20,7 @@ use crate::version::{Run, Version};
 
 /// How long merges keep away from a run in which one of them met damage.
 const QUARANTINE: Duration = Duration::from_secs(300);
+const WASTE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Upkeep {
     stopped: bool,
@@ -24,11 +28,11 @@ pub struct Upkeep {
     merges_started: u64,
     /// The runs that the flush at hand is going to replace.
     reserved: Vec<Arc<Run>>,
-    /// How many flushes in a row found the tree at its cap.
-    pub absorbed_flushes: u32,
+    pub traffic: Traffic,
     /// The paths of damaged files, and until when to avoid them.
     quarantined: Vec<(String, Instant)>,
     pub sweeps: Sweeps,
+    pub waste_watch: Option<Spawned<()>>,
 }
 
 struct Merge {
@@ -46,14 +50,16 @@ impl Upkeep {
             merges: Vec::new(),
             merges_started: 0,
             reserved: Vec::new(),
-            absorbed_flushes: 0,
+            traffic: Traffic::default(),
             quarantined: Vec::new(),
             sweeps: Sweeps::new(home),
+            waste_watch: None,
         }
     }
 
     pub fn stop(&mut self) {
         self.stopped = true;
+        self.waste_watch = None;
         self.merges.clear();
         self.sweeps.stop();
     }
@@ -103,8 +109,6 @@ impl Holder {
         let mut upkeep = self.upkeep.lock();
         let youngest = self.version().runs.get(MAX_RUNS - 1).cloned();
         assert!(youngest.as_ref().is_none_or(|run| !upkeep.is_taken(run)));
-        upkeep.absorbed_flushes =
-            if youngest.is_some() { upkeep.absorbed_flushes.saturating_add(1) } else { 0 };
         upkeep.reserved.extend(youngest.clone());
         youngest
     }
@@ -120,15 +124,17 @@ impl Holder {
         }
         upkeep.quarantined.retain(|(_, until)| env.now() < *until);
         let shapes: Vec<_> = version.runs.iter().map(|run| run.shape).collect();
+        upkeep.traffic.wasted_rows += self.home.waste.take();
         loop {
             let is_busy = |run: &Arc<Run>| upkeep.is_taken(run) || upkeep.is_quarantined(run);
             let last_busy = version.runs.iter().take(MAX_RUNS - 1).rposition(is_busy);
             let busy = last_busy.map_or(0, |index| index + 1);
-            let Some(choice) = policy::choose(&shapes, busy, head.settings, head.stream_time)
+            let Some(choice) =
+                policy::choose(&shapes, busy, head.settings, head.stream_time, &upkeep.traffic)
             else {
                 return;
             };
-            let rules = Rules::new(head, choice.start == 0);
+            let rules = Rules::new(head, Some(&version.runs[..choice.start]));
             let inputs = version.runs[choice].to_vec();
             upkeep.merges_started += 1;
             let number = upkeep.merges_started;
@@ -141,6 +147,15 @@ impl Holder {
                 _debt: debt,
                 _task: task,
             });
+        }
+    }
+
+    /// Looks at the tree again whenever ranges meet dead rows, since it may have no more flushes.
+    pub async fn watch_waste(self: Arc<Self>) {
+        loop {
+            self.home.waste.has_grown.notified().await;
+            self.plan_merges();
+            self.home.forest.env.sleep(WASTE_INTERVAL).await;
         }
     }
 
@@ -165,13 +180,31 @@ impl Holder {
         rules: Rules,
     ) -> Result<(), Error> {
         let (forest, input_bytes) = (&self.home.forest, merge::input_bytes(inputs));
+        let flushed_bytes = self.upkeep.lock().traffic.flushed_bytes;
         let room =
             forest.merges.enter(input_bytes, Output::buffer_bytes(forest, input_bytes)).await;
         let _running = forest.merges.running.add(1);
-        let merged = merge::merge(self, inputs, rules, Cause::Merge(number)).await?;
-        drop(room);
-        self.swap(|base| replace(base, inputs, merged)).await
+        let merged = merge::merge(self, inputs, &rules, Cause::Merge(number)).await?;
+        let is_purge = rules.older.as_ref().is_some_and(Vec::is_empty);
+        let read_rows = rewritten_rows(inputs, merged.as_deref());
+        drop((room, rules));
+        self.swap(|base| replace(base, inputs, merged)).await?;
+        let traffic = &mut self.upkeep.lock().traffic;
+        traffic.note_merge(input_bytes, flushed_bytes);
+        if is_purge {
+            self.home.waste.take();
+            (traffic.wasted_rows, traffic.purged_rows) = (0, Some(read_rows));
+        }
+        Ok(())
     }
+}
+
+/// The rows in those files of `inputs` that did not pass into `merged` as they were.
+fn rewritten_rows(inputs: &[Arc<Run>], merged: Option<&Run>) -> u64 {
+    let kept: BTreeSet<_> =
+        merged.iter().flat_map(|run| &run.files).map(|it| it.info.id()).collect();
+    let files = inputs.iter().flat_map(|run| &run.files);
+    files.filter(|file| !kept.contains(&file.info.id())).map(|file| u64::from(file.info.rows)).sum()
 }
 
 /// `base` with `merged` in place of `inputs`, unless those are gone.

@@ -10,6 +10,7 @@ use super::holder::Holder;
 use super::{flush, policy};
 use crate::batch::{Contents, Held};
 use crate::forest::Purpose;
+use crate::format::MAX_RUNS;
 use crate::{Batch, Error, Head, Snapshot};
 
 /// What a standby needs to keep up.
@@ -27,6 +28,8 @@ pub struct Writer(Arc<Holder>);
 impl Writer {
     pub(super) fn start(holder: Arc<Holder>) -> Self {
         holder.plan_merges();
+        let watch = holder.home.forest.env.spawn(holder.clone().watch_waste());
+        holder.upkeep.lock().waste_watch = Some(watch);
         Self(holder)
     }
 
@@ -72,8 +75,9 @@ impl Writer {
 
     /// How long to hold back this partition's next segment of `size_bytes`, because of its debt.
     pub fn delay(&self, size_bytes: u64) -> Duration {
-        let absorbed = self.0.upkeep.lock().absorbed_flushes;
-        policy::delay(self.0.version().runs.len(), absorbed, size_bytes)
+        let version = self.0.version();
+        let at_cap = version.runs.get(MAX_RUNS - 1);
+        at_cap.map_or(Duration::ZERO, |run| policy::delay(run.shape.bytes, size_bytes))
     }
 
     /// Completes if a merge finds that another holder has claimed the tree.

@@ -125,8 +125,8 @@ async fn a_standby_downloads_a_long_merge_while_it_is_written() {
     let (holder, standby) = (world.node(&config, None), world.node(&config, Some(disk.clone())));
     holder.forest.limit_merges(Some(10_000));
     let writer = holder.claim().await;
-    put(&writer, 0..10_000).await.unwrap();
-    put(&writer, 10_000..20_000).await.unwrap();
+    put(&writer, (0..20_000).step_by(2)).await.unwrap();
+    put(&writer, (1..20_000).step_by(2)).await.unwrap();
     let (mut news, mut most_files) = (writer.news(), 0);
     loop {
         let (bytes, before) = (news.borrow_and_update().bytes.clone(), standby.requests());

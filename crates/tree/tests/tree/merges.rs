@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tidemark_protocol::{PartitionId, Settings, Timestamp};
-use tidemark_tree::{Config, Head};
+use tidemark_protocol::{Direction, KeyRange, PartitionId, Settings, Timestamp};
+use tidemark_tree::{Config, Head, Writer};
 
-use crate::world::{World, all_rows, head, key, put, records, value};
+use crate::world::{Disk, World, all_rows, head, key, put, records, value};
 
 #[tokio::test(start_paused = true)]
 async fn with_merges_stopped_flushes_go_on_at_twelve_runs_and_a_rising_delay() {
@@ -35,8 +35,8 @@ async fn small_merges_pass_a_large_one_in_the_same_tree_and_in_others() {
     let node = world.node(&config, None);
     node.forest.limit_merges(Some(10_000));
     let large = node.claim().await;
-    put(&large, 0..10_000).await.unwrap();
-    put(&large, 10_000..20_000).await.unwrap();
+    put(&large, (0..20_000).step_by(2)).await.unwrap();
+    put(&large, (1..20_000).step_by(2)).await.unwrap();
     let other = node.forest.tree(PartitionId::new("job", "store", 2).unwrap());
     for writer in [&large, &other.claim(&|| true).await.unwrap()] {
         for number in 0..15 {
@@ -78,11 +78,127 @@ async fn overwritten_and_deleted_rows_give_their_space_back() {
     }
     assert!(node.metric("merged_bytes") < 3 * node.metric("flushed_bytes"));
 
-    let deletes = records((0..12_000).map(|number| (key(number).into(), None, 0)));
-    writer
-        .publish(vec![writer.batch(deletes, Timestamp::ZERO)], head(Settings::default()))
-        .await
-        .unwrap();
+    delete(&writer, 0..12_000).await;
     world.settle().await;
     assert_eq!(world.files().await, []);
+}
+
+async fn delete(writer: &Writer, numbers: impl Iterator<Item = u64>) {
+    let deletes = records(numbers.map(|number| (key(number).into(), None, 0)));
+    let batch = writer.batch(deletes, Timestamp::ZERO);
+    writer.publish(vec![batch], head(Settings::default())).await.unwrap();
+}
+
+async fn read_the_first_row(writer: &Writer, times: usize) {
+    for _ in 0..times {
+        let snapshot = writer.snapshot().unwrap();
+        let page = snapshot.page(&KeyRange::all(), Direction::Forward, 1, usize::MAX).await;
+        assert_eq!(page.unwrap().rows.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_no_other_row_falls_into_are_not_rewritten() {
+    let world = World::new(1);
+    let node = world.node(&Config { file_bytes: 32 << 10, ..Config::default() }, None);
+    let writer = node.claim().await;
+    for number in 0..40 {
+        put(&writer, 1000 * number..1000 * number + 1000).await.unwrap();
+        world.settle().await;
+    }
+    assert!(node.metric("merged_bytes") < node.metric("flushed_bytes") / 4);
+    assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len(), 40_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tombstone_that_hides_nothing_is_dropped_at_once() {
+    let world = World::new(1);
+    let node = world.node(&Config::default(), None);
+    let writer = node.claim().await;
+    put(&writer, (0..2000).step_by(2)).await.unwrap();
+    delete(&writer, (1..2000).step_by(2).chain([0])).await;
+    assert_eq!(node.metric("rows"), 1001);
+    assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len(), 999);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranges_over_the_deleted_head_of_an_idle_queue_bring_on_a_small_purge() {
+    let world = World::new(1);
+    let node = world.node(&Config { file_bytes: 64 << 10, ..Config::default() }, None);
+    let writer = node.claim().await;
+    put(&writer, 0..100_000).await.unwrap();
+    delete(&writer, 0..5000).await;
+    for (reads, rows) in [(2, 105_000), (20, 95_000)] {
+        read_the_first_row(&writer, reads).await;
+        world.settle().await;
+        assert_eq!(node.metric("rows"), rows);
+    }
+    assert!(node.metric("merged_bytes") < 100 << 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranges_over_expired_rows_bring_on_a_purge() {
+    let world = World::new(1);
+    let node = world.node(&Config::default(), None);
+    let writer = node.claim().await;
+    let settings = Settings { retention_ms: 20_000, prefix_bytes: 0 };
+    for (times, now) in [(0..20_000, 19_999), (0..0, 24_999)] {
+        let batch = records(times.map(|time| (key(time).into(), Some(value(time)), time)));
+        let head = Head { stream_time: Timestamp(now), ..head(settings) };
+        writer.publish(vec![writer.batch(batch, Timestamp::ZERO)], head).await.unwrap();
+    }
+    for (reads, rows) in [(2, 20_000), (20, 15_000)] {
+        read_the_first_row(&writer, reads).await;
+        world.settle().await;
+        assert_eq!(node.metric("rows"), rows);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_has_all_of_a_long_merge_on_disk_when_it_switches() {
+    let world = World::new(1);
+    let config = Config { file_bytes: 4 << 10, ..Config::default() };
+    let standby = world.node(&config, Some(Disk::new(u64::MAX)));
+    let writer = world.node(&config, None).claim().await;
+    let mut news = writer.news();
+    for first in 0..2 {
+        put(&writer, (first..40_000).step_by(2)).await.unwrap();
+    }
+    let mut runs = 0;
+    while runs != 1 {
+        news.changed().await.unwrap();
+        let bytes = news.borrow_and_update().bytes.clone();
+        standby.tree.follow(bytes).await.unwrap();
+        runs = standby.tree.snapshot().unwrap().runs();
+    }
+    // More files than it could fetch while the owner's floor waits.
+    let snapshot = standby.tree.snapshot().unwrap();
+    assert!(snapshot.files().count() > 900);
+    assert_eq!(all_rows(&snapshot).await.unwrap().len(), 40_000);
+    assert_eq!(standby.metric("miss_gets"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_buffers_of_many_flushes_and_merges_fit_in_the_budget() {
+    let world = World::new(1);
+    let config = Config { memory_bytes: 4 << 20, file_bytes: 32 << 10, ..Config::default() };
+    let node = world.node(&config, None);
+    let write = async |index| {
+        let tree = node.forest.tree(PartitionId::new("job", "store", index).unwrap());
+        let writer = tree.claim(&|| true).await.unwrap();
+        for first in 0..12 {
+            put(&writer, (first..6000).step_by(12)).await.unwrap();
+        }
+    };
+    let watch = async {
+        loop {
+            assert!(node.metric("buffer_bytes") <= config.memory_bytes / 4 * 3);
+            world.env.sleep(Duration::from_millis(7)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = futures::future::join_all((0..60).map(write)) => {}
+        () = watch => {}
+    }
 }

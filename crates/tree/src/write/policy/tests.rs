@@ -3,12 +3,13 @@
 use super::*;
 
 const ROW_BYTES: f64 = 200.0;
-const FLUSH_BYTES: f64 = 16e6;
 
 /// Flush number `n` is written at stream time `n`.
 #[derive(Clone, Copy, Debug, Default)]
 struct Load {
     flushes: u64,
+    /// The mean.
+    flush_bytes: f64,
     /// Rows overwrite each other at random among this many flushes' worth of keys. 0: never.
     key_space: f64,
     retention: u64,
@@ -22,18 +23,21 @@ struct Load {
 struct Outcome {
     amplification: f64,
     most_runs: usize,
+    mean_runs: f64,
     most_space: f64,
 }
 
-/// A run is the flushes of some span, and a merge the runs that it takes and the bytes left to write.
+/// A run is the flushes of some span, and a merge the runs that it takes, the bytes left to write
+/// and the flush at which it was chosen.
 #[derive(Default)]
 struct Simulation {
     load: Load,
     /// The bytes of all flushes before each one.
     written: Vec<f64>,
     runs: Vec<(Range<u64>, u64)>,
-    merges: Vec<(Range<u64>, f64)>,
+    merges: Vec<(Range<u64>, f64, u64)>,
     merged_bytes: f64,
+    traffic: Traffic,
 }
 
 impl Simulation {
@@ -49,7 +53,7 @@ impl Simulation {
 
     fn bytes(&self, span: &Range<u64>) -> f64 {
         let written = self.written[span.end as usize] - self.written[span.start as usize];
-        let keys = self.load.key_space * FLUSH_BYTES;
+        let keys = self.load.key_space * self.load.flush_bytes;
         if keys == 0.0 { written } else { keys * (1.0 - (-written / keys).exp()) }
     }
 
@@ -66,7 +70,7 @@ impl Simulation {
     }
 
     fn busy(&self) -> usize {
-        let end = self.merges.iter().map(|(span, _)| span.end).max().unwrap_or(0);
+        let end = self.merges.iter().map(|(span, ..)| span.end).max().unwrap_or(0);
         self.runs.partition_point(|(span, _)| span.end <= end)
     }
 
@@ -83,6 +87,7 @@ impl Simulation {
 
     fn flush(&mut self, bytes: f64) {
         self.written.push(self.written[self.written.len() - 1] + bytes);
+        self.traffic.note_flush(bytes as u64);
         let now = self.now();
         while self.busy() == 0
             && self.runs.first().is_some_and(|run| self.live(run.0.clone()).is_empty())
@@ -101,17 +106,19 @@ impl Simulation {
         let settings = Settings { retention_ms: self.load.retention, prefix_bytes: 0 };
         loop {
             while let Some(runs) =
-                choose(&self.shapes(), self.busy(), settings, Timestamp(self.now()))
+                choose(&self.shapes(), self.busy(), settings, Timestamp(self.now()), &self.traffic)
             {
                 let span = self.runs[runs.start].0.start..self.runs[runs.end - 1].0.end;
-                self.merges.push((span.clone(), self.bytes(&self.live(span))));
+                self.merges.push((span.clone(), self.bytes(&self.live(span)), self.now()));
             }
             self.merges.sort_by(|a, b| b.1.total_cmp(&a.1));
-            let Some((span, left)) = self.merges.pop() else { return };
+            let Some((span, left, chosen)) = self.merges.pop() else { return };
             if left > budget {
-                return self.merges.push((span, left - budget));
+                return self.merges.push((span, left - budget, chosen));
             }
             budget -= left;
+            let chosen_at = self.written[chosen as usize + 1] as u64;
+            self.traffic.note_merge(self.bytes(&span) as u64, chosen_at);
             self.replace(span);
         }
     }
@@ -124,10 +131,11 @@ fn simulate(load: Load) -> Outcome {
         (0..load.flushes).map(|_| load.unevenness.max(1.0).powf(rng.f64())).collect();
     let mean = sizes.iter().sum::<f64>() / sizes.len() as f64;
     for (flush, size) in (0..).zip(sizes) {
-        tree.flush(FLUSH_BYTES * size / mean);
-        tree.merge(if load.speed == 0.0 { f64::MAX } else { load.speed * FLUSH_BYTES });
+        tree.flush((load.flush_bytes * size / mean).round());
+        tree.merge(if load.speed == 0.0 { f64::MAX } else { load.speed * load.flush_bytes });
         let stored: f64 = tree.runs.iter().map(|(span, _)| tree.bytes(span)).sum();
         outcome.most_runs = outcome.most_runs.max(tree.runs.len());
+        outcome.mean_runs += tree.runs.len() as f64 / load.flushes as f64;
         if flush > load.flushes / 2 {
             outcome.most_space =
                 outcome.most_space.max(stored / tree.bytes(&tree.live(0..flush + 1)));
@@ -140,16 +148,19 @@ fn simulate(load: Load) -> Outcome {
 
 /// Trees of up to 33 GB that grow, are overwritten, expire, or both.
 fn loads() -> impl Iterator<Item = Load> {
-    [40, 300, 2000].into_iter().flat_map(|size| {
-        let steady = Load { flushes: 10 * size, ..Load::default() };
-        [
-            Load { flushes: size, ..steady },
-            Load { key_space: size as f64, ..steady },
-            Load { retention: size, ..steady },
-            Load { retention: size, key_space: size as f64 / 4.0, ..steady },
-            Load { retention: size, key_space: size as f64, ..steady },
-        ]
-    })
+    [40, 300, 2000].into_iter().flat_map(loads_of)
+}
+
+fn loads_of(size: u64) -> impl Iterator<Item = Load> {
+    let steady = Load { flushes: 10 * size, flush_bytes: 16e6, ..Load::default() };
+    [
+        Load { flushes: size, ..steady },
+        Load { key_space: size as f64, ..steady },
+        Load { retention: size, ..steady },
+        Load { retention: size, key_space: size as f64 / 4.0, ..steady },
+        Load { retention: size, key_space: size as f64, ..steady },
+    ]
+    .into_iter()
 }
 
 #[test]
@@ -158,6 +169,16 @@ fn runs_space_and_rewriting_stay_within_their_bounds() {
         let outcome = simulate(load);
         assert!(outcome.most_runs <= TARGET_RUNS + usize::from(load.flushes > 400));
         assert!(outcome.amplification <= 8.0 && outcome.most_space < 2.0);
+    }
+}
+
+/// Flushes by age are about this small at a task's real rate, and a minute apart.
+#[test]
+fn uneven_flushes_of_4_mb_into_32_gb_are_rewritten_at_most_8_times() {
+    for load in loads_of(7100).flat_map(|load| [load, Load { speed: 500.0, ..load }]) {
+        let outcome = simulate(Load { flush_bytes: 4.5e6, unevenness: 30.0, ..load });
+        assert!(outcome.amplification <= 8.0 && outcome.most_space < 2.0);
+        assert!(load.speed > 0.0 || outcome.most_runs <= TARGET_RUNS + DEEP_FLUSHES.len());
     }
 }
 
@@ -171,7 +192,7 @@ fn merges_that_take_time_cost_little_more() {
 
 #[test]
 fn rows_that_die_of_age_are_rewritten_less() {
-    let load = Load { flushes: 400, ..Load::default() };
+    let load = Load { flushes: 400, flush_bytes: 16e6, ..Load::default() };
     let expiring = simulate(Load { retention: 40, ..load }).amplification;
     assert!(expiring < 3.0 && expiring < simulate(Load { key_space: 40.0, ..load }).amplification);
 }
@@ -180,17 +201,17 @@ fn rows_that_die_of_age_are_rewritten_less() {
 fn tombstones_bring_on_a_merge_of_everything() {
     let rows = Shape { bytes: 200_000_000, rows: 1_000_000, ..Shape::default() };
     let young = Shape { bytes: 9_000_000, rows: 450_000, ..Shape::default() };
-    let choice = |young| choose(&[rows, young], 0, Settings::default(), Timestamp::ZERO);
+    let choice = |young| {
+        choose(&[rows, young], 0, Settings::default(), Timestamp::ZERO, &Traffic::default())
+    };
     assert_eq!(choice(young), None);
     assert_eq!(choice(Shape { tombstones: young.rows, ..young }), Some(0..2));
 }
 
 #[test]
-fn the_delay_starts_near_the_cap_and_at_most_doubles_at_each_step() {
-    assert_eq!(delay(TARGET_RUNS + 2, 0, 1 << 20), Duration::ZERO);
-    let steps =
-        [(MAX_RUNS - 1, 0)].into_iter().chain((0..100).map(|absorbed| (MAX_RUNS, absorbed)));
-    let delays: Vec<_> = steps.map(|(runs, absorbed)| delay(runs, absorbed, 1_000_000)).collect();
+fn the_delay_starts_small_and_at_most_doubles_with_each_flush() {
+    let delays: Vec<_> = (0..100).map(|flushes| delay(flushes * 15_000_000, 1_000_000)).collect();
+    assert!(delays[0] < Duration::from_millis(2));
     assert!(delays.windows(2).all(|pair| (pair[0]..=pair[0] * 2).contains(&pair[1])));
     assert_eq!(delays.last(), Some(&LONGEST_DELAY));
 }
