@@ -185,6 +185,11 @@ impl Overlay {
         self.index.range(keys, direction, batches).map(|slot| batches.version(slot))
     }
 
+    /// How many records the oldest `count` batches have.
+    pub(crate) fn records_in(&self, count: usize) -> usize {
+        self.batches.sealed.range(..count).map(Records::len).sum()
+    }
+
     /// Forgets the oldest `count` batches. `leave` sees each record among them that is its key's
     /// newest, or that an abort would make so. In one call, the keys of a prefix come together and
     /// ascending.

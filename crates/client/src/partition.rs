@@ -14,6 +14,9 @@ use crate::{Answer, Error, Query, Range, Row};
 
 /// Room that an answer to a range starts with, at most.
 const USUAL_ROWS: usize = 16;
+const TRIM_STEP_RECORDS: usize = 4096;
+/// Each step sweeps the whole index.
+const MAX_TRIM_STEPS: usize = 32;
 
 pub(crate) struct Partition {
     pub(crate) overlay: Overlay,
@@ -50,14 +53,20 @@ impl Partition {
         Ok(())
     }
 
-    /// Takes in the holder's report. What is below the new floor moves from the overlay to the cache.
-    pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<(), Error> {
+    /// Takes in the holder's report. Gives the batches below the new floor, as steps for
+    /// [`Partition::trim`] that are short enough not to hold up reads.
+    pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<Vec<usize>, Error> {
         let count = self.tail.progress(progress)?;
-        if count > 0 {
-            let time = self.overlay.settled_time();
-            self.overlay.trim(count, |slots, batches| self.cache.absorb(slots, batches, time));
-        }
-        Ok(())
+        let steps = self.overlay.records_in(count).div_ceil(TRIM_STEP_RECORDS);
+        let steps = steps.clamp(1, MAX_TRIM_STEPS).min(count);
+        Ok((0..steps).map(|step| (count + step) / steps).collect())
+    }
+
+    /// Moves the oldest `count` batches from the overlay to the cache. Until then they do no harm:
+    /// the overlay answers with a key's newest record, wherever the floor is.
+    pub(crate) fn trim(&mut self, count: usize) {
+        let time = self.overlay.settled_time();
+        self.overlay.trim(count, |slots, batches| self.cache.absorb(slots, batches, time));
     }
 
     /// The whole answer, if it needs no node.

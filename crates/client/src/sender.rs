@@ -17,6 +17,8 @@ use crate::tail::{Action, Outgoing};
 /// A task that keeps committing hears of the floor in the replies to its segments, and never watches.
 const WATCH_AFTER: Duration = Duration::from_millis(250);
 const WATCH_WAIT: Duration = Duration::from_secs(3);
+/// Lets the task read and write between the steps of a long trim.
+const TRIM_PAUSE: Duration = Duration::from_millis(2);
 const CALL_LIMIT: Duration = Duration::from_secs(15);
 
 /// Starts a sender for each of the owner's stores.
@@ -67,7 +69,7 @@ impl Sender {
                 Ok(reply::Body::Progress(progress)) => {
                     backoff.reset();
                     self.owner.router.note_version(progress.placement_version);
-                    self.owner.update(|state| state.partitions[self.store].progress(&progress))?;
+                    self.take_in(&progress).await?;
                 }
                 Ok(_) => return Err(Error::malformed("it is not a report of progress")),
                 Err(error) if is_final(&error) => return Err(Error::for_owner(error)),
@@ -84,6 +86,17 @@ impl Sender {
                 }
             }
         }
+    }
+
+    async fn take_in(&self, progress: &wire::Progress) -> Result<(), Error> {
+        let steps = self.owner.update(|state| state.partitions[self.store].progress(progress))?;
+        for (step, count) in steps.into_iter().enumerate() {
+            if step > 0 {
+                self.owner.client.env.sleep(TRIM_PAUSE).await;
+            }
+            self.owner.lock()?.partitions[self.store].trim(count);
+        }
+        Ok(())
     }
 
     async fn call(&self, body: request::Body) -> Result<reply::Body, CallError> {
