@@ -18,6 +18,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("failover", include_str!("../scenarios/failover.toml")),
     ("rolling-restart", include_str!("../scenarios/rolling-restart.toml")),
     ("outage", include_str!("../scenarios/outage.toml")),
+    ("compaction-debt", include_str!("../scenarios/compaction-debt.toml")),
     ("deep", include_str!("../scenarios/deep.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];

@@ -115,6 +115,21 @@ async fn moves_a_stale_owner_and_a_dead_node_cost_no_answer() {
     assert!(moves == 2 && stale_tried > 0);
 }
 
+#[tokio::test]
+async fn with_merges_held_back_trees_reach_their_cap_and_never_pass_it() {
+    let events = r#"
+        [[events]]
+        at = "1s"
+        say = "Merges all but stop."
+        do = { limit_merges = { share = 0.001, for = "8s" } }
+    "#;
+    let scenario = TINY.replace("flush_age = \"1s\"", "flush_age = \"100ms\"") + events;
+    let scenario = scenario.replace("duration = \"4s\"", "duration = \"10s\"");
+    let ended = Bench::start(&scenario, &[]).end().await;
+    assert!(ended.success);
+    assert_eq!(ended.counts(["max_runs", "wrong_answers", "lost_updates"]), [12, 0, 0]);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn an_interrupted_run_leaves_no_process_and_no_file() {

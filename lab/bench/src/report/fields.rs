@@ -136,6 +136,7 @@ impl Fields {
         let quick = recovery::times_s(timeline, recovery::reads_are_quick);
         self.set("recovery_s", recovery::longest(&steady));
         self.set("read_recovery_s", recovery::longest(&quick));
+        self.set("backlog_gone_s", recovery::backlog_gone_s(timeline));
         if !steady.is_empty() {
             self.set("never_recovered", steady.iter().filter(|time| time.is_none()).count());
             self.set("recoveries_s", steady);
