@@ -118,13 +118,27 @@ fn check(events: impl IntoIterator<Item = Event>) -> Verdict {
     checker.finish()
 }
 
-/// Puts `lines` in the place of the line called `name`, and expects `promise` to be broken.
+/// Puts `lines` in the place of the line called `name`.
+fn doctored(name: &str, lines: &[Event]) -> Verdict {
+    let doctor = |(line, event)| if line == name { lines.to_vec() } else { vec![event] };
+    check(sound().into_iter().flat_map(doctor))
+}
+
+/// Expects `promise` to be broken, and no other.
 #[track_caller]
 fn caught(promise: Promise, name: &str, lines: &[Event]) -> Verdict {
-    let doctor = |(line, event)| if line == name { lines.to_vec() } else { vec![event] };
-    let verdict = check(sound().into_iter().flat_map(doctor));
-    assert!(verdict.shown.iter().any(|shown| shown.promise == promise), "{verdict:#?}");
+    let verdict = doctored(name, lines);
+    assert!(verdict.violations > 0, "{verdict:#?}");
+    assert!(verdict.shown.iter().all(|shown| shown.promise == promise), "{verdict:#?}");
     verdict
+}
+
+/// Where one lie spoils later lines too, `words` tell the check that is meant from the others.
+#[track_caller]
+fn caught_among_others(promise: Promise, words: &str, name: &str, lines: &[Event]) {
+    let verdict = doctored(name, lines);
+    let mut of_promise = verdict.shown.iter().filter(|shown| shown.promise == promise);
+    assert!(of_promise.any(|shown| shown.summary.contains(words)), "{verdict:#?}");
 }
 
 #[test]
@@ -148,14 +162,16 @@ fn a_log_that_is_told_before_the_owners_record_changes_nothing() {
 
 #[test]
 fn a_confirmed_commit_that_the_log_lacks_is_caught() {
-    caught(Promise::Saved, "first log", &[log(&[(0, put(1, 11, 10))], 3)]);
+    let half = [log(&[(0, put(1, 11, 10))], 3)];
+    caught_among_others(Promise::Saved, "2 writes to store 0 were saved", "first log", &half);
     let lost = [act(NEW, Act::Submitted), act(NEW, Act::Confirmed(vec![11]))];
     caught(Promise::Saved, "last", &lost);
 }
 
 #[test]
 fn an_open_that_misses_a_commit_is_caught() {
-    caught(Promise::Saved, "reopened", &[opened(NEW, 2, 0, None)]);
+    let empty = [opened(NEW, 2, 0, None)];
+    caught_among_others(Promise::Saved, "an open found store 0 at offset 0", "reopened", &empty);
     caught(Promise::Saved, "reopened", &[opened(NEW, 2, 9, Some(11))]);
 }
 
@@ -174,7 +190,8 @@ fn an_aborted_record_is_caught_wherever_it_shows() {
 
 #[test]
 fn half_of_an_unconfirmed_commit_in_the_log_is_caught() {
-    caught(Promise::ExactPrefix, "second log", &[log(&[(5, put(3, 14, 60))], 9)]);
+    let half = [log(&[(5, put(3, 14, 60))], 9)];
+    caught_among_others(Promise::ExactPrefix, "no whole submitted", "second log", &half);
 }
 
 #[test]
