@@ -45,6 +45,11 @@ pub(crate) fn partition(job: &str, task: u32, store: usize) -> PartitionId {
     PartitionId::new(job, STORES[store], task).expect("the job's name was checked")
 }
 
+/// Whether the task's log forgets what is durable. Its stores can then never be made anew.
+pub(crate) fn is_trimmed(task: u32) -> bool {
+    task % 2 == 1
+}
+
 /// The owner's value number `count`. Processes count from 1, so it is never [`EMPTY`].
 pub(crate) fn value(owner: OwnerId, count: u32, huge: bool) -> Value {
     let owner = u64::from(owner.process) << 48 | u64::from(owner.open) << 32;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join5};
 use serde::Serialize;
 use tidemark_checker::{Checker, Entry, Promise, Verdict};
 use tidemark_client::{Client, Config};
@@ -103,10 +103,11 @@ pub async fn run(options: Options) -> Result<Report> {
     let stage = set_up(options.clone(), record).await?;
     let follower = Follower::new(&stage);
     let readers = join_all((0..options.tasks).map(|task| witness::read_outside(&stage, task)));
+    let (crashes, sizes) = (witness::watch_for_crashes(&stage), witness::watch_sizes(&stage));
     tokio::select! {
         biased;
         () = play(&stage) => {}
-        _ = join3(follower.follow(), readers, witness::watch_for_crashes(&stage)) => {}
+        _ = join5(follower.follow(), follower.trim(), readers, crashes, sizes) => {}
     }
     // An outside read may name any offset that was decided before the readers stopped.
     if let Err(error) =
@@ -147,7 +148,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
     let (site, remote) = match options.remote.clone() {
         Some(remote) => (None, remote),
         None => {
-            let site = Site::start(spec.clone(), &shim, WORKERS).await?;
+            let site = Site::start(spec.clone(), &shim, WORKERS, options.seed).await?;
             let nodes = site.nodes.iter().map(Node::advertised).collect();
             let (log, storage) = (site.log.process.address(), site.storage.process.address());
             (Some(site), Remote { nodes, logs: vec![log.to_string()], storage: vec![storage] })

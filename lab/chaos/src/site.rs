@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use fastrand::Rng;
 use futures::future::try_join_all;
 use tidemark_harness::{BUCKET, ClusterSpec, Process, ProcessSpec};
 use tidemark_s3::{Control, Faults, Latency};
@@ -16,14 +17,20 @@ pub(crate) const NODES: usize = 3;
 pub(crate) const LEASE: Duration = Duration::from_secs(2);
 
 /// Small enough that flushes, merges, evictions and deletions happen all the time.
-const NODE_ARGS: &str = "--cache-dir {dir} --cache-size 64MiB --flush-size 128KiB --flush-age 2s \
-                         --delete-grace 2s --threads 2";
-/// No two nodes are alike.
-const NODE_VARIANTS: [&str; NODES] = [
-    "--memory 32MiB --standby everything",
-    "--memory 64MiB --standby hot-set",
-    "--memory 128MiB --standby none",
-];
+const NODE_ARGS: &str = "--flush-size 128KiB --flush-age 2s --delete-grace 2s --threads 2";
+
+/// Each run deals out all of these, and its seed decides which meet in one node.
+const MEMORIES_MIB: [u64; NODES] = [2, 8, 64];
+const DISKS_MIB: [Option<u64>; NODES] = [None, Some(8), Some(64)];
+const STANDBYS: [&str; NODES] = ["none", "hot-set", "everything"];
+
+/// How one node differs from the others.
+#[derive(Clone, Copy)]
+pub(crate) struct Build {
+    pub memory_mib: u64,
+    pub disk_mib: Option<u64>,
+    standby: &'static str,
+}
 
 /// A process of the cluster.
 pub(crate) struct Server {
@@ -33,6 +40,7 @@ pub(crate) struct Server {
 
 pub(crate) struct Node {
     pub server: Server,
+    pub build: Build,
     pub cache_dir: PathBuf,
     /// At the address that it advertises. Other nodes and outside readers come this way.
     pub from_peers: Link,
@@ -48,6 +56,25 @@ pub(crate) struct Site {
     pub log_links: Vec<Link>,
 }
 
+impl Build {
+    fn deal(seed: u64) -> [Self; NODES] {
+        let (mut rng, mut disks, mut standbys) = (Rng::with_seed(seed), DISKS_MIB, STANDBYS);
+        rng.shuffle(&mut disks);
+        rng.shuffle(&mut standbys);
+        std::array::from_fn(|index| Self {
+            memory_mib: MEMORIES_MIB[index],
+            disk_mib: disks[index],
+            standby: standbys[index],
+        })
+    }
+
+    fn args(self) -> String {
+        let Self { memory_mib, disk_mib, standby } = self;
+        let disk = disk_mib.map(|mib| format!(" --cache-dir {{dir}} --cache-size {mib}MiB"));
+        format!("--memory {memory_mib}MiB --standby {standby}{}", disk.unwrap_or_default())
+    }
+}
+
 impl Server {
     async fn start(mut spec: ProcessSpec, shim: &Shim) -> Result<Self> {
         spec.server = true;
@@ -57,7 +84,12 @@ impl Server {
 }
 
 impl Site {
-    pub async fn start(mut spec: ClusterSpec, shim: &Shim, workers: usize) -> Result<Self> {
+    pub async fn start(
+        mut spec: ClusterSpec,
+        shim: &Shim,
+        workers: usize,
+        seed: u64,
+    ) -> Result<Self> {
         let latency = Self::healthy_storage().latency.to_string();
         let storage = spec.process("s3", ["s3", "--dir", "{dir}", "--latency", &latency]);
         let storage = Server::start(storage, shim).await?;
@@ -65,7 +97,9 @@ impl Site {
         let log = Server::start(spec.process("log", ["log", "--dir", "{dir}"]), shim).await?;
         let links_to = |target| try_join_all((0..workers).map(move |_| Link::to(target)));
         let mut nodes = Vec::new();
-        for (index, variant) in NODE_VARIANTS.into_iter().enumerate() {
+        for (index, build) in Build::deal(seed).into_iter().enumerate() {
+            let variant = build.args();
+            tracing::info!("node-{index} has {variant}");
             let from_peers = Link::open().await?;
             let to_storage = Link::to(storage.process.address()).await?;
             let args = format!(
@@ -78,7 +112,7 @@ impl Site {
             let server = Server::start(node, shim).await?;
             from_peers.aim(server.process.address());
             let from_workers = links_to(server.process.address()).await?;
-            nodes.push(Node { server, cache_dir, from_peers, from_workers, to_storage });
+            nodes.push(Node { server, build, cache_dir, from_peers, from_workers, to_storage });
         }
         let log_links = links_to(log.process.address()).await?;
         Ok(Self { storage, log, nodes, log_links })

@@ -43,6 +43,25 @@ impl<'a> Follower<'a> {
         }
     }
 
+    /// Has some tasks' logs forget all that a node calls durable, as soon as it is recorded.
+    pub async fn trim(&self) {
+        let trimmed = self.cursors.iter().filter(|(task, ..)| rows::is_trimmed(*task));
+        let each = trimmed.map(|(task, store, cursor)| async move {
+            let (stage, mut start) = (self.stage, 0);
+            loop {
+                sleep(FOLLOW_EVERY).await;
+                let Ok(description) = stage.describe(*task, *store).await else { continue };
+                let below = description.durable.min(cursor.lock().await.0);
+                let partition = stage.partition(*task, *store);
+                if below > start && stage.log.trim(&partition, Offset(below)).await.is_ok() {
+                    start = below;
+                    stage.reach("log_trimmed");
+                }
+            }
+        });
+        join_all(each).await;
+    }
+
     /// Records all that is decided by now.
     pub async fn catch_up(&self) -> Result<(), LogError> {
         let each =
@@ -134,6 +153,25 @@ pub(crate) async fn scan(
     let sighting = Sighting::Read { at_least, offset: answer.offset.0, query, rows };
     stage.sight(task, store, sent, sighting).await;
     Ok(())
+}
+
+/// Counts the seconds in which a node has more state than its caches can hold.
+pub(crate) async fn watch_sizes(stage: &Stage) {
+    let nodes = stage.site.iter().flat_map(|site| &site.nodes);
+    let each = nodes.map(|node| async move {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let Ok(status) = stage.status(&node.direct()).await else { continue };
+            let stored_mib = status.metrics.get("stored_bytes").map_or(0, |bytes| bytes >> 20);
+            if stored_mib >= 8 * node.build.memory_mib {
+                stage.reach("node_seconds_with_state_8_times_memory");
+            }
+            if node.build.disk_mib.is_some_and(|disk_mib| stored_mib > disk_mib) {
+                stage.reach("node_seconds_with_state_beyond_the_disk");
+            }
+        }
+    });
+    join_all(each).await;
 }
 
 /// Reports and restarts any process that ends while no fault is at work on it.

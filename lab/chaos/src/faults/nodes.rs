@@ -15,6 +15,7 @@ use crate::claims::{Claim, Thing};
 use crate::clock::{eventually, until};
 use crate::link::Cut;
 use crate::message::Presence;
+use crate::rows;
 use crate::shim::Dial;
 use crate::site::{LEASE, NODES, Node, Site};
 use crate::stage::Stage;
@@ -44,6 +45,12 @@ impl<'a> Strike<'a> {
         let (index, claim) = self.pick(NODES, Thing::Node)?;
         let links = self.stage.claims.take([Thing::NodeLinks(index)])?;
         Ok((&self.stage.site()?.nodes[index], [claim, links]))
+    }
+
+    fn node_with_disk(&mut self) -> Result<(&'a Node, Claim<'a>)> {
+        let (node, claim) = self.node()?;
+        ensure!(node.build.disk_mib.is_some(), "the node has no disk");
+        Ok((node, claim))
     }
 
     async fn kill_node(&self, node: &Node) {
@@ -145,7 +152,7 @@ pub(super) async fn kill_under_idle_owner(mut strike: Strike<'_>) -> Result<()> 
 }
 
 pub(super) async fn bring_back_old_disk(mut strike: Strike<'_>) -> Result<()> {
-    let (stage, (node, _claim)) = (strike.stage, strike.node()?);
+    let (stage, (node, _claim)) = (strike.stage, strike.node_with_disk()?);
     let old = node.cache_dir.with_extension("old");
     let files = files_in(&node.cache_dir)?;
     ensure!(!files.is_empty(), "the disk is empty");
@@ -168,7 +175,7 @@ pub(super) async fn bring_back_old_disk(mut strike: Strike<'_>) -> Result<()> {
 
 /// Damages the disk under the running node, and then has the node come back to it.
 pub(super) async fn damage_disk(mut strike: Strike<'_>) -> Result<()> {
-    let (node, _claim) = strike.node()?;
+    let (node, _claim) = strike.node_with_disk()?;
     strike.remark(&node.server.process.spec().name).await;
     let mut damaged_files = 0;
     for path in files_in(&node.cache_dir)? {
@@ -201,7 +208,7 @@ pub(super) async fn damage_disk(mut strike: Strike<'_>) -> Result<()> {
 }
 
 pub(super) async fn fill_disk(mut strike: Strike<'_>) -> Result<()> {
-    let (node, _claim) = strike.node()?;
+    let (node, _claim) = strike.node_with_disk()?;
     let dials = &node.server.dials;
     let before = dials.get(Dial::RefusedWrites)?;
     dials.set(Dial::DiskFull, 1)?;
@@ -245,6 +252,7 @@ pub(super) async fn wake_deleting(mut strike: Strike<'_>) -> Result<()> {
 
 pub(super) async fn wake_after_drop(mut strike: Strike<'_>) -> Result<()> {
     let (task, _claim) = strike.task()?;
+    ensure!(!rows::is_trimmed(task), "the log no longer covers task {task}");
     let (node, _node) = strike.holder(task).await?;
     let process = &node.server.process;
     process.pause();

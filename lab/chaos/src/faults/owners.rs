@@ -11,7 +11,7 @@ use crate::claims::Thing;
 use crate::clock::{eventually, until};
 use crate::crew::{Crew, WORKERS};
 use crate::message::{Duty, Order, Presence, Trap};
-use crate::rows::STORES;
+use crate::rows::{self, STORES};
 
 /// Long enough for a request that is on its way to arrive.
 const MOMENT: Duration = Duration::from_millis(200);
@@ -113,6 +113,7 @@ impl Strike<'_> {
 
     /// Drops one of the task's stores, and waits until its owner has made it again.
     pub(super) async fn drop_and_remake(&mut self, task: u32) -> Result<()> {
+        ensure!(!rows::is_trimmed(task), "the log no longer covers task {task}");
         let (stage, store) = (self.stage, self.rng.usize(..STORES.len()));
         let (partition, sent) = (stage.partition(task, store), stage.clock.now());
         self.remark(format_args!("{partition} is dropped")).await;
