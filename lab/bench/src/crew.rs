@@ -41,8 +41,8 @@ struct Assignment {
     ready: bool,
     /// When it was told to move, until its first commit.
     moving_since: Option<Instant>,
-    /// When its last move ended.
-    moved_at: Option<Instant>,
+    /// When its present worker first had it open.
+    opened_at: Option<Instant>,
     final_position: Option<u64>,
 }
 
@@ -132,9 +132,11 @@ impl<'a> Crew<'a> {
         let owns = |task: u32| self.tasks[task as usize].worker == worker;
         match news {
             News::Ready(task) => self.tasks[task as usize].ready = true,
+            News::Opened(task) if owns(task) => {
+                self.tasks[task as usize].opened_at.get_or_insert(at);
+            }
             News::Running(task) if owns(task) => {
                 if let Some(since) = self.tasks[task as usize].moving_since.take() {
-                    self.tasks[task as usize].moved_at = Some(at);
                     timeline.moves.record(at - since);
                     if self.tasks.len() <= TASKS_TOLD {
                         let took = (at - since).as_secs_f64();
@@ -169,8 +171,8 @@ impl<'a> Crew<'a> {
                 member.paused = false;
                 // An owner that wakes before its successor has opened the task is not stale.
                 let was_stale = |task: &&u32| {
-                    let moved_at = self.tasks[**task as usize].moved_at;
-                    moved_at.is_some_and(|moved_at| moved_at < member.frozen_until)
+                    let opened_at = self.tasks[**task as usize].opened_at;
+                    opened_at.is_some_and(|opened_at| opened_at < member.frozen_until)
                 };
                 let applied = applied.iter().filter(was_stale).count() as u64;
                 let (tried, all_applied) = timeline.stale.get_or_insert_default();
@@ -182,7 +184,7 @@ impl<'a> Crew<'a> {
             }
             News::Failed(reason) => bail!("worker {worker}: {reason}"),
             // From an owner that has been replaced.
-            News::Running(_) | News::Dropped { .. } | News::Finished { .. } => {}
+            News::Opened(_) | News::Running(_) | News::Dropped { .. } | News::Finished { .. } => {}
             News::Receipts(_) => unreachable!("the listener checks them"),
         }
         Ok(())
@@ -197,7 +199,7 @@ impl<'a> Crew<'a> {
         let new = others.filter(|&other| !self.members[other].paused).min_by_key(|&w| counts[w]);
         let assignment = &mut self.tasks[task];
         assignment.worker = new.context("no other worker is awake to take a task")?;
-        assignment.moved_at = None;
+        assignment.opened_at = None;
         assignment.moving_since.get_or_insert_with(Instant::now);
         self.members[assignment.worker].orders.send(&Order::Take(task as u32)).await
     }

@@ -46,6 +46,8 @@ pub(crate) enum Order {
 pub(crate) enum News {
     /// The task is preloaded, and waits for the load.
     Ready(u32),
+    /// The task is open here, so every earlier owner is stale.
+    Opened(u32),
     /// The task has made its first commit here.
     Running(u32),
     /// The task was fenced, or must be opened again. Only the coordinator knows whose it is now.

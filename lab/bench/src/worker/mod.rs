@@ -123,6 +123,7 @@ impl Worker {
         }
         let specs = stores::specs(briefing.workload.retention);
         let opened = self.client.open(id, self.log.clone(), &specs).await?;
+        self.desk.send(News::Opened(task)).await;
         let position = opened.position();
         let state = slot.insert(Remote(opened));
         if position.is_none() {
