@@ -43,6 +43,26 @@ async fn a_death_costs_one_lease_even_if_it_is_the_planners() {
     }
 }
 
+/// Three survivors do not divide 256 slots, so the takeover is uneven and a move must follow.
+#[tokio::test(start_paused = true)]
+async fn a_death_is_evened_out_where_the_stripe_has_a_seam() {
+    for seed in 0..20 {
+        let mut world = World::new(seed);
+        world.slots = 256;
+        world.start(4);
+        world.run(5).await;
+        world.open(24);
+        world.run(5).await;
+        let victim =
+            world.nodes.iter().position(|node| node.member.status().planner == (seed < 10));
+        world.nodes.remove(victim.unwrap());
+        world.run(30).await;
+        assert_stalls_within(&world, TAKEOVER);
+        assert_eq!((world.held(), world.cold_starts()), (vec![8; 3], 0));
+        world.assert_settled();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn restarting_every_node_costs_one_lease() {
     for seed in 0..10 {
