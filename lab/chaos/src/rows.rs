@@ -25,7 +25,18 @@ const HUGE_BYTES: usize = 300 << 10;
 
 pub(crate) const EMPTY: Value = Value(0);
 const GARBLED: Value = Value(u64::MAX);
-const HUGE: u64 = 1 << 31;
+
+/// How long a value is, as a bit of its number.
+#[derive(Clone, Copy)]
+#[repr(u64)]
+pub(crate) enum Size {
+    Small = 0,
+    Wide = 1 << 30,
+    Huge = 1 << 31,
+}
+
+/// The padding of some keys, as text, in hex and as a list of bytes.
+pub(crate) const SIGNS_OF_A_KEY: [&str; 3] = ["kkkkk", "6b6b6b6b6b", "107, 107, 107, 107, 107"];
 
 pub(crate) const EVERYTHING: Query =
     Query::Range { start: 0, end: None, reverse: false, limit: usize::MAX };
@@ -51,9 +62,14 @@ pub(crate) fn is_trimmed(task: u32) -> bool {
 }
 
 /// The owner's value number `count`. Processes count from 1, so it is never [`EMPTY`].
-pub(crate) fn value(owner: OwnerId, count: u32, huge: bool) -> Value {
+pub(crate) fn value(owner: OwnerId, count: u32, size: Size) -> Value {
     let owner = u64::from(owner.process) << 48 | u64::from(owner.open) << 32;
-    Value(owner | u64::from(count) | if huge { HUGE } else { 0 })
+    Value(owner | u64::from(count) | size as u64)
+}
+
+/// The first store's cold rows are wide, so that the state soon outgrows the nodes' caches.
+pub(crate) fn usual_size(store: usize, key: Key) -> Size {
+    if store == 0 && key / GROUP_SPAN >= HOT_GROUPS { Size::Wide } else { Size::Small }
 }
 
 /// Half of all keys are drawn from a few groups, so that reads meet recent writes.
@@ -88,7 +104,8 @@ pub(crate) fn value_bytes(value: Value) -> Vec<u8> {
     }
     let mut rng = Rng::with_seed(value.0);
     let len = match rng.u16(..2000) {
-        _ if value.0 & HUGE != 0 => HUGE_BYTES,
+        _ if value.0 & Size::Huge as u64 != 0 => HUGE_BYTES,
+        _ if value.0 & Size::Wide as u64 != 0 => rng.usize(8..2000),
         0 => rng.usize(8..20_000),
         _ => rng.usize(8..120),
     };
@@ -142,7 +159,7 @@ mod tests {
 
     #[test]
     fn any_damaged_byte_shows() {
-        let value = value(OwnerId { process: 1, open: 2 }, 3, false);
+        let value = value(OwnerId { process: 1, open: 2 }, 3, Size::Small);
         let bytes = value_bytes(value);
         assert_eq!(parse_value(&bytes), value);
         for index in 0..bytes.len() {

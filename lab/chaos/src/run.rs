@@ -24,7 +24,7 @@ use crate::clock::{Clock, eventually, until};
 use crate::convergence::converge;
 use crate::crew::{Crew, WORKERS};
 use crate::message::Briefing;
-use crate::rows::RETENTIONS_MS;
+use crate::rows::{RETENTIONS_MS, SIGNS_OF_A_KEY};
 use crate::shim::Shim;
 use crate::site::{Node, Site};
 use crate::stage::{Stage, Tally};
@@ -115,7 +115,7 @@ pub async fn run(options: Options) -> Result<Report> {
     {
         stage.broken(Promise::Saved, format!("the log cannot be read: {error:#}")).await;
     }
-    look_for_panics(&stage).await?;
+    search_logs(&stage).await?;
     let Tally { faults: happened, mut reached } = stage.tally.lock().clone();
     let client_counters = stage.crew.roster().counters.clone();
     drop(stage);
@@ -208,8 +208,8 @@ fn check(mut batches: mpsc::Receiver<Vec<Entry>>) -> Verdict {
     checker.finish()
 }
 
-/// A panic does not end its process in every build.
-async fn look_for_panics(stage: &Stage) -> Result<()> {
+/// Looks for keys, and for panics, which do not end their process in every build.
+async fn search_logs(stage: &Stage) -> Result<()> {
     for entry in fs::read_dir(&stage.options.dir)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == "log") {
@@ -218,6 +218,11 @@ async fn look_for_panics(stage: &Stage) -> Result<()> {
             let panic = from_panic.take(2).collect::<Vec<_>>().join(" ");
             if !panic.is_empty() {
                 stage.broken(Promise::Recovers, format!("{}: {panic}", path.display())).await;
+            }
+            let shows_a_key = |line: &&str| SIGNS_OF_A_KEY.iter().any(|sign| line.contains(sign));
+            if let Some(line) = log.lines().find(shows_a_key) {
+                let what = format!("{} shows a key: {line}", path.display());
+                stage.broken(Promise::Recovers, what).await;
             }
         }
     }

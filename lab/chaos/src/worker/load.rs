@@ -14,7 +14,7 @@ use super::log_tap::LogTap;
 use super::session::Session;
 use crate::clock::until;
 use crate::message::{Duty, News, Presence, Trap};
-use crate::rows::{self, EMPTY, GROUP_SPAN, HUGE_KEYS, STORES};
+use crate::rows::{self, EMPTY, GROUP_SPAN, HUGE_KEYS, STORES, Size};
 
 const PAUSE: Duration = Duration::from_millis(25);
 
@@ -155,14 +155,14 @@ impl Load {
     }
 
     fn put(&mut self, store: usize, key: Key) -> Result<(), Error> {
-        let value = self.session.new_value(false);
+        let value = self.session.new_value(rows::usual_size(store, key));
         self.write(store, key, Some(value))
     }
 
     /// Enough for a segment in parts, and for a scan of several pages.
     fn put_huge_values(&mut self, store: usize) -> Result<(), Error> {
         (HUGE_KEYS..HUGE_KEYS + 5).try_for_each(|key| {
-            let value = self.session.new_value(true);
+            let value = self.session.new_value(Size::Huge);
             self.write(store, key, Some(value))
         })
     }

@@ -10,7 +10,7 @@ use tidemark_client::{
 
 use super::log_tap::LogTap;
 
-use crate::rows::{self, STORES};
+use crate::rows::{self, STORES, Size};
 
 pub(super) struct Session {
     pub task: Task,
@@ -51,9 +51,9 @@ impl Session {
         self.record(Act::Closed(why));
     }
 
-    pub fn new_value(&mut self, huge: bool) -> Value {
+    pub fn new_value(&mut self, size: Size) -> Value {
         self.values += 1;
-        rows::value(self.owner, self.values, huge)
+        rows::value(self.owner, self.values, size)
     }
 
     /// Whether the open transaction has the first write by which it is known in this store's log.
