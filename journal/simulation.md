@@ -1,0 +1,108 @@
+# The simulation
+
+## The problem
+
+The model of the protocol leaves out lost and late replies, clocks, the log's faults, and the code.
+Chaos on real processes has them, but runs in real time and cannot repeat a failure. We wanted the
+real client, node, tree and cluster under every fault, many hours a minute, and each failure on demand.
+
+```
+cargo run -p tidemark-sim -- run --seeds 1000    # prints the seeds that fail
+cargo run -p tidemark-sim -- replay 4241         # prints every event of one
+scripts/mutants                                  # breaks the store nine ways, and expects to notice
+```
+
+## The executor
+
+We wrote our own, of about 400 lines, rather than use turmoil, which we did not try. We need each process
+to have its own clock, with an offset, a drift of up to 7% and jumps; to pause a process between any two
+polls; and a choice among ready tasks that does not depend on the order in which they woke, since
+`tokio::sync::watch` wakes in a random order. So the ready tasks are sorted, and the seed picks one.
+
+A hash covers which task ran when, every message and every object written. A test compares it within
+a process and across two. It was also the same for 300 seeds in two processes.
+
+## What a seed does
+
+It draws 1 to 4 nodes, tiny blocks, files, tails and caches, a workload, and some of 25 kinds of fault
+(`faults.rs`). Faults start for 20 to 90 s, and overlap. Some wait for their moment: they stop a worker
+between its commit and its segment, or a holder just before it swaps, deletes or writes a merge.
+
+All the while the oracle checks each read against the log, each segment and open that a node accepts,
+and each manifest and delete that reaches the bucket. When the faults stop, every task must commit
+again. Then the owners go idle, and one may lose its holder. Durable offsets must reach the log's,
+orphans must go, and requests must cease.
+
+The test runs 400 seeds, and fails too if one of the rare situations in its list was never reached.
+
+## The long run
+
+Seeds 0 to 9,999, after the fixes below: **451 simulated hours, no violation**. It took 29 minutes of
+CPU in the test profile, on a shared machine.
+
+| | count |
+| --- | --- |
+| owner reads, and outside reads, checked | 9,336,461 and 1,054,117 |
+| commits | 2,975,813 |
+| takeovers | 69,869 |
+| stale segments at exactly the right offset, all refused | 2,292 |
+| stale segments at an old holder, all refused | 9,126 |
+| answers that the floor had overtaken | 23,030 |
+| manifests with 12 runs | 9,066 |
+| idle owners that lost their holder | 1,587 |
+
+## Bugs found
+
+None lost data or gave a wrong answer. We had expected the first thousand seeds to fail by the dozen.
+They all passed, which made us doubt the oracle until the mutants had run.
+
+| seed | violation | cause | fix |
+| --- | --- | --- | --- |
+| 4241 | an orphan stays | A woken holder abandoned an upload, and its DELETE overtook its PUT. | The file is kept for 5 s first. |
+| 5206 | an orphan stays | A woken holder abandoned its swap, and never learnt that it had lost. The new holder was idle, so did not sweep. | It reads the manifest back in the background. |
+| 28 | false alarm | `verify` described a store just before its first open, and took it for another log's. | It says that there is no such store. |
+| 494, 699, 1979 | false alarm | The log was compacted or trimmed while `verify` read it. A first fix missed compaction up to exactly the offset compared (699). | If the log forgot anything meanwhile, the rows count as not compared. |
+| 103 | false alarm | An old owner woke in its replay, after the log had dropped what its successor made durable. It said "corrupt". | It asks the log first, and says "fenced". |
+| 1930 | false alarm | Two rebuilds share an epoch, and the second took the first's progress for a malformed reply. | It says "fenced". |
+
+One failure was the simulation's own. In seed 8991 two faults removed a partition's only file and its
+manifest, so it looked new and its epoch started over. No store could tell. Faults now leave one object.
+
+These seeds stay in the test. But a seed means one history only for one version of the code: any change
+that draws another random number sends it elsewhere. The seeds are a record more than a guard.
+
+## Checks that can fail
+
+Each patch in `lab/mutants` names the violation that must catch it, on a seed that passes without it.
+
+| patch | first seed | violation |
+| --- | --- | --- |
+| 1, open is not durable | 0 | open answered before it was durable |
+| 2, tail is dropped early | 0 | a task does not commit again |
+| 3, any epoch may write | 13 | stale segment accepted |
+| 4, any offset is accepted | 3 | segment accepted at a wrong offset |
+| 5, lease is not checked | 22 | stale segment accepted |
+| 6, manifest is overwritten | 24 | manifest went back |
+| 7, stale answer is used | 2 | wrong owner read |
+| 8, aborted record gets through | 0 | wrong outside read |
+| 9, live file is deleted | 1 | live file deleted |
+
+Patch 7 removes both the node's check and the owner's. We also tried subtler ones once, and did not keep
+them. The owner's check of rule 7 alone was caught by seed 4, tombstones dropped one run too early by
+seed 0, and an old epoch honoured until the new one is durable by seed 23. A late open without a log epoch was
+caught by seed 46, and a lost swap that deletes files which did land by seed 160. **One was missed** in
+1,000 seeds: a lease counted from its renewal's answer, not its sending. We think that the holder's second
+look at the placement after a lapse hides most of it. The cluster's own tests cover that rule.
+
+## What it does not cover
+
+- Two threads inside the same stretch of code. Tasks interleave only where they wait.
+- gRPC, the S3 client, the disk cache's own code and the log stand-in, which it replaces.
+- Large sizes, and how fast anything is.
+- Damage to leases or to the placement, and a log that is made anew.
+- A log that forgets records above the durable offset. The client checks for that before a replay, and
+  trusts that compaction does not overtake the replay itself.
+- Compaction of a store with retention. It would change stream time, and so the age of rows.
+
+A replay from empty that stops half way through a compacted log cannot be taken up again. The client
+says so, and the simulated operator drops the store once more.
