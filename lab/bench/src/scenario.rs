@@ -20,6 +20,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("outage", include_str!("../scenarios/outage.toml")),
     ("compaction-debt", include_str!("../scenarios/compaction-debt.toml")),
     ("deep", include_str!("../scenarios/deep.toml")),
+    ("cold-cache", include_str!("../scenarios/cold-cache.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
 
@@ -96,6 +97,8 @@ pub(crate) struct Nodes {
     pub memory: ByteSize,
     /// Of all nodes together.
     pub disk_cache: Option<ByteSize>,
+    /// The GET budget of all nodes together, if it is not the default.
+    pub gets_per_s: Option<u64>,
     pub standby: String,
     #[serde(with = "humantime_serde")]
     pub flush_age: Duration,
@@ -149,6 +152,7 @@ impl Scenario {
         nodes.count = count(nodes.count).max(least_nodes);
         nodes.memory.0 = times(nodes.memory.0);
         nodes.disk_cache = nodes.disk_cache.map(|size| ByteSize(times(size.0)));
+        nodes.gets_per_s = nodes.gets_per_s.map(times);
         self.scale *= scale;
         Ok(self)
     }

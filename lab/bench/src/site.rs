@@ -198,6 +198,9 @@ fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
         format!("--flush-age={}", humantime::format_duration(nodes.flush_age)),
         format!("--standby={}", nodes.standby),
     ];
+    if let Some(gets_per_s) = nodes.gets_per_s {
+        args.push(format!("--get-budget={}", gets_per_s.div_ceil(nodes.count.into())));
+    }
     if let Some(size) = nodes.disk_cache {
         args.push(format!("--cache-dir={}", cache_dir.display()));
         args.push(format!("--cache-size={}", share(size)));

@@ -36,6 +36,9 @@ pub struct Input {
     retention_ms: u64,
     era_ms: u64,
     repeat_below: u64,
+    repeat_age_ms: u64,
+    stray_below: u64,
+    cards: u32,
     popularity: Arc<Popularity>,
 }
 
@@ -52,6 +55,8 @@ pub(crate) enum Purpose {
     Seen,
     Profile,
     Event,
+    Stray,
+    StrayCard,
 }
 
 impl Input {
@@ -62,12 +67,16 @@ impl Input {
         payments_per_s: u64,
         popularity: Arc<Popularity>,
     ) -> Self {
+        let set = workload.working_set;
         Self {
             seed: draw(draw(seed, 0), task),
             payments_per_s,
             retention_ms: workload.retention.as_millis() as u64,
             era_ms: workload.drift_every.as_millis() as u64,
             repeat_below: (workload.repeat_share * u64::MAX as f64) as u64,
+            repeat_age_ms: set.map_or(u64::MAX, |set| set.repeat_age.as_millis() as u64),
+            stray_below: set.map_or(0, |set| (set.stray_share * u64::MAX as f64) as u64),
+            cards: popularity.cards().max(workload.cards_per_task() as u32),
             popularity,
         }
     }
@@ -84,15 +93,13 @@ impl Input {
 
     /// How many cards the task has.
     pub fn cards(&self) -> u32 {
-        self.popularity.cards()
+        self.cards
     }
 
     /// The payment at `position`.
     pub fn payment(&self, position: u64) -> Payment {
         let origin = self.origin(position);
-        let rank = self.popularity.rank(self.bits(Purpose::Rank, origin));
-        let era = self.time_ms(origin) / self.era_ms;
-        let card_index = self.popularity.card(self.bits(Purpose::Drift, 0), rank, era);
+        let card_index = self.card_index(origin);
         let (front, back) =
             (self.bits(Purpose::IdFront, origin), self.bits(Purpose::IdBack, origin));
         Payment {
@@ -133,6 +140,15 @@ impl Input {
         newest.map_or(0, |newest| self.oldest_kept_with(newest))
     }
 
+    fn card_index(&self, position: u64) -> u32 {
+        if self.stray_below > 0 && self.bits(Purpose::Stray, position) < self.stray_below {
+            return below(self.bits(Purpose::StrayCard, position), self.cards.into()) as u32;
+        }
+        let rank = self.popularity.rank(self.bits(Purpose::Rank, position));
+        let era = self.time_ms(position) / self.era_ms;
+        self.popularity.card(self.bits(Purpose::Drift, 0), rank, era)
+    }
+
     fn first_at(&self, time_ms: u64) -> u64 {
         (time_ms * self.payments_per_s).div_ceil(1000)
     }
@@ -142,7 +158,8 @@ impl Input {
         if !drawn(position) {
             return position;
         }
-        let oldest = self.oldest_kept_with(position);
+        let kept_ms = self.retention_ms.min(self.repeat_age_ms.max(1));
+        let oldest = self.first_at((self.time_ms(position) + 1).saturating_sub(kept_ms));
         let pick = oldest + below(self.bits(Purpose::Age, position), position - oldest);
         (pick..position).find(|&earlier| !drawn(earlier)).unwrap_or(position)
     }
@@ -151,8 +168,10 @@ impl Input {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+    use std::time::Duration;
 
     use super::*;
+    use crate::WorkingSet;
 
     #[test]
     fn one_payment_in_a_hundred_repeats_one_of_any_age_within_retention() {
@@ -168,6 +187,18 @@ mod tests {
         assert!((0.009..0.011).contains(&share), "{share}");
         assert!(ages_ms.iter().min() < Some(&1000));
         assert!((199_000..200_000).contains(ages_ms.iter().max().unwrap()));
+    }
+
+    #[test]
+    fn all_but_the_strays_keep_to_the_working_set() {
+        let repeat_age = Duration::from_secs(2);
+        let set = WorkingSet { cards_per_task: 200, repeat_age, stray_share: 0.001 };
+        let input = &Workload { working_set: Some(set), ..Workload::peak() }.inputs(3)[599];
+        let payments = || (0..200_000).map(|position| input.payment(position));
+        let strays = payments().filter(|payment| payment.card_index >= 200).count();
+        assert!((150..250).contains(&strays) && input.cards() > 33_000, "{strays}");
+        let ages_ms = payments().map(|payment| payment.time_ms - input.time_ms(payment.origin));
+        assert!((1900..2000).contains(&ages_ms.max().unwrap()));
     }
 
     #[test]

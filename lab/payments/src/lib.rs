@@ -24,4 +24,4 @@ pub use crate::preload::Preload;
 pub use crate::receipt::Receipt;
 pub use crate::rows::{CARD_KEY_BYTES, HISTORY_ROWS, Table};
 pub use crate::state::{Answers, State};
-pub use crate::workload::Workload;
+pub use crate::workload::{WorkingSet, Workload};

@@ -28,6 +28,22 @@ pub struct Workload {
     pub drift_every: Duration,
     /// The busiest task's load over the mean. No task gets more than a third of all the load.
     pub busiest: f64,
+    /// Keeps nearly all reads to a small part of the state.
+    #[serde(default)]
+    pub working_set: Option<WorkingSet>,
+}
+
+/// The rows that nearly all payments read. Its cards are scattered among the others in key order.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkingSet {
+    /// How many of each task's cards are in use. Zipf's law and the drift apply among these.
+    pub cards_per_task: u64,
+    /// A repeat comes at most this long after its first payment.
+    #[serde(with = "humantime_serde")]
+    pub repeat_age: Duration,
+    /// The share of payments that use any of the task's other cards.
+    pub stray_share: f64,
 }
 
 impl Workload {
@@ -46,16 +62,30 @@ impl Workload {
             ((0.0..=4.0).contains(&self.zipf), "zipf must be 0 to 4"),
             (self.drift_every >= Duration::from_millis(1), "drift_every must be 1ms or more"),
             (self.busiest >= 1.0, "busiest must be 1 or more"),
+            (
+                self.working_set.is_none_or(|set| (0.0..=1.0).contains(&set.stray_share)),
+                "stray_share must be 0 to 1",
+            ),
+            (
+                self.working_set.is_none_or(|set| {
+                    (1..=self.cards / u64::from(self.tasks.max(1))).contains(&set.cards_per_task)
+                }),
+                "a working set must have from one of a task's cards to all",
+            ),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }
 
     /// Every task's input, the busiest first.
     pub fn inputs(&self, seed: u64) -> Vec<Input> {
-        let cards = self.cards.div_ceil(self.tasks.into());
-        let popularity = Arc::new(Popularity::new(cards, self.zipf));
+        let in_use = self.working_set.map_or(self.cards_per_task(), |set| set.cards_per_task);
+        let popularity = Arc::new(Popularity::new(in_use, self.zipf));
         let input = |(task, rate)| Input::new(self, seed, task, rate, popularity.clone());
         (0..).zip(self.rates()).map(input).collect()
+    }
+
+    pub(crate) fn cards_per_task(&self) -> u64 {
+        self.cards.div_ceil(self.tasks.into())
     }
 
     /// Load falls by a power law, just steep enough to give the first task its share.
@@ -89,6 +119,7 @@ impl Workload {
             zipf: 0.99,
             drift_every: Duration::from_secs(10),
             busiest: 10.0,
+            working_set: None,
         }
     }
 }
