@@ -24,6 +24,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// A node that starts during an outage waits this long for storage before it gives up.
 const STORAGE_PATIENCE: Duration = Duration::from_secs(120);
+/// So that saving hot sets adds little to the PUTs of flushes and merges.
+const FLUSHES_PER_HOT_SET: u32 = 6;
 const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -63,7 +65,7 @@ pub struct Args {
     /// What to keep warm as a standby
     #[arg(long, default_value = "everything", value_name = "WHAT")]
     standby: Standby,
-    /// The most GETs a second for files
+    /// The most GETs a second for files and manifests, shared fairly among jobs
     #[arg(long, default_value = "1000", value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
     get_budget: u32,
     /// Threads that answer requests [default: a quarter of the cores]
@@ -103,6 +105,7 @@ impl Args {
         config.tree.memory_bytes = self.memory.as_u64();
         config.tree.delete_grace = self.delete_grace;
         config.tree.gets_per_s = self.get_budget;
+        config.tree.hot_set_age = self.flush_age.saturating_mul(FLUSHES_PER_HOT_SET);
         config.tree.warmth = match self.standby {
             Standby::None => Warmth::None,
             Standby::HotSet => Warmth::HotSet,

@@ -9,6 +9,7 @@ use tidemark_storage::Storage;
 use tokio::sync::{Notify, watch};
 
 use crate::placement::MAX_SLOTS;
+use crate::placement::Phase;
 use crate::planner::Planner;
 use crate::view::{Shared, View};
 use crate::{Role, Tenant, Tenure, renewal};
@@ -107,6 +108,14 @@ impl Member {
         let Some(slot) = placement.slot(task) else { return Vec::new() };
         let target = slot.target().filter(|&to| to != slot.holder && Some(to) != slot.standby);
         slot.standby.into_iter().chain(target).map(|seat| placement.address(seat).into()).collect()
+    }
+
+    /// The follower that is to become the holder, while a move is planned.
+    pub fn heir(&self, task: &TaskId) -> Option<String> {
+        let placement = &self.shared.view.read().placement;
+        let moving = placement.slot(task)?.moving;
+        let moving = moving.filter(|moving| moving.phase() != Phase::WarmingStandby)?;
+        Some(placement.address(moving.to).into())
     }
 
     /// The version of the newest placement seen. Wakes whenever a role or a route may have changed,

@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub memory_wanted: Notify,
     /// They have filled it, and a segment was refused.
     pub memory_exhausted: Notify,
+    /// An owner has read from a copy that is not kept warm for it.
+    pub cold_read: Notify,
     pub life: watch::Sender<Life>,
 }
 

@@ -20,22 +20,29 @@ impl Holding {
     pub async fn keep_followers(self: &Arc<Self>) -> Infallible {
         let context = &self.context;
         let mut placement = context.member.placement_version();
-        let (mut feeds, mut named) = (BTreeMap::new(), Vec::new());
+        let (mut feeds, mut named, mut named_heir) = (BTreeMap::new(), Vec::new(), None);
         loop {
             let followers = context.member.followers(&self.id.task);
-            if followers != named {
-                feeds.retain(|address, _| followers.contains(address));
+            let heir = context.member.heir(&self.id.task);
+            if followers != named || heir != named_heir {
+                // A standby that becomes the heir may have more to load.
+                let stays = |address: &String| {
+                    followers.contains(address)
+                        && (heir.as_ref() == Some(address))
+                            == (named_heir.as_ref() == Some(address))
+                };
+                feeds.retain(|address, _| stays(address));
                 for address in &followers {
-                    feeds
-                        .entry(address.clone())
-                        .or_insert_with(|| context.env.spawn(self.clone().feed(address.clone())));
+                    let feed =
+                        || self.clone().feed(address.clone(), heir.as_ref() == Some(address));
+                    feeds.entry(address.clone()).or_insert_with(|| context.env.spawn(feed()));
                 }
                 let mut state = self.state();
-                state.followers.retain(|address, _| followers.contains(address));
+                state.followers.retain(|address, _| stays(address));
                 if followers.first() != named.first() {
                     self.give_up_on_standby(&mut state);
                 }
-                named = followers;
+                (named, named_heir) = (followers, heir);
             }
             tokio::select! {
                 biased;
@@ -62,7 +69,7 @@ impl Holding {
         self.changed.notify_waiters();
     }
 
-    async fn feed(self: Arc<Self>, address: String) {
+    async fn feed(self: Arc<Self>, address: String, inherits: bool) {
         let context = &self.context;
         let mut news = self.writer.news();
         let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
@@ -72,6 +79,7 @@ impl Holding {
                 let follow = request::Body::Follow(Follow {
                     partition: Some(self.id.to_wire()),
                     news: latest.bytes,
+                    inherits,
                 });
                 if context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2).await.is_err()
                 {

@@ -16,6 +16,7 @@ mod partition;
 mod partitions;
 mod read;
 mod session;
+mod stand_in;
 mod upkeep;
 mod views;
 
@@ -84,6 +85,7 @@ impl Node {
             counters: Default::default(),
             memory_wanted: Default::default(),
             memory_exhausted: Default::default(),
+            cold_read: Default::default(),
             life: Default::default(),
             env,
             config,

@@ -22,6 +22,8 @@ pub(crate) struct Partition {
     pub work: Counter,
     /// Set by each request, and cleared by upkeep.
     pub used: AtomicBool,
+    /// Set by an owner's read while the tree is not awake, and cleared once that has been looked into.
+    pub read_while_cold: AtomicBool,
     /// A holding is kept alive by its own task.
     holding: Mutex<Weak<Holding>>,
     claiming: tokio::sync::Mutex<()>,
@@ -37,8 +39,8 @@ pub(crate) enum IfDamaged {
 
 impl Partition {
     pub fn new(id: PartitionId, tree: Tree) -> Self {
-        let (work, used, holding, claiming) = Default::default();
-        Self { id, tree, work, used, holding, claiming }
+        let (work, used, read_while_cold, holding, claiming) = Default::default();
+        Self { id, tree, work, used, read_while_cold, holding, claiming }
     }
 
     pub fn note_use(&self) {

@@ -146,7 +146,10 @@ async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Ver
 
 async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<(), Refusal> {
     let partition = context.partitions.named(&context.forest, follow.partition.as_ref())?;
-    context.within(FOLLOW_LIMIT, partition.tree.follow(follow.news).map_err(refusal)).await
+    let (tree, news) = (&partition.tree, follow.news);
+    let load =
+        async { if follow.inherits { tree.inherit(news).await } else { tree.follow(news).await } };
+    context.within(FOLLOW_LIMIT, load.map_err(refusal)).await
 }
 
 fn locate(context: &Context, locate: &wire::Locate) -> Result<wire::Route, Refusal> {

@@ -12,6 +12,7 @@ use crate::context::{Context, Life};
 use crate::ingest::CROWDED_SHARE;
 use crate::ledger::exists;
 use crate::partition::{IfDamaged, Partition};
+use crate::stand_in;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 const RELIEVE_EVERY: Duration = Duration::from_millis(20);
@@ -20,7 +21,14 @@ const CLAIMS_AT_ONCE: usize = 64;
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn run(context: Arc<Context>) {
-    tokio::join!(biased; promote(&context), forget_unused(&context), relieve_memory(&context), drain(&context));
+    tokio::join!(
+        biased;
+        promote(&context),
+        stand_in::run(&context),
+        forget_unused(&context),
+        relieve_memory(&context),
+        drain(&context),
+    );
 }
 
 /// Claims the copies that the placement has given to this node, without waiting for their owners.

@@ -64,10 +64,16 @@ impl Storage {
         }
     }
 
-    /// Part of an object. Shorter than asked for if the object ends first.
-    pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+    /// Part of an object. Shorter than asked for if the object ends first. Each attempt but the
+    /// first waits for `turn`, and is not made if that gives false.
+    pub async fn get_range<F: Future<Output = bool>>(
+        &self,
+        path: &str,
+        range: Range<u64>,
+        turn: impl Fn() -> F,
+    ) -> Result<Bytes, Error> {
         let size_bytes = range.end.saturating_sub(range.start);
-        self.retry(size_bytes, || self.bucket.get_range(path, range.clone())).await
+        self.retry_in_turn(size_bytes, || self.bucket.get_range(path, range.clone()), turn).await
     }
 
     /// Writes an object whose name is never used for other bytes. Gives the number of attempts that
@@ -130,6 +136,19 @@ impl Storage {
     where
         F: Future<Output = Result<T, Error>>,
     {
+        self.retry_in_turn(size_bytes, attempt, || std::future::ready(true)).await
+    }
+
+    async fn retry_in_turn<T, F, G>(
+        &self,
+        size_bytes: u64,
+        attempt: impl Fn() -> F,
+        turn: impl Fn() -> G,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+        G: Future<Output = bool>,
+    {
         let limit =
             ATTEMPT_LIMIT + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
         let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
@@ -142,6 +161,9 @@ impl Storage {
                 return result;
             }
             backoff.wait(&self.env).await;
+            if !turn().await {
+                return result;
+            }
         }
     }
 }

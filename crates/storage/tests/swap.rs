@@ -78,8 +78,8 @@ async fn a_lost_swap_shows_the_winner() {
 async fn a_range_beyond_the_end_is_short_and_no_outage() {
     let storage = storage(Flaw::None);
     storage.put("a", "12345".into()).await.unwrap();
-    assert_eq!(storage.get_range("a", 3..9).await.unwrap(), "45");
-    assert_eq!(storage.get_range("a", 7..9).await.unwrap(), "");
+    assert_eq!(storage.get_range("a", 3..9, async || true).await.unwrap(), "45");
+    assert_eq!(storage.get_range("a", 7..9, async || true).await.unwrap(), "");
 }
 
 #[tokio::test(start_paused = true)]

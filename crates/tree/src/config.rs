@@ -3,7 +3,7 @@ use std::time::Duration;
 /// How a node's trees behave.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// One budget for all trees: unflushed batches, metadata, merge buffers and the cache.
+    /// One budget for all trees: unflushed batches, metadata, merge buffers and the caches.
     pub memory_bytes: u64,
     /// A file is closed once it is this large, or sooner where memory is too small for such buffers.
     pub file_bytes: usize,
@@ -11,8 +11,10 @@ pub struct Config {
     pub block_bytes: usize,
     /// How long a dead file stays, for the sake of copies that still read it.
     pub delete_grace: Duration,
-    /// The most GETs a second for files.
+    /// The most GETs a second for files and manifests.
     pub gets_per_s: u32,
+    /// A hot set that keeps changing is saved once or twice in this time.
+    pub hot_set_age: Duration,
     /// What a standby loads before it switches to a manifest.
     pub warmth: Warmth,
 }
@@ -25,6 +27,7 @@ impl Default for Config {
             block_bytes: 4 << 10,
             delete_grace: Duration::from_secs(10),
             gets_per_s: 1000,
+            hot_set_age: Duration::from_secs(360),
             warmth: Warmth::Everything,
         }
     }

@@ -7,29 +7,23 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwapOption, Guard};
 use bytes::Bytes;
-use tokio::sync::OwnedSemaphorePermit;
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use crate::Error;
 use crate::error::Problem;
-use crate::flights::Flights;
-use crate::forest::{Charge, Counter, Purpose};
+use crate::flight::Flight;
+use crate::forest::{Charge, Counter, Purpose, Urgency};
 use crate::format::{Block, FileInfo, Metadata, Packed, Place};
 use crate::home::Home;
+use crate::misses::Misses;
 
 /// A file is downloaded whole once reads have sent a GET for each this much of it.
 const BYTES_PER_MISS: u64 = 256 << 10;
 const FEWEST_MISSES: u64 = 4;
 /// Eviction goes on until metadata is down to this share of its allowance.
 pub const ROOMY_METADATA_SHARE: f64 = 0.9;
-
-/// Who wants a GET.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    Read,
-    Background,
-    /// Background work that has waited for its turn already, so that no read who joins it has to.
-    Admitted,
-}
 
 /// Metadata, and the memory that it takes.
 pub struct Resident {
@@ -63,9 +57,13 @@ pub struct File {
     doomed: AtomicBool,
     /// A PUT of it has had no answer, and may yet land.
     in_doubt: AtomicBool,
-    block_loads: Flights<u32, Block>,
-    metadata_load: Flights<(), Arc<Resident>>,
-    download: Flights<(), ()>,
+    block_loads: Mutex<Misses>,
+    /// Of the reads that want its metadata, the one that is in line for a GET.
+    metadata_line: tokio::sync::Mutex<()>,
+    /// Its metadata has come, or is on its way.
+    metadata_coming: Notify,
+    metadata_load: Flight<Arc<Resident>>,
+    download: Flight<()>,
 }
 
 impl File {
@@ -82,9 +80,11 @@ impl File {
             dead: AtomicBool::default(),
             doomed: AtomicBool::default(),
             in_doubt: AtomicBool::default(),
-            block_loads: Flights::default(),
-            metadata_load: Flights::default(),
-            download: Flights::default(),
+            block_loads: Mutex::default(),
+            metadata_line: tokio::sync::Mutex::default(),
+            metadata_coming: Notify::new(),
+            metadata_load: Flight::default(),
+            download: Flight::default(),
         })
     }
 
@@ -128,26 +128,48 @@ impl File {
         self.metadata.load()
     }
 
-    pub async fn load_metadata(
-        self: &Arc<Self>,
-        mut urgency: Urgency,
-    ) -> Result<Arc<Resident>, Error> {
+    pub async fn load_metadata(self: &Arc<Self>, urgency: Urgency) -> Result<Arc<Resident>, Error> {
+        // The turn is awaited out here, so that nobody who joins the load waits in another's line.
+        let has_turn = !self.is_on_disk() && self.metadata_turn(urgency).await?;
         if let Some(metadata) = self.metadata.load_full() {
             return Ok(metadata);
         }
-        let (forest, file) = (&self.home.forest, self.clone());
-        if urgency == Urgency::Background && !self.is_on_disk() {
-            forest.gets.background_turn().await;
-            urgency = Urgency::Admitted;
-        }
+        let file = self.clone();
         let load = async move {
+            file.metadata_coming.notify_waiters();
             if let Some(metadata) = file.metadata.load_full() {
                 return Ok(metadata);
             }
-            let parse = |bytes| Metadata::parse(&file.info, &bytes);
-            Ok(file.keep_metadata(file.read(file.info.metadata_range(), urgency, parse).await?))
+            let (range, parse) =
+                (file.info.metadata_range(), |bytes| Metadata::parse(&file.info, &bytes));
+            let metadata = match has_turn {
+                true => file.read_storage(range, urgency, parse).await?,
+                false => file.read(range, urgency, parse).await?,
+            };
+            Ok(file.keep_metadata(metadata))
         };
-        self.metadata_load.join(&forest.env, (), load).await
+        self.metadata_load.join(&self.home.forest.env, load).await
+    }
+
+    /// Waits for a turn, and says so, unless somebody else gets the metadata first.
+    async fn metadata_turn(&self, urgency: Urgency) -> Result<bool, Error> {
+        let _first = if urgency.is_read() { Some(self.metadata_line.lock().await) } else { None };
+        let coming = self.metadata_coming.notified();
+        if self.has_metadata() || self.metadata_load.is_under_way() {
+            return Ok(false);
+        }
+        tokio::select! {
+            biased;
+            () = coming => Ok(false),
+            turn = self.home.turn(urgency) => turn.map(|()| true),
+        }
+    }
+
+    /// Keeps metadata that came along with the rest of the file, if there is room.
+    pub fn offer_metadata(&self, metadata: Metadata) {
+        if !self.has_metadata() && self.home.forest.memory.metadata_share() < ROOMY_METADATA_SHARE {
+            self.keep_metadata(metadata);
+        }
     }
 
     pub fn keep_metadata(&self, metadata: Metadata) -> Arc<Resident> {
@@ -160,6 +182,7 @@ impl File {
         self.cached.get_or_init(|| (0..words).map(|_| AtomicU64::default()).collect());
         let resident = Arc::new(Resident { metadata, _charge: charge });
         self.metadata.store(Some(resident.clone()));
+        self.metadata_coming.notify_waiters();
         resident
     }
 
@@ -202,19 +225,63 @@ impl File {
 
     /// Brings a block into memory, for a read.
     pub async fn load_block(self: &Arc<Self>, place: Place) -> Result<Block, Error> {
-        let seed = self.info.id().seed(place.start);
-        let parse = move |bytes| Packed::check(bytes, seed)?.unpack();
+        let parse = |bytes| self.unpack(place, bytes);
         if let Some(block) = self.read_disk(place.range(), parse).await {
             self.keep_block(place.number, block.clone());
             return Ok(block);
         }
-        let file = self.clone();
-        let load = async move {
-            let block = file.read_storage(place.range(), Urgency::Read, parse).await?;
-            file.keep_block(place.number, block.clone());
-            Ok(block)
+        let (waiter, block) = oneshot::channel();
+        if self.block_loads.lock().want(place, waiter) {
+            self.home.forest.env.detach(self.clone().stand_in_line());
+        }
+        block.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
+    }
+
+    pub fn unpack(&self, place: Place, sealed: Bytes) -> Result<Block, Problem> {
+        Packed::check(sealed, self.info.id().seed(place.start))?.unpack()
+    }
+
+    async fn stand_in_line(self: Arc<Self>) {
+        loop {
+            let turn = self.home.turn(Urgency::Read).await;
+            let (places, wants_more) = self.block_loads.lock().take_turn();
+            if !places.is_empty() {
+                self.home.forest.env.detach(self.clone().fetch_blocks(places, turn));
+            } else if turn.is_ok() {
+                self.home.forest.gets.refund();
+            }
+            if !wants_more {
+                return;
+            }
+        }
+    }
+
+    /// A task of its own, so that a read that gives up harms nobody.
+    async fn fetch_blocks(self: Arc<Self>, places: Vec<Place>, turn: Result<(), Error>) {
+        let (start, end) = (places[0].start, places[places.len() - 1].end);
+        let _buffer = self.home.forest.memory.charge(Purpose::Buffers, (end - start).into());
+        let bytes = match turn {
+            Ok(()) => self.read_storage(start.into()..end.into(), Urgency::Read, Ok).await,
+            Err(error) => Err(error),
         };
-        Box::pin(self.block_loads.join(&self.home.forest.env, place.number, load)).await
+        for place in places {
+            let block = bytes.clone().and_then(|bytes| {
+                let sealed =
+                    bytes.slice((place.start - start) as usize..(place.end - start) as usize);
+                self.unpack(place, sealed).map_err(|problem| self.damaged(problem))
+            });
+            block.iter().for_each(|block| self.keep_block(place.number, block.clone()));
+            self.block_loads.lock().answer(place, &block);
+        }
+    }
+
+    /// Reads the whole object in one request, past the memory cache.
+    pub async fn read_whole<T>(
+        self: &Arc<Self>,
+        urgency: Urgency,
+        parse: impl Fn(Bytes) -> Result<T, Problem>,
+    ) -> Result<T, Error> {
+        self.read(0..self.info.size_bytes(), urgency, parse).await
     }
 
     /// Reads adjacent blocks in one request, past the memory cache.
@@ -244,24 +311,26 @@ impl File {
                 return Ok(());
             };
             let _buffer = forest.memory.charge(Purpose::Buffers, info.size_bytes());
+            file.home.turn(Urgency::Background).await?;
             let bytes = file.get(0..info.size_bytes(), Urgency::Background).await?;
             if bytes.len() as u64 != info.size_bytes() {
                 return Err(file.damaged("it is cut short"));
             }
-            if !file.has_metadata() && forest.memory.metadata_share() < ROOMY_METADATA_SHARE {
+            if !file.has_metadata() {
                 let metadata = Metadata::parse(info, &bytes.slice(info.blocks_bytes as usize..));
-                file.keep_metadata(metadata.map_err(|problem| file.damaged(problem))?);
+                file.offer_metadata(metadata.map_err(|problem| file.damaged(problem))?);
             }
             disk.insert(&file.path, bytes).await;
             Ok(())
         };
-        self.download.join(&self.home.forest.env, (), load).await
+        self.download.join(&self.home.forest.env, load).await
     }
 
     /// Checks the whole object, as it is in storage.
     pub async fn verify(&self) -> Result<(), Error> {
         let size_bytes = self.info.size_bytes();
         let _buffer = self.home.forest.memory.charge(Purpose::Buffers, size_bytes);
+        self.home.turn(Urgency::Background).await?;
         // One byte more shows an object that is too long.
         let bytes = self.get(0..size_bytes + 1, Urgency::Background).await?;
         Metadata::verify(&self.info, &bytes).map_err(|problem| self.damaged(problem))
@@ -276,6 +345,7 @@ impl File {
         if let Some(parsed) = self.read_disk(range.clone(), &parse).await {
             return Ok(parsed);
         }
+        self.home.turn(urgency).await?;
         self.read_storage(range, urgency, parse).await
     }
 
@@ -295,6 +365,7 @@ impl File {
         parsed.ok()
     }
 
+    /// The caller has waited for its turn.
     async fn read_storage<T>(
         self: &Arc<Self>,
         range: Range<u64>,
@@ -310,16 +381,12 @@ impl File {
         Ok(parsed)
     }
 
+    /// The caller has waited for its turn. Any further attempt waits for one of its own.
     async fn get(&self, range: Range<u64>, urgency: Urgency) -> Result<Bytes, Error> {
-        let forest = &self.home.forest;
-        match urgency {
-            Urgency::Read => forest.gets.read_turn().await?,
-            Urgency::Background => forest.gets.background_turn().await,
-            Urgency::Admitted => {}
-        }
-        let is_read = urgency == Urgency::Read;
-        self.home.count(if is_read { Counter::MissGets } else { Counter::BackgroundGets }, 1);
-        let bytes = forest.storage.get_range(&self.path, range).await;
+        let counter = if urgency.is_read() { Counter::MissGets } else { Counter::BackgroundGets };
+        self.home.count(counter, 1);
+        let turn = || async { self.home.turn(urgency).await.is_ok() };
+        let bytes = self.home.forest.storage.get_range(&self.path, range, turn).await;
         bytes.map_err(|error| Error::from_storage(&self.path, error))
     }
 

@@ -6,8 +6,9 @@ use tidemark_protocol::PartitionId;
 use tidemark_storage::{Error as StorageError, Object};
 
 use crate::Error;
-use crate::forest::{Counter, Shared};
+use crate::forest::{Counter, Shared, Urgency};
 use crate::format::{FileId, Manifest, key};
+use crate::rows::RowCache;
 use crate::waste::Waste;
 
 /// Where a partition's objects are.
@@ -17,6 +18,7 @@ pub struct Home {
     pub hash: u64,
     pub manifest_path: String,
     pub waste: Waste,
+    pub rows: Arc<RowCache>,
     /// Starts with a hash, since object storage limits the rate of requests to each prefix.
     folder: String,
 }
@@ -26,7 +28,8 @@ impl Home {
         let hash = key::hash(partition.to_string().as_bytes());
         let manifest_path = format!("manifests/{partition}");
         let folder = format!("files/{:03x}/{partition}", hash >> 52);
-        Self { forest, partition, hash, manifest_path, waste: Waste::default(), folder }
+        let rows = RowCache::new(&forest.rows);
+        Self { forest, partition, hash, manifest_path, waste: Waste::default(), rows, folder }
     }
 
     pub fn file_path(&self, id: FileId) -> String {
@@ -37,8 +40,16 @@ impl Home {
         self.forest.counters.add(self.hash, counter, amount);
     }
 
+    /// Waits until the node's budget allows for one GET.
+    pub async fn turn(&self, urgency: Urgency) -> Result<(), Error> {
+        let is_cold = urgency == Urgency::Read && self.rows.is_filling();
+        let urgency = if is_cold { Urgency::ColdRead } else { urgency };
+        self.forest.gets.turn(&self.partition.task.job, urgency).await
+    }
+
     /// The manifest's object, or `None` if the partition has never had one.
     pub async fn fetch_manifest(&self) -> Result<Option<Object>, Error> {
+        self.forest.gets.turn(&self.partition.task.job, Urgency::Read).await?;
         let get = || self.forest.storage.get(&self.manifest_path);
         let object = match get().await {
             Err(StorageError::NotFound) if self.list_files().await?.is_empty() => return Ok(None),

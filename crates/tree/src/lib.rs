@@ -7,18 +7,21 @@
 //! - `forest`: what trees share: memory, the GET budget, the merge queue, the deletion of files.
 //! - `file`, `version`, `tree`, `warmer`: what a copy has loaded, and how it moves on.
 //! - `read`: gets and ranges.
+//! - `rows`: the cache of rows and pages, and the hot set.
 //! - `write`: claims, flushes, merges and sweeps.
 
 mod batch;
 mod config;
 mod error;
 mod file;
-mod flights;
+mod flight;
 mod forest;
 mod format;
 mod head;
 mod home;
+mod misses;
 mod read;
+mod rows;
 mod tree;
 mod version;
 mod warmer;

@@ -1,20 +1,23 @@
 //! One node's copy of one partition.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_env::Spawned;
+use tidemark_env::{Pool, Spawned};
 use tidemark_storage::Object;
 
 use crate::file::File;
+use crate::forest::Urgency;
 use crate::format::Bulletin;
 use crate::home::Home;
+use crate::rows::keep_rows;
 use crate::version::Version;
+use crate::warmer::CATCH_UP_LIMIT;
 use crate::{Error, Snapshot, Warmth, Writer, warmer, write};
 
 /// One node's copy of one partition. It only ever moves to newer manifests.
@@ -27,6 +30,8 @@ pub(crate) struct Local {
     current: ArcSwapOption<Version>,
     /// Held while `current` changes.
     warming: Mutex<Warming>,
+    /// It is the copy that reads go to, or is about to be.
+    is_awake: AtomicBool,
     refreshes_started: AtomicU64,
     /// The number and the outcome of the last refresh that ended.
     last_refresh: tokio::sync::Mutex<(u64, Result<(), Error>)>,
@@ -37,6 +42,7 @@ struct Warming {
     /// The files of the holder's last news. What they have loaded outlives a cancelled `follow`.
     expected: Vec<Arc<File>>,
     task: Option<Spawned<()>>,
+    rows_task: Option<Spawned<()>>,
 }
 
 impl Tree {
@@ -47,6 +53,7 @@ impl Tree {
             serial,
             current: ArcSwapOption::empty(),
             warming: Mutex::default(),
+            is_awake: AtomicBool::default(),
             refreshes_started: AtomicU64::default(),
             last_refresh: tokio::sync::Mutex::new((0, Ok(()))),
         }))
@@ -78,6 +85,29 @@ impl Tree {
     /// As a standby: warms the caches for the holder's [`News`](crate::News), then switches to its
     /// manifest. The bytes came off the network.
     pub async fn follow(&self, news: Bytes) -> Result<(), Error> {
+        self.follow_with(news, false).await
+    }
+
+    /// As [`Tree::follow`], for a copy that is about to become the holder. Whatever standbys are
+    /// told to load, it returns once it is as warm as can be.
+    pub async fn inherit(&self, news: Bytes) -> Result<(), Error> {
+        self.follow_with(news, true).await
+    }
+
+    /// Whether it is kept as warm as a holder.
+    pub fn is_awake(&self) -> bool {
+        self.0.is_awake.load(Relaxed)
+    }
+
+    /// Starts to warm it as a claim would, since reads have no other copy to go to. This lasts until
+    /// a holder is heard from.
+    pub fn wake(&self) {
+        if !self.0.is_awake.swap(true, Relaxed) {
+            self.0.version().inspect(|version| self.0.warm_for_reads(version));
+        }
+    }
+
+    async fn follow_with(&self, news: Bytes, inherits: bool) -> Result<(), Error> {
         if news.is_empty() {
             return Ok(());
         }
@@ -89,22 +119,36 @@ impl Tree {
         if current.as_ref().is_some_and(|current| current.is_newer_than(&version)) {
             return Ok(());
         }
-        let warmth = home.forest.config.warmth;
-        if warmth == Warmth::None {
-            local.switch(version);
-            return Ok(());
-        }
+        let warmth = if inherits { Warmth::Everything } else { home.forest.config.warmth };
+        let is_warm = current.filter(|_| !inherits || self.is_awake());
         let upcoming = bulletin.upcoming.into_iter().map(|info| File::open(home, info));
         let upcoming: Vec<_> = upcoming.collect();
         warmer::fetch_ahead(home, local.unexpected(&upcoming));
         let files: Vec<_> = version.files().cloned().chain(upcoming).collect();
-        local.expect(files.clone());
-        match current {
-            Some(current) => warmer::catch_up(home, version.files_not_in(&current)).await?,
-            None => warmer::warm(home, &warmer::handles(version.files()), warmth).await?,
+        if warmth != Warmth::None {
+            local.expect(files.clone());
+            match &is_warm {
+                Some(current) => {
+                    warmer::catch_up(home, version.files_not_in(current), warmth).await?
+                }
+                None => warmer::warm(home, &warmer::handles(version.files()), warmth).await?,
+            }
         }
-        local.switch(version);
-        local.warm(&files, warmth);
+        local.switch(version.clone());
+        if local.needs_rows(&version, warmth) {
+            local.keep_rows(Urgency::Background);
+        } else {
+            local.warming.lock().rows_task = None;
+            home.rows.cool(version.edition);
+        }
+        if warmth != Warmth::None {
+            local.warm(&files, warmth);
+            match is_warm {
+                Some(_) => _ = home.forest.env.timeout(CATCH_UP_LIMIT, home.rows.filled()).await,
+                None => home.rows.filled().await,
+            }
+        }
+        local.is_awake.store(inherits, Relaxed);
         Ok(())
     }
 
@@ -146,7 +190,7 @@ impl Local {
         if let Some(object) = self.fetch_manifest().await? {
             let version = Arc::new(Version::load(self, self.home.parse_manifest(&object.bytes)?));
             if self.switch(version.clone()) {
-                self.warm(version.files(), Warmth::Everything);
+                self.warm_for_reads(&version);
             }
         }
         Ok(())
@@ -184,10 +228,46 @@ impl Local {
         warming.expected = files;
     }
 
+    /// A standby has no use for the hot set if its disk cache is going to hold every file.
+    fn needs_rows(&self, version: &Version, warmth: Warmth) -> bool {
+        match (warmth, &self.home.forest.disk) {
+            (Warmth::None, _) => false,
+            (Warmth::Everything, Some(disk)) => {
+                let missing = version.files().filter(|file| !file.is_on_disk());
+                missing.map(|file| file.info.size_bytes()).sum::<u64>() > disk.free_bytes()
+            }
+            _ => true,
+        }
+    }
+
+    /// For the holder.
+    pub fn wake(self: &Arc<Self>, version: &Version) {
+        self.is_awake.store(true, Relaxed);
+        self.warm_for_reads(version);
+    }
+
+    fn warm_for_reads(self: &Arc<Self>, version: &Version) {
+        if self.is_awake.load(Relaxed) {
+            self.keep_rows(Urgency::Warming);
+        }
+        self.warm(version.files(), Warmth::Everything);
+    }
+
+    /// Starts to load the hot set and to bring cached rows up to date, unless that is under way.
+    pub fn keep_rows(self: &Arc<Self>, urgency: Urgency) {
+        let mut warming = self.warming.lock();
+        if let Some(filling) = self.home.rows.fill() {
+            let keep = keep_rows(Arc::downgrade(self), filling, urgency);
+            warming.rows_task = Some(self.home.forest.env.spawn_on(Pool::Flush, keep));
+        }
+    }
+
     /// Warms `files` in the background, in place of those that it was warming.
     pub fn warm<'a>(&self, files: impl IntoIterator<Item = &'a Arc<File>>, warmth: Warmth) {
         let (home, files) = (self.home.clone(), warmer::handles(files));
         self.warming.lock().task = Some(self.home.forest.env.spawn(async move {
+            // Rows come first, and bring the metadata of the youngest runs along.
+            home.rows.filled().await;
             let _ = home.persist(|| warmer::warm(&home, &files, warmth)).await;
         }));
     }

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
-use tidemark_protocol::{Generation, KeyRange, Timestamp};
+use tidemark_protocol::{Generation, KeyRange, Settings, Timestamp};
 
 use crate::Head;
 use crate::file::File;
-use crate::format::{FileId, Manifest, RunInfo, key};
+use crate::format::{Edition, FileId, Manifest, RunInfo, key};
 use crate::home::Home;
+use crate::rows::HotSet;
 use crate::tree::Local;
 use crate::write::Shape;
 
@@ -16,6 +17,8 @@ use crate::write::Shape;
 pub struct Run {
     pub files: Vec<Arc<File>>,
     pub shape: Shape,
+    /// The last edition of which it has changes. It is set as the run enters a manifest.
+    pub edition: Edition,
 }
 
 impl Run {
@@ -30,7 +33,11 @@ impl Run {
             oldest: Timestamp(infos().map(|info| info.oldest).min()?),
             newest: Timestamp(infos().map(|info| info.newest).max()?),
         };
-        Some(Arc::new(Self { files, shape }))
+        Some(Arc::new(Self { files, shape, edition: Edition::default() }))
+    }
+
+    pub fn of_edition(&self, edition: Edition) -> Arc<Self> {
+        Arc::new(Self { files: self.files.clone(), edition, ..*self })
     }
 
     /// The files that may hold `key`: one at most, unless keys differ only far from their start.
@@ -57,13 +64,16 @@ pub struct Version {
     pub head: Option<Head>,
     /// Oldest first.
     pub runs: Vec<Arc<Run>>,
+    pub edition: Edition,
+    pub purged: Edition,
+    pub hot_set: Option<HotSet>,
 }
 
 impl Version {
     pub fn load(tree: &Arc<Local>, manifest: Manifest) -> Self {
         let load = |run: RunInfo| {
             let files = run.files.into_iter().map(|info| File::open(&tree.home, info));
-            Run::new(files.collect(), run.replaced_rows)
+            Some(Run::new(files.collect(), run.replaced_rows)?.of_edition(Edition(run.edition)))
         };
         Self {
             home: tree.home.clone(),
@@ -72,6 +82,9 @@ impl Version {
             number: manifest.version,
             head: manifest.head,
             runs: manifest.runs.into_iter().filter_map(load).collect(),
+            edition: manifest.edition,
+            purged: manifest.purged,
+            hot_set: manifest.hot_set.and_then(|info| HotSet::open(&tree.home, info)),
         }
     }
 
@@ -79,16 +92,45 @@ impl Version {
         let info = |run: &Arc<Run>| RunInfo {
             files: run.files.iter().map(|file| file.info.clone()).collect(),
             replaced_rows: run.shape.replaced_rows,
+            edition: run.edition.0,
         };
         let (head, runs) = (self.head.clone(), self.runs.iter().map(info).collect());
-        Manifest { generation: self.generation, version: self.number, head, runs }
+        let (edition, hot_set) = (self.edition, self.hot_set.as_ref().map(HotSet::to_info));
+        Manifest {
+            generation: self.generation,
+            version: self.number,
+            head,
+            runs,
+            edition,
+            purged: self.purged,
+            hot_set,
+        }
     }
 
     /// The version after this one, by the same holder.
     pub fn next(&self, head: Option<Head>, runs: Vec<Arc<Run>>) -> Self {
         let (home, tree) = (self.home.clone(), self.tree.clone());
         let number = self.number.saturating_add(1);
-        Self { home, tree, generation: self.generation, number, head, runs }
+        Self { home, tree, number, head, runs, hot_set: self.hot_set.clone(), ..*self }
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.head.as_ref().map(|head| head.settings).unwrap_or_default()
+    }
+
+    /// The runs that have changes of editions after `edition`. They are the youngest.
+    pub fn runs_after(&self, edition: Edition) -> &[Arc<Run>] {
+        &self.runs[self.runs.iter().take_while(|run| run.edition <= edition).count()..]
+    }
+
+    pub fn bytes_after(&self, edition: Edition) -> u64 {
+        self.runs_after(edition).iter().map(|run| run.shape.bytes).sum()
+    }
+
+    /// The files of all other runs, youngest first.
+    pub fn files_up_to(&self, edition: Edition) -> impl Iterator<Item = &Arc<File>> {
+        let older = &self.runs[..self.runs.len() - self.runs_after(edition).len()];
+        older.iter().rev().flat_map(|run| &run.files)
     }
 
     pub fn is_newer_than(&self, other: &Self) -> bool {
@@ -100,13 +142,19 @@ impl Version {
         self.runs.iter().rev().flat_map(|run| &run.files)
     }
 
-    pub fn file_ids(&self) -> BTreeSet<FileId> {
-        self.files().map(|file| file.info.id()).collect()
+    /// The files of its runs, and then the parts of its hot set.
+    pub fn objects(&self) -> impl Iterator<Item = &Arc<File>> {
+        self.files().chain(self.hot_set.iter().flat_map(|hot_set| &hot_set.parts))
     }
 
-    /// The files that `other` lacks, youngest first.
+    /// Of all its objects.
+    pub fn file_ids(&self) -> BTreeSet<FileId> {
+        self.objects().map(|file| file.info.id()).collect()
+    }
+
+    /// The objects that `other` lacks, youngest first.
     pub fn files_not_in(&self, other: &Self) -> Vec<Arc<File>> {
         let others = other.file_ids();
-        self.files().filter(|file| !others.contains(&file.info.id())).cloned().collect()
+        self.objects().filter(|file| !others.contains(&file.info.id())).cloned().collect()
     }
 }

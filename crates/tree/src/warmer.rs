@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 
-use crate::file::{File, ROOMY_METADATA_SHARE, Urgency};
-use crate::forest::Lane;
+use crate::file::{File, ROOMY_METADATA_SHARE};
+use crate::forest::{Lane, Urgency};
 use crate::home::Home;
 use crate::{Config, Error, Warmth};
 
@@ -16,7 +16,7 @@ use crate::{Config, Error, Warmth};
 const METADATA_LOADS: usize = 64;
 const DOWNLOADS: usize = 4;
 /// A standby waits no longer for downloads, since the owner's floor waits for the standby.
-const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
+pub const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 
 /// Bounds the buffers of a node's warming.
 pub struct WarmingLanes {
@@ -25,12 +25,22 @@ pub struct WarmingLanes {
     pub wanted: Lane,
     /// Downloads that only fill the disk cache.
     bulk: Lane,
+    /// Hot sets, and the files that bring them up to date.
+    pub rows: Lane,
+    /// Hot sets on their way to storage.
+    pub saving: Lane,
 }
 
 impl WarmingLanes {
     pub fn new(config: &Config) -> Self {
         let lane = |part| Lane::new(config.memory_bytes / part);
-        Self { metadata: lane(32), wanted: lane(16), bulk: lane(8) }
+        Self {
+            metadata: lane(32),
+            wanted: lane(16),
+            bulk: lane(8),
+            rows: lane(16),
+            saving: lane(64),
+        }
     }
 }
 
@@ -41,7 +51,7 @@ pub fn handles<'a>(files: impl IntoIterator<Item = &'a Arc<File>>) -> Vec<Weak<F
 
 /// Loads all metadata, then the files themselves in order, each as far as there is room.
 pub async fn warm(home: &Home, files: &[Weak<File>], warmth: Warmth) -> Result<(), Error> {
-    run(files.iter().map(load_metadata).collect(), METADATA_LOADS).await?;
+    load_all_metadata(files, Urgency::Background).await?;
     if warmth == Warmth::Everything && home.forest.disk.is_some() {
         let lane = &home.forest.warming.bulk;
         run(files.iter().map(|file| download(file, lane)).collect(), DOWNLOADS).await?;
@@ -50,14 +60,19 @@ pub async fn warm(home: &Home, files: &[Weak<File>], warmth: Warmth) -> Result<(
 }
 
 /// Warms the files that a standby's next manifest adds. A download brings its metadata along.
-pub async fn catch_up(home: &Home, files: Vec<Arc<File>>) -> Result<(), Error> {
-    let (forest, files) = (&home.forest, handles(&files));
-    if forest.config.warmth == Warmth::Everything {
+pub async fn catch_up(home: &Home, files: Vec<Arc<File>>, warmth: Warmth) -> Result<(), Error> {
+    let (forest, files) = (&home.forest, handles(files.iter().filter(|it| it.info.has_blocks())));
+    if warmth == Warmth::Everything {
         let downloads = files.iter().map(|file| download(file, &forest.warming.wanted)).collect();
         // What is not downloaded in time is left to the background.
         let _ = forest.env.timeout(CATCH_UP_LIMIT, run(downloads, DOWNLOADS)).await;
     }
-    run(files.iter().map(load_metadata).collect(), METADATA_LOADS).await
+    load_all_metadata(&files, Urgency::Background).await
+}
+
+/// As far as there is room.
+pub async fn load_all_metadata(files: &[Weak<File>], urgency: Urgency) -> Result<(), Error> {
+    run(files.iter().map(|file| load_metadata(file, urgency)).collect(), METADATA_LOADS).await
 }
 
 /// Downloads what a running merge has written. Other warming starts over with each piece of news,
@@ -87,12 +102,12 @@ where
     Ok(())
 }
 
-async fn load_metadata(file: &Weak<File>) -> Result<(), Error> {
+async fn load_metadata(file: &Weak<File>, urgency: Urgency) -> Result<(), Error> {
     let Some(file) = file.upgrade().filter(|file| !file.has_metadata()) else { return Ok(()) };
     let forest = &file.home.forest;
     let _room = forest.warming.metadata.enter(file.info.metadata_bytes.into()).await;
     if forest.memory.metadata_share() < ROOMY_METADATA_SHARE {
-        Box::pin(file.load_metadata(Urgency::Background)).await?;
+        Box::pin(file.load_metadata(urgency)).await?;
     }
     Ok(())
 }

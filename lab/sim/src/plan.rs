@@ -141,6 +141,7 @@ fn node_config(dice: &Dice, huge_values: bool) -> tidemark_node::Config {
     config.tree.block_bytes = dice.pick(&[64, 400, 4 << 10]);
     config.tree.delete_grace = millis(&[0, 1_000, 10_000]);
     config.tree.gets_per_s = dice.pick(&[100, 1_000]);
+    config.tree.hot_set_age = millis(&[200, 3_000, 20_000]);
     config.tree.warmth = dice.pick(&[Warmth::None, Warmth::HotSet, Warmth::Everything]);
     config.flush_bytes = dice.pick(&[200, 2 << 10, 1 << 20]);
     config.flush_age = millis(&[300, 3_000, 20_000]);

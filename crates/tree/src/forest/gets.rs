@@ -1,62 +1,206 @@
+//! Spaces out a node's GETs, and decides whose turn it is.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant};
-use tokio::sync::Semaphore;
+use tidemark_protocol::Name;
 
 use crate::Error;
 
 /// Unused turns are saved up for this long.
-const BURST: Duration = Duration::from_millis(50);
-/// A read is refused if its turn is further off.
-const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// How many places in the queue background work can hold.
-const BACKGROUND_PLACES: usize = 8;
+const BURST: Duration = Duration::from_millis(25);
+/// A job's reads are refused once this many seconds of the whole budget are waiting.
+const LONGEST_LINE_S: usize = 5;
 
-/// Spaces out a node's GETs. Reads join the queue at once. Background work holds only a few places
-/// in it, so it takes what reads leave, and yet never starves.
+/// Who wants a GET. The first that has any waiting is served, but for the turns in [`RESERVED`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Read,
+    /// The warm-up of a tree that reads are waiting for. One such GET answers very many.
+    Warming,
+    /// A read that a warm-up may answer first.
+    ColdRead,
+    Background,
+}
+
+/// Of every eight turns, who has the first claim to each, so that nobody starves.
+const RESERVED: [Urgency; 8] = {
+    use Urgency::{Background, ColdRead, Read, Warming};
+    [Read, Warming, Read, ColdRead, Read, Warming, Read, Background]
+};
+
+impl Urgency {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Read | Self::ColdRead)
+    }
+}
+
+#[derive(Clone)]
 pub struct GetBudget {
     env: Env,
     interval: Duration,
+    longest_line: usize,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
     /// The next free turn, plus [`BURST`].
-    next: Mutex<Instant>,
-    background: Semaphore,
+    next: Instant,
+    /// In the order of [`Urgency`].
+    lines: [Line; 4],
+    turns: usize,
+    /// A task hands out turns for as long as anybody waits.
+    is_serving: bool,
+}
+
+/// Jobs take turns, however many GETs each of them wants.
+#[derive(Default)]
+struct Line {
+    jobs: VecDeque<Name>,
+    waiting: BTreeMap<Name, VecDeque<oneshot::Sender<()>>>,
 }
 
 impl GetBudget {
     pub fn new(env: Env, gets_per_s: u32) -> Self {
         let interval = Duration::from_secs(1) / gets_per_s.max(1);
-        Self {
-            env,
-            interval,
-            next: Mutex::default(),
-            background: Semaphore::new(BACKGROUND_PLACES),
-        }
+        let longest_line = gets_per_s.max(1) as usize * LONGEST_LINE_S;
+        Self { env, interval, longest_line, state: Arc::default() }
     }
 
-    pub async fn read_turn(&self) -> Result<(), Error> {
-        if *self.next.lock() - self.env.now() > LONGEST_WAIT {
-            return Err(Error::Unavailable("too many reads are waiting for object storage".into()));
-        }
-        self.turn().await;
-        Ok(())
-    }
-
-    pub async fn background_turn(&self) {
-        let _place = self.background.acquire().await;
-        self.turn().await;
-    }
-
-    async fn turn(&self) {
-        let now = self.env.now();
-        let wait = {
-            let mut next = self.next.lock();
-            let turn = now.max(*next);
-            *next = turn + self.interval;
-            turn - (now + BURST)
+    /// Waits until one GET may be sent. A caller who gives up takes no turn. Only reads are ever
+    /// refused: all other work is bounded by its lane.
+    pub async fn turn(&self, job: &Name, urgency: Urgency) -> Result<(), Error> {
+        let (sender, turn) = oneshot::channel();
+        let was_serving = {
+            let (now, mut state) = (self.env.now(), self.state.lock());
+            if !state.is_serving && state.next <= now + BURST {
+                state.next = state.next.max(now) + self.interval;
+                return Ok(());
+            }
+            let line = &mut state.lines[urgency as usize];
+            if urgency.is_read() && line.len_of(job) >= self.longest_line {
+                let problem = "too many of the job's reads are waiting for object storage";
+                return Err(Error::Unavailable(problem.into()));
+            }
+            line.push(job, sender);
+            std::mem::replace(&mut state.is_serving, true)
         };
-        if !wait.is_zero() {
+        if !was_serving {
+            self.env.detach(self.clone().serve());
+        }
+        turn.await.map_err(|_| Error::Unavailable("the node is stopping".into()))
+    }
+
+    /// Gives back a turn that was not needed after all.
+    pub fn refund(&self) {
+        let mut state = self.state.lock();
+        state.next = Instant::default() + (state.next - (Instant::default() + self.interval));
+    }
+
+    async fn serve(self) {
+        loop {
+            let wait = {
+                let (now, mut state) = (self.env.now(), self.state.lock());
+                while state.next <= now + BURST {
+                    if !state.call_next() {
+                        state.is_serving = false;
+                        return;
+                    }
+                    state.next = state.next.max(now) + self.interval;
+                }
+                state.next - (now + BURST)
+            };
             self.env.sleep(wait).await;
         }
+    }
+}
+
+impl State {
+    /// Says whether anybody was waiting.
+    fn call_next(&mut self) -> bool {
+        self.turns = (self.turns + 1) % RESERVED.len();
+        self.lines[RESERVED[self.turns] as usize].call_next()
+            || self.lines.iter_mut().any(Line::call_next)
+    }
+}
+
+impl Line {
+    fn len_of(&self, job: &Name) -> usize {
+        self.waiting.get(job).map_or(0, VecDeque::len)
+    }
+
+    fn push(&mut self, job: &Name, sender: oneshot::Sender<()>) {
+        if self.len_of(job) == 0 {
+            self.jobs.push_back(job.clone());
+        }
+        self.waiting.entry(job.clone()).or_default().push_back(sender);
+    }
+
+    fn call_next(&mut self) -> bool {
+        while let Some(job) = self.jobs.pop_front() {
+            let waiting = self.waiting.get_mut(&job).expect("a job in line has a queue");
+            let called = std::iter::from_fn(|| waiting.pop_front()).any(|it| it.send(()).is_ok());
+            if waiting.is_empty() {
+                self.waiting.remove(&job);
+            } else {
+                self.jobs.push_back(job);
+            }
+            if called {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+    use futures::stream::FuturesUnordered;
+
+    use super::Urgency::{Background, ColdRead, Read, Warming};
+    use super::*;
+
+    /// Each kind asks for 400 turns at once. Counts how many of the first 400 it gets.
+    async fn shares<const N: usize>(kinds: [(&str, Urgency); N]) -> [usize; N] {
+        let (budget, mut shares) = (&GetBudget::new(Env::seeded(1), 100), [0; N]);
+        while budget.state.lock().next <= budget.env.now() + BURST {
+            budget.turn(&Name::new("first").unwrap(), Read).await.unwrap();
+        }
+        let ask = |kind: usize| async move {
+            budget.turn(&Name::new(kinds[kind].0).unwrap(), kinds[kind].1).await.unwrap();
+            kind
+        };
+        let turns: FuturesUnordered<_> = (0..N * 400).map(|index| ask(index / 400)).collect();
+        turns.take(400).for_each(|kind| std::future::ready(shares[kind] += 1)).await;
+        shares
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn jobs_share_alike_whoever_asked_first_or_most() {
+        assert_eq!(shares([("a", Read), ("a", Read), ("b", Read)]).await, [200, 0, 200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_go_first_and_nobody_starves() {
+        assert_eq!(shares([("a", Background), ("b", Read)]).await, [50, 350]);
+        assert_eq!(shares([("a", ColdRead), ("a", Warming)]).await, [50, 350]);
+        let all = [Background, ColdRead, Warming, Read].map(|urgency| ("a", urgency));
+        assert_eq!(shares(all).await, [50, 50, 100, 200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_is_refused_only_for_its_own_job() {
+        let budget = GetBudget::new(Env::seeded(1), 10);
+        let [flood, calm] = ["flood", "calm"].map(|job| Name::new(job).unwrap());
+        let turns = (0..100).map(|_| &flood).chain([&calm]).map(|job| budget.turn(job, Read));
+        let turns = futures::future::join_all(turns).await;
+        assert_eq!(turns.iter().filter(|turn| turn.is_ok()).count(), 1 + 50 + 1);
+        assert!(turns[100].is_ok());
     }
 }

@@ -1,4 +1,5 @@
-//! The one memory budget. The block cache has whatever the other purposes leave.
+//! The one memory budget. Cached rows may have most of what the other purposes leave, and the block
+//! cache has the rest.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -8,6 +9,7 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use tokio::sync::Notify;
 
 use crate::format::Block;
 
@@ -15,6 +17,8 @@ const UNFLUSHED_SHARE: f64 = 0.375;
 const METADATA_SHARE: f64 = 0.5;
 /// The cache is resized in steps of this part of the budget, and never shrinks below one.
 const STEPS: u64 = 32;
+/// Rows leave this part of the caches' room to blocks.
+const BLOCK_PART: u64 = 8;
 const SHARD_BYTES: u64 = 16 << 20;
 /// What the cache and the allocator add to a block.
 const BLOCK_OVERHEAD_BYTES: u64 = 128;
@@ -26,6 +30,9 @@ pub enum Purpose {
     Metadata,
     /// Files on their way to or from object storage.
     Buffers,
+    /// Cached, and on probation.
+    NewRows,
+    ProvenRows,
 }
 
 /// A file's serial number, and a block's number in it.
@@ -42,8 +49,10 @@ impl Weighter<BlockKey, Block> for BySize {
 
 pub struct Memory {
     pub blocks: Cache<BlockKey, Block, BySize, FixedState>,
+    /// Cached rows may have less room than they take.
+    pub rows_crowded: Notify,
     budget_bytes: u64,
-    held_bytes: [AtomicU64; 3],
+    held_bytes: [AtomicU64; 5],
     cache_bytes: AtomicU64,
     resizing: Mutex<()>,
     serials: AtomicU64,
@@ -61,6 +70,7 @@ impl Memory {
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
         Self {
             blocks: Cache::with_options(options, BySize, hasher, lifecycle),
+            rows_crowded: Notify::new(),
             budget_bytes,
             held_bytes: Default::default(),
             cache_bytes: budget_bytes.into(),
@@ -78,7 +88,28 @@ impl Memory {
     pub fn charge(self: &Arc<Self>, purpose: Purpose, bytes: u64) -> Charge {
         self.held_bytes[purpose as usize].fetch_add(bytes, Relaxed);
         self.resize_cache();
+        let row_bytes = self.held_bytes(Purpose::NewRows) + self.held_bytes(Purpose::ProvenRows);
+        if row_bytes > self.row_room_bytes() {
+            self.rows_crowded.notify_one();
+        }
         Charge { memory: self.clone(), purpose, bytes }
+    }
+
+    /// For something that changes its size too often to have a [`Charge`].
+    pub fn recharge(&self, purpose: Purpose, before_bytes: u64, after_bytes: u64) {
+        if before_bytes != after_bytes {
+            let change_bytes = after_bytes.wrapping_sub(before_bytes);
+            self.held_bytes[purpose as usize].fetch_add(change_bytes, Relaxed);
+            self.resize_cache();
+        }
+    }
+
+    /// The most that cached rows may take.
+    pub fn row_room_bytes(&self) -> u64 {
+        let others = [Purpose::Unflushed, Purpose::Metadata, Purpose::Buffers];
+        let other_bytes = others.map(|purpose| self.held_bytes(purpose)).iter().sum();
+        let left_bytes = self.budget_bytes.saturating_sub(other_bytes);
+        left_bytes - left_bytes / BLOCK_PART
     }
 
     pub fn held_bytes(&self, purpose: Purpose) -> u64 {

@@ -19,10 +19,14 @@ pub enum Counter {
     BackgroundGets,
     MetadataEvictions,
     FailedMerges,
+    RowHits,
+    RowMisses,
+    HotSetsSaved,
+    HotSetsLoaded,
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 10] = [
+const NAMES: [&str; 14] = [
     "flushed_bytes",
     "merged_bytes",
     "cache_hits",
@@ -33,6 +37,10 @@ const NAMES: [&str; 10] = [
     "background_gets",
     "metadata_evictions",
     "failed_merges",
+    "row_hits",
+    "row_misses",
+    "hot_sets_saved",
+    "hot_sets_loaded",
 ];
 
 /// Striped, so that cores that read different trees seldom write the same cache line.
@@ -95,7 +103,8 @@ pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
         ("metadata_bytes", forest.memory.held_bytes(Purpose::Metadata)),
         ("unflushed_bytes", forest.memory.held_bytes(Purpose::Unflushed)),
         ("buffer_bytes", forest.memory.held_bytes(Purpose::Buffers)),
-        ("cache_bytes", forest.memory.blocks.weight()),
+        ("cache_bytes", forest.memory.blocks.weight() + forest.rows.size_bytes()),
+        ("row_cache_bytes", forest.rows.size_bytes()),
     ];
     let counters = (0..).zip(NAMES).map(|(counter, name)| (name, forest.counters.sum(counter)));
     gauges.into_iter().chain(counters).collect()

@@ -10,23 +10,24 @@ mod registry;
 
 use std::sync::Arc;
 
-use tidemark_env::Env;
+use tidemark_env::{Env, Pool, Spawned};
 use tidemark_protocol::PartitionId;
 use tidemark_storage::Storage;
 
 pub use self::disk::FileCache;
 use self::gets::GetBudget;
+pub(crate) use self::gets::Urgency;
 pub(crate) use self::lanes::{BUFFERED_FILES, Lane, MergeQueue};
-use self::memory::Memory;
-pub(crate) use self::memory::{Charge, Purpose};
+pub(crate) use self::memory::{Charge, Memory, Purpose};
 use self::metrics::Counters;
 pub(crate) use self::metrics::{Counter, Part};
 pub(crate) use self::reaper::LANDING;
 use self::reaper::Reaper;
-use self::registry::Registry;
+pub(crate) use self::registry::Registry;
 use crate::file::File;
 use crate::format::FileId;
 use crate::home::Home;
+use crate::rows::{RowCaches, keep_room};
 use crate::tree::Local;
 use crate::warmer::WarmingLanes;
 use crate::{Config, Tree};
@@ -41,6 +42,8 @@ pub(crate) struct Shared {
     pub disk: Option<Arc<dyn FileCache>>,
     pub config: Config,
     pub memory: Arc<Memory>,
+    pub rows: Arc<RowCaches>,
+    _eviction: Spawned<()>,
     pub gets: GetBudget,
     pub merges: MergeQueue,
     pub flushes: Lane,
@@ -64,8 +67,12 @@ impl Forest {
         config: Config,
     ) -> Self {
         let config = Config { file_bytes: lanes::fitting_file_bytes(&config), ..config };
+        let memory = Arc::new(Memory::new(config.memory_bytes));
+        let rows = Arc::new(RowCaches::new(memory.clone(), config.memory_bytes));
         Self(Arc::new(Shared {
-            memory: Arc::new(Memory::new(config.memory_bytes)),
+            _eviction: env.spawn_on(Pool::Flush, keep_room(rows.clone())),
+            memory,
+            rows,
             gets: GetBudget::new(env.clone(), config.gets_per_s),
             merges: MergeQueue::new(env.clone(), &config),
             flushes: Lane::new(config.memory_bytes / 4),

@@ -80,6 +80,11 @@ impl FileInfo {
         u64::from(self.blocks_bytes) + u64::from(self.metadata_bytes)
     }
 
+    /// Whether it belongs to a run, and not to a hot set.
+    pub fn has_blocks(&self) -> bool {
+        self.metadata_bytes > 0
+    }
+
     pub fn metadata_range(&self) -> Range<u64> {
         self.blocks_bytes.into()..self.size_bytes()
     }

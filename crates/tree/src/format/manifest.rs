@@ -18,7 +18,13 @@ pub const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
 const BULLETIN_SEED: u32 = u32::from_le_bytes(*b"news");
 const MALFORMED: Problem = "it is malformed";
 
+/// Stands for a state of the rows and the head: it is the version of the manifest that published
+/// them. Claims and merges keep it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Edition(pub u64);
+
 /// A partition's files and head.
+#[derive(Default)]
 pub struct Manifest {
     pub generation: Generation,
     /// Rises with every swap.
@@ -27,6 +33,10 @@ pub struct Manifest {
     pub head: Option<Head>,
     /// Oldest first.
     pub runs: Vec<RunInfo>,
+    pub edition: Edition,
+    /// The last edition whose tombstones a merge may have dropped, along with the rows they hid.
+    pub purged: Edition,
+    pub hot_set: Option<HotSetInfo>,
 }
 
 #[derive(Message)]
@@ -38,6 +48,20 @@ pub struct RunInfo {
     /// How many rows the merge that made it dropped for newer ones.
     #[prost(uint64, tag = 2)]
     pub replaced_rows: u64,
+    /// The last edition of which it has changes.
+    #[prost(uint64, tag = 3)]
+    pub edition: u64,
+}
+
+#[derive(Message)]
+#[prost(skip_debug)]
+pub struct HotSetInfo {
+    /// What its answers are right for.
+    #[prost(uint64, tag = 1)]
+    pub edition: u64,
+    /// These have no metadata and no bounds.
+    #[prost(message, repeated, tag = 2)]
+    pub parts: Vec<FileInfo>,
 }
 
 #[derive(Message)]
@@ -58,6 +82,12 @@ struct StoredManifest {
     head: Option<StoredHead>,
     #[prost(message, repeated, tag = 7)]
     runs: Vec<RunInfo>,
+    #[prost(uint64, tag = 8)]
+    edition: u64,
+    #[prost(message, optional, tag = 9)]
+    hot_set: Option<HotSetInfo>,
+    #[prost(uint64, tag = 10)]
+    purged: u64,
 }
 
 #[derive(Message)]
@@ -97,6 +127,9 @@ impl Manifest {
             nonce,
             head: self.head.map(StoredHead::new),
             runs: self.runs,
+            edition: self.edition.0,
+            purged: self.purged.0,
+            hot_set: self.hot_set,
         };
         sealed(&stored, MANIFEST_SEED)
     }
@@ -116,6 +149,9 @@ impl Manifest {
             version: stored.version,
             head: stored.head.map(StoredHead::parse).transpose()?,
             runs: stored.runs,
+            edition: Edition(stored.edition),
+            purged: Edition(stored.purged),
+            hot_set: stored.hot_set,
         })
     }
 }

@@ -6,6 +6,7 @@
 mod block;
 mod builder;
 mod filter;
+mod hot_set;
 mod index;
 mod info;
 pub(crate) mod key;
@@ -17,7 +18,8 @@ mod tests;
 
 pub(crate) use self::block::{Block, Entry, Packed};
 pub(crate) use self::builder::{Built, FileBuilder};
+pub(crate) use self::hot_set::{HotPart, StoredAnswer};
 pub(crate) use self::index::Place;
 pub(crate) use self::info::{FileId, FileInfo};
-pub(crate) use self::manifest::{Bulletin, MAX_RUNS, Manifest, RunInfo};
+pub(crate) use self::manifest::{Bulletin, Edition, HotSetInfo, MAX_RUNS, Manifest, RunInfo};
 pub(crate) use self::metadata::Metadata;

@@ -73,9 +73,16 @@ fn forged_metadata_is_refused_or_can_be_searched() {
 #[test]
 fn a_forged_manifest_is_refused_or_can_be_written_again() {
     let (partition, mut rng) = (PartitionId::new("a", "b", 0).unwrap(), Rng::with_seed(3));
-    let runs = (0..3).map(|_| RunInfo { files: vec![file().info], replaced_rows: 1 }).collect();
-    let manifest =
-        Manifest { generation: Generation(1), version: 1, head: Some(Head::default()), runs };
+    let runs = (0..3)
+        .map(|_| RunInfo { files: vec![file().info], replaced_rows: 1, edition: 1 })
+        .collect();
+    let manifest = Manifest {
+        generation: Generation(1),
+        version: 1,
+        head: Some(Head::default()),
+        runs,
+        ..Manifest::default()
+    };
     let sealed = manifest.encode(&partition, 9);
     for _ in 0..rounds() {
         let forged = forge(&sealed, manifest::MANIFEST_SEED, &mut rng);

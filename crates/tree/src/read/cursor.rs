@@ -8,7 +8,8 @@ use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
 
 use crate::Error;
 use crate::batch::Held;
-use crate::file::{File, Resident, Urgency};
+use crate::file::{File, Resident};
+use crate::forest::Urgency;
 use crate::format::{Block, Entry, FileInfo, Packed, Place, key};
 use crate::version::Run;
 

@@ -1,15 +1,19 @@
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
 use tidemark_env::Pool;
 use tidemark_protocol::{Direction, Generation, KeyRange, Timestamp};
 
 use super::cursor::{Cursor, Query};
 use super::scan::Scan;
 use crate::batch::{Contents, Held};
-use crate::file::{File, Resident, Urgency};
+use crate::file::{File, Resident};
+use crate::forest::{Counter, Urgency};
 use crate::format::{Entry, key};
+use crate::rows::{Answer, Question};
 use crate::version::{Run, Version};
 use crate::{Batch, Error, Head, Page, Row, Tree};
 
@@ -49,14 +53,14 @@ impl Snapshot {
         self.version.runs.len()
     }
 
-    /// The paths of its files.
+    /// The paths of its files, those of the hot set last.
     pub fn files(&self) -> impl Iterator<Item = &str> {
-        self.version.files().map(|file| file.path.as_str())
+        self.version.objects().map(|file| file.path.as_str())
     }
 
     /// The size of its files.
     pub fn stored_bytes(&self) -> u64 {
-        self.version.runs.iter().map(|run| run.shape.bytes).sum()
+        self.version.objects().map(|file| file.info.size_bytes()).sum()
     }
 
     /// The state with `batches` on top, oldest first, and rows expiring as of `stream_time`.
@@ -69,7 +73,7 @@ impl Snapshot {
 
     /// One row, unless it is absent, deleted or expired.
     pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
-        match self.search(key).await {
+        match self.find(key).await {
             Err(error) => Err(Box::pin(self.explain(error)).await),
             found => found,
         }
@@ -86,6 +90,30 @@ impl Snapshot {
         if range.is_empty() || max_rows == 0 {
             return Ok(Page::default());
         }
+        let (settings, version) = (self.head().settings, &*self.version);
+        let prefix = range.shared_prefix(settings.prefix_bytes as usize);
+        let scan = || self.scan(range, direction, max_rows, max_bytes);
+        let Some(prefix) = prefix.filter(|_| self.is_durable()) else { return scan().await };
+        let question = Question::page(key::hash(prefix), direction);
+        let cached = |answer: Answer| {
+            answer.page((range, direction), (max_rows, max_bytes), (settings, self.now))
+        };
+        let read = pin!(async {
+            let page = scan().await?;
+            let answer = || Answer::of_page(range, direction, max_rows, &page);
+            version.home.rows.admit(question, version.edition, answer);
+            Ok(page)
+        });
+        self.cached_or(question, cached, read).await
+    }
+
+    async fn scan(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        max_rows: usize,
+        max_bytes: usize,
+    ) -> Result<Page, Error> {
         let query = Query::new(range, direction, self.head().settings, self.now);
         let mut cursors = Vec::with_capacity(self.batches().len() + self.runs());
         cursors.extend(self.layers().filter_map(|layer| match layer {
@@ -98,7 +126,8 @@ impl Snapshot {
         }
     }
 
-    /// Reads every file from object storage, past the caches, and checks all of it. Returns how many.
+    /// Reads every file from object storage, past the caches, and checks all of it. Returns how many
+    /// there are. That includes the hot set's, which are not checked, since nothing depends on them.
     pub async fn verify(&self) -> Result<u64, Error> {
         let files: Vec<_> = self.version.files().cloned().collect();
         let start = |file: &Arc<File>| {
@@ -111,7 +140,7 @@ impl Snapshot {
                 return Err(self.explain(error).await);
             }
         }
-        Ok(files.len() as u64)
+        Ok(self.version.objects().count() as u64)
     }
 
     fn batches(&self) -> &[Batch] {
@@ -123,17 +152,80 @@ impl Snapshot {
         Layers { batches: self.batches(), spilled: &[], runs: &self.version.runs }
     }
 
-    async fn search(&self, key: &Bytes) -> Result<Option<Row>, Error> {
-        let (hash, settings) = (key::hash(key), self.head().settings);
+    /// Whether it is exactly its edition, with nothing on top.
+    fn is_durable(&self) -> bool {
+        self.batches().is_empty() && self.now == self.head().stream_time
+    }
+
+    /// What `cached` makes of the cache's answer, or else the result of `read`.
+    async fn cached_or<T>(
+        &self,
+        question: Question,
+        cached: impl Fn(Answer) -> Option<T>,
+        read: Pin<&mut impl Future<Output = Result<T, Error>>>,
+    ) -> Result<T, Error> {
+        let (home, edition) = (&self.version.home, self.version.edition);
+        let look = || home.rows.find(question, edition).and_then(&cached);
+        if let Some(found) = look() {
+            home.count(Counter::RowHits, 1);
+            return Ok(found);
+        }
+        home.count(Counter::RowMisses, 1);
+        if !home.rows.is_filling() {
+            return read.await;
+        }
+        tokio::select! {
+            biased;
+            read = read => read,
+            Some(found) = home.rows.filled().map(|()| look()) => Ok(found),
+        }
+    }
+
+    async fn find(&self, key: &Bytes) -> Result<Option<Row>, Error> {
+        let (hash, settings, version) = (key::hash(key), self.head().settings, &*self.version);
         let row = |entry: Entry<'_>, bytes: &Bytes| {
             let value = entry.value.filter(|_| !settings.expired(entry.written, self.now))?;
             Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
         };
-        for layer in self.layers() {
+        if !self.batches().is_empty() {
+            let unflushed = Layers { runs: &[], ..self.layers() };
+            if let Some(found) = self.search(unflushed, key, hash, row).await? {
+                return Ok(found);
+            }
+        }
+        let (rows, question) = (&version.home.rows, Question::row(hash));
+        rows.note_get();
+        let cached = |answer: Answer| {
+            let (entry, bytes) = answer.is_of(key).then(|| answer.entry())?;
+            Some(row(entry, bytes))
+        };
+        // An absent key is not kept, since the filters answer for it.
+        let keep = |entry: Entry<'_>, bytes: &Bytes| {
+            // An expired row may not be the youngest: files that have expired are passed over.
+            if !settings.expired(entry.written, self.now) {
+                rows.admit(question, version.edition, || Answer::of_row(entry));
+            }
+            row(entry, bytes)
+        };
+        let durable = Layers { batches: &[], ..self.layers() };
+        let read = pin!(self.search(durable, key, hash, keep).map_ok(Option::flatten));
+        self.cached_or(question, cached, read).await
+    }
+
+    /// What `found` makes of the key's youngest row or tombstone, and of what that is a slice of.
+    async fn search<T>(
+        &self,
+        layers: Layers<'_>,
+        key: &[u8],
+        hash: u64,
+        found: impl Fn(Entry<'_>, &Bytes) -> T,
+    ) -> Result<Option<T>, Error> {
+        let settings = self.head().settings;
+        for layer in layers {
             let run = match layer {
                 Layer::Run(run) => run,
                 Layer::Held(held) => match held.find(key) {
-                    Some(entry) => return Ok(row(entry, held.bytes())),
+                    Some(entry) => return Ok(Some(found(entry, held.bytes()))),
                     None => continue,
                 },
             };
@@ -153,7 +245,7 @@ impl Snapshot {
                     None => file.load_block(place).await?,
                 };
                 if let Some(entry) = block.find(key) {
-                    return Ok(row(entry, block.bytes()));
+                    return Ok(Some(found(entry, block.bytes())));
                 }
             }
         }

@@ -6,7 +6,7 @@ use tidemark_protocol::{Epoch, Generation, Incarnation};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
 use super::holder::Holder;
-use crate::format::Manifest;
+use crate::format::{Edition, Manifest};
 use crate::tree::Local;
 use crate::version::Version;
 use crate::{Error, Head, Writer};
@@ -19,8 +19,7 @@ pub async fn claim(tree: &Arc<Local>, permit: Permit<'_>) -> Result<Writer, Erro
         if !permit() {
             return Err(Error::Superseded);
         }
-        let blank =
-            Manifest { generation: Generation(1), version: 0, head: None, runs: Vec::new() };
+        let blank = Manifest { generation: Generation(1), ..Manifest::default() };
         return Ok(Writer::start(Holder::new(tree, Version::load(tree, blank), None)));
     };
     take_over(tree, Some(found), permit, |found| {
@@ -51,11 +50,13 @@ pub async fn salvage(tree: &Arc<Local>, leap: u64, permit: Permit<'_>) -> Result
             dropped: true,
             ..Head::default()
         };
+        let version = version.saturating_add(1).max(leap);
         Ok(Manifest {
             generation: generation.next().max(Generation(leap)),
-            version: version.saturating_add(1).max(leap),
+            version,
             head: Some(head),
-            runs: Vec::new(),
+            edition: Edition(version),
+            ..Manifest::default()
         })
     })
     .await

@@ -9,6 +9,9 @@ use super::holder::Holder;
 use super::merge::{input_bytes, merge};
 use super::output::{Cause, Output, Rules};
 use crate::batch::{Contents, Held, latest_by_key};
+use crate::forest::Urgency;
+use crate::format::Edition;
+use crate::rows::absorb;
 use crate::version::{Run, Version};
 use crate::{Batch, Error, Head};
 
@@ -25,7 +28,7 @@ pub async fn spill(holder: Arc<Holder>, batches: Vec<Batch>) -> Result<Batch, Er
 }
 
 pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> Result<(), Error> {
-    let old = holder.version().head.clone();
+    let (old, before) = (holder.version().head.clone(), holder.version().edition);
     let afresh = head.dropped || old.is_none_or(|old| old.incarnation != head.incarnation);
     let (mut absorbed, mut run) = (None, None);
     if !head.dropped && batches.iter().any(|batch| batch.size_bytes() > 0) {
@@ -33,7 +36,7 @@ pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> R
         let mut older = if afresh { Vec::new() } else { holder.version().runs.clone() };
         older.retain(|run| !is_same(absorbed.as_ref(), run));
         let rules = Rules { older: Some(older), ..Rules::new(&head, None) };
-        let flush = flush(holder.clone(), absorbed.clone(), batches, rules);
+        let flush = flush(holder.clone(), absorbed.clone(), batches.clone(), rules);
         run = match holder.home.forest.env.spawn_on(Pool::Flush, flush).await {
             Ok(run) => run,
             Err(error) => return Err(holder.explain(error).await),
@@ -50,12 +53,23 @@ pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> R
             runs = unexpired(holder, base, &head);
             runs.retain(|run| !is_same(absorbed.as_ref(), run));
         }
-        runs.extend(run);
-        Some(base.next(Some(head), runs))
+        let mut next = base.next(Some(head), runs);
+        next.edition = Edition(next.number);
+        next.runs.extend(run.map(|run| run.of_edition(next.edition)));
+        if absorbed.is_some() {
+            next.purged = next.edition;
+        }
+        next.hot_set.take_if(|_| afresh);
+        Some(next)
     };
     let swapped = holder.swap(change).await;
     holder.upkeep.lock().end_flush();
-    swapped
+    swapped?;
+    if afresh || !absorb(holder.version(), before, batches).await {
+        holder.tree.keep_rows(Urgency::Warming);
+    }
+    holder.home.rows.changed.notify_one();
+    Ok(())
 }
 
 fn is_same(absorbed: Option<&Arc<Run>>, run: &Arc<Run>) -> bool {
@@ -73,7 +87,8 @@ fn unexpired(holder: &Holder, base: &Version, head: &Head) -> Vec<Arc<Run>> {
             runs.push(run.clone());
         } else {
             upkeep.reserve(run);
-            runs.extend(Run::new(files, run.shape.replaced_rows));
+            let rest = Run::new(files, run.shape.replaced_rows);
+            runs.extend(rest.map(|rest| rest.of_edition(run.edition)));
         }
     }
     runs
@@ -91,7 +106,6 @@ async fn flush(
     let is_whole = under.is_none() && batches.iter().all(|batch| held(batch).is_some());
     let mut runs = Vec::from_iter(under);
     runs.extend(write_runs(&holder, &batches, if is_whole { rules } else { partial }).await?);
-    drop(batches);
     let forest = &holder.home.forest;
     while runs.len() > 1 {
         let rules = if runs.len() <= FAN_IN { rules } else { partial };

@@ -19,13 +19,13 @@ use crate::format::Bulletin;
 use crate::home::Home;
 use crate::tree::Local;
 use crate::version::Version;
-use crate::{Error, News, Warmth};
+use crate::{Error, News};
 
 /// What a [`Writer`](crate::Writer) shares with its tasks.
 pub struct Holder {
     pub home: Arc<Home>,
     pub generation: Generation,
-    tree: Arc<Local>,
+    pub tree: Arc<Local>,
     /// Changes only under `seat`.
     current: ArcSwap<Version>,
     seat: tokio::sync::Mutex<Seat>,
@@ -64,9 +64,11 @@ impl Holder {
         if let Some(object) = object {
             holder.adopt(version.clone(), object.bytes);
             tree.expect(Vec::new());
-            tree.warm(version.files(), Warmth::Everything);
             holder.sweep_after_claim();
         }
+        tree.wake(&version);
+        holder.upkeep.lock().saver =
+            Some(tree.home.forest.env.spawn(holder.clone().keep_hot_set()));
         holder
     }
 

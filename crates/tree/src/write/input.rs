@@ -4,7 +4,8 @@ use std::sync::Arc;
 use tidemark_env::{Pool, Spawned};
 
 use crate::Error;
-use crate::file::{File, Urgency};
+use crate::file::File;
+use crate::forest::Urgency;
 use crate::format::{Block, Packed, Place, key};
 use crate::version::Run;
 

@@ -11,6 +11,7 @@ mod merge;
 mod output;
 mod policy;
 mod proposal;
+mod saver;
 mod sweep;
 mod traffic;
 mod upkeep;

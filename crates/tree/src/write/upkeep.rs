@@ -33,6 +33,7 @@ pub struct Upkeep {
     quarantined: Vec<(String, Instant)>,
     pub sweeps: Sweeps,
     pub waste_watch: Option<Spawned<()>>,
+    pub saver: Option<Spawned<()>>,
 }
 
 struct Merge {
@@ -54,6 +55,7 @@ impl Upkeep {
             quarantined: Vec::new(),
             sweeps: Sweeps::new(home),
             waste_watch: None,
+            saver: None,
         }
     }
 
@@ -62,6 +64,7 @@ impl Upkeep {
         self.waste_watch = None;
         self.merges.clear();
         self.sweeps.stop();
+        self.saver = None;
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -211,7 +214,12 @@ fn rewritten_rows(inputs: &[Arc<Run>], merged: Option<&Run>) -> u64 {
 fn replace(base: &Version, inputs: &[Arc<Run>], merged: Option<Arc<Run>>) -> Option<Version> {
     let start = base.runs.iter().position(|run| Arc::ptr_eq(run, &inputs[0]))?;
     let mut runs = base.runs.clone();
+    let edition = inputs[inputs.len() - 1].edition;
+    let is_purge = merged.as_ref().map_or(0, |run| run.shape.tombstones)
+        < inputs.iter().map(|run| run.shape.tombstones).sum();
+    let purged = if is_purge { base.purged.max(edition) } else { base.purged };
+    let merged = merged.map(|run| run.of_edition(edition));
     let replaced = runs.splice(start..start + inputs.len(), merged);
     assert!(replaced.zip(inputs).all(|(run, input)| Arc::ptr_eq(&run, input)));
-    Some(base.next(base.head.clone(), runs))
+    Some(Version { purged, ..base.next(base.head.clone(), runs) })
 }

@@ -108,7 +108,7 @@ impl Victim {
             37..39 => {
                 let objects = self.bucket.0.lock();
                 let news = random.choice(objects.values()).cloned().unwrap_or_default();
-                Body::Follow(wire::Follow { partition, news })
+                Body::Follow(wire::Follow { partition, news, inherits: random.bool() })
             }
             _ => read(self.store_read(random, &state)),
         };

@@ -1,0 +1,239 @@
+//! What is known of one key, or of the first rows of one range within a prefix. No I/O.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use tidemark_protocol::{
+    Direction, KeyRange, Record, Records, RecordsBuilder, Settings, Timestamp,
+};
+
+use crate::error::Problem;
+use crate::format::{Entry, StoredAnswer, key};
+use crate::{Page, Row};
+
+/// A longer page is part of a scan, and is not kept.
+const MAX_PAGE_ROWS: usize = 128;
+const MAX_BYTES: usize = 64 << 10;
+/// A packed record's lengths and timestamp, or a little more.
+const HEADER_BYTES: usize = 12;
+const MALFORMED: Problem = "a cached answer is malformed";
+
+/// What an answer is filed under: a key, or a prefix and a direction. Two questions may be equal by
+/// chance, so an answer is used only if it [`Answer::is_of`] the key or covers the range.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Question(u64);
+
+impl Question {
+    pub fn row(key_hash: u64) -> Self {
+        Self(key_hash)
+    }
+
+    pub fn page(prefix_hash: u64, direction: Direction) -> Self {
+        Self(prefix_hash.wrapping_add(1 + direction as u64))
+    }
+}
+
+/// Cloning shares the bytes.
+#[derive(Clone)]
+pub struct Answer {
+    /// For a key, its row or a tombstone. For a page, the range's start and end as the key and the
+    /// value of one record, and then the rows in the order read. Timestamps are times of writing.
+    records: Records,
+    shape: Option<Shape>,
+}
+
+#[derive(Clone, Copy)]
+struct Shape {
+    direction: Direction,
+    /// The most rows that it keeps.
+    limit: u8,
+    /// Nothing is known beyond its last row.
+    more: bool,
+}
+
+impl Answer {
+    /// `None` if it is too large to keep.
+    pub fn of_row(entry: Entry<'_>) -> Option<Self> {
+        let record = record(entry);
+        let records = (size_bytes(&record) <= MAX_BYTES).then(|| pack(&[record]))??;
+        Some(Self { records, shape: None })
+    }
+
+    /// `None` if it is too large to keep.
+    pub fn of_page(
+        range: &KeyRange,
+        direction: Direction,
+        max_rows: usize,
+        page: &Page,
+    ) -> Option<Self> {
+        if page.rows.len() > MAX_PAGE_ROWS {
+            return None;
+        }
+        let (key, value) = (&range.start[..], range.end.as_deref());
+        let shape = Shape { direction, limit: max_rows.min(MAX_PAGE_ROWS) as u8, more: page.more };
+        let rows = page.rows.iter().map(|row| Record {
+            key: &row.key,
+            value: Some(&row.value),
+            timestamp: row.written,
+        });
+        Self::page_of(Record { key, value, timestamp: Timestamp::ZERO }, shape, rows)
+    }
+
+    /// `None` if nothing would be known.
+    fn page_of<'a>(
+        bounds: Record<'a>,
+        mut shape: Shape,
+        rows: impl Iterator<Item = Record<'a>>,
+    ) -> Option<Self> {
+        let (mut kept, mut kept_bytes) = (Vec::with_capacity(usize::from(shape.limit) + 1), 0);
+        kept.push(bounds);
+        for row in rows {
+            kept_bytes += size_bytes(&row);
+            if kept.len() > shape.limit.into() || kept_bytes > MAX_BYTES {
+                shape.more = true;
+                break;
+            }
+            kept.push(row);
+        }
+        let records = pack(&kept).filter(|_| kept.len() > 1 || !shape.more)?;
+        Some(Self { records, shape: Some(shape) })
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.records.bytes().len() as u64
+    }
+
+    /// `None` unless it is a page.
+    pub fn direction(&self) -> Option<Direction> {
+        self.shape.map(|shape| shape.direction)
+    }
+
+    pub fn is_of(&self, key: &[u8]) -> bool {
+        self.shape.is_none() && self.records.at(0).key == key
+    }
+
+    /// For one that [`Answer::is_of`] a key: its row or tombstone, and what that is a slice of.
+    pub fn entry(&self) -> (Entry<'_>, &Bytes) {
+        let Record { key, value, timestamp } = self.records.at(0);
+        (Entry { key, value, written: timestamp }, self.records.bytes())
+    }
+
+    /// The page that the tree would give at stream time `now`, if all of it is known.
+    pub fn page(
+        &self,
+        (range, direction): (&KeyRange, Direction),
+        (max_rows, max_bytes): (usize, usize),
+        (settings, now): (Settings, Timestamp),
+    ) -> Option<Page> {
+        let shape = self.shape.filter(|shape| shape.direction == direction)?;
+        let (bytes, mut records) = (self.records.bytes(), self.records.iter());
+        let bounds = records.next()?;
+        let ends_within = |far: &[u8]| range.end.as_ref().is_some_and(|end| **end <= *far);
+        if *range.start < *bounds.key || !bounds.value.is_none_or(ends_within) {
+            return None;
+        }
+        let (mut rows, mut rows_bytes) = (Vec::with_capacity(records.size_hint().0), 0);
+        for Record { key, value, timestamp: written } in records {
+            let is_beyond = match direction {
+                Direction::Forward => range.end.as_ref().is_some_and(|end| *key >= **end),
+                Direction::Reverse => *key < *range.start,
+            };
+            if is_beyond {
+                return Some(Page { rows, more: false });
+            }
+            if range.contains(key) && !settings.expired(written, now) {
+                let (key, value) = (bytes.slice_ref(key), bytes.slice_ref(value?));
+                rows_bytes += key.len() + value.len();
+                rows.push(Row { key, value, written });
+                if rows.len() >= max_rows || rows_bytes >= max_bytes {
+                    return Some(Page { rows, more: true });
+                }
+            }
+        }
+        (!shape.more).then_some(Page { rows, more: false })
+    }
+
+    /// A page after `changes`, which are in key order. `None` if nothing is known any more.
+    pub fn updated(&self, changes: &[Entry<'_>]) -> Option<Self> {
+        let (shape, mut old) = (self.shape?, self.records.iter().peekable());
+        let (bounds, forward) = (old.next()?, shape.direction == Direction::Forward);
+        let is_within = |new: &&Entry<'_>| {
+            new.key >= bounds.key && bounds.value.is_none_or(|end| new.key < end)
+        };
+        let mut changes = changes.iter().filter(is_within).copied().map(record);
+        let directed = || if forward { changes.next() } else { changes.next_back() };
+        let mut new = std::iter::from_fn(directed).peekable();
+        let rows = std::iter::from_fn(|| {
+            let Some(next_old) = old.peek() else {
+                return if shape.more { None } else { new.next() };
+            };
+            let order = new.peek().map(|next_new| next_new.key.cmp(next_old.key));
+            match order.map(|order| if forward { order } else { order.reverse() }) {
+                Some(Ordering::Less) => new.next(),
+                Some(Ordering::Equal) => old.next().and(new.next()),
+                Some(Ordering::Greater) | None => old.next(),
+            }
+        });
+        Self::page_of(bounds, shape, rows.filter(|row| row.value.is_some()))
+    }
+
+    /// What to lay later runs over, if those may have lost a tombstone together with its row. Only a
+    /// row of the older runs is safe from that, and `newest_older` is when the last of those was
+    /// written, if there are any. `None` if there is no telling.
+    pub fn doubted(&self, newest_older: Option<Timestamp>) -> Option<Self> {
+        let Some(newest_older) = newest_older else { return Some(self.emptied()) };
+        let rows = self.records.iter().skip(self.shape.is_some().into());
+        let newest = rows.filter(|row| row.value.is_some()).map(|row| row.timestamp).max();
+        match newest.cmp(&Some(newest_older)) {
+            Ordering::Less => Some(self.clone()),
+            Ordering::Greater if self.shape.is_none() => Some(self.emptied()),
+            Ordering::Greater | Ordering::Equal => None,
+        }
+    }
+
+    /// What an empty tree would answer.
+    fn emptied(&self) -> Self {
+        let first = self.records.at(0);
+        let first = if self.shape.is_some() { first } else { Record { value: None, ..first } };
+        let records = pack(&[first]).expect("it was packed before");
+        Self { records, shape: self.shape.map(|shape| Shape { more: false, ..shape }) }
+    }
+
+    pub fn to_stored(&self) -> StoredAnswer {
+        StoredAnswer {
+            records: self.records.bytes().clone(),
+            limit: self.shape.map_or(0, |shape| shape.limit.into()),
+            reverse: self.direction() == Some(Direction::Reverse),
+            more: self.shape.is_some_and(|shape| shape.more),
+        }
+    }
+
+    /// Copies the bytes, so that an answer never keeps a larger buffer alive.
+    pub fn parse(stored: &StoredAnswer, settings: Settings) -> Result<(Question, Self), Problem> {
+        let records = Records::parse(Bytes::copy_from_slice(&stored.records)).ok();
+        let records = records.filter(|records| !records.is_empty()).ok_or(MALFORMED)?;
+        let (key, limit) = (records.at(0).key, u8::try_from(stored.limit).or(Err(MALFORMED))?);
+        if limit == 0 {
+            return Ok((Question::row(key::hash(key)), Self { records, shape: None }));
+        }
+        let direction = if stored.reverse { Direction::Reverse } else { Direction::Forward };
+        let prefix = key.get(..settings.prefix_bytes as usize).ok_or(MALFORMED)?;
+        let shape = Some(Shape { direction, limit, more: stored.more });
+        Ok((Question::page(key::hash(prefix), direction), Self { records, shape }))
+    }
+}
+
+fn record(entry: Entry<'_>) -> Record<'_> {
+    Record { key: entry.key, value: entry.value, timestamp: entry.written }
+}
+
+fn size_bytes(record: &Record<'_>) -> usize {
+    HEADER_BYTES + record.key.len() + record.value.map_or(0, <[u8]>::len)
+}
+
+/// `None` if the bound of a range is longer than a key may be.
+fn pack(records: &[Record<'_>]) -> Option<Records> {
+    let mut packed = RecordsBuilder::with_capacity(records.iter().map(size_bytes).sum());
+    records.iter().try_for_each(|&record| packed.push(record).map(drop)).ok()?;
+    Some(packed.finish())
+}

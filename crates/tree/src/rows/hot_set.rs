@@ -1,0 +1,151 @@
+//! A table's proven answers, saved in files that the manifest names.
+//!
+//! So a hot set is fenced, swept and dropped like any other file. It is only ever a cache: one that
+//! is damaged, missing or too far behind makes for a cold start, and nothing worse.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_env::yield_now;
+use tidemark_protocol::Generation;
+
+use super::Answer;
+use super::keeper::is_worth_catching_up;
+use super::table::{Origin, Shelf};
+use crate::Error;
+use crate::file::File;
+use crate::forest::{Counter, Purpose, Urgency};
+use crate::format::{Edition, FileId, FileInfo, HotPart, HotSetInfo};
+use crate::home::Home;
+use crate::version::Version;
+
+/// A hot set has at most this many parts, each of a quarter of a file's size.
+const MAX_PARTS: usize = 32;
+/// A hot set is saved again once this part of it is new,
+const NEW_PART: u64 = 4;
+/// or once the runs that it lacks are this many times as large.
+const BEHIND_RATIO: u64 = 4;
+const ANSWERS_PER_TURN: usize = 256;
+
+#[derive(Clone)]
+pub struct HotSet {
+    /// What its answers are right for.
+    pub edition: Edition,
+    /// The hottest first. There is at least one.
+    pub parts: Vec<Arc<File>>,
+}
+
+/// The answers of a hot set that is yet to be written. With none, the old one is only dropped.
+pub struct Draft {
+    pub edition: Edition,
+    pub parts: Vec<Vec<Answer>>,
+}
+
+impl HotSet {
+    pub fn open(home: &Arc<Home>, info: HotSetInfo) -> Option<Self> {
+        let parts: Vec<_> = info.parts.into_iter().map(|part| File::open(home, part)).collect();
+        (!parts.is_empty()).then_some(Self { edition: Edition(info.edition), parts })
+    }
+
+    pub fn to_info(&self) -> HotSetInfo {
+        let parts = self.parts.iter().map(|part| part.info.clone()).collect();
+        HotSetInfo { edition: self.edition.0, parts }
+    }
+
+    pub fn id(&self) -> FileId {
+        self.parts[0].info.id()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.info.size_bytes()).sum()
+    }
+
+    pub fn is_usable(&self, version: &Version) -> bool {
+        is_worth_catching_up(version, self.edition, self.size_bytes())
+    }
+
+    /// What to save in place of the hot set of `version`, if that is worth its PUTs.
+    pub fn draft(version: &Version) -> Option<Draft> {
+        let (rows, config) = (&version.home.rows, &version.home.forest.config);
+        let _keeping = rows.keeping.try_lock().ok().filter(|_| !rows.is_filling())?;
+        let is_recent =
+            |old: &&Self| version.bytes_after(old.edition) < BEHIND_RATIO * old.size_bytes();
+        let recent_bytes = version.hot_set.as_ref().filter(is_recent).map(Self::size_bytes);
+        rows.with_table(|table| {
+            let proven_bytes = table.shelf_bytes[Shelf::Proven as usize];
+            // A node that is still cold must not replace what a warm one has saved.
+            let is_better = |recent_bytes| {
+                table.newly_proven_bytes >= proven_bytes / NEW_PART && proven_bytes >= recent_bytes
+            };
+            // Anything under a block is no dearer to miss than to load.
+            let is_tiny = proven_bytes < config.block_bytes as u64;
+            let is_due = recent_bytes.is_none_or(is_better) && table.through == version.edition;
+            (is_due && (!is_tiny || version.hot_set.is_some())).then(|| {
+                table.newly_proven_bytes = 0;
+                let answers = table.proven().filter(|_| !is_tiny);
+                Draft { edition: table.through, parts: cut(answers, config.file_bytes / 4 + 1) }
+            })
+        })
+    }
+
+    /// Tells the keeper that the table has all of it.
+    pub async fn note_saved(&self, home: &Home) {
+        *home.rows.keeping.lock().await = self.parts.first().map(|part| part.info.id());
+        home.count(Counter::HotSetsSaved, 1);
+    }
+
+    /// Puts it in place of the table, as far as there is room.
+    pub(super) async fn load(&self, version: &Version, urgency: Urgency) -> Result<(), Error> {
+        let (home, forest, settings) = (&version.home, &version.home.forest, version.settings());
+        for (number, part) in self.parts.iter().enumerate() {
+            let size_bytes = part.info.size_bytes();
+            let _room = forest.warming.rows.enter(size_bytes).await;
+            let _buffer = forest.memory.charge(Purpose::Buffers, size_bytes);
+            let read = || part.read_whole(urgency, |bytes| HotPart::parse(&part.info, &bytes));
+            let stored = home.persist(read).await?;
+            if number == 0 {
+                home.rows.start_over(self.edition);
+            }
+            for some in stored.answers.chunks(ANSWERS_PER_TURN) {
+                let answers = some.iter().map(|stored| Answer::parse(stored, settings));
+                let answers = answers.collect::<Result<Vec<_>, _>>();
+                let answers = answers.map_err(|problem| part.damaged(problem))?;
+                if forest.rows.proven_room_bytes() == 0 {
+                    return Ok(());
+                }
+                home.rows.with_table(|table| {
+                    for (question, answer) in answers {
+                        table.insert(question, answer, Origin::HotSet);
+                    }
+                });
+                forest.rows.make_room().await;
+                yield_now().await;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Draft {
+    /// What the manifest is to say of a part, and its bytes.
+    pub fn build(home: &Home, generation: Generation, answers: &[Answer]) -> (FileInfo, Bytes) {
+        let id = FileId { generation, nonce: home.forest.env.random() };
+        HotPart::build(id, answers.iter().map(Answer::to_stored).collect())
+    }
+}
+
+fn cut<'a>(answers: impl Iterator<Item = &'a Answer>, part_bytes: usize) -> Vec<Vec<Answer>> {
+    let (mut parts, mut room_bytes) = (Vec::<Vec<Answer>>::new(), 0);
+    for answer in answers {
+        if room_bytes == 0 {
+            if parts.len() == MAX_PARTS {
+                break;
+            }
+            parts.push(Vec::new());
+            room_bytes = part_bytes as u64;
+        }
+        room_bytes = room_bytes.saturating_sub(answer.size_bytes());
+        parts.last_mut().expect("one was pushed").push(answer.clone());
+    }
+    parts
+}

@@ -1,0 +1,177 @@
+//! Takes a tree's table to a later edition: from the batches of a flush, or else from the runs.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
+use tidemark_env::{Pool, yield_now};
+use tidemark_protocol::{Settings, Timestamp};
+
+use super::RowCache;
+use super::cache::Filling;
+use crate::batch::{Contents, latest_by_key};
+use crate::file::File;
+use crate::forest::{Counter, Purpose, Urgency};
+use crate::format::{Edition, Entry, Metadata};
+use crate::home::Home;
+use crate::tree::Local;
+use crate::version::Version;
+use crate::{Batch, Error, warmer};
+
+/// Answers are given up if the runs that they lack are more than this many times as large.
+const MAX_BEHIND_RATIO: u64 = 64;
+const FILES_AT_ONCE: usize = 8;
+/// The table's lock is held for this many changes at most.
+const CHANGES_PER_TURN: usize = 256;
+/// A flush up to this size is absorbed on the spot, before any read can find the table behind.
+const SMALL_FLUSH_BYTES: u64 = 256 << 10;
+
+/// Whether `size_bytes` of answers as of `edition` are worth reading the runs that they lack.
+pub(super) fn is_worth_catching_up(version: &Version, edition: Edition, size_bytes: u64) -> bool {
+    let file_bytes = version.home.forest.config.file_bytes as u64;
+    size_bytes > 0 && version.bytes_after(edition) <= file_bytes.max(MAX_BEHIND_RATIO * size_bytes)
+}
+
+/// A table on its way to its target. If it never gets there, it is emptied.
+struct Move<'a> {
+    rows: &'a RowCache,
+    settings: Settings,
+}
+
+impl<'a> Move<'a> {
+    fn to(version: &'a Version) -> Self {
+        version.home.rows.with_table(|table| table.target = version.edition);
+        Self { rows: &version.home.rows, settings: version.settings() }
+    }
+
+    fn apply(&self, changes: &[Entry<'_>], adds_rows: bool) {
+        self.rows.with_table(|table| table.apply(changes, self.settings, adds_rows));
+    }
+
+    fn arrive(self) {
+        self.rows.with_table(|table| table.through = table.target);
+    }
+}
+
+impl Drop for Move<'_> {
+    fn drop(&mut self) {
+        let (through, target) = self.rows.with_table(|table| (table.through, table.target));
+        if through != target {
+            self.rows.start_over(target);
+        }
+    }
+}
+
+/// Applies the `batches` that made `version` out of the edition `before`. Says whether it could.
+pub async fn absorb(version: Arc<Version>, before: Edition, batches: Vec<Batch>) -> bool {
+    let env = version.home.forest.env.clone();
+    let is_small = batches.iter().map(Batch::size_bytes).sum::<u64>() <= SMALL_FLUSH_BYTES;
+    let Some(filling) = version.home.rows.fill() else { return false };
+    let absorb = async move {
+        let (_filling, forest, rows) = (filling, &version.home.forest, &version.home.rows);
+        let _keeping = rows.keeping.lock().await;
+        let through = rows.with_table(|table| table.through);
+        // With a disk cache, a row that was just written is cheap to read when it is wanted.
+        let adds_rows = forest.disk.is_none() && rows.has_gets.load(Relaxed);
+        if through != before {
+            return through == version.edition;
+        }
+        let moving = Move::to(&version);
+        if adds_rows || rows.with_table(|table| table.size_bytes()) > 0 {
+            let mut entries = Vec::new();
+            for batch in &batches {
+                let Contents::Held(held) = &*batch.0 else { return false };
+                entries.extend(held.entries().map(|(_, entry)| entry));
+            }
+            let changes: Vec<_> = latest_by_key(&entries).map(|index| entries[index]).collect();
+            for some in changes.chunks(CHANGES_PER_TURN) {
+                moving.apply(some, adds_rows && forest.rows.has_room());
+                if !is_small {
+                    yield_now().await;
+                }
+            }
+        }
+        moving.arrive();
+        true
+    };
+    if is_small { absorb.await } else { env.spawn_on(Pool::Flush, absorb).await }
+}
+
+/// Loads the tree's hot set if that is news, and brings the table up to the tree's version.
+pub async fn keep_rows(tree: Weak<Local>, filling: Filling, urgency: Urgency) {
+    let newest = || tree.upgrade()?.version().filter(|version| version.head.is_some());
+    let mut filling = Some(filling);
+    while let Some(version) = newest().filter(|_| filling.is_some()) {
+        let rows = &version.home.rows;
+        let mut known = rows.keeping.lock().await;
+        if let Some(hot_set) = version.hot_set.as_ref().filter(|it| Some(it.id()) != *known) {
+            // What the disk cache has is warm enough.
+            if hot_set.is_usable(&version) && !version.files().all(|file| file.is_on_disk()) {
+                let older = version.files_up_to(hot_set.edition);
+                let _ = warmer::load_all_metadata(&warmer::handles(older), urgency).await;
+                let loaded = hot_set.load(&version, urgency).await;
+                report(
+                    &version.home,
+                    loaded.map(|()| version.home.count(Counter::HotSetsLoaded, 1)),
+                );
+            }
+            *known = Some(hot_set.id());
+        }
+        report(&version.home, catch_up(&version, urgency).await);
+        drop((known, filling.take()));
+        // A flush that came meanwhile has left its edition to this task.
+        if newest().is_some_and(|newest| newest.edition != version.edition) {
+            filling = rows.fill();
+        }
+    }
+}
+
+fn report(home: &Home, outcome: Result<(), Error>) {
+    if let Err(error) = outcome {
+        tracing::info!(partition = %home.partition, "cannot warm the cache: {error}");
+    }
+}
+
+async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
+    let (home, forest) = (&version.home, &version.home.forest);
+    let (through, size_bytes) = home.rows.with_table(|table| (table.through, table.size_bytes()));
+    if through >= version.edition {
+        return Ok(());
+    }
+    let moving = Move::to(version);
+    if !is_worth_catching_up(version, through, size_bytes) {
+        return Ok(());
+    }
+    let runs = version.runs_after(through);
+    let newest_older = version.files_up_to(through).map(|file| Timestamp(file.info.newest)).max();
+    if newest_older.is_none() || version.purged > through {
+        home.rows.with_table(|table| table.doubt_rows_from(newest_older));
+    }
+    let read = |file: Arc<File>| async move {
+        let size_bytes = file.info.size_bytes();
+        let room = forest.warming.rows.enter(size_bytes).await;
+        let buffer = forest.memory.charge(Purpose::Buffers, size_bytes);
+        let parse = |bytes: Bytes| {
+            let metadata = bytes.slice(file.info.blocks_bytes as usize..);
+            Ok((Metadata::parse(&file.info, &metadata)?, bytes))
+        };
+        let read = home.persist(|| file.read_whole(urgency, parse)).await;
+        (file, read, (room, buffer))
+    };
+    let files: Vec<_> = runs.iter().flat_map(|run| &run.files).cloned().collect();
+    let mut reads = stream::iter(files).map(read).buffered(FILES_AT_ONCE);
+    while let Some((file, read, _held)) = reads.next().await {
+        let (metadata, bytes) = read?;
+        let places: Vec<_> = metadata.index.places(0).collect();
+        file.offer_metadata(metadata);
+        for place in places {
+            let sealed = bytes.slice(place.start as usize..place.end as usize);
+            let block = file.unpack(place, sealed).map_err(|problem| file.damaged(problem))?;
+            moving.apply(&(0..block.rows()).map(|row| block.entry(row)).collect::<Vec<_>>(), false);
+            yield_now().await;
+        }
+    }
+    moving.arrive();
+    Ok(())
+}
