@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwapOption, Guard};
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -22,6 +23,9 @@ use crate::misses::Misses;
 /// A file is downloaded whole once reads have sent a GET for each this much of it.
 const BYTES_PER_MISS: u64 = 256 << 10;
 const FEWEST_MISSES: u64 = 4;
+/// What one GET for several misses may span, and the part of memory that all of those may take.
+const MAX_SPAN_BYTES: u64 = 1 << 20;
+const SPANS_PART: u64 = 16;
 /// Eviction goes on until metadata is down to this share of its allowance.
 pub const ROOMY_METADATA_SHARE: f64 = 0.9;
 
@@ -242,13 +246,19 @@ impl File {
     }
 
     async fn stand_in_line(self: Arc<Self>) {
+        let forest = &self.home.forest;
         loop {
             let turn = self.home.turn(Urgency::Read).await;
-            let (places, wants_more) = self.block_loads.lock().take_turn();
-            if !places.is_empty() {
-                self.home.forest.env.detach(self.clone().fetch_blocks(places, turn));
+            let room_bytes = forest.config.memory_bytes / SPANS_PART;
+            let span_bytes =
+                room_bytes.saturating_sub(forest.span_bytes.value()).min(MAX_SPAN_BYTES);
+            let (places, wants_more) = self.block_loads.lock().take_turn(span_bytes as u32);
+            if let Some((first, last)) = places.first().zip(places.last()) {
+                let span = forest.span_bytes.add((last.end - first.start).into());
+                let fetch = self.clone().fetch_blocks(places, turn);
+                forest.env.detach(fetch.map(|()| drop(span)));
             } else if turn.is_ok() {
-                self.home.forest.gets.refund();
+                forest.gets.refund();
             }
             if !wants_more {
                 return;

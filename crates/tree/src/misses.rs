@@ -10,9 +10,6 @@ use futures::channel::oneshot;
 use crate::Error;
 use crate::format::{Block, Place};
 
-/// What one GET may span.
-pub const MAX_SPAN_BYTES: u32 = 1 << 20;
-
 type Waiter = oneshot::Sender<Result<Block, Error>>;
 
 #[derive(Default)]
@@ -40,15 +37,16 @@ impl Misses {
         !miss.is_sent && !std::mem::replace(&mut self.is_in_line, true)
     }
 
-    /// The blocks for one GET, in order, and whether the file stays in line for more.
-    pub fn take_turn(&mut self) -> (Vec<Place>, bool) {
+    /// The blocks for one GET, in order, and whether the file stays in line for more. If there are
+    /// several, they span at most `span_bytes`.
+    pub fn take_turn(&mut self, span_bytes: u32) -> (Vec<Place>, bool) {
         self.blocks.retain(|_, miss| miss.is_sent || !miss.waiters.iter().all(Waiter::is_canceled));
         if self.blocks.range(self.next..).all(|(_, miss)| miss.is_sent) {
             self.next = 0;
         }
         let mut places: Vec<Place> = Vec::new();
         for (_, miss) in self.blocks.range_mut(self.next..).filter(|(_, miss)| !miss.is_sent) {
-            if places.first().is_some_and(|first| miss.place.end - first.start > MAX_SPAN_BYTES) {
+            if places.first().is_some_and(|first| miss.place.end - first.start > span_bytes) {
                 break;
             }
             miss.is_sent = true;

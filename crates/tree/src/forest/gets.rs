@@ -168,7 +168,7 @@ mod tests {
 
     /// Each kind asks for 400 turns at once. Counts how many of the first 400 it gets.
     async fn shares<const N: usize>(kinds: [(&str, Urgency); N]) -> [usize; N] {
-        let (budget, mut shares) = (&GetBudget::new(Env::seeded(1), 100), [0; N]);
+        let (budget, mut shares) = (&GetBudget::new(Env::seeded(1), 200), [0; N]);
         while budget.state.lock().next <= budget.env.now() + BURST {
             budget.turn(&Name::new("first").unwrap(), Read).await.unwrap();
         }

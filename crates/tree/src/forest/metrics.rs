@@ -77,7 +77,7 @@ impl Gauge {
         Part(self.0.clone(), amount)
     }
 
-    fn value(&self) -> u64 {
+    pub fn value(&self) -> u64 {
         self.0.load(Relaxed)
     }
 }

@@ -19,8 +19,8 @@ use self::gets::GetBudget;
 pub(crate) use self::gets::Urgency;
 pub(crate) use self::lanes::{BUFFERED_FILES, Lane, MergeQueue};
 pub(crate) use self::memory::{Charge, Memory, Purpose};
-use self::metrics::Counters;
 pub(crate) use self::metrics::{Counter, Part};
+use self::metrics::{Counters, Gauge};
 pub(crate) use self::reaper::LANDING;
 use self::reaper::Reaper;
 pub(crate) use self::registry::Registry;
@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub rows: Arc<RowCaches>,
     _eviction: Spawned<()>,
     pub gets: GetBudget,
+    /// What the GETs for missing blocks that are under way will bring.
+    pub span_bytes: Gauge,
     pub merges: MergeQueue,
     pub flushes: Lane,
     /// For what a flush has to merge, so that a tree at its cap holds up no other tree's flush.
@@ -74,6 +76,7 @@ impl Forest {
             memory,
             rows,
             gets: GetBudget::new(env.clone(), config.gets_per_s),
+            span_bytes: Gauge::default(),
             merges: MergeQueue::new(env.clone(), &config),
             flushes: Lane::new(config.memory_bytes / 4),
             overflows: Lane::new(config.memory_bytes / 8),

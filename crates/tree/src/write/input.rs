@@ -13,6 +13,9 @@ use crate::version::Run;
 const CHUNKS_AHEAD: usize = 2;
 
 /// A file's position in `files`, and some of its blocks.
+/// GETs are scarce, so from storage a chunk is never smaller.
+const SMALLEST_GET_BYTES: u64 = 512 << 10;
+
 type Chunk = (usize, std::vec::IntoIter<(u32, Packed)>);
 
 /// A run's blocks in order, read ahead in large chunks and past the memory cache.
@@ -98,7 +101,9 @@ impl Input {
                 self.opened += 1;
                 continue;
             };
-            let limit = u64::from(next.start) + self.chunk_bytes;
+            let is_near = self.files[self.opened - 1].is_on_disk();
+            let least_bytes = if is_near { 0 } else { SMALLEST_GET_BYTES };
+            let limit = u64::from(next.start) + self.chunk_bytes.max(least_bytes);
             let count = self.unread.partition_point(|place| u64::from(place.start) < limit);
             let (position, places) = (self.opened - 1, Vec::from_iter(self.unread.drain(..count)));
             let file = self.files[position].clone();

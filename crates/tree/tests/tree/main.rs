@@ -6,5 +6,6 @@ mod fixture;
 mod holders;
 mod merges;
 mod model;
+mod rows;
 mod sizes;
 mod world;

@@ -1,0 +1,253 @@
+//! The cache of rows and pages, and the hot set.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures::future::join_all;
+use tidemark_protocol::{Direction, Incarnation, KeyRange, Settings, Timestamp};
+use tidemark_tree::{Config, Head, Row, Snapshot, Warmth, Writer};
+
+use crate::world::{Node, World, head, key, put, records, value};
+
+const HOT_SET_AGE: Duration = Duration::from_secs(10);
+const ROWS: u64 = 20_000;
+
+/// Its memory holds a fifth of the rows.
+fn small() -> Config {
+    let (memory_bytes, file_bytes) = (512 << 10, 16 << 10);
+    Config { memory_bytes, file_bytes, hot_set_age: HOT_SET_AGE, ..Config::default() }
+}
+
+/// One in every block, or more.
+fn hot_rows() -> impl Iterator<Item = u64> {
+    (0..ROWS).step_by(50)
+}
+
+/// Reads the rows side by side, and says how many GETs that took.
+async fn read(node: &Node, numbers: impl Iterator<Item = u64>) -> u64 {
+    let (snapshot, before) = (&node.tree.snapshot().unwrap(), node.metric("miss_gets"));
+    let get = async |number| {
+        assert_eq!(snapshot.get(&key(number)).await.unwrap().unwrap().value, value(number));
+    };
+    join_all(numbers.map(get)).await;
+    node.metric("miss_gets") - before
+}
+
+/// A holder that has the hot rows in memory, and has saved them.
+async fn warm() -> (World, Node, Writer) {
+    let world = World::new(1);
+    put(&world.node(&small(), None).claim().await, 0..ROWS).await.unwrap();
+    let node = world.node(&small(), None);
+    let writer = node.claim().await;
+    for _ in 0..2 {
+        read(&node, hot_rows()).await;
+    }
+    world.settle().await;
+    assert_eq!(node.metric("hot_sets_saved"), 1);
+    (world, node, writer)
+}
+
+fn hot_set_part(writer: &Writer) -> String {
+    writer.snapshot().unwrap().files().last().unwrap().into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn misses_that_wait_together_share_a_get() {
+    let world = World::new(1);
+    put(&world.node(&Config::default(), None).claim().await, 0..ROWS).await.unwrap();
+    let node = world.node(&Config::default(), None);
+    node.refresh().await;
+    world.settle().await;
+    // The file is over 2 MB, and a GET spans one at most.
+    assert_eq!(read(&node, hot_rows()).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn scattered_hot_rows_outlast_merges_and_a_scan_by_key() {
+    let (world, node, writer) = warm().await;
+    for first in 0..50 {
+        put(&writer, (first..ROWS).step_by(50).filter(|number| number % 100 != 0)).await.unwrap();
+        world.settle().await;
+    }
+    assert!(node.metric("merged_bytes") > 100 * ROWS);
+    for first in (0..ROWS).step_by(100) {
+        read(&node, first..first + 100).await;
+        assert!(node.metric("cache_bytes") + node.metric("metadata_bytes") <= small().memory_bytes);
+    }
+    assert_eq!(read(&node, hot_rows()).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_holder_loads_the_hot_set_and_catches_it_up() {
+    let (world, _node, writer) = warm().await;
+    let changes = [(key(1).into(), None, 0), (key(50).into(), None, 0)];
+    let batch = writer.batch(records(changes), Timestamp::ZERO);
+    writer.publish(vec![batch], head(Settings::default())).await.unwrap();
+    let files = writer.snapshot().unwrap().files().count() as u64;
+    drop(writer);
+
+    let node = world.node(&small(), None);
+    let writer = node.claim().await;
+    world.settle().await;
+    assert_eq!(node.metric("background_gets"), files);
+    assert_eq!(writer.snapshot().unwrap().get(&key(50)).await, Ok(None));
+    assert_eq!(read(&node, hot_rows().filter(|&number| number != 50)).await, 0);
+    assert_eq!(node.metric("miss_gets"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_loads_it_if_it_is_told_to_or_is_woken_or_inherits() {
+    let (world, _node, writer) = warm().await;
+    let news = writer.news().borrow().bytes.clone();
+    let standby = |warmth| world.node(&Config { warmth, ..small() }, None);
+    let nodes = [Warmth::HotSet, Warmth::None, Warmth::None, Warmth::None].map(standby);
+    for node in &nodes {
+        node.tree.follow(news.clone()).await.unwrap();
+    }
+    nodes[1].tree.wake();
+    world.settle().await;
+    nodes[2].tree.inherit(news).await.unwrap();
+    let gets = join_all(nodes.iter().map(|node| read(node, hot_rows()))).await;
+    assert!(gets[..3] == [0; 3] && gets[3] > 100, "{gets:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_in_line_are_answered_by_the_hot_set() {
+    let (world, _node, writer) = warm().await;
+    drop(writer);
+    let node = world.node(&Config { gets_per_s: 100, ..Config::default() }, None);
+    let files = node.claim().await.snapshot().unwrap().files().count() as u64;
+    assert!(read(&node, hot_rows()).await < files / 4);
+    world.settle().await;
+    assert!(node.metric("miss_gets") < files / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_hot_set_is_only_a_cold_start() {
+    let (world, _node, writer) = warm().await;
+    let (path, files) = (hot_set_part(&writer), writer.snapshot().unwrap().files().count());
+    let mut bytes = world.read(&path).await.to_vec();
+    *bytes.iter_mut().nth(50).unwrap() ^= 1;
+    world.write(&path, bytes).await;
+    let node = world.node(&small(), None);
+    let snapshot = node.claim().await.snapshot().unwrap();
+    world.settle().await;
+    assert!(read(&node, hot_rows()).await > 0);
+    assert_eq!(snapshot.verify().await, Ok(files as u64));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_holder_leaves_a_good_hot_set_alone_and_an_idle_one_saves_nothing() {
+    let (world, old, writer) = warm().await;
+    let (path, requests) = (hot_set_part(&writer), old.requests());
+    world.settle().await;
+    assert_eq!(old.requests(), requests);
+
+    let node = world.node(&Config { memory_bytes: 100 << 10, ..small() }, None);
+    let writer = node.claim().await;
+    for _ in 0..3 {
+        read(&node, (1..ROWS).step_by(500)).await;
+    }
+    put(&writer, 0..1).await.unwrap();
+    world.settle().await;
+    assert_eq!(hot_set_part(&writer), path);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hot_set_goes_with_its_store() {
+    let (world, _node, writer) = warm().await;
+    writer.publish(Vec::new(), Head { dropped: true, ..head(Settings::default()) }).await.unwrap();
+    world.settle().await;
+    assert!(world.files().await.is_empty());
+}
+
+type Model = BTreeMap<Vec<u8>, (Vec<u8>, Timestamp)>;
+
+/// Few keys, so that the same questions come again and again.
+async fn check(random: &mut Rng, snapshot: &Snapshot, model: &Model) {
+    let head = snapshot.head();
+    let live = |(key, (value, written)): (&Vec<u8>, &(Vec<u8>, Timestamp))| {
+        let row = Row { key: key.clone().into(), value: value.clone().into(), written: *written };
+        Some(row).filter(|row| !head.settings.expired(row.written, head.stream_time))
+    };
+    for _ in 0..20 {
+        let key = vec![random.u8(..4), random.u8(..8)];
+        let expected = model.get_key_value(&key).and_then(live);
+        assert_eq!(snapshot.get(&key.clone().into()).await, Ok(expected));
+        let range = match random.u8(..4) {
+            0 => KeyRange::between(&key, &[key[0], random.u8(..9)]),
+            _ => KeyRange::prefix(&key[..1]),
+        };
+        let (mut rows, limit): (Vec<_>, _) =
+            (model.iter().filter_map(live).collect(), [1, 3, 3, 3, 20][random.usize(..5)]);
+        rows.retain(|row| range.contains(&row.key));
+        let direction = if random.bool() { Direction::Forward } else { Direction::Reverse };
+        if direction == Direction::Reverse {
+            rows.reverse();
+        }
+        rows.truncate(limit);
+        let page = snapshot.page(&range, direction, limit, usize::MAX).await.unwrap();
+        assert_eq!((page.more, page.rows), (rows.len() == limit, rows));
+    }
+}
+
+/// Publishes a few changes, and now and then makes the store anew.
+async fn change(random: &mut Rng, writer: &Writer, head: &mut Head, model: &mut Model) {
+    if random.u8(..40) == 0 {
+        head.incarnation = Incarnation(head.incarnation.0 + 1);
+        model.clear();
+    }
+    let (before, mut updates) = (head.stream_time, Vec::new());
+    for _ in 0..random.u8(..8) {
+        let key = vec![random.u8(..4), random.u8(..8)];
+        let new = random.bool().then(|| value(random.u64(..))[..8].to_vec());
+        head.stream_time.0 += random.u64(..2);
+        match &new {
+            Some(new) => model.insert(key.clone(), (new.clone(), head.stream_time)),
+            None => model.remove(&key),
+        };
+        updates.push((key, new, head.stream_time.0));
+    }
+    writer.publish(vec![writer.batch(records(updates), before)], head.clone()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_answers_are_right_for_every_snapshot_of_every_copy() {
+    let (mut hits, mut loads) = (0, 0);
+    for seed in 0..60 {
+        let (world, random) = (World::new(seed), &mut Rng::with_seed(seed));
+        let (hot_set_age, delete_grace) = (Duration::from_millis(300), Duration::from_secs(3600));
+        let config = Config { block_bytes: 64, hot_set_age, delete_grace, ..Config::default() };
+        let (mut holder, mut standby) = (world.node(&config, None), world.node(&config, None));
+        let mut head = head(Settings { retention_ms: [0, 60][seed as usize % 2], prefix_bytes: 1 });
+        let (mut writer, mut model) = (holder.claim().await, Model::new());
+        // Rows that nobody changes, so that the oldest run is seldom merged.
+        let ballast = (0..seed % 3 * 100).map(|number| (vec![9, number as u8], Some(value(1)), 0));
+        let ballast = writer.batch(records(ballast), Timestamp::ZERO);
+        writer.publish(vec![ballast], head.clone()).await.unwrap();
+        let mut pinned = (writer.snapshot().unwrap(), model.clone());
+        for _ in 0..100 {
+            change(random, &writer, &mut head, &mut model).await;
+            check(random, &writer.snapshot().unwrap(), &model).await;
+            check(random, &pinned.0, &pinned.1).await;
+            match random.u8(..16) {
+                0..3 => pinned = (writer.snapshot().unwrap(), model.clone()),
+                3..5 => {
+                    let news = writer.news().borrow().bytes.clone();
+                    standby.tree.follow(news).await.unwrap();
+                    check(random, &standby.tree.snapshot().unwrap(), &model).await;
+                }
+                5 => {
+                    hits += holder.metric("row_hits");
+                    loads += holder.metric("hot_sets_loaded");
+                    drop(writer);
+                    holder = std::mem::replace(&mut standby, world.node(&config, None));
+                    writer = holder.claim().await;
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(hits > 100_000 && loads > 100, "{hits} hits, {loads} loads");
+}
