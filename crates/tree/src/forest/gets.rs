@@ -177,7 +177,7 @@ mod tests {
             kind
         };
         let turns: FuturesUnordered<_> = (0..N * 400).map(|index| ask(index / 400)).collect();
-        turns.take(400).for_each(|kind| std::future::ready(shares[kind] += 1)).await;
+        turns.take(400).collect::<Vec<_>>().await.into_iter().for_each(|kind| shares[kind] += 1);
         shares
     }
 

@@ -53,9 +53,14 @@ impl Snapshot {
         self.version.runs.len()
     }
 
-    /// The paths of its files, those of the hot set last.
+    /// The paths of its files, the hot set's included.
     pub fn files(&self) -> impl Iterator<Item = &str> {
         self.version.objects().map(|file| file.path.as_str())
+    }
+
+    /// The paths of the files that hold its hot set. No answer depends on them.
+    pub fn hot_set_files(&self) -> impl Iterator<Item = &str> {
+        self.files().skip(self.version.files().count())
     }
 
     /// The size of its files.

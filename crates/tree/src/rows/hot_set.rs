@@ -3,18 +3,20 @@
 //! So a hot set is fenced, swept and dropped like any other file. It is only ever a cache: one that
 //! is damaged, missing or too far behind makes for a cold start, and nothing worse.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use tidemark_env::yield_now;
 use tidemark_protocol::Generation;
 
 use super::Answer;
-use super::keeper::is_worth_catching_up;
+use super::keeper::{is_worth_catching_up, read_in_order};
 use super::table::{Origin, Shelf};
 use crate::Error;
 use crate::file::File;
-use crate::forest::{Counter, Purpose, Urgency};
+use crate::forest::{Counter, Urgency};
 use crate::format::{Edition, FileId, FileInfo, HotPart, HotSetInfo};
 use crate::home::Home;
 use crate::version::Version;
@@ -97,12 +99,10 @@ impl HotSet {
     /// Puts it in place of the table, as far as there is room.
     pub(super) async fn load(&self, version: &Version, urgency: Urgency) -> Result<(), Error> {
         let (home, forest, settings) = (&version.home, &version.home.forest, version.settings());
-        for (number, part) in self.parts.iter().enumerate() {
-            let size_bytes = part.info.size_bytes();
-            let _room = forest.warming.rows.enter(size_bytes).await;
-            let _buffer = forest.memory.charge(Purpose::Buffers, size_bytes);
-            let read = || part.read_whole(urgency, |bytes| HotPart::parse(&part.info, &bytes));
-            let stored = home.persist(read).await?;
+        let parts = read_in_order(self.parts.clone(), urgency, HotPart::parse);
+        let mut parts = pin!(parts.enumerate());
+        while let Some((number, (part, stored, _room))) = parts.next().await {
+            let stored = stored?;
             if number == 0 {
                 home.rows.start_over(self.edition);
             }

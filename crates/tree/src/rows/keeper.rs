@@ -1,19 +1,22 @@
 //! Takes a tree's table to a later edition: from the batches of a flush, or else from the runs.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, Stream, StreamExt};
 use tidemark_env::{Pool, yield_now};
 use tidemark_protocol::{Settings, Timestamp};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::RowCache;
 use super::cache::Filling;
 use crate::batch::{Contents, latest_by_key};
+use crate::error::Problem;
 use crate::file::File;
-use crate::forest::{Counter, Purpose, Urgency};
-use crate::format::{Edition, Entry, Metadata};
+use crate::forest::{Charge, Counter, Purpose, Urgency};
+use crate::format::{Edition, Entry, FileInfo, Metadata};
 use crate::home::Home;
 use crate::tree::Local;
 use crate::version::Version;
@@ -134,7 +137,7 @@ fn report(home: &Home, outcome: Result<(), Error>) {
 }
 
 async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
-    let (home, forest) = (&version.home, &version.home.forest);
+    let home = &version.home;
     let (through, size_bytes) = home.rows.with_table(|table| (table.through, table.size_bytes()));
     if through >= version.edition {
         return Ok(());
@@ -148,20 +151,12 @@ async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
     if newest_older.is_none() || version.purged > through {
         home.rows.with_table(|table| table.doubt_rows_from(newest_older));
     }
-    let read = |file: Arc<File>| async move {
-        let size_bytes = file.info.size_bytes();
-        let room = forest.warming.rows.enter(size_bytes).await;
-        let buffer = forest.memory.charge(Purpose::Buffers, size_bytes);
-        let parse = |bytes: Bytes| {
-            let metadata = bytes.slice(file.info.blocks_bytes as usize..);
-            Ok((Metadata::parse(&file.info, &metadata)?, bytes))
-        };
-        let read = home.persist(|| file.read_whole(urgency, parse)).await;
-        (file, read, (room, buffer))
+    let parse = |info: &FileInfo, bytes: &Bytes| {
+        Ok((Metadata::parse(info, &bytes.slice(info.blocks_bytes as usize..))?, bytes.clone()))
     };
-    let files: Vec<_> = runs.iter().flat_map(|run| &run.files).cloned().collect();
-    let mut reads = stream::iter(files).map(read).buffered(FILES_AT_ONCE);
-    while let Some((file, read, _held)) = reads.next().await {
+    let files = runs.iter().flat_map(|run| &run.files).cloned().collect();
+    let mut reads = pin!(read_in_order(files, urgency, parse));
+    while let Some((file, read, _room)) = reads.next().await {
         let (metadata, bytes) = read?;
         let places: Vec<_> = metadata.index.places(0).collect();
         file.offer_metadata(metadata);
@@ -174,4 +169,21 @@ async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
     }
     moving.arrive();
     Ok(())
+}
+
+/// Reads whole files, a few at a time. Each comes with the room that it takes.
+pub(super) fn read_in_order<T: Send>(
+    files: Vec<Arc<File>>,
+    urgency: Urgency,
+    parse: fn(&FileInfo, &Bytes) -> Result<T, Problem>,
+) -> impl Stream<Item = (Arc<File>, Result<T, Error>, (OwnedSemaphorePermit, Charge))> {
+    let read = move |file: Arc<File>| async move {
+        let (forest, size_bytes) = (&file.home.forest, file.info.size_bytes());
+        let room = forest.warming.rows.enter(size_bytes).await;
+        let buffer = forest.memory.charge(Purpose::Buffers, size_bytes);
+        let attempt = || file.read_whole(urgency, |bytes| parse(&file.info, &bytes));
+        let read = file.home.persist(attempt).await;
+        (file, read, (room, buffer))
+    };
+    stream::iter(files).map(read).buffered(FILES_AT_ONCE)
 }

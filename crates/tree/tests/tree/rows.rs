@@ -49,7 +49,7 @@ async fn warm() -> (World, Node, Writer) {
 }
 
 fn hot_set_part(writer: &Writer) -> String {
-    writer.snapshot().unwrap().files().last().unwrap().into()
+    writer.snapshot().unwrap().hot_set_files().next().unwrap().into()
 }
 
 #[tokio::test(start_paused = true)]
@@ -118,9 +118,11 @@ async fn reads_that_wait_in_line_are_answered_by_the_hot_set() {
     drop(writer);
     let node = world.node(&Config { gets_per_s: 100, ..Config::default() }, None);
     let files = node.claim().await.snapshot().unwrap().files().count() as u64;
-    assert!(read(&node, hot_rows()).await < files / 4);
+    read(&node, hot_rows()).await;
     world.settle().await;
-    assert!(node.metric("miss_gets") < files / 4);
+    // On their own they would take a second GET of each file.
+    let gets = node.metric("miss_gets") + node.metric("background_gets");
+    assert!(gets < files + files / 8, "{gets} GETs for {files} files");
 }
 
 #[tokio::test(start_paused = true)]
@@ -128,7 +130,7 @@ async fn a_damaged_hot_set_is_only_a_cold_start() {
     let (world, _node, writer) = warm().await;
     let (path, files) = (hot_set_part(&writer), writer.snapshot().unwrap().files().count());
     let mut bytes = world.read(&path).await.to_vec();
-    *bytes.iter_mut().nth(50).unwrap() ^= 1;
+    bytes[50] ^= 1;
     world.write(&path, bytes).await;
     let node = world.node(&small(), None);
     let snapshot = node.claim().await.snapshot().unwrap();

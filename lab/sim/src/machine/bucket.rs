@@ -145,6 +145,7 @@ impl Bucket for BucketClient {
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        manifests::reading(&self.world, path);
         self.call("GET part of", path, |world, path| world.objects.read_range(path, range)).await
     }
 

@@ -21,6 +21,7 @@ pub(crate) struct Manifest {
     pub(crate) generation: Generation,
     path: String,
     files: Vec<String>,
+    hot_set: Vec<String>,
 }
 
 /// The partition that an object or a folder belongs to.
@@ -38,7 +39,8 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
     let read = inspect(world, partition, async |snapshot| {
         let (head, generation) = (snapshot.head().clone(), snapshot.generation());
         let files = snapshot.files().map(str::to_owned).collect();
-        Ok((Manifest { head, generation, path: path.to_owned(), files }, snapshot.runs()))
+        let hot_set = snapshot.hot_set_files().map(str::to_owned).collect();
+        Ok((Manifest { head, generation, path: path.to_owned(), files, hot_set }, snapshot.runs()))
     });
     let mut ledger = world.ledgers.of(partition);
     let (new, runs) = match read {
@@ -92,11 +94,24 @@ impl Manifest {
             "takeover"
         } else if self.head.incarnation > old.head.incarnation {
             "store made again"
+        } else if self.head == old.head && self.hot_set != old.hot_set {
+            "hot set saved"
         } else if self.head == old.head {
             "merge"
         } else {
             "flush"
         }
+    }
+}
+
+/// Notes what kind of object a node is reading.
+pub(crate) fn reading(world: &World, path: &str) {
+    let Some(partition) = partition_of(world, path) else { return };
+    let ledger = world.ledgers.of(partition);
+    let is_among = |paths: &[String]| paths.iter().any(|other| other == path);
+    if ledger.manifest.as_ref().is_some_and(|manifest| is_among(&manifest.hot_set)) {
+        let is_damaged = is_among(&ledger.damaged);
+        world.trace.count(if is_damaged { "damaged hot set read" } else { "hot set read" });
     }
 }
 
