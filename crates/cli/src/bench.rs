@@ -112,13 +112,14 @@ impl LocalArgs {
 impl ContestArgs {
     fn contest(self) -> Result<Option<Contest>> {
         let Some(peer) = self.against else { return Ok(None) };
-        let settings = match self.peer_settings {
-            Some(path) => std::fs::read_to_string(&path)
-                .with_context(|| format!("cannot read {}", path.display()))?,
-            None => peer.settings().into(),
-        };
+        let settings = peer_settings(self.peer_settings, peer.settings())?;
         Ok(Some(Contest { peer, settings, rounds: self.rounds }))
     }
+}
+
+pub fn peer_settings(file: Option<PathBuf>, default: &str) -> Result<String> {
+    let Some(file) = file else { return Ok(default.into()) };
+    std::fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {

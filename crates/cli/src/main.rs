@@ -1,6 +1,7 @@
 //! The one binary, `tidemark`: arguments and printing.
 
 mod bench;
+mod bench_restore;
 mod bench_worker;
 mod chaos;
 mod demo;
@@ -34,6 +35,8 @@ enum Command {
     Demo(demo::Args),
     /// Run the payments job on a cluster of real processes, check every answer and report
     Bench(Box<bench::Args>),
+    /// Time how long a task that keeps its state in RocksDB takes to restore it from the log
+    BenchRestore(bench_restore::Args),
     /// Run one worker of a benchmark that is spread over several machines
     BenchWorker(bench_worker::Args),
     /// Run a cluster on this machine, with the stand-ins, until Ctrl-C
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
     let result = match cli.command {
         Command::Demo(args) => demo::run(args),
         Command::Bench(args) => bench::run(*args),
+        Command::BenchRestore(args) => bench_restore::run(args),
         Command::BenchWorker(args) => bench_worker::run(args),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),

@@ -261,7 +261,7 @@ impl Drop for Folders {
     }
 }
 
-fn check_room(dir: &Path, bytes: u64) -> Result<()> {
+pub(crate) fn check_room(dir: &Path, bytes: u64) -> Result<()> {
     let space =
         rustix::fs::statvfs(dir).with_context(|| format!("cannot use {}", dir.display()))?;
     let (needed, free) = (ByteSize(bytes), ByteSize(space.f_bavail * space.f_frsize));
@@ -273,6 +273,6 @@ fn check_room(dir: &Path, bytes: u64) -> Result<()> {
     Ok(())
 }
 
-fn is_tmpfs(dir: &Path) -> bool {
+pub(crate) fn is_tmpfs(dir: &Path) -> bool {
     rustix::fs::statfs(dir).is_ok_and(|system| system.f_type as u64 == TMPFS_MAGIC)
 }

@@ -4,6 +4,7 @@
 //! A worker sums up what it read in a [`Receipt`], which the [`Model`] checks elsewhere. The
 //! [`Ledger`] checks the committed log, and the final state against it.
 
+mod compacted;
 mod input;
 mod job;
 mod ledger;
@@ -16,6 +17,7 @@ mod rows;
 mod state;
 mod workload;
 
+pub use crate::compacted::{Logged, compacted_log};
 pub use crate::input::{Input, Payment};
 pub use crate::job::Job;
 pub use crate::ledger::{Audit, Findings, Ledger};

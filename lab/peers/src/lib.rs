@@ -21,6 +21,6 @@ mod transaction;
 
 pub use crate::database::{Database, Host, Lookup, Update, Visitor, oldest_kept_ms};
 pub use crate::embedded::Embedded;
-pub use crate::peer::{Peer, Setup};
+pub use crate::peer::{Peer, RESTORE_SETTINGS, Setup};
 pub use crate::rows::{Rows, Tables};
 pub use crate::scan::scan;
