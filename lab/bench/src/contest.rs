@@ -78,7 +78,7 @@ impl Contest {
     /// The peer gets all that Tidemark's nodes and caches were allowed, and what its tails took.
     fn embedded(&self, scenario: &Scenario, ours: &Report) -> Scenario {
         let nodes_bytes = scenario.node_memory_bytes() * u64::from(scenario.nodes.count);
-        let tail_bytes = ours.number("tail_bytes").unwrap_or(0.0) as u64;
+        let tail_bytes = ours.number("peak_tail_bytes").unwrap_or(0.0) as u64;
         let memory_bytes = nodes_bytes + scenario.workers.cache.0 + tail_bytes;
         let embedding =
             Embedding { peer: self.peer, settings: self.settings.clone(), memory_bytes };

@@ -8,8 +8,6 @@ mod database;
 mod embedded;
 mod peer;
 #[cfg(feature = "engines")]
-mod reads;
-#[cfg(feature = "engines")]
 mod rocksdb;
 #[cfg(feature = "engines")]
 mod row;
@@ -17,6 +15,8 @@ mod rows;
 mod scan;
 #[cfg(feature = "engines")]
 mod slatedb;
+#[cfg(feature = "engines")]
+mod threads;
 mod transaction;
 
 pub use crate::database::{Database, Host, Lookup, Update, Visitor, oldest_kept_ms};

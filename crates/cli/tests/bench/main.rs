@@ -96,6 +96,31 @@ async fn a_run_checks_everything_and_a_missed_target_is_no_error() {
     assert_eq!(ended.file("report.html").matches("<svg").count(), 7);
 }
 
+#[cfg(not(feature = "peers"))]
+#[tokio::test]
+async fn a_build_without_the_peers_says_how_to_get_them() {
+    let ended = Bench::start(TINY, &["--against=rocksdb"]).end().await;
+    assert!(!ended.success && ended.output.contains("scripts/build-peers"));
+}
+
+#[cfg(feature = "peers")]
+#[tokio::test]
+async fn each_peer_gets_the_same_checks_and_is_reported_beside_tidemark() {
+    for against in ["--against=rocksdb", "--against=slatedb"] {
+        let ended = Bench::start(TINY, &[against, "--rounds=1", "--seconds=10"]).end().await;
+        assert!(ended.success && ended.output.contains("ratio"));
+        let [reads, rows] = ended.counts(["peer_reads_checked", "peer_rows_checked"]);
+        assert!(reads > 0 && (2000 + 3300..2000 + 3600).contains(&rows), "{rows}");
+    }
+}
+
+#[cfg(feature = "peers")]
+#[tokio::test]
+async fn a_restore_brings_back_every_row() {
+    let output = Command::new(BINARY).args(["bench-restore", "10MB"]).output().await.unwrap();
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stdout).contains("checked"));
+}
+
 #[tokio::test]
 async fn moves_a_stale_owner_and_a_dead_node_cost_no_answer() {
     let events = r#"

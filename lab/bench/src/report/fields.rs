@@ -184,7 +184,6 @@ impl Fields {
         self.set("state_bytes", state_bytes);
         self.set("row_memory_bytes", row_memory);
         self.set("state_to_memory", row_memory.map(|bytes| state_bytes as f64 / bytes as f64));
-        self.set("tail_bytes", span.peak(|second| second.work.client.get("tail_bytes")));
         self.set("peak_rss_bytes", span.peak(Second::rss_bytes));
         let gauge = |name| span.end.gauges.get(name) as f64;
         self.set("metadata_bytes_per_row", gauge("metadata_bytes") / gauge("rows"));

@@ -15,8 +15,8 @@ use serde::Deserialize;
 use tidemark_payments::Table;
 
 use super::Rocks;
-use crate::reads::Reads;
 use crate::row::live_value;
+use crate::threads::{Reads, Threads};
 use crate::{Database, Host, Setup};
 
 /// The form of `settings/rocksdb.toml`, which explains each field.
@@ -46,6 +46,7 @@ pub(crate) struct RocksHost {
     cache: Cache,
     write_buffers: WriteBufferManager,
     written: Written,
+    threads: Arc<Threads>,
 }
 
 #[derive(Clone, Default)]
@@ -66,7 +67,8 @@ impl RocksHost {
         let write_buffers =
             WriteBufferManager::new_write_buffer_manager_with_cache(limit, false, cache.clone());
         let (dir, written) = (setup.dir.clone(), Written::default());
-        Ok(Self { dir, settings, cache, write_buffers, written })
+        let threads = Arc::new(Threads::start(settings.reads)?);
+        Ok(Self { dir, settings, cache, write_buffers, written, threads })
     }
 
     fn family(
@@ -114,7 +116,7 @@ impl Host for RocksHost {
         let families = Table::ALL.iter().map(|&table| self.family(table, memory_bytes, &oldest_ms));
         let families: Vec<_> = families.collect::<Result<_>>()?;
         let db = DB::open_cf_descriptors(&options, self.dir.join(task.to_string()), families)?;
-        Ok(Arc::new(Rocks { db: Arc::new(db), reads: self.settings.reads, oldest_ms }))
+        Ok(Arc::new(Rocks { db: Arc::new(db), threads: self.threads.clone(), oldest_ms }))
     }
 
     fn metrics(&self) -> Vec<(&'static str, u64)> {

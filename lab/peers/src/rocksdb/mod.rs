@@ -14,13 +14,13 @@ use tidemark_payments::Table;
 use tokio::task::{block_in_place, spawn_blocking};
 
 pub(crate) use self::host::RocksHost;
-use crate::reads::Reads;
 use crate::row::{StoredKey, live_value, pack_value};
+use crate::threads::Threads;
 use crate::{Database, Lookup, Rows, Tables, Update, Visitor};
 
 struct Rocks {
     db: Arc<DB>,
-    reads: Reads,
+    threads: Arc<Threads>,
     /// What the compaction filters go by.
     oldest_ms: Arc<AtomicU64>,
 }
@@ -81,14 +81,11 @@ impl Rocks {
 #[async_trait]
 impl Database for Rocks {
     async fn read(self: Arc<Self>, lookups: Vec<Lookup>, oldest_ms: u64) -> Result<Tables> {
-        if self.reads.is_inline(&lookups) {
-            return self.read_here(&lookups, oldest_ms);
-        }
-        let start = |part: Vec<Lookup>| {
+        let read = |part: Vec<Lookup>| {
             let rocks = self.clone();
-            spawn_blocking(move || rocks.read_here(&part, oldest_ms))
+            async move { rocks.read_here(&part, oldest_ms) }
         };
-        self.reads.spread(&lookups, start).await
+        self.threads.read(lookups, read).await
     }
 
     async fn write(&self, updates: &[Update<'_>], oldest_ms: u64) -> Result<()> {

@@ -23,13 +23,13 @@ use slatedb::{
 };
 use slatedb_common::metrics::{DefaultMetricsRecorder, MetricValue};
 use slatedb_mirror::ObjectStoreMirror;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 
 use super::Slate;
 use super::files::Files;
 use super::keys::{FilterPrefix, TablePrefix};
 use super::retention::Retention;
-use crate::reads::Reads;
+use crate::threads::{Reads, Threads};
 use crate::{Database, Host, Setup};
 
 /// Replaced files are kept this long, in place of 15 minutes, so that a run fits on the disk.
@@ -60,23 +60,8 @@ pub(crate) struct SlateHost {
     cache: foyer::Cache<CachedKey, CachedEntry>,
     /// One for each database, or their gauges would overwrite each other.
     recorders: Mutex<Vec<Arc<DefaultMetricsRecorder>>>,
-    background: Background,
-}
-
-/// For flushes, compactions and large reads, which would hold up the worker's one thread.
-struct Background(Option<Runtime>);
-
-impl Background {
-    fn handle(&self) -> Handle {
-        self.0.as_ref().expect("only dropping takes it").handle().clone()
-    }
-}
-
-impl Drop for Background {
-    fn drop(&mut self) {
-        // It is dropped inside another runtime, where it must not block.
-        self.0.take().map(Runtime::shutdown_background);
-    }
+    /// They also flush and compact.
+    threads: Arc<Threads>,
 }
 
 impl SlateHost {
@@ -87,10 +72,8 @@ impl SlateHost {
             .with_shards(1)
             .with_eviction_config(foyer::LruConfig::default())
             .build();
-        let threads = settings.reads.threads.get();
-        let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
         Ok(Self {
-            background: Background(Some(runtime)),
+            threads: Arc::new(Threads::start(settings.reads)?),
             buckets: setup.buckets.iter().map(|url| bucket(url)).collect::<Result<_>>()?,
             setup: setup.clone(),
             settings,
@@ -105,7 +88,7 @@ impl SlateHost {
         let (dir, policy) = (self.setup.dir.join(task.to_string()), SlateDbMirrorPolicy::builder());
         let mirror = ObjectStoreMirror::builder(dir, bucket, policy.build())
             .with_vfs(Arc::new(Files::new(self.settings.direct_reads)));
-        Ok(self.background.handle().spawn(mirror.build()).await??)
+        Ok(self.threads.handle().spawn(mirror.build()).await??)
     }
 }
 
@@ -177,7 +160,7 @@ impl Settings {
 #[async_trait]
 impl Host for SlateHost {
     async fn open(&self, task: u32, memory_bytes: u64) -> Result<Arc<dyn Database>> {
-        let (settings, background) = (&self.settings, self.background.handle());
+        let (settings, background) = (&self.settings, self.threads.handle());
         let (path, store) = (format!("slatedb/{task}"), self.mirror(task).await?);
         let oldest_ms = Arc::<AtomicU64>::default();
         let recorder = Arc::new(DefaultMetricsRecorder::new());
@@ -200,7 +183,7 @@ impl Host for SlateHost {
             builder = builder.with_segment_extractor(Arc::new(TablePrefix));
         }
         let db = background.spawn(builder.build()).await??;
-        Ok(Arc::new(Slate { db, reads: settings.reads, background, oldest_ms }))
+        Ok(Arc::new(Slate { db, threads: self.threads.clone(), oldest_ms }))
     }
 
     fn metrics(&self) -> Vec<(&'static str, u64)> {

@@ -13,17 +13,15 @@ use async_trait::async_trait;
 use slatedb::config::{FlushOptions, FlushType, ScanOptions};
 use slatedb::{Db, ValueDeletable, WriteBatch};
 use tidemark_payments::Table;
-use tokio::runtime::Handle;
 
 pub(crate) use self::host::SlateHost;
-use crate::reads::Reads;
 use crate::row::{StoredKey, live_value, pack_value};
+use crate::threads::Threads;
 use crate::{Database, Lookup, Rows, Tables, Update, Visitor};
 
 struct Slate {
     db: Db,
-    reads: Reads,
-    background: Handle,
+    threads: Arc<Threads>,
     /// What the compaction filter goes by.
     oldest_ms: Arc<AtomicU64>,
 }
@@ -67,14 +65,11 @@ impl Slate {
 #[async_trait]
 impl Database for Slate {
     async fn read(self: Arc<Self>, lookups: Vec<Lookup>, oldest_ms: u64) -> Result<Tables> {
-        if self.reads.is_inline(&lookups) {
-            return self.read_here(&lookups, oldest_ms).await;
-        }
-        let start = |part: Vec<Lookup>| {
+        let read = |part: Vec<Lookup>| {
             let slate = self.clone();
-            self.background.spawn(async move { slate.read_here(&part, oldest_ms).await })
+            async move { slate.read_here(&part, oldest_ms).await }
         };
-        self.reads.spread(&lookups, start).await
+        self.threads.read(lookups, read).await
     }
 
     async fn write(&self, updates: &[Update<'_>], oldest_ms: u64) -> Result<()> {
