@@ -1,7 +1,7 @@
 //! What it costs to move a task that has its state in RocksDB: a restore from the log.
 //!
-//! It is the best case. The log is perfectly compacted and on the same machine, the stores are
-//! restored at once, and the machine has nothing else to do.
+//! It is the best case. The log is perfectly compacted and on the same machine, and the three
+//! stores are restored at once.
 
 use std::fmt;
 use std::hash::BuildHasher;
@@ -50,7 +50,7 @@ pub struct Restore {
 /// How it went. It displays as a summary.
 pub struct Restored {
     contents: Contents,
-    /// From the start until the last record was written, and the task could run.
+    /// From the start until the last record was written.
     replay: Duration,
     /// From the start until no compaction was left.
     settled: Duration,
@@ -172,10 +172,7 @@ async fn replay(
             value: value.unwrap_or_default(),
             time_ms: timestamp.0,
         });
-        let mut updates: Vec<_> = updates.collect();
-        // A memtable takes sorted keys faster.
-        updates.sort_by_key(|update| update.key);
-        database.write(&updates, 0).await?;
+        database.write(&updates.collect::<Vec<_>>(), 0).await?;
     }
     reader.await?
 }
