@@ -3,36 +3,46 @@
 //! An entry is right for every key that the overlay does not hold. So writes, commits and aborts
 //! never touch the cache: it changes only when durable records leave the overlay.
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use quick_cache::sync::DefaultLifecycle;
+use parking_lot::{Mutex, MutexGuard};
+use quick_cache::unsync::DefaultLifecycle;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use smallvec::SmallVec;
 use tidemark_protocol::{Direction, Settings, Timestamp, wire};
 
 use crate::Range;
+use crate::admission::{Credit, Visitors};
 use crate::overlay::{Batches, Slot};
 use crate::span::Span;
 use crate::version::{Version, directed};
 
-/// What an entry takes beside its key and contents: its place in the lists and the table, its
-/// share of the evicted keys that are remembered, and a reference count.
-const ENTRY_BYTES: usize = size_of::<(Key, Entry)>() + 96;
+/// What an entry takes beside its contents: its place in the lists and the table, and its share of
+/// the evicted keys and the visitors that are remembered.
+const ENTRY_BYTES: usize = size_of::<(Key, Entry)>() + 48;
 const USUAL_ENTRY_BYTES: u64 = 1 << 10;
 const SHARD_BYTES: u64 = 16 << 20;
 const MAX_SHARDS: u64 = 64;
 /// The share of the budget kept for entries that have been used again.
-const PROVEN_SHARE: f64 = 0.9;
+const PROVEN_SHARE: f64 = 0.95;
+/// A shard that holds this share of its budget admits a key only on its second visit.
+const FULL_SHARE: f64 = 0.95;
 
 /// One budget for all of a client's tasks. New entries are on probation, so those that are used
 /// only once displace each other and nothing else.
 pub(crate) struct Cache {
-    entries: quick_cache::sync::Cache<Key, Entry, Weight, FixedState>,
+    shards: Vec<Mutex<Shard>>,
+    hasher: FixedState,
     next_owner: AtomicU64,
+}
+
+struct Shard {
+    entries: quick_cache::unsync::Cache<Key, Entry, Weight, FixedState>,
+    visitors: Visitors,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,17 +89,16 @@ impl From<KeyRef<'_>> for Key {
     }
 }
 
-#[derive(Clone)]
 enum Entry {
     Absent,
-    Row(Bytes, Timestamp),
-    Span(Arc<Span>),
+    Row(Box<[u8]>, Timestamp),
+    Span(Span),
 }
 
 impl Entry {
     /// Copies the value, so that it keeps no reply and no batch alive.
     fn row(value: Option<&[u8]>, written: Timestamp) -> Self {
-        value.map_or(Self::Absent, |value| Self::Row(Bytes::copy_from_slice(value), written))
+        value.map_or(Self::Absent, |value| Self::Row(value.into(), written))
     }
 }
 
@@ -98,58 +107,63 @@ struct Weight;
 
 impl Weighter<Key, Entry> for Weight {
     fn weight(&self, key: &Key, entry: &Entry) -> u64 {
+        let key_bytes = if key.bytes.spilled() { key.bytes.len() } else { 0 };
         let contents_bytes = match entry {
             Entry::Absent => 0,
             Entry::Row(value, _) => value.len(),
-            Entry::Span(span) => size_of::<Span>() + span.size_bytes(),
+            Entry::Span(span) => span.size_bytes(),
         };
-        (ENTRY_BYTES + key.bytes.len() + contents_bytes) as u64
+        (ENTRY_BYTES + key_bytes + contents_bytes) as u64
     }
 }
 
-impl Cache {
-    pub(crate) fn new(capacity_bytes: u64, seed: u64) -> Self {
+impl Shard {
+    fn new(capacity_bytes: u64, hasher: FixedState) -> Self {
         let options = OptionsBuilder::new()
-            .shards((capacity_bytes / SHARD_BYTES).clamp(1, MAX_SHARDS) as usize)
             .weight_capacity(capacity_bytes)
             .estimated_items_capacity((capacity_bytes / USUAL_ENTRY_BYTES).max(1) as usize)
             .hot_allocation(PROVEN_SHARE)
             .build()
             .expect("every option is set");
-        let (hasher, lifecycle) = (FixedState::with_seed(seed), DefaultLifecycle::default());
-        let entries = quick_cache::sync::Cache::with_options(options, Weight, hasher, lifecycle);
-        Self { entries, next_owner: AtomicU64::new(0) }
+        let lifecycle = DefaultLifecycle::default();
+        let entries = quick_cache::unsync::Cache::with_options(options, Weight, hasher, lifecycle);
+        Self { entries, visitors: Visitors::new() }
+    }
+
+    fn admits(&mut self, key: KeyRef<'_>, hash: u64) -> bool {
+        let Self { entries, visitors } = self;
+        (entries.weight() as f64) < entries.capacity() as f64 * FULL_SHARE
+            || visitors.has_returned(hash, entries.len())
+            || entries.contains_key(&key)
+    }
+
+    /// Changes an entry without counting that as a use. One that no longer fits must not stay as it was.
+    fn replace(&mut self, key: KeyRef<'_>, entry: Option<Entry>) {
+        if entry.is_none_or(|entry| self.entries.replace(key.into(), entry, true).is_err()) {
+            self.entries.remove(&key);
+        }
+    }
+}
+
+impl Cache {
+    pub(crate) fn new(capacity_bytes: u64, seed: u64) -> Self {
+        let count = (capacity_bytes / SHARD_BYTES).clamp(1, MAX_SHARDS);
+        let shard = |_| Mutex::new(Shard::new(capacity_bytes / count, FixedState::with_seed(seed)));
+        Self {
+            shards: (0..count).map(shard).collect(),
+            // Another seed, or all the keys of a shard would look alike to its table.
+            hasher: FixedState::with_seed(!seed),
+            next_owner: AtomicU64::new(0),
+        }
     }
 
     pub(crate) fn size_bytes(&self) -> u64 {
-        self.entries.weight()
-    }
-}
-
-/// Decides whether absent keys are worth caching. Random ids are read once, and would cost an
-/// insert and an eviction each; so admissions spend credit, and hits earn it.
-struct Credit {
-    left: u32,
-    refused: u32,
-}
-
-impl Credit {
-    const MOST: u32 = 1024;
-    const FOR_A_HIT: u32 = 8;
-    /// Without credit, one key in this many is still tried.
-    const SAMPLE: u32 = 32;
-
-    fn earn(&mut self) {
-        self.left = (self.left + Self::FOR_A_HIT).min(Self::MOST);
+        self.shards.iter().map(|shard| shard.lock().entries.weight()).sum()
     }
 
-    fn spend(&mut self) -> bool {
-        if self.left > 0 {
-            self.left -= 1;
-            return true;
-        }
-        self.refused = (self.refused + 1) % Self::SAMPLE;
-        self.refused == 0
+    fn shard(&self, key: KeyRef<'_>) -> MutexGuard<'_, Shard> {
+        let index = ((self.hasher.hash_one(key) >> 48) as usize * self.shards.len()) >> 16;
+        self.shards[index].lock()
     }
 }
 
@@ -167,8 +181,7 @@ pub(crate) struct StoreCache {
 impl StoreCache {
     pub(crate) fn new(cache: Arc<Cache>, settings: Settings) -> Self {
         let owner = cache.next_owner.fetch_add(1, Ordering::Relaxed);
-        let absent_credit = Credit { left: Credit::MOST, refused: 0 };
-        Self { cache, owner, settings, absent_credit, kinds: SmallVec::new() }
+        Self { cache, owner, settings, absent_credit: Credit::new(), kinds: SmallVec::new() }
     }
 
     fn key<'a>(&self, kind: Kind, bytes: &'a [u8]) -> KeyRef<'a> {
@@ -180,89 +193,104 @@ impl StoreCache {
         Some(self.key(Kind::Span(range.direction), prefix))
     }
 
-    fn insert(&mut self, key: KeyRef<'_>, entry: Entry) {
-        if !self.kinds.contains(&key.kind) {
-            self.kinds.push(key.kind);
+    fn note(&mut self, kind: Kind) {
+        if !self.kinds.contains(&kind) {
+            self.kinds.push(kind);
         }
-        self.cache.entries.insert(key.into(), entry);
     }
 
-    /// Changes an entry without counting that as a use. One that no longer fits must not stay as it was.
-    fn replace(&self, key: KeyRef<'_>, entry: Option<Entry>) {
-        if entry.is_none_or(|entry| self.cache.entries.replace(key.into(), entry, true).is_err()) {
-            self.cache.entries.remove(&key);
+    fn admit(&mut self, key: KeyRef<'_>, entry: impl FnOnce() -> Option<Entry>) {
+        self.note(key.kind);
+        let mut shard = self.cache.shard(key);
+        if shard.admits(key, self.cache.hasher.hash_one(key))
+            && let Some(entry) = entry()
+        {
+            shard.entries.insert(key.into(), entry);
         }
     }
 
     pub(crate) fn row(&mut self, key: &[u8]) -> Option<wire::Lookup> {
-        if let Entry::Row(value, written) = self.cache.entries.get(&self.key(Kind::Row, key))? {
-            return Some(wire::Lookup { value: Some(value), written_ms: written.0 });
+        let key = self.key(Kind::Row, key);
+        if let Entry::Row(value, written) = self.cache.shard(key).entries.get(&key)? {
+            let value = Some(Bytes::copy_from_slice(value));
+            return Some(wire::Lookup { value, written_ms: written.0 });
         }
         self.absent_credit.earn();
         Some(wire::Lookup::default())
     }
 
-    pub(crate) fn span(&self, range: &Range) -> Option<Arc<Span>> {
-        match self.cache.entries.get(&self.span_key(range)?)? {
-            Entry::Span(span) => Some(span),
+    /// What `read` makes of the span in which `range` would lie, if there is one.
+    pub(crate) fn span<T>(
+        &self,
+        range: &Range,
+        read: impl FnOnce(&Span) -> Option<T>,
+    ) -> Option<T> {
+        let key = self.span_key(range)?;
+        match self.cache.shard(key).entries.get(&key)? {
+            Entry::Span(span) => read(span),
             Entry::Absent | Entry::Row(..) => None,
         }
     }
 
-    /// Keeps an answer that was read at the floor or above.
+    /// Offers an answer that was read at the floor or above.
     pub(crate) fn admit_row(&mut self, key: &[u8], lookup: &wire::Lookup) {
         if lookup.value.is_some() || self.absent_credit.spend() {
-            let entry = Entry::row(lookup.value.as_deref(), Timestamp(lookup.written_ms));
-            self.insert(self.key(Kind::Row, key), entry);
+            let entry = || Some(Entry::row(lookup.value.as_deref(), Timestamp(lookup.written_ms)));
+            self.admit(self.key(Kind::Row, key), entry);
         }
     }
 
-    /// Keeps the first page of `range`, read at the floor or above.
+    /// Offers the first page of `range`, read at the floor or above.
     pub(crate) fn admit_page(&mut self, range: &Range, page: &wire::Page) {
-        if let Some(key) = self.span_key(range)
-            && let Some(span) = Span::new(range, page.rows.iter().map(Version::from), page.more)
-        {
-            self.insert(key, Entry::Span(Arc::new(span)));
+        if let Some(key) = self.span_key(range) {
+            let rows = page.rows.iter().map(Version::from);
+            self.admit(key, || Span::new(range, rows, page.more).map(Entry::Span));
         }
     }
 
     /// Takes in the records that leave the overlay. Stream time will never be below `time` again.
     pub(crate) fn absorb(&mut self, slots: &[Slot], batches: &Batches, time: Timestamp) {
+        if !self.kinds.is_empty() {
+            batches.warm(slots.iter().copied(), 1);
+        }
         for &slot in slots {
             if slot.is_hot() || self.kinds.contains(&Kind::Row) {
                 self.absorb_row(batches.version(slot), slot.is_hot());
             }
         }
+        let prefix = |slot: &Slot| batches.key(*slot).get(..self.settings.prefix_bytes as usize);
+        let live =
+            |row: &Version<'_>| row.value.is_some() && !self.settings.expired(row.written, time);
         for &kind in &self.kinds {
             let Kind::Span(direction) = kind else { continue };
-            let prefix =
-                |slot: &Slot| batches.key(*slot).get(..self.settings.prefix_bytes as usize);
             for slots in slots.chunk_by(|left, right| prefix(left) == prefix(right)) {
                 let Some(key) = prefix(&slots[0]).map(|prefix| self.key(kind, prefix)) else {
                     continue;
                 };
-                if let Some(Entry::Span(span)) = self.cache.entries.peek(&key) {
+                let mut shard = self.cache.shard(key);
+                if let Some(Entry::Span(span)) = shard.entries.peek(&key) {
                     let changes = directed(slots.iter(), direction);
-                    let span = span.updated(changes.map(|&slot| batches.version(slot)), |row| {
-                        row.value.is_some() && !self.settings.expired(row.written, time)
-                    });
-                    self.replace(key, span.map(|span| Entry::Span(Arc::new(span))));
+                    let changes = changes.map(|&slot| batches.version(slot));
+                    let entry = span.updated(direction, changes, live).map(Entry::Span);
+                    shard.replace(key, entry);
                 }
             }
         }
     }
 
     fn absorb_row(&mut self, version: Version<'_>, hot: bool) {
+        self.note(Kind::Row);
         let key = self.key(Kind::Row, version.key);
         let entry = || Entry::row(version.value, version.written);
-        if self.cache.entries.contains_key(&key) {
-            self.replace(key, Some(entry()));
+        let mut shard = self.cache.shard(key);
+        if shard.entries.contains_key(&key) {
+            shard.replace(key, Some(entry()));
         } else if hot {
-            self.insert(key, entry());
+            shard.entries.insert(key.into(), entry());
         }
         if hot {
             // Counts the use that the overlay hid.
-            self.cache.entries.get(&key);
+            shard.entries.get(&key);
         }
     }
 }

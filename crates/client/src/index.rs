@@ -167,7 +167,7 @@ impl Index {
         keys: &KeyRange,
         direction: Direction,
         batches: &Batches,
-    ) -> impl Iterator<Item = Slot> + use<'a> {
+    ) -> impl Iterator<Item = Slot> + Clone + use<'a> {
         let probe = keys.shared_prefix(self.prefix_bytes).map(|prefix| self.probe(prefix));
         if probe.is_none() {
             self.order(batches);

@@ -9,6 +9,7 @@
 //! A read looks in the overlay, then in the cache, and then asks a node (`fetch`, `hedge`). Whatever
 //! the cache or a node says, the overlay is laid over it (`partition`).
 
+mod admission;
 mod cache;
 mod changelog;
 mod client;
@@ -30,6 +31,7 @@ mod read;
 mod reader;
 mod rebuild;
 mod router;
+mod rows;
 mod sender;
 mod span;
 mod tail;
@@ -45,8 +47,9 @@ pub use crate::changelog::{Changelog, Extent, LogError, Ownership, Producer};
 pub use crate::client::Client;
 pub use crate::config::{Config, StoreSpec};
 pub use crate::error::Error;
-pub use crate::query::{Answer, Query, Range, Row, Store};
+pub use crate::query::{Answer, Query, Range, Store};
 pub use crate::reader::{At, Reader};
+pub use crate::rows::{Row, Rows};
 pub use crate::tail::Offsets;
 pub use crate::task::{PendingCommit, Task};
 pub use crate::verify::Verified;

@@ -3,12 +3,15 @@
 
 use std::collections::VecDeque;
 
-use tidemark_protocol::{
-    Direction, Invalid, KeyRange, Record, Records, RecordsBuilder, Settings, Timestamp,
-};
+use tidemark_protocol::{Invalid, Record, Records, RecordsBuilder, Settings, Timestamp};
 
+use crate::Range;
 use crate::index::Index;
-use crate::version::{Home, Version};
+use crate::rows::USUAL_ROWS;
+use crate::version::{Version, warm};
+
+/// How much of a record is fetched from memory ahead of a range that will copy it.
+const WARM_BYTES: usize = 256;
 
 /// Where a record lies, and when it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,13 +60,23 @@ impl Batches {
         self.first.wrapping_add(self.sealed.len() as u32)
     }
 
+    /// The record's bytes, and those behind it in its batch.
+    fn packed(&self, slot: Slot) -> &[u8] {
+        let batch = if slot.batch == self.growing_number() {
+            self.growing.bytes()
+        } else {
+            self.sealed[slot.batch.wrapping_sub(self.first) as usize].bytes()
+        };
+        &batch[(slot.bits & !Slot::HOT) as usize..]
+    }
+
     pub(crate) fn version(&self, slot: Slot) -> Version<'_> {
-        let position = (slot.bits & !Slot::HOT) as usize;
-        if slot.batch == self.growing_number() {
-            return Version::new(self.growing.at(position), slot.written, Home::Growing);
-        }
-        let records = &self.sealed[slot.batch.wrapping_sub(self.first) as usize];
-        Version::new(records.at(position), slot.written, Home::Packed(records.bytes()))
+        Version::new(Record::first(self.packed(slot)), slot.written)
+    }
+
+    /// Brings the first `len` bytes at each of `slots` into the processor's cache.
+    pub(crate) fn warm(&self, slots: impl Iterator<Item = Slot>, len: usize) {
+        slots.map(|slot| self.packed(slot)).for_each(|bytes| warm(&bytes[..len.min(bytes.len())]));
     }
 
     pub(crate) fn key(&self, slot: Slot) -> &[u8] {
@@ -175,14 +188,15 @@ impl Overlay {
         Some(self.batches.version(*slot))
     }
 
-    /// The newest record of each of `keys`, which is not empty, in `direction`.
+    /// The newest record of each key of `range`, which is not empty, whatever its limit.
     pub(crate) fn range<'a>(
         &'a mut self,
-        keys: &KeyRange,
-        direction: Direction,
+        range: &Range,
     ) -> impl Iterator<Item = Version<'a>> + use<'a> {
         let batches = &self.batches;
-        self.index.range(keys, direction, batches).map(|slot| batches.version(slot))
+        let slots = self.index.range(&range.keys, range.direction, batches);
+        batches.warm(slots.clone().take(range.limit.min(USUAL_ROWS)), WARM_BYTES);
+        slots.map(|slot| batches.version(slot))
     }
 
     /// How many records the oldest `count` batches have.

@@ -10,10 +10,8 @@ use crate::cache::{Cache, StoreCache};
 use crate::overlay::Overlay;
 use crate::tail::Tail;
 use crate::version::{Version, lay_over};
-use crate::{Answer, Error, Query, Range, Row};
+use crate::{Answer, Error, Query, Range, Rows};
 
-/// Room that an answer to a range starts with, at most.
-const USUAL_ROWS: usize = 16;
 const TRIM_STEP_RECORDS: usize = 4096;
 /// Each step sweeps the whole index.
 const MAX_TRIM_STEPS: usize = 32;
@@ -81,21 +79,21 @@ impl Partition {
         let time = self.overlay.time();
         if let Some(version) = self.overlay.get(key) {
             let expired = self.settings.expired(version.written, time);
-            return Some(if expired { None } else { version.to_value() });
+            return Some(version.value.filter(|_| !expired).map(Bytes::copy_from_slice));
         }
         let lookup = self.cache.row(key)?;
         Some(self.value(lookup))
     }
 
-    fn range(&mut self, range: &Range) -> Option<Vec<Row>> {
+    fn range(&mut self, range: &Range) -> Option<Rows> {
         if range.is_empty() {
-            return Some(Vec::new());
+            return Some(Rows::default());
         }
-        let span = self.cache.span(range)?;
-        let (cached, more) = span.page(&range.keys)?;
-        let mut rows = Vec::new();
-        self.collect(range, cached, more, &mut rows);
-        (!more || rows.len() == range.limit).then_some(rows)
+        self.cache.span(range, |span| {
+            let ((cached, more), mut rows) = (span.page(range)?, Rows::default());
+            collect(&mut self.overlay, self.settings, range, (cached, more), &mut rows);
+            (!more || rows.len() == range.limit).then_some(rows)
+        })
     }
 
     /// The value now of a key that the overlay does not hold, given its row at the floor or above.
@@ -110,27 +108,27 @@ impl Partition {
         &mut self,
         range: &Range,
         page: &wire::Page,
-        rows: &mut Vec<Row>,
+        rows: &mut Rows,
     ) -> Option<Range> {
         let len_before = rows.len();
-        self.collect(range, page.rows.iter().map(Version::from), page.more, rows);
+        let stored = page.rows.iter().map(Version::from);
+        collect(&mut self.overlay, self.settings, range, (stored, page.more), rows);
         range.after(page, rows.len() - len_before)
     }
+}
 
-    fn collect<'a>(
-        &'a mut self,
-        range: &Range,
-        stored: impl Iterator<Item = Version<'a>>,
-        more: bool,
-        rows: &mut Vec<Row>,
-    ) {
-        let (settings, time) = (self.settings, self.overlay.time());
-        let written = self.overlay.range(&range.keys, range.direction);
-        let live = lay_over(written, stored, more, range.direction)
-            .filter(|version| !settings.expired(version.written, time));
-        rows.reserve(range.limit.min(USUAL_ROWS));
-        rows.extend(live.filter_map(Version::to_row).take(range.limit));
-    }
+/// Adds to `rows` the live rows of `range`: those of `overlay`, laid over `stored`.
+fn collect<'a>(
+    overlay: &'a mut Overlay,
+    settings: Settings,
+    range: &Range,
+    (stored, more): (impl Iterator<Item = Version<'a>>, bool),
+    rows: &mut Rows,
+) {
+    let time = overlay.time();
+    let live = lay_over(overlay.range(range), stored, more, range.direction)
+        .filter(|version| !settings.expired(version.written, time));
+    rows.extend(live.filter_map(|version| Some((version.key, version.value?))).take(range.limit));
 }
 
 #[cfg(test)]

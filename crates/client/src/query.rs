@@ -5,18 +5,11 @@ use std::hash::{Hash, Hasher};
 use bytes::Bytes;
 use tidemark_protocol::{Direction, Invalid, KeyRange, MAX_KEY_BYTES, wire};
 
+use crate::Rows;
+
 /// One of a task's stores: its index among those given to [`Client::open`](crate::Client::open).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Store(pub usize);
-
-/// A key and its value.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Row {
-    /// The key.
-    pub key: Bytes,
-    /// The value.
-    pub value: Bytes,
-}
 
 /// Which rows to read, in which order, and how many at most.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -142,5 +135,5 @@ pub enum Answer {
     /// The value, if there is such a row.
     Get(Option<Bytes>),
     /// The rows.
-    Range(Vec<Row>),
+    Range(Rows),
 }

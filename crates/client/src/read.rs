@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::fetch::{Fetched, Found, fetch};
 use crate::owner::{Owner, State};
-use crate::{Answer, Error, Query, Range, Row, Store, prefetch};
+use crate::{Answer, Error, Query, Range, Row, Rows, Store, prefetch};
 
 /// Each further page of a range is this much longer than the last, so that a long stretch of
 /// deleted or expired rows takes few round trips.
@@ -89,7 +89,7 @@ impl<'a> Read<'a> {
             wants.push(Want { index, query: Cow::Borrowed(query), rest: None });
             answers.push(match query {
                 Query::Get(..) => Answer::Get(None),
-                Query::Range(..) => Answer::Range(Vec::new()),
+                Query::Range(..) => Answer::Range(Rows::default()),
             });
         }
         let prefetches = last_was_dropped || !state.prefetched.is_empty();
@@ -168,9 +168,9 @@ pub(crate) async fn scan_page(
         if let Some(Fetched { offset, found: Found::Page(page) }) = fetched
             && offset >= partition.tail.offsets().floor
         {
-            let mut rows = Vec::new();
+            let mut rows = Rows::default();
             let rest = partition.read_page(range, &page, &mut rows);
-            return Ok((rows, rest));
+            return Ok((rows.into(), rest));
         }
         owner.client.metrics.discarded_answers.add(1);
     }

@@ -1,23 +1,47 @@
 //! The first rows of a range, known without a gap: a page that the cache keeps up to date.
 
-use bytes::Bytes;
-use tidemark_protocol::{Direction, KeyRange, Record, Records, RecordsBuilder};
+use smallvec::SmallVec;
+use tidemark_protocol::{Direction, Record, Records, RecordsBuilder, Timestamp};
 
 use crate::Range;
-use crate::version::{Home, Version, lay_over};
+use crate::rows::USUAL_ROWS;
+use crate::version::{Version, lay_over, warm};
 
-const MAX_ROWS: usize = 128;
+const MAX_ROWS: u8 = 128;
 const MAX_BYTES: usize = 64 << 10;
 /// A packed record's lengths and timestamp, or a little more.
 const HEADER_BYTES: usize = 12;
 
 pub(crate) struct Span {
-    /// What was asked. Its limit bounds the rows, however many are added.
-    range: Range,
-    /// In the range's order. Each timestamp is the stream time at which the row was written.
-    rows: Records,
+    /// First the keys that were asked, as a record whose key is their start and whose value is their
+    /// end. Then the rows in the range's order, each with the stream time at which it was written.
+    packed: Records,
+    /// What was asked. It bounds the rows, however many are added.
+    limit: u8,
     /// The position of the last row, if the range may have more beyond it.
-    edge: Option<usize>,
+    edge: Option<u32>,
+}
+
+/// The keys that a span was asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Asked<'a> {
+    start: &'a [u8],
+    end: Option<&'a [u8]>,
+}
+
+impl<'a> Asked<'a> {
+    fn of(range: &'a Range) -> Self {
+        Self { start: &range.keys.start, end: range.keys.end.as_deref() }
+    }
+
+    fn contains(self, key: &[u8]) -> bool {
+        key >= self.start && self.end.is_none_or(|end| key < end)
+    }
+
+    fn covers(self, other: Self) -> bool {
+        let ends_within = self.end.is_none_or(|far| other.end.is_some_and(|end| end <= far));
+        self.start <= other.start && ends_within
+    }
 }
 
 impl Span {
@@ -27,76 +51,85 @@ impl Span {
         rows: impl Iterator<Item = Version<'a>>,
         more: bool,
     ) -> Option<Self> {
-        let keys = KeyRange {
-            start: Bytes::copy_from_slice(&range.keys.start),
-            end: range.keys.end.as_deref().map(Bytes::copy_from_slice),
-        };
-        Self::pack(Range { keys, limit: range.limit.min(MAX_ROWS), ..*range }, rows, more)
+        Self::pack(Asked::of(range), range.limit.min(MAX_ROWS.into()) as u8, rows, more)
     }
 
     /// `None` if nothing would be known.
     fn pack<'a>(
-        range: Range,
+        Asked { start, end }: Asked<'_>,
+        limit: u8,
         rows: impl Iterator<Item = Version<'a>>,
         mut more: bool,
     ) -> Option<Self> {
-        let (mut kept, mut size_bytes) = (Vec::with_capacity(range.limit), 0);
-        for Version { key, value, written, .. } in rows {
-            let row_bytes = HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len);
-            if kept.len() == range.limit || size_bytes + row_bytes > MAX_BYTES {
+        let size_of = |record: Record<'_>| {
+            HEADER_BYTES + record.key.len() + record.value.map_or(0, <[u8]>::len)
+        };
+        let asked = Record { key: start, value: end, timestamp: Timestamp::ZERO };
+        let (mut kept, mut size_bytes) = (SmallVec::<[_; USUAL_ROWS]>::new(), size_of(asked));
+        for Version { key, value, written } in rows {
+            let row = Record { key, value, timestamp: written };
+            if kept.len() == limit.into() || size_bytes + size_of(row) > MAX_BYTES {
                 more = true;
                 break;
             }
-            size_bytes += row_bytes;
-            kept.push(Record { key, value, timestamp: written });
+            size_bytes += size_of(row);
+            kept.push(row);
         }
         let (mut packed, mut last) = (RecordsBuilder::with_capacity(size_bytes), None);
-        for record in kept {
-            last = Some(packed.push(record).ok()?);
+        packed.push(asked).ok()?;
+        for &row in &kept {
+            last = Some(packed.push(row).ok()? as u32);
         }
         let edge = if more { Some(last?) } else { None };
-        Some(Self { range, rows: packed.finish(), edge })
+        Some(Self { packed: packed.finish(), limit, edge })
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        self.rows.bytes().len() + 2 * self.range.keys.start.len()
+        self.packed.bytes().len()
     }
 
-    fn versions(&self) -> impl Iterator<Item = Version<'_>> {
-        let home = Home::Packed(self.rows.bytes());
-        self.rows.iter().map(move |record| Version::new(record, record.timestamp, home))
+    fn unpack(&self) -> (Asked<'_>, impl Iterator<Item = Version<'_>>) {
+        let mut records = self.packed.iter();
+        let asked = records.next().expect("a span starts with what was asked");
+        let rows = records.enumerate().map(|(index, record)| {
+            // The first row may be all that is looked at, if the overlay has enough before it.
+            if index == 1 {
+                warm(self.packed.bytes());
+            }
+            Version::new(record, record.timestamp)
+        });
+        (Asked { start: asked.key, end: asked.value }, rows)
     }
 
-    /// The first rows of `keys` and whether there may be more, if the span was asked for all of them.
+    /// The first rows of `range` and whether there may be more, if the span was asked for all its
+    /// keys. The span is in the same direction.
     pub(crate) fn page<'a>(
         &'a self,
-        keys: &'a KeyRange,
+        range: &'a Range,
     ) -> Option<(impl Iterator<Item = Version<'a>>, bool)> {
-        let asked = &self.range.keys;
-        let ends_within =
-            asked.end.as_ref().is_none_or(|far| keys.end.as_ref().is_some_and(|end| end <= far));
-        if keys.start < asked.start || !ends_within {
+        let ((asked, rows), keys) = (self.unpack(), Asked::of(range));
+        let whole = keys == asked;
+        if !whole && !asked.covers(keys) {
             return None;
         }
-        let more = self.edge.map(|edge| self.rows.at(edge).key).is_some_and(|edge| {
-            match self.range.direction {
-                Direction::Forward => keys.end.as_deref().is_none_or(|end| edge < end),
-                Direction::Reverse => *edge > *keys.start,
-            }
-        });
-        let whole = keys == asked;
-        Some((self.versions().filter(move |row| whole || keys.contains(row.key)), more))
+        let goes_beyond = |edge: &[u8]| match range.direction {
+            Direction::Forward => keys.end.is_none_or(|end| edge < end),
+            Direction::Reverse => edge > keys.start,
+        };
+        let more =
+            self.edge.is_some_and(|edge| whole || goes_beyond(self.packed.at(edge as usize).key));
+        Some((rows.filter(move |row| whole || keys.contains(row.key)), more))
     }
 
-    /// The span after `changes`, which come in its order, with only the rows that are `live`.
+    /// The span after `changes`, with only the rows that are `live`. Both are in `direction`.
     pub(crate) fn updated<'a>(
         &'a self,
+        direction: Direction,
         changes: impl Iterator<Item = Version<'a>>,
         live: impl Fn(&Version<'_>) -> bool,
     ) -> Option<Self> {
-        let changes = changes.filter(|change| self.range.keys.contains(change.key));
-        let more = self.edge.is_some();
-        let rows = lay_over(changes, self.versions(), more, self.range.direction);
-        Self::pack(self.range.clone(), rows.filter(live), more)
+        let ((asked, rows), more) = (self.unpack(), self.edge.is_some());
+        let changes = changes.filter(|change| asked.contains(change.key));
+        Self::pack(asked, self.limit, lay_over(changes, rows, more, direction).filter(live), more)
     }
 }

@@ -89,7 +89,7 @@ impl Task {
     /// The rows of a range, all at once.
     pub async fn range(&mut self, store: Store, range: Range) -> Result<Vec<Row>, Error> {
         match self.read(&[Query::Range(store, range)]).await?.pop() {
-            Some(Answer::Range(rows)) => Ok(rows),
+            Some(Answer::Range(rows)) => Ok(rows.into()),
             _ => unreachable!("each query has an answer of its kind"),
         }
     }

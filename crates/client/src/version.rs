@@ -2,10 +2,9 @@
 
 use std::cmp::Ordering;
 
-use bytes::Bytes;
 use tidemark_protocol::{Direction, Record, Timestamp, wire};
 
-use crate::Row;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// One version of a row, borrowed from wherever it lies.
 #[derive(Clone, Copy)]
@@ -15,47 +14,25 @@ pub(crate) struct Version<'a> {
     pub(crate) value: Option<&'a [u8]>,
     /// Stream time when it was written.
     pub(crate) written: Timestamp,
-    pub(crate) home: Home<'a>,
-}
-
-/// What holds a version's bytes, so that they can be handed out without a copy.
-#[derive(Clone, Copy)]
-pub(crate) enum Home<'a> {
-    Packed(&'a Bytes),
-    Reply(&'a wire::Row),
-    /// A buffer that is still growing, and cannot be shared.
-    Growing,
 }
 
 impl<'a> Version<'a> {
-    pub(crate) fn new(record: Record<'a>, written: Timestamp, home: Home<'a>) -> Self {
-        Self { key: record.key, value: record.value, written, home }
-    }
-
-    pub(crate) fn to_value(self) -> Option<Bytes> {
-        self.value.map(|value| match self.home {
-            Home::Packed(bytes) => bytes.slice_ref(value),
-            Home::Reply(row) => row.value.clone(),
-            Home::Growing => Bytes::copy_from_slice(value),
-        })
-    }
-
-    pub(crate) fn to_row(self) -> Option<Row> {
-        let value = self.to_value()?;
-        let key = match self.home {
-            Home::Packed(bytes) => bytes.slice_ref(self.key),
-            Home::Reply(row) => row.key.clone(),
-            Home::Growing => Bytes::copy_from_slice(self.key),
-        };
-        Some(Row { key, value })
+    pub(crate) fn new(record: Record<'a>, written: Timestamp) -> Self {
+        Self { key: record.key, value: record.value, written }
     }
 }
 
 impl<'a> From<&'a wire::Row> for Version<'a> {
     fn from(row: &'a wire::Row) -> Self {
-        let written = Timestamp(row.written_ms);
-        Self { key: &row.key, value: Some(&row.value), written, home: Home::Reply(row) }
+        Self { key: &row.key, value: Some(&row.value), written: Timestamp(row.written_ms) }
     }
+}
+
+/// Brings `bytes` into the processor's cache. These loads wait for memory all at once, where those
+/// of a walk from one record to the next would wait in turn.
+#[inline]
+pub(crate) fn warm(bytes: &[u8]) {
+    std::hint::black_box(bytes.chunks(CACHE_LINE_BYTES).fold(0, |bits, line| bits | line[0]));
 }
 
 /// Compares two keys by which is read first.
@@ -89,9 +66,9 @@ pub(crate) fn lay_over<'a>(
 
 /// The items of an ascending sequence, in `direction`.
 pub(crate) fn directed<T>(
-    mut ascending: impl DoubleEndedIterator<Item = T>,
+    mut ascending: impl DoubleEndedIterator<Item = T> + Clone,
     direction: Direction,
-) -> impl Iterator<Item = T> {
+) -> impl Iterator<Item = T> + Clone {
     std::iter::from_fn(move || match direction {
         Direction::Forward => ascending.next(),
         Direction::Reverse => ascending.next_back(),

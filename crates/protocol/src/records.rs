@@ -1,7 +1,7 @@
 //! Changelog records, packed once by the task and passed on as they are to the log and the holder.
 
 use bytes::Bytes;
-use prost::encoding::{decode_varint, encode_varint};
+use prost::encoding::encode_varint;
 
 use crate::{Invalid, MAX_KEY_BYTES, MAX_VALUE_BYTES, Offset, Timestamp};
 
@@ -18,26 +18,44 @@ pub struct Record<'a> {
 
 impl<'a> Record<'a> {
     /// Takes one record off the front of `bytes`.
-    fn take(bytes: &mut &'a [u8]) -> Result<Self, Invalid> {
-        let torn = || Invalid::new("the records end in the middle of one");
-        let mut number = || decode_varint(bytes).map_err(|_| torn());
-        let (key_len, value_len, timestamp) = (number()?, number()?.checked_sub(1), number()?);
-        check_lengths(key_len, value_len.unwrap_or(0))?;
-        let mut field = |len: u64| bytes.split_off(..len as usize).ok_or_else(torn);
+    #[inline]
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        let (key_len, value_len) = (take_varint(bytes)?, take_varint(bytes)?.checked_sub(1));
+        let timestamp = Timestamp(take_varint(bytes)?);
+        let mut field = |len: u64| bytes.split_off(..len.try_into().ok()?);
         let key = field(key_len)?;
-        Ok(Self { key, value: value_len.map(field).transpose()?, timestamp: Timestamp(timestamp) })
+        let value = if let Some(len) = value_len { Some(field(len)?) } else { None };
+        Some(Self { key, value, timestamp })
     }
 
-    fn at(bytes: &'a [u8], position: usize) -> Self {
-        Self::take(&mut &bytes[position..]).expect("no record starts at this position")
+    /// The record that packed `bytes` start with.
+    ///
+    /// # Panics
+    /// If there is none.
+    #[inline]
+    pub fn first(mut bytes: &'a [u8]) -> Self {
+        Self::take(&mut bytes).expect("no record starts at this position")
     }
 }
 
-fn check_lengths(key_len: u64, value_len: u64) -> Result<(), Invalid> {
+#[inline]
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = u64::from(*bytes.split_off_first()?);
+        number |= (byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return (number >> shift == byte).then_some(number);
+        }
+    }
+    None
+}
+
+fn check_lengths(key_len: usize, value_len: usize) -> Result<(), Invalid> {
     for (what, len, limit) in
         [("key", key_len, MAX_KEY_BYTES), ("value", value_len, MAX_VALUE_BYTES)]
     {
-        if len > limit as u64 {
+        if len > limit {
             return Err(Invalid::new(format!(
                 "a {what} of {len} bytes is over the limit of {limit}"
             )));
@@ -59,7 +77,10 @@ impl Records {
     pub fn parse(bytes: Bytes) -> Result<Self, Invalid> {
         let (mut rest, mut count, mut latest) = (&bytes[..], 0, Timestamp::ZERO);
         while !rest.is_empty() {
-            latest = latest.max(Record::take(&mut rest)?.timestamp);
+            let torn = || Invalid::new("the records end in the middle of one");
+            let Record { key, value, timestamp } = Record::take(&mut rest).ok_or_else(torn)?;
+            check_lengths(key.len(), value.map_or(0, <[u8]>::len))?;
+            latest = latest.max(timestamp);
             count += 1;
         }
         Ok(Self { bytes, count, latest })
@@ -91,11 +112,13 @@ impl Records {
     }
 
     /// The records in order.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
         self.positioned().map(|(_, record)| record)
     }
 
     /// The records in order, each with the position at which it starts.
+    #[inline]
     pub fn positioned(&self) -> impl Iterator<Item = (usize, Record<'_>)> {
         let mut rest = &self.bytes[..];
         (0..self.count).map(move |_| {
@@ -108,8 +131,9 @@ impl Records {
     ///
     /// # Panics
     /// If none does.
+    #[inline]
     pub fn at(&self, position: usize) -> Record<'_> {
-        Record::at(&self.bytes, position)
+        Record::first(&self.bytes[position..])
     }
 
     /// Removes and returns the first records: as many as fit `max_bytes`, and at least one.
@@ -156,7 +180,7 @@ impl RecordsBuilder {
     /// Adds a record and returns its position. An oversized one changes nothing.
     pub fn push(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
         let value = record.value.unwrap_or_default();
-        check_lengths(record.key.len() as u64, value.len() as u64)?;
+        check_lengths(record.key.len(), value.len())?;
         let position = self.bytes.len();
         encode_varint(record.key.len() as u64, &mut self.bytes);
         encode_varint(record.value.map_or(0, |value| value.len() as u64 + 1), &mut self.bytes);
@@ -175,12 +199,10 @@ impl RecordsBuilder {
         self.latest = self.latest.max(records.latest);
     }
 
-    /// The record that starts at `position`.
-    ///
-    /// # Panics
-    /// If none does.
-    pub fn at(&self, position: usize) -> Record<'_> {
-        Record::at(&self.bytes, position)
+    /// The packed form so far.
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// The packed size so far.

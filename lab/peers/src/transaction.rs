@@ -75,7 +75,8 @@ impl Transaction {
     }
 
     fn at(&self, table: Table, position: usize) -> Update<'_> {
-        let Record { key, value, timestamp } = self.records[table as usize].at(position);
+        let Record { key, value, timestamp } =
+            Record::first(&self.records[table as usize].bytes()[position..]);
         Update { table, key, value: value.expect("the job deletes nothing"), time_ms: timestamp.0 }
     }
 }

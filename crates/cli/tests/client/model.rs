@@ -127,7 +127,7 @@ impl Run {
         for (query, answer) in queries.iter().zip(answers) {
             let expected = match query {
                 Query::Get(store, key) => Answer::Get(self.now[store.0].get(key)),
-                Query::Range(store, range) => Answer::Range(self.now[store.0].range(range)),
+                Query::Range(store, range) => Answer::Range(self.now[store.0].range(range).into()),
             };
             assert!(answer == expected, "a wrong answer to {query:?}");
         }

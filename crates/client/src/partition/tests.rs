@@ -6,9 +6,9 @@ use proptest::prelude::*;
 use tidemark_protocol::{Direction, KeyRange, Record};
 
 use super::*;
-use crate::Store;
 use crate::tail::Action;
 use crate::version::directed;
+use crate::{Row, Store};
 
 /// A store's rows at one point of its log.
 #[derive(Clone, Default)]
@@ -140,7 +140,7 @@ impl Rig {
                 let max_rows = if pick.is_multiple_of(4) { 2 } else { usize::MAX };
                 let page = copy(0).page(self.settings, range, max_rows);
                 self.partition.cache.admit_page(range, &page);
-                let (mut rows, mut step) = (Vec::new(), 0);
+                let (mut rows, mut step) = (Rows::default(), 0);
                 let mut rest = self.partition.read_page(range, &page, &mut rows);
                 while let Some(range) = rest {
                     step += 1;
@@ -157,7 +157,8 @@ impl Rig {
             Query::Get(_, key) => Answer::Get(self.now.lookup(self.settings, key).value),
             Query::Range(_, range) => {
                 let rows = self.now.page(self.settings, range, usize::MAX).rows.into_iter();
-                Answer::Range(rows.map(|row| Row { key: row.key, value: row.value }).collect())
+                let rows = rows.map(|row| Row { key: row.key, value: row.value });
+                Answer::Range(rows.collect::<Vec<_>>().into())
             }
         };
         assert_eq!(self.read(query, pick), expected, "for {query:?}");
@@ -328,4 +329,16 @@ fn absent_keys_are_cached_only_while_they_come_back() {
     assert!(node_reads(9900..10_000) > 90, "keys that were read once were still being cached");
     let rounds: Vec<_> = (0..10).map(|_| node_reads(9900..10_000)).collect();
     assert_eq!(rounds.last(), Some(&0));
+}
+
+#[test]
+fn a_full_cache_takes_in_a_row_on_its_second_visit() {
+    let mut rig = Rig::new(Settings::default(), 64 << 10);
+    (0..2000u32).for_each(|number| rig.write(&number.to_be_bytes(), true, 0));
+    rig.commit();
+    rig.flush(0);
+    (1..2000u32).for_each(|number| rig.get(&number.to_be_bytes()));
+    let before = rig.node_reads;
+    (0..5).for_each(|_| rig.get(&0u32.to_be_bytes()));
+    assert_eq!(rig.node_reads - before, 2);
 }

@@ -82,6 +82,6 @@ impl Answers for Found {
         let Answer::Range(rows) = self.answer(index, Table::History) else {
             panic!("a range gave a value")
         };
-        rows.iter().map(|row| (&row.key[..], &row.value[..]))
+        rows.iter()
     }
 }

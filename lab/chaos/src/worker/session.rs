@@ -103,7 +103,7 @@ impl Session {
             let found = match (query, answer) {
                 (Query::Get(key), client::Answer::Get(value)) => rows::parse_lookup(key, value),
                 (Query::Range { .. }, client::Answer::Range(found)) => {
-                    found.iter().map(rows::parse_row).collect()
+                    Vec::from(found).iter().map(rows::parse_row).collect()
                 }
                 _ => panic!("an answer is not of its query's kind"),
             };

@@ -161,5 +161,5 @@ async fn scan(world: &World, reader: &Reader, range: Range) -> Result<(Offset, A
             world.sleep(world.dice.millis(0..3_000)).await;
         }
     }
-    Ok((scan.offset, Answer::Range(rows)))
+    Ok((scan.offset, Answer::Range(rows.into())))
 }

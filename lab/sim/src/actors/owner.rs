@@ -206,7 +206,7 @@ impl<'a> Owner<'a> {
         let answer = match &query {
             Query::Get(store, key) => Answer::Get(self.task.get(*store, key).await?),
             Query::Range(store, range) => {
-                Answer::Range(self.task.range(*store, range.clone()).await?)
+                Answer::Range(self.task.range(*store, range.clone()).await?.into())
             }
         };
         self.check(&query, &answer);
@@ -241,7 +241,7 @@ impl<'a> Owner<'a> {
             }
         }
         drop(scan);
-        self.check(&Query::Range(store, range.limit(wanted)), &Answer::Range(rows));
+        self.check(&Query::Range(store, range.limit(wanted)), &Answer::Range(rows.into()));
         Ok(())
     }
 

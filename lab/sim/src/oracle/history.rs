@@ -88,7 +88,7 @@ impl State {
     pub(crate) fn dispute(&self, query: &Query, answer: &Answer) -> Option<String> {
         let right = match query {
             Query::Get(_, key) => Answer::Get(self.rows.get(key).and_then(|row| self.live(row))),
-            Query::Range(_, range) => Answer::Range(self.range(range)),
+            Query::Range(_, range) => Answer::Range(self.range(range).into()),
         };
         (*answer != right).then(|| format!("{query:?} gave {}", difference(answer, &right)))
     }
@@ -115,6 +115,7 @@ fn difference(answer: &Answer, right: &Answer) -> String {
     let short = |text: String| text.chars().take(90).collect::<String>();
     match (answer, right) {
         (Answer::Range(rows), Answer::Range(right)) => {
+            let (rows, right) = (&Vec::from(rows.clone()), &Vec::from(right.clone()));
             let index = rows.iter().zip(right).take_while(|(row, right)| row == right).count();
             let show = |rows: &[Row]| short(format!("{:?}", rows.get(index)));
             format!("as row {index} {}, not {}", show(rows), show(right))

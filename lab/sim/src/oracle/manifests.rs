@@ -176,9 +176,9 @@ pub(crate) fn audit(world: &World, partition: Partition) {
     world.trace.count("durable state audited");
     let log = world.log.task(partition.task);
     let state = log.stores[partition.store].history.state(head.offset, head.settings.retention_ms);
-    let rows = rows.into_iter().map(|row| Row { key: row.key, value: row.value }).collect();
+    let rows: Vec<_> = rows.into_iter().map(|row| Row { key: row.key, value: row.value }).collect();
     let everything = Query::Range(Store(partition.store), Range::all());
-    if let Some(dispute) = state.dispute(&everything, &Answer::Range(rows)) {
+    if let Some(dispute) = state.dispute(&everything, &Answer::Range(rows.into())) {
         world.violate(
             "wrong durable state",
             format!("{} at {}: {dispute}", partition.id(), head.offset),
