@@ -100,8 +100,8 @@ look at the placement after a lapse hides most of it. The cluster's own tests co
 - gRPC, the S3 client, the disk cache's own code and the log stand-in, which it replaces.
 - Large sizes, and how fast anything is.
 - Damage to leases or to the placement, and a log that is made anew.
-- A log that forgets records above the durable offset. The client checks for that before a replay, and
-  trusts that compaction does not overtake the replay itself.
+- A log that forgets records above the durable offset. The client checks for that before a replay and
+  after each read of it, which a test of the client's own covers.
 - Compaction of a store with retention. It would change stream time, and so the age of rows.
 
 A replay from empty that stops half way through a compacted log cannot be taken up again. The client

@@ -189,6 +189,15 @@ pub(crate) async fn replay(
         let stuck = |_| Error::Retry(format!("{} takes no more of its replay", opened.id));
         client.env.timeout(client.config.patience, owner.room()).await.map_err(stuck)??;
         let segment = read_log(client, log, &opened.id, from, extent.end).await?;
+        // A compacted log forgets without a trace in what it returns. Had it done so ahead of this
+        // replay, a row that was read earlier could outlive its delete.
+        let intact_from = log.extent(&opened.id).await?.intact_from;
+        if intact_from > from.max(extent.intact_from) {
+            return Err(Error::Corrupt(format!(
+                "the log of {} forgot records up to offset {intact_from} while it was replayed from {from}",
+                opened.id
+            )));
+        }
         client.metrics.replayed_records.add(segment.records.len() as u64);
         from = segment.end;
         add(segment.end, segment.records)?;

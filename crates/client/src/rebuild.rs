@@ -42,6 +42,8 @@ impl Client {
             Error::Invalid(format!("{partition} cannot tell its settings, so they must be given"))
         })?;
         self.drop_store(partition).await?;
+        // Until the drop, the log was free to forget whatever the old partition had made durable.
+        let extent = log.extent(partition).await?;
         let target = Target { id: partition.clone(), settings, extent };
         let store = target.open(&self.0, Claim::Import(wire::Done {})).await?;
         let router = self.0.router(&partition.task);

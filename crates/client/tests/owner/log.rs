@@ -23,6 +23,8 @@ pub struct Log {
 pub struct State {
     pub hides_epochs: bool,
     pub loses_answers: bool,
+    /// A read finds that compaction has just gone through all of the log.
+    pub overtakes_readers: bool,
     /// Everything below this has been lost.
     pub start: Offset,
     pub segments: Vec<Segment>,
@@ -76,7 +78,11 @@ impl Changelog for Log {
         _: Offset,
         _: usize,
     ) -> Result<Segment, LogError> {
-        Ok(self.state.lock().segments.iter().find(|segment| segment.start == from).unwrap().clone())
+        let mut state = self.state.lock();
+        if state.overtakes_readers {
+            state.start = state.extent().end;
+        }
+        Ok(state.segments.iter().find(|segment| segment.start == from).unwrap().clone())
     }
 }
 

@@ -303,6 +303,17 @@ async fn without_log_epochs_a_zombie_that_opens_late_loses_and_a_lost_reply_does
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replay_that_compaction_overtakes_stops_the_open() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(once(is_append, Cue::Ignore));
+    save(&mut task, "key", "value").await;
+    drop(task);
+    world.log.state.lock().overtakes_readers = true;
+    assert!(matches!(world.open().await, Err(Error::Corrupt(why)) if why.contains("forgot")));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_that_has_lost_records_at_either_end_stops_the_open() {
     let world = World::new(|_| {});
     let is_corrupt = async || matches!(world.open().await, Err(Error::Corrupt(_)));
