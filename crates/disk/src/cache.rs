@@ -54,7 +54,10 @@ impl DiskCache {
 
     fn start(folder: Folder, path: &Path, capacity_bytes: u64, way: Way) -> io::Result<Self> {
         let mut index = Index::default();
-        folder.scan(path)?.into_iter().for_each(|name| index.add(name));
+        for name in folder.scan(path)? {
+            index.add(name);
+            index.set_wanted(name.key, false);
+        }
         tracing::info!(?path, ?way, found_bytes = index.used_bytes, "opened the disk cache");
         let shelf = Arc::new(Shelf { folder, index: index.into() });
         let reader = Reader::start(shelf.clone(), way)?;
@@ -87,6 +90,10 @@ impl FileCache for DiskCache {
 
     fn free_bytes(&self) -> u64 {
         self.writer.free_bytes()
+    }
+
+    fn set_wanted(&self, path: &str, wanted: bool) {
+        self.shelf.index.write().set_wanted(Key::of(path), wanted);
     }
 
     fn remove(&self, path: &str) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 
 use crate::buffer::PAGE_BYTES;
 use crate::name::{Key, Name};
@@ -26,6 +26,9 @@ pub(crate) struct Entry {
 pub(crate) struct Index {
     entries: IndexMap<Key, Arc<Entry>, foldhash::fast::RandomState>,
     pub used_bytes: u64,
+    /// The files that no tree has open, which go first, and what they take.
+    spare: IndexSet<Key, foldhash::fast::RandomState>,
+    pub spare_bytes: u64,
     /// All that was ever added. It is the clock by which files age.
     written_bytes: u64,
     /// Files that have left the index but not yet the disk. They go before any more is written.
@@ -51,7 +54,18 @@ impl Index {
         self.entries.insert(name.key, Arc::new(entry));
     }
 
+    pub fn set_wanted(&mut self, key: Key, wanted: bool) {
+        let Some(entry) = self.entries.get(&key) else { return };
+        let size_bytes = footprint_bytes(entry.name.size_bytes);
+        if wanted && self.spare.swap_remove(&key) {
+            self.spare_bytes -= size_bytes;
+        } else if !wanted && self.spare.insert(key) {
+            self.spare_bytes += size_bytes;
+        }
+    }
+
     pub fn remove(&mut self, key: Key) {
+        self.set_wanted(key, true);
         if let Some(entry) = self.entries.swap_remove(&key) {
             entry.removed.store(true, SeqCst);
             self.used_bytes -= footprint_bytes(entry.name.size_bytes);
@@ -63,6 +77,10 @@ impl Index {
     pub fn evict_above(&mut self, limit_bytes: u64) -> bool {
         if self.used_bytes <= limit_bytes {
             return false;
+        }
+        if let Some(&key) = self.spare.first() {
+            self.remove(key);
+            return true;
         }
         let count = self.entries.len();
         let pick = |draw| if count <= SAMPLE { draw } else { fastrand::usize(..count) };

@@ -77,7 +77,10 @@ impl Writer {
         if watchdog.is_hung() || queued_bytes >= MAX_QUEUED_BYTES {
             return 0;
         }
-        limit_bytes.load(Relaxed).saturating_sub(shelf.index.read().used_bytes + queued_bytes)
+        let index = shelf.index.read();
+        limit_bytes
+            .load(Relaxed)
+            .saturating_sub(index.used_bytes - index.spare_bytes + queued_bytes)
     }
 }
 

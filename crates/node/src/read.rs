@@ -1,6 +1,7 @@
 //! A read's way through a node: find each store's state, read from it, fill a reply.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -143,7 +144,7 @@ async fn answer(
         (context.env.now(), 0, 0, FIRST_ROUND_LEN);
     loop {
         let round = &queries[done..queries.len().min(done + round_len)];
-        let results = join_all(
+        let results = side_by_side(
             round.iter().map(|&(index, query)| find(&sources[index].snapshot, query, page_bytes)),
         );
         for (&(index, _), result) in round.iter().zip(results.await) {
@@ -164,6 +165,26 @@ async fn answer(
         round_len =
             ((TARGET_MESSAGE_BYTES - reply_bytes) * done / reply_bytes).clamp(1, round_len * 4);
     }
+}
+
+/// As `join_all`, for futures that are large and mostly ready at once: each is done, and its memory
+/// free for the next, before that is made.
+async fn side_by_side<F: Future>(
+    futures: impl ExactSizeIterator<Item = F>,
+) -> impl Iterator<Item = F::Output> {
+    let (mut outputs, mut waiting) = (Vec::with_capacity(futures.len()), Vec::new());
+    for future in futures {
+        let mut future = Box::pin(future);
+        match futures::poll!(&mut future) {
+            Poll::Ready(output) => outputs.push(Some(output)),
+            Poll::Pending => {
+                outputs.push(None);
+                waiting.push(future);
+            }
+        }
+    }
+    let mut late = join_all(waiting).await.into_iter();
+    outputs.into_iter().filter_map(move |output| output.or_else(|| late.next()))
 }
 
 async fn find(snapshot: &Snapshot, query: Query<'_>, page_bytes: usize) -> Result<Found, Error> {

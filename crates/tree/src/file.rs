@@ -26,6 +26,9 @@ const FEWEST_MISSES: u64 = 4;
 /// What one GET for several misses may span, and the part of memory that all of those may take.
 const MAX_SPAN_BYTES: u64 = 1 << 20;
 const SPANS_PART: u64 = 16;
+/// Keeping a block costs about as much as reading it from disk again, and most are not read again.
+/// So few are kept, and a hot one soon has its turn.
+const DISK_READS_PER_KEPT_BLOCK: u64 = 8;
 /// Eviction goes on until metadata is down to this share of its allowance.
 pub const ROOMY_METADATA_SHARE: f64 = 0.9;
 
@@ -55,6 +58,7 @@ pub struct File {
     /// A bit for each block that has been in the memory cache.
     cached: OnceLock<Box<[AtomicU64]>>,
     misses: AtomicU64,
+    disk_reads: AtomicU64,
     /// No copy on this node is going to read it again.
     dead: AtomicBool,
     /// No manifest can name it from now on, and it is for this node to delete.
@@ -72,8 +76,12 @@ pub struct File {
 
 impl File {
     pub fn open(home: &Arc<Home>, info: FileInfo) -> Arc<Self> {
+        let wanted = |path: String| {
+            home.forest.disk.iter().for_each(|disk| disk.set_wanted(&path, true));
+            path
+        };
         home.forest.files.get_or_insert((home.hash, info.id()), || Self {
-            path: home.file_path(info.id()),
+            path: wanted(home.file_path(info.id())),
             info,
             home: home.clone(),
             serial: home.forest.memory.serial(),
@@ -81,6 +89,7 @@ impl File {
             used: AtomicBool::default(),
             cached: OnceLock::new(),
             misses: AtomicU64::default(),
+            disk_reads: AtomicU64::default(),
             dead: AtomicBool::default(),
             doomed: AtomicBool::default(),
             in_doubt: AtomicBool::default(),
@@ -231,7 +240,9 @@ impl File {
     pub async fn load_block(self: &Arc<Self>, place: Place) -> Result<Block, Error> {
         let parse = |bytes| self.unpack(place, bytes);
         if let Some(block) = self.read_disk(place.range(), parse).await {
-            self.keep_block(place.number, block.clone());
+            if self.disk_reads.fetch_add(1, Relaxed).is_multiple_of(DISK_READS_PER_KEPT_BLOCK) {
+                self.keep_block(place.number, block.clone());
+            }
             return Ok(block);
         }
         let (waiter, block) = oneshot::channel();
@@ -433,8 +444,10 @@ impl Drop for File {
                 forest.memory.blocks.remove(&(self.serial, word * u64::BITS + bit));
             }
         }
-        if let Some(disk) = forest.disk.as_ref().filter(|_| doomed || *self.dead.get_mut()) {
-            disk.remove(&self.path);
+        match &forest.disk {
+            Some(disk) if doomed || *self.dead.get_mut() => disk.remove(&self.path),
+            Some(disk) => disk.set_wanted(&self.path, false),
+            None => {}
         }
         match (doomed, *self.in_doubt.get_mut()) {
             (true, true) => forest.reaper.doom_twice(std::mem::take(&mut self.path)),

@@ -115,6 +115,7 @@ async fn a_restart_keeps_whole_files_and_deletes_only_its_own() {
     let cache = DiskCache::open(folder.path(), 1 << 20).unwrap();
     assert_eq!(read(&cache, "whole", 0..5000).await, Some(whole));
     assert!(!cache.contains("torn") && !cache.contains("removed"));
+    cache.set_wanted("whole", true);
     assert_eq!(cache.free_bytes(), (1 << 20) - 2 * PAGE);
     drop(cache);
 
@@ -173,4 +174,23 @@ async fn a_hung_read_is_a_miss_and_later_reads_do_not_wait_for_it() {
         let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
         assert_eq!(read(&cache, "sound", 0..100).await, Some(sound));
     }
+}
+
+#[tokio::test]
+async fn files_that_no_tree_wants_count_as_room_and_go_first() {
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 3 * PAGE, Way::Inline);
+    for path in ["kept", "left behind", "let go"] {
+        insert(&cache, path, PAGE).await;
+    }
+    drop(cache);
+    let cache = open(&folder, 3 * PAGE, Way::Inline);
+    assert_eq!(cache.free_bytes(), 3 * PAGE);
+    cache.set_wanted("kept", true);
+    cache.set_wanted("let go", true);
+    read(&cache, "let go", 0..1).await;
+    cache.set_wanted("let go", false);
+    assert_eq!(cache.free_bytes(), 2 * PAGE);
+    insert(&cache, "new", 2 * PAGE).await;
+    assert!(cache.contains("kept") && !cache.contains("left behind") && !cache.contains("let go"));
 }

@@ -13,8 +13,11 @@ pub trait FileCache: Send + Sync + 'static {
     async fn insert(&self, path: &str, bytes: Bytes);
     /// Whether the file is cached.
     fn contains(&self, path: &str) -> bool;
-    /// How much more fits without evicting anything.
+    /// How much more fits without evicting a file that is wanted.
     fn free_bytes(&self) -> u64;
+    /// A hint. A file that no tree has open may be of use again, but its room is better spent on
+    /// one that is open now. New files are wanted; those left by an earlier run are not.
+    fn set_wanted(&self, _path: &str, _wanted: bool) {}
     /// Forgets a file that is dead or damaged.
     fn remove(&self, path: &str);
 }

@@ -10,9 +10,7 @@
 //! have in common is left to lz4.
 
 use bytes::Bytes;
-use lz4_flex::block::{
-    CompressTable, compress_into_with_table, decompress_into, get_maximum_output_size,
-};
+use lz4::block::{compress_bound, compress_to_buffer, decompress_to_buffer};
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp};
 
 use super::seal::{seal, unseal};
@@ -132,7 +130,7 @@ impl Packed {
             0 => Block::parse(Bytes::copy_from_slice(payload)),
             length @ ..=MAX_BLOCK_BYTES => {
                 let mut bytes = vec![0; length];
-                match decompress_into(payload, &mut bytes) {
+                match decompress_to_buffer(payload, Some(length as i32), &mut bytes) {
                     Ok(written) if written == length => Block::parse(bytes.into()),
                     _ => Err(MALFORMED),
                 }
@@ -148,7 +146,6 @@ pub struct BlockBuilder {
     rows: Vec<u8>,
     starts: Vec<u16>,
     compressed: Vec<u8>,
-    matches: CompressTable,
 }
 
 impl BlockBuilder {
@@ -165,15 +162,18 @@ impl BlockBuilder {
         self.rows.len()
     }
 
+    pub fn rows(&self) -> usize {
+        self.starts.len()
+    }
+
     /// Appends the packed block to `out` and starts the next. Returns the block too, if `keep`.
     pub fn finish(&mut self, out: &mut Vec<u8>, seed: u32, keep: bool) -> Option<Block> {
         let (table, count) = (self.rows.len(), self.starts.len() as u16);
         self.rows.extend(self.starts.drain(..).chain([count]).flat_map(u16::to_le_bytes));
-        let room = get_maximum_output_size(self.rows.len()).max(self.compressed.len());
-        self.compressed.resize(room, 0);
-        let compressed_bytes =
-            compress_into_with_table(&self.rows, &mut self.compressed, &mut self.matches)
-                .expect("there is room for the worst case");
+        let room = compress_bound(self.rows.len()).expect("a block is a few megabytes at most");
+        self.compressed.resize(room.max(self.compressed.len()), 0);
+        let compressed_bytes = compress_to_buffer(&self.rows, None, false, &mut self.compressed)
+            .expect("there is room for the worst case");
         let (payload, length) = if compressed_bytes < self.rows.len() - self.rows.len() / 8 {
             (&self.compressed[..compressed_bytes], self.rows.len() as u32)
         } else {

@@ -12,6 +12,9 @@ const MAX_FILE_BYTES: usize = 256 << 20;
 /// However well it compresses, a file's rows take no more than this many times its target size.
 const MAX_COMPRESSION: usize = 4;
 
+/// With this many rows in each block, the index stays near half a byte a row.
+const ENOUGH_ROWS: usize = 12;
+
 /// Builds one file in memory, from rows in key order.
 pub struct FileBuilder {
     info: FileInfo,
@@ -70,7 +73,12 @@ impl FileBuilder {
     pub fn push(&mut self, entry: Entry<'_>, hot: bool) {
         // A read of a small row must not have to fetch a huge one.
         let is_huge = entry.value.is_some_and(|value| value.len() > MAX_TARGET_BYTES);
-        if is_huge && self.block.size_bytes() > 0 {
+        let prefix = self.info.prefix_of(entry.key);
+        let is_new_prefix = prefix.is_none_or(|prefix| !self.last_key.starts_with(prefix));
+        // A read costs by the size of its block, and a range by the number of blocks that it spans.
+        let is_enough =
+            self.block.rows() >= ENOUGH_ROWS && 2 * self.block.size_bytes() >= self.block_bytes;
+        if (is_huge && self.block.size_bytes() > 0) || (is_enough && is_new_prefix) {
             self.close_block();
         }
         let info = &mut self.info;
@@ -82,8 +90,8 @@ impl FileBuilder {
         if self.block.size_bytes() == 0 {
             self.index.open(&self.last_key, entry.key);
         }
-        if let Some(prefix) = info.prefix_of(entry.key) {
-            if !self.last_key.starts_with(prefix) {
+        if let Some(prefix) = prefix {
+            if is_new_prefix {
                 self.prefix_hashes.push(key::hash(prefix));
             }
             let suffix = key::suffix(entry.key, prefix.len());

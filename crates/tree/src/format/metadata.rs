@@ -72,9 +72,13 @@ impl Metadata {
 
     /// The block to look in for `key`, whose hash is `hash`, unless a filter rules it out.
     pub fn locate(&self, info: &FileInfo, key: &[u8], hash: u64) -> Option<Place> {
-        let passes = self.keys.may_hold(hash)
+        let passes = self.may_hold_key(hash)
             && info.prefix_of(key).is_none_or(|prefix| self.may_hold_prefix(key::hash(prefix)));
         passes.then(|| self.index.block_of(key))
+    }
+
+    pub fn may_hold_key(&self, hash: u64) -> bool {
+        self.keys.may_hold(hash)
     }
 
     pub fn may_hold_prefix(&self, hash: u64) -> bool {

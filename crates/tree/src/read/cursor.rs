@@ -41,7 +41,7 @@ impl<'a> Query<'a> {
     }
 
     /// The hash of the range's prefix, if the file knows prefixes of that length.
-    fn prefix_in(&self, info: &FileInfo) -> Option<u64> {
+    pub fn prefix_in(&self, info: &FileInfo) -> Option<u64> {
         self.prefix_hash.filter(|_| info.prefix_bytes == self.settings.prefix_bytes)
     }
 

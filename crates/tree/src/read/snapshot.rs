@@ -4,6 +4,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, TryFutureExt};
+use smallvec::SmallVec;
 use tidemark_env::Pool;
 use tidemark_protocol::{Direction, Generation, KeyRange, Timestamp};
 
@@ -12,7 +13,7 @@ use super::scan::Scan;
 use crate::batch::{Contents, Held};
 use crate::file::{File, Resident};
 use crate::forest::{Counter, Urgency};
-use crate::format::{Entry, key};
+use crate::format::{Entry, FileInfo, MAX_RUNS, Metadata, key};
 use crate::rows::{Answer, Question};
 use crate::version::{Run, Version};
 use crate::{Batch, Error, Head, Page, Row, Tree};
@@ -120,8 +121,16 @@ impl Snapshot {
         max_bytes: usize,
     ) -> Result<Page, Error> {
         let query = Query::new(range, direction, self.head().settings, self.now);
-        let mut cursors = Vec::with_capacity(self.batches().len() + self.runs());
-        cursors.extend(self.layers().filter_map(|layer| match layer {
+        let runs = sift(
+            &self.version.runs,
+            |run| run.files_in(range).iter(),
+            |info, metadata| {
+                query.prefix_in(info).is_none_or(|hash| metadata.may_hold_prefix(hash))
+            },
+        );
+        let mut cursors = Vec::with_capacity(self.batches().len() + runs.len());
+        let layers = Layers { batches: self.batches(), spilled: &[], runs: &runs };
+        cursors.extend(layers.filter_map(|layer| match layer {
             Layer::Held(held) => Cursor::in_memory(held, &query),
             Layer::Run(run) => Cursor::in_files(run, &query),
         }));
@@ -150,11 +159,6 @@ impl Snapshot {
 
     fn batches(&self) -> &[Batch] {
         self.unflushed.as_deref().unwrap_or_default()
-    }
-
-    /// Youngest first.
-    fn layers(&self) -> Layers<'_> {
-        Layers { batches: self.batches(), spilled: &[], runs: &self.version.runs }
     }
 
     /// Whether it is exactly its edition, with nothing on top.
@@ -193,8 +197,7 @@ impl Snapshot {
             Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
         };
         if !self.batches().is_empty() {
-            let unflushed = Layers { runs: &[], ..self.layers() };
-            if let Some(found) = self.search(unflushed, key, hash, row).await? {
+            if let Some(found) = self.search(self.batches(), &[], key, hash, row).await? {
                 return Ok(found);
             }
         }
@@ -212,21 +215,22 @@ impl Snapshot {
             }
             row(entry, bytes)
         };
-        let durable = Layers { batches: &[], ..self.layers() };
-        let read = pin!(self.search(durable, key, hash, keep).map_ok(Option::flatten));
+        let read = pin!(self.search(&[], &version.runs, key, hash, keep).map_ok(Option::flatten));
         self.cached_or(question, cached, read).await
     }
 
     /// What `found` makes of the key's youngest row or tombstone, and of what that is a slice of.
     async fn search<T>(
         &self,
-        layers: Layers<'_>,
+        batches: &[Batch],
+        runs: &[Arc<Run>],
         key: &[u8],
         hash: u64,
         found: impl Fn(Entry<'_>, &Bytes) -> T,
     ) -> Result<Option<T>, Error> {
         let settings = self.head().settings;
-        for layer in layers {
+        let runs = sift(runs, |run| run.files_for(key), |_, metadata| metadata.may_hold_key(hash));
+        for layer in (Layers { batches, spilled: &[], runs: &runs }) {
             let run = match layer {
                 Layer::Run(run) => run,
                 Layer::Held(held) => match held.find(key) {
@@ -280,14 +284,35 @@ impl Snapshot {
     }
 }
 
-struct Layers<'a> {
+/// `runs`, less those that a filter at hand rules out. A probe is three cache
+/// misses, so all are made in one tight loop, where they overlap.
+fn sift<'a, F: Iterator<Item = &'a Arc<File>>>(
+    runs: &'a [Arc<Run>],
+    files: impl Fn(&'a Run) -> F,
+    passes: impl Fn(&FileInfo, &Metadata) -> bool,
+) -> SmallVec<[&'a Run; MAX_RUNS]> {
+    let mut probes = SmallVec::<[_; MAX_RUNS]>::new();
+    for run in runs {
+        let mut files = files(run);
+        let Some(file) = files.next() else { continue };
+        probes.push((&**run, &file.info, files.next().is_none().then(|| file.metadata())));
+    }
+    let verdicts = probes.iter().map(|(_, info, metadata)| {
+        metadata.as_ref().and_then(|it| it.as_ref()).is_none_or(|it| passes(info, it))
+    });
+    let verdicts: SmallVec<[bool; MAX_RUNS]> = verdicts.collect();
+    probes.iter().zip(verdicts).filter_map(|((run, ..), passes)| passes.then_some(*run)).collect()
+}
+
+/// Youngest first.
+struct Layers<'a, 'b> {
     batches: &'a [Batch],
     /// What is left of the batch at hand.
     spilled: &'a [Arc<Run>],
-    runs: &'a [Arc<Run>],
+    runs: &'b [&'a Run],
 }
 
-impl<'a> Iterator for Layers<'a> {
+impl<'a> Iterator for Layers<'a, '_> {
     type Item = Layer<'a>;
 
     fn next(&mut self) -> Option<Layer<'a>> {

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::proposal::Proposal;
 use super::upkeep::Upkeep;
+use crate::Warmth;
 use crate::format::Bulletin;
 use crate::home::Home;
 use crate::tree::Local;
@@ -109,7 +110,12 @@ impl Holder {
             Swap::Won(tag) => {
                 proposal.won();
                 base.files_not_in(&next).iter().for_each(|file| file.set_doomed(true));
-                self.adopt(Arc::new(next), bytes);
+                let next = Arc::new(next);
+                self.adopt(next.clone(), bytes);
+                // A busy disk cache declines files, and may have time for them by now.
+                if forest.disk.is_some() && !next.files().all(|file| file.is_on_disk()) {
+                    self.tree.warm(next.files(), Warmth::Everything);
+                }
                 *seat = Seat::Ours(tag);
                 Ok(())
             }
