@@ -103,11 +103,11 @@ pub async fn run(options: Options) -> Result<Report> {
     let stage = set_up(options.clone(), record).await?;
     let follower = Follower::new(&stage);
     let readers = join_all((0..options.tasks).map(|task| witness::read_outside(&stage, task)));
-    let (crashes, sizes) = (witness::watch_for_crashes(&stage), witness::watch_sizes(&stage));
+    let (crashes, caches) = (witness::watch_for_crashes(&stage), witness::watch_caches(&stage));
     tokio::select! {
         biased;
         () = play(&stage) => {}
-        _ = join5(follower.follow(), follower.trim(), readers, crashes, sizes) => {}
+        _ = join5(follower.follow(), follower.trim(), readers, crashes, caches) => {}
     }
     // An outside read may name any offset that was decided before the readers stopped.
     if let Err(error) =

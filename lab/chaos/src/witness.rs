@@ -20,6 +20,13 @@ const FOLLOW_EVERY: Duration = Duration::from_millis(100);
 const FOLLOW_BYTES: usize = 1 << 20;
 const READ_EVERY: Duration = Duration::from_millis(25);
 const READ_WAIT: Duration = Duration::from_millis(500);
+/// A node's metric, and what the report calls a second in which it rose.
+const CACHE_COUNTERS: [(&str, &str); 4] = [
+    ("row_hits", "node_seconds_with_row_cache_hits"),
+    ("disk_hits", "node_seconds_with_disk_hits"),
+    ("hot_sets_saved", "node_seconds_with_a_hot_set_saved"),
+    ("hot_sets_loaded", "node_seconds_with_a_hot_set_loaded"),
+];
 
 /// Copies the committed log into the record.
 pub(crate) struct Follower<'a> {
@@ -155,13 +162,20 @@ pub(crate) async fn scan(
     Ok(())
 }
 
-/// Counts the seconds in which a node has more state than its caches can hold.
-pub(crate) async fn watch_sizes(stage: &Stage) {
+/// Counts the seconds in which a node has more state than its caches can hold, or uses them.
+pub(crate) async fn watch_caches(stage: &Stage) {
     let nodes = stage.site.iter().flat_map(|site| &site.nodes);
     let each = nodes.map(|node| async move {
+        let mut counts = [0; CACHE_COUNTERS.len()];
         loop {
             sleep(Duration::from_secs(1)).await;
             let Ok(status) = stage.status(&node.direct()).await else { continue };
+            for ((metric, situation), count) in CACHE_COUNTERS.into_iter().zip(&mut counts) {
+                let now = status.metrics.get(metric).copied().unwrap_or(0);
+                if std::mem::replace(count, now) < now {
+                    stage.reach(situation);
+                }
+            }
             let stored_mib = status.metrics.get("stored_bytes").map_or(0, |bytes| bytes >> 20);
             if stored_mib >= 8 * node.build.memory_mib {
                 stage.reach("node_seconds_with_state_8_times_memory");
