@@ -74,8 +74,93 @@ tidemark chaos --seconds 100 --seed 42 --rate 40000 --faults node_drain_and_join
 cut_node_storage_one_way,cut_node_peers,planner_stop,planner_kill,storage_slow,store_drop
 ```
 
+Sweeps now go on for 45 s after a claim. With that fix and the load of that time, the first command
+passed 4 times of 4 and the second 3 of 3. The orphans were gone within 10 s of the log being durable.
+The fault had shown in only 2 runs of 18, so that is weak evidence by itself. The tree's model test,
+which once had a publish added to get past the same gap, is the surer guard.
+
 To see a whole run fail, 8 bytes of a live file were overwritten by hand. The run failed, and named
 the object. The same done to `cluster/placement` kept every restarted node from coming up.
+
+## A trimmed log, and small caches
+
+At first the log kept everything, so a durable offset that was reported too early could be made good
+by a replay. Now every second task's log is trimmed to the durable offset as soon as a node reports it.
+Those stores are never dropped. We dropped one on purpose: its owner stopped with `Corrupt`, as it must.
+
+The state also fitted in the nodes' memory. Now the nodes have 2, 8 and 64 MiB, one has no disk cache,
+and one store's cold rows average 1 KB. The report counts the seconds in which the state was eight
+times a node's memory, and those in which row caches, disks and hot sets were used. It costs speed.
+
+Seeds 2 to 10 ran for 120 to 200 s each, on the same busy machine: 44,350,279 operations, 468 faults,
+each kind 8 times or more, and no violation. Seeds 2 and 3 had no wide rows yet. The others checked
+19,000 to 28,000 operations a second. The log was trimmed 17,836 times, and a node held eight times its
+memory for 1,221 s in all. Seeds 7 to 10 had the row cache; in 9 and 10, hot sets were loaded 167 times or more.
+
+## On separate machines
+
+Seven virtual machines: the S3 stand-in, the log, four nodes, and the load with its checker. A power
+loss killed a machine's programs and dropped all that they had not synced; they were started again
+1 to 4 s later. These are the commands, with a bucket made by `curl -X PUT storage:7480/tidemark`:
+
+```sh
+tidemark s3 --dir /data/s3 --listen 0.0.0.0:7480
+tidemark log --dir /data/log --listen 0.0.0.0:7500 --file-size 4MiB
+tidemark node --storage http://storage:7480/tidemark --listen 0.0.0.0:7400 --advertise a:7400 \
+    --flush-size 128KiB --flush-age 2s --delete-grace 2s --lease 2s --threads 2 \
+    --memory 16MiB --standby hot-set --cache-dir /data/cache --cache-size 256MiB
+tidemark chaos --seed 101 --seconds 230 --rate 60000 \
+    --nodes a:7400,b:7400,c:7400,d:7400 --log log:7500 --s3 10.0.0.4:7480
+tidemark verify chaos-101 --nodes a:7400 --logs log:7500
+```
+
+The nodes had 2 to 64 MiB, and every kind of standby. One had no disk cache. The workers' own faults
+went on throughout, 317 in all.
+
+| seed | seconds | faults from outside | operations |
+| --- | --- | --- | --- |
+| 101 | 230 | Power: 23 times under the log, 19 under storage. | 11,232,992 |
+| 102 | 290 | 11 cuts, 6 of them one-way: worker and node, node and storage, worker and log, among nodes. Power: twice under storage, once under the log, twice under a node, and under all nodes while their disks were full. Full disks under the log and storage. A node paused for 30 s, the log and storage for 6 and 5. Four clocks moved by an hour or a day. Two nodes destroyed and replaced, the second too late to take part. | 13,220,608 |
+| 103 | 240 | Power: 10 times under the log, 15 under storage, 21 under a node. The two stand-ins' disks were slowed, so that more losses fall inside a sync. The nodes' packets were lost, doubled and reordered. | 3,282,096 |
+| 104 | 190 | With the row cache and hot sets. Power: 5 times under storage, 5 under a node, 3 under all nodes. 6 one-way cuts, 2 pauses. | 9,216,777 |
+
+There was no violation, and every run converged. After each, every machine lost power at once, and
+`verify` passed for all jobs so far; from seed 102 on, with the nodes' disks wiped. It compared 90
+partitions with the log. The other 54 had been trimmed, so it checked their files' checksums. With a
+full disk the log ended with that error and was restarted, storage refused puts, and nodes carried on.
+
+To see that this can fail, we preloaded a library that makes a stand-in's syncs do nothing:
+
+```sh
+echo 'int fsync(int f) { return 0; } int fdatasync(int f) { return 0; }' | cc -shared -fPIC -xc -o nosync.so -
+LD_PRELOAD=./nosync.so tidemark log ...
+```
+
+| taken out | what the run reported |
+| --- | --- |
+| the log's syncs | After the first power loss: "the log has lost records", and each owner stopped with `Corrupt`. |
+| all of storage's syncs | The stand-in refused to start on a file that was too short, so no task committed again. |
+| only storage's syncs of folders (`fsync`) | After the first power loss: a durable offset fell from 4651 to 4551. |
+
+These machines never wrote half a block, and any sync made all renames durable. So the runs cannot
+show a torn block, or a sync of the wrong folder.
+
+## Tests that were changed after they failed
+
+Each was read by someone who did not change it. Most were changed before their first commit, so the
+old form is known only from its author's account.
+
+| change | as strict? |
+| --- | --- |
+| The cluster's tests went from 256 slots to the default. | No. With 256, one test fails: 15 s after a death, the survivors hold 7, 8 and 8 of 24 tasks. `a_death_is_evened_out_where_the_stripe_has_a_seam` has that case again. It allows 30 s to even out, with the same limit on stalls. |
+| A busy loop in the world of those tests was fixed. | Yes, as far as can be seen. Pauses and deaths still take effect, and writers are counted at each tick. |
+| The checker's ledger passes a marker without waiting for the next transaction. | Yes. It skips only offsets that hold no committed record. |
+| A doctored history could break other promises beside its own. | No. Half a commit in the log was "caught" by a segment's digest, whatever the ledger did. Now it must break only its own, but for three cases that name the check that they mean. |
+| The fuzzer skips its memory check after a panic. | Yes. The panic fails the round. |
+| A listing that starts after `b/1` leaves out the folder `b/`. | Yes. It is still an exact comparison, and S3's reference says so. |
+| The tree's model test published once more before it looked for orphans. | It was not. The publish is gone again. |
+| The simulation no longer removes a partition's last object. | No, but nothing could pass the old form. The guarantees now state that limit. |
+| The benchmark called an owner stale only once its successor had committed. | No. The old form blamed an owner that had no successor yet, but the new one excused too much. An owner is now stale once its successor has opened. The successor's replay is still excused there, and chaos and the simulation cover it. |
 
 ## Wrong guesses
 

@@ -23,7 +23,7 @@ key wait. Without that wait a reader could open the new file between the rename 
 a write that a power loss would undo. For the same reason a server syncs each folder when it starts.
 
 With the claim taken out, the race test failed in its third round, and the kill -9 test failed too.
-The order of syncs, renames and answers was read from strace. Power has not been cut under it.
+The order of syncs, renames and answers was read from strace. [chaos.md](chaos.md) tells of power cuts under it.
 
 ## What it carries
 
