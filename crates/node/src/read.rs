@@ -26,6 +26,9 @@ const MAX_PAGE_ROWS: usize = 16_384;
 const SMALLEST_PAGE_BYTES: usize = 32 << 10;
 /// How many lookups run side by side before anything is known of their sizes.
 const FIRST_ROUND_LEN: usize = 64;
+/// A read of this many lookups is worth waking other threads for, each with a share of them.
+const SPREAD_QUERIES: usize = 128;
+const SHARE_QUERIES: usize = 24;
 /// What a row or a lookup takes on the wire beside its key and value, at most.
 const FRAMING_BYTES: usize = 24;
 
@@ -144,10 +147,14 @@ async fn answer(
         (context.env.now(), 0, 0, FIRST_ROUND_LEN);
     loop {
         let round = &queries[done..queries.len().min(done + round_len)];
-        let results = side_by_side(
-            round.iter().map(|&(index, query)| find(&sources[index].snapshot, query, page_bytes)),
-        );
-        for (&(index, _), result) in round.iter().zip(results.await) {
+        let results = if queries.len() < SPREAD_QUERIES {
+            let find =
+                |&(index, query): &(usize, _)| find(&sources[index].snapshot, query, page_bytes);
+            side_by_side(round.iter().map(find)).await.collect()
+        } else {
+            Box::pin(spread(context, sources, round, page_bytes)).await
+        };
+        for (&(index, _), result) in round.iter().zip(results) {
             let found = result?;
             reply_bytes += found.size_bytes();
             match found {
@@ -185,6 +192,34 @@ async fn side_by_side<F: Future>(
     }
     let mut late = join_all(waiting).await.into_iter();
     outputs.into_iter().filter_map(move |output| output.or_else(|| late.next()))
+}
+
+/// Shares a round out among the node's threads, or one thread's speed would bound a busy task's.
+async fn spread(
+    context: &Context,
+    sources: &[Source],
+    round: &[(usize, Query<'_>)],
+    page_bytes: usize,
+) -> Vec<Result<Found, Error>> {
+    let start = |share: &[(usize, Query<'_>)]| {
+        let (snapshot, mut store) =
+            (sources[share[0].0].snapshot.clone(), wire::StoreRead::default());
+        for (_, query) in share {
+            match *query {
+                Query::Key(key) => store.keys.push(key.clone()),
+                Query::Range(range) => store.ranges.push(range.clone()),
+            }
+        }
+        context.env.spawn(async move {
+            let queries =
+                store.keys.iter().map(Query::Key).chain(store.ranges.iter().map(Query::Range));
+            let finds: Vec<_> = queries.map(|query| find(&snapshot, query, page_bytes)).collect();
+            join_all(finds).await
+        })
+    };
+    let shares = round.chunk_by(|a, b| a.0 == b.0).flat_map(|store| store.chunks(SHARE_QUERIES));
+    let started: Vec<_> = shares.map(start).collect();
+    join_all(started).await.into_iter().flatten().collect()
 }
 
 async fn find(snapshot: &Snapshot, query: Query<'_>, page_bytes: usize) -> Result<Found, Error> {

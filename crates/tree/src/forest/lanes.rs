@@ -12,7 +12,7 @@ use crate::Config;
 /// The buffers of a merge or a flush come to at most this many files.
 pub const BUFFERED_FILES: u64 = 6;
 /// The part of the memory budget that each lane of merges has, the smallest merges first.
-const LANE_PARTS: [u64; 4] = [8, 8, 16, 16];
+const LANE_PARTS: [u64; 4] = [8, 16, 16, 16];
 /// Below this, more requests would cost more than the memory is worth.
 const SMALLEST_FILE_BYTES: u64 = 1 << 20;
 /// Even the smallest job counts as this large, which bounds their number.
