@@ -196,10 +196,10 @@ impl Snapshot {
             let value = entry.value.filter(|_| !settings.expired(entry.written, self.now))?;
             Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
         };
-        if !self.batches().is_empty() {
-            if let Some(found) = self.search(self.batches(), &[], key, hash, row).await? {
-                return Ok(found);
-            }
+        if !self.batches().is_empty()
+            && let Some(found) = self.search(self.batches(), &[], key, hash, row).await?
+        {
+            return Ok(found);
         }
         let (rows, question) = (&version.home.rows, Question::row(hash));
         rows.note_get();
