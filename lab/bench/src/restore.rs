@@ -172,7 +172,10 @@ async fn replay(
             value: value.unwrap_or_default(),
             time_ms: timestamp.0,
         });
-        database.write(&updates.collect::<Vec<_>>(), 0).await?;
+        let mut updates: Vec<_> = updates.collect();
+        // Flushes have to sort the memtable, and are what writes wait for. This takes some of it over.
+        updates.sort_by_key(|update| update.key);
+        database.write(&updates, 0).await?;
     }
     reader.await?
 }
