@@ -14,7 +14,8 @@ pub struct Config {
     /// Writes go to the log, uncommitted, whenever a store has this much unsent, or a megabyte.
     pub send_bytes: usize,
     /// An owner's read goes to the standby too once the holder has been silent for this long. A
-    /// holder that is slow with one read and answers others is not silent.
+    /// holder that is slow with one read and answers others is not silent. While such hedges are in
+    /// vain, the wait grows, up to 16 times.
     pub hedge_after: Duration,
     /// A read, an open or an outside call gives up with [`Error::Retry`](crate::Error::Retry) after
     /// this long.

@@ -5,6 +5,7 @@
 //! So a late node is first probed, and is passed over only if it answers nothing at all.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -56,11 +57,17 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
         // What follows a delay is boxed, to keep the future of the usual case small.
         let late = self.client.env.sleep(self.client.config.hedge_after / 2);
         let seen = first.replies();
-        let late = late.then(|()| Box::pin(self.stand_in(&route, first, seen, second)));
+        let waited = AtomicU32::new(0);
+        let late = late.then(|()| Box::pin(self.stand_in(&route, first, seen, second, &waited)));
         let error = tokio::select! {
             biased;
             reply = self.ask(&route, first) => match reply {
-                Ok(reply) => return Ok(reply),
+                Ok(reply) => {
+                    if let factor @ 1.. = waited.load(Relaxed) {
+                        first.trust.lock().vindicate(factor, self.client.env.now());
+                    }
+                    return Ok(reply);
+                }
                 Err(error) => error,
             },
             reply = late => return reply,
@@ -75,7 +82,7 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
             tokio::select! {
                 biased;
                 reply = self.ask(&route, second) => reply,
-                _ = self.overdue(second, second.replies()) => Err(CallError::TimedOut),
+                _ = self.overdue(second, second.replies(), self.trust(second)) => Err(CallError::TimedOut),
             }
         });
         reply.await.map_err(|other| if is_final(&other) { other } else { error })
@@ -95,17 +102,29 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
     }
 
     /// Runs beside a request that `first` is late with. Completes with an answer from `second`, or
-    /// when the task has moved.
+    /// when the task has moved. If it passes `first` over for its silence, it sets `waited` to the
+    /// trust that `first` had.
     async fn stand_in(
         &self,
         route: &Route,
         first: &Arc<Node>,
         seen: u64,
         second: Option<&Arc<Node>>,
+        waited: &AtomicU32,
     ) -> Result<reply::Body, CallError> {
         let hedge = async {
             let second = second?;
-            let _permit = self.overdue(first, seen).await;
+            let trust = self.trust(first);
+            let turn = async {
+                let permit = self.overdue(first, seen, trust).await;
+                waited.store(if permit.is_none() { trust } else { 0 }, Relaxed);
+                permit
+            };
+            let _permit = tokio::select! {
+                biased;
+                permit = turn => permit,
+                () = self.holder_is_back(route, second) => None,
+            };
             self.client.metrics.hedged_reads.add(1);
             self.ask(route, second).await.ok()
         };
@@ -116,15 +135,35 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
         }
     }
 
+    fn trust(&self, node: &Node) -> u32 {
+        node.trust.lock().factor(self.client.env.now())
+    }
+
+    /// Completes if `second` is the holder, and is no longer suspect. The standby may be a new one
+    /// that is still cold, so a read that it is late with does not wait for it.
+    async fn holder_is_back(&self, route: &Route, second: &Arc<Node>) {
+        if !route.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, second)) {
+            return std::future::pending().await;
+        }
+        while second.is_suspect() {
+            self.client.env.sleep(self.client.config.hedge_after / 2).await;
+        }
+    }
+
     /// Completes once it is time to turn from `node`, whose count of replies stood at `seen` when
     /// it was asked. Gives a permit if the node is alive and merely slow.
-    async fn overdue(&self, node: &Arc<Node>, mut seen: u64) -> Option<SemaphorePermit<'_>> {
+    async fn overdue(
+        &self,
+        node: &Arc<Node>,
+        mut seen: u64,
+        trust: u32,
+    ) -> Option<SemaphorePermit<'_>> {
         let (env, hedge_after) = (&self.client.env, self.client.config.hedge_after);
         let mut rounds = 0;
         loop {
             if node.replies() == seen {
                 self.probe(node);
-                env.sleep(hedge_after / 2).await;
+                env.sleep(hedge_after.saturating_mul(trust) - hedge_after / 2).await;
                 if node.replies() == seen {
                     node.suspect();
                     return None;

@@ -36,6 +36,7 @@ mod sender;
 mod span;
 mod tail;
 mod task;
+mod trust;
 mod verify;
 mod version;
 

@@ -14,6 +14,8 @@ use tidemark_protocol::TaskId;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_rpc::{CallError, Lane, Network, Peers};
 
+use crate::trust::Trust;
+
 /// A node that has not said where a task lives by then is joined by the next one.
 const LOCATE_STAGGER: Duration = Duration::from_millis(50);
 pub(crate) const LOCATE_LIMIT: Duration = Duration::from_secs(2);
@@ -27,6 +29,7 @@ pub(crate) struct Node {
     replies: AtomicU64,
     /// A request is out only to see whether it answers.
     pub(crate) probed: AtomicBool,
+    pub(crate) trust: Mutex<Trust>,
 }
 
 impl Node {
@@ -74,6 +77,7 @@ impl Nodes {
             suspect: AtomicBool::new(false),
             replies: AtomicU64::new(0),
             probed: AtomicBool::new(false),
+            trust: Mutex::default(),
         });
         by_address.insert(address.into(), node.clone());
         node

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::Config;
 use crate::partitions::Partitions;
+use crate::waiting::WaitingRoom;
 
 pub(crate) struct Context {
     pub env: Env,
@@ -21,6 +22,7 @@ pub(crate) struct Context {
     pub member: Member,
     pub peers: Peers,
     pub partitions: Arc<Partitions>,
+    pub waiting: WaitingRoom,
     pub counters: Counters,
     /// Unflushed segments are filling their share of memory.
     pub memory_wanted: Notify,
@@ -62,6 +64,7 @@ pub(crate) struct Counters {
     pub fenced_segments: Counter,
     pub busy_segments: Counter,
     pub reads: Counter,
+    pub busy_reads: Counter,
     pub opens: Counter,
     pub claims: Counter,
     pub salvages: Counter,
@@ -115,6 +118,7 @@ impl Context {
             ("fenced_segments", counters.fenced_segments.get()),
             ("busy_segments", counters.busy_segments.get()),
             ("reads", counters.reads.get()),
+            ("busy_reads", counters.busy_reads.get()),
             ("opens", counters.opens.get()),
             ("claims", counters.claims.get()),
             ("salvages", counters.salvages.get()),

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use tidemark_env::Backoff;
 use tidemark_protocol::Offset;
-use tidemark_protocol::wire::{Follow, request};
+use tidemark_protocol::wire::{Follow, reply, request};
 use tidemark_rpc::Lane;
 
 use crate::holding::{Holding, State};
 
 /// How long a follower works on one request. A cold one needs several, and keeps what it has loaded.
 pub(crate) const FOLLOW_LIMIT: Duration = Duration::from_secs(30);
+/// A follower that is still downloading is asked this often, even if there is no news.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 impl Holding {
     /// Runs one feed for each follower that the placement names.
@@ -75,28 +77,29 @@ impl Holding {
         let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
         loop {
             let (latest, sent) = (news.borrow_and_update().clone(), context.env.now());
+            let mut warm = true;
             if !latest.bytes.is_empty() {
                 let follow = request::Body::Follow(Follow {
                     partition: Some(self.id.to_wire()),
                     news: latest.bytes,
                     inherits,
                 });
-                if context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2).await.is_err()
-                {
+                let reply = context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2);
+                let Ok(reply::Body::Followed(followed)) = reply.await else {
                     self.note_follower(&address, None, false);
                     backoff.wait(&context.env).await;
                     continue;
-                }
+                };
                 backoff.reset();
+                warm = followed.warm;
                 let quick = context.env.now() - sent < context.config.standby_patience;
-                self.note_follower(
-                    &address,
-                    Some(latest.offset),
-                    quick || !news.has_changed().unwrap_or(false),
-                );
+                let level = quick || !news.has_changed().unwrap_or(false);
+                self.note_follower(&address, Some(latest.offset), warm && level);
             }
-            if news.changed().await.is_err() {
-                return;
+            tokio::select! {
+                biased;
+                changed = news.changed() => if changed.is_err() { return },
+                () = context.env.sleep(ASK_AGAIN_AFTER), if !warm => {}
             }
         }
     }

@@ -19,6 +19,7 @@ mod session;
 mod stand_in;
 mod upkeep;
 mod views;
+mod waiting;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,7 @@ use tidemark_tree::{FileCache, Forest};
 
 use crate::context::{Context, Life};
 use crate::partitions::Partitions;
+use crate::waiting::WaitingRoom;
 
 /// How a node behaves.
 #[derive(Clone, Debug)]
@@ -82,6 +84,7 @@ impl Node {
             member: Member::join(env.clone(), storage, config.cluster.clone(), partitions.clone()),
             peers: Peers::new(env.clone(), network),
             partitions,
+            waiting: WaitingRoom::new(config.tree.memory_bytes),
             counters: Default::default(),
             memory_wanted: Default::default(),
             memory_exhausted: Default::default(),

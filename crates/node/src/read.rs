@@ -147,12 +147,21 @@ async fn answer(
         (context.env.now(), 0, 0, FIRST_ROUND_LEN);
     loop {
         let round = &queries[done..queries.len().min(done + round_len)];
-        let results = if queries.len() < SPREAD_QUERIES {
-            let find =
-                |&(index, query): &(usize, _)| find(&sources[index].snapshot, query, page_bytes);
-            side_by_side(round.iter().map(find)).await.collect()
-        } else {
-            Box::pin(spread(context, sources, round, page_bytes)).await
+        let results = async {
+            if queries.len() < SPREAD_QUERIES {
+                let find = |&(index, query): &(usize, _)| {
+                    find(&sources[index].snapshot, query, page_bytes)
+                };
+                side_by_side(round.iter().map(find)).await.collect()
+            } else {
+                Box::pin(spread(context, sources, round, page_bytes)).await
+            }
+        };
+        let Some(results) = context.waiting.run(&context.env, round.len(), results).await else {
+            context.counters.busy_reads.add(1);
+            let crowded =
+                Error::Unavailable("too many reads are waiting for object storage".into());
+            return if done == 0 { Err(crowded) } else { Ok(answers) };
         };
         for (&(index, _), result) in round.iter().zip(results) {
             let found = result?;

@@ -66,7 +66,9 @@ impl tidemark_rpc::Session for Session {
             Body::Verify(request) => {
                 return verify(context, request).map_ok(reply::Body::Verified).boxed();
             }
-            Body::Follow(request) => return follow(context, request).map_ok(|()| DONE).boxed(),
+            Body::Follow(request) => {
+                return follow(context, request).map_ok(reply::Body::Followed).boxed();
+            }
             Body::Locate(request) => locate(&context, &request).map(reply::Body::Route),
             Body::Status(_) => Ok(reply::Body::Status(context.status())),
             Body::Unpin(request) => {
@@ -144,12 +146,13 @@ async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Ver
     context.within(VERIFY_LIMIT, check).await
 }
 
-async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<(), Refusal> {
+async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<wire::Followed, Refusal> {
     let partition = context.partitions.named(&context.forest, follow.partition.as_ref())?;
     let (tree, news) = (&partition.tree, follow.news);
     let load =
         async { if follow.inherits { tree.inherit(news).await } else { tree.follow(news).await } };
-    context.within(FOLLOW_LIMIT, load.map_err(refusal)).await
+    context.within(FOLLOW_LIMIT, load.map_err(refusal)).await?;
+    Ok(wire::Followed { warm: tree.is_warm() })
 }
 
 fn locate(context: &Context, locate: &wire::Locate) -> Result<wire::Route, Refusal> {

@@ -14,7 +14,9 @@ use crate::ledger::exists;
 use crate::partition::{IfDamaged, Partition};
 use crate::stand_in;
 
-const SWEEP_EVERY: Duration = Duration::from_secs(10);
+const CLAIM_EVERY: Duration = Duration::from_secs(10);
+/// A copy that has moved away takes room from those that move in, for up to twice this long.
+const SWEEP_EVERY: Duration = Duration::from_secs(3);
 const RELIEVE_EVERY: Duration = Duration::from_millis(20);
 const CLAIMS_AT_ONCE: usize = 64;
 /// A drain waits this long at most for its flushes. Owners still have what is left over.
@@ -45,7 +47,7 @@ async fn promote(context: &Arc<Context>) {
             drop(partition.hold(context, IfDamaged::Refuse).await)
         };
         futures::stream::iter(due).for_each_concurrent(CLAIMS_AT_ONCE, claim).await;
-        let _ = context.env.timeout(SWEEP_EVERY, placement.changed()).await;
+        let _ = context.env.timeout(CLAIM_EVERY, placement.changed()).await;
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::marker::PhantomData;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tonic::Status;
@@ -95,23 +95,34 @@ impl<E: Parcel, D: Parcel> tonic::codec::Codec for Codec<E, D> {
     type Encode = E;
     type Decode = D;
     type Encoder = ProstEncoder<E>;
-    type Decoder = Self;
+    type Decoder = Unpacker<D>;
 
     fn encoder(&mut self) -> ProstEncoder<E> {
         ProstEncoder::default()
     }
 
-    fn decoder(&mut self) -> Self {
-        Self::default()
+    fn decoder(&mut self) -> Unpacker<D> {
+        Unpacker::default()
     }
 }
 
-impl<E, D: Parcel> Decoder for Codec<E, D> {
+#[derive(Default)]
+pub(crate) struct Unpacker<D> {
+    /// A stream's buffer grows to its largest message, and is used again whenever nothing refers to
+    /// it. Holding on to the last message makes the stream move on to a small one, and free it.
+    last: Bytes,
+    item: PhantomData<D>,
+}
+
+impl<D: Parcel> Decoder for Unpacker<D> {
     type Item = D;
     type Error = Status;
 
     fn decode(&mut self, bytes: &mut DecodeBuf<'_>) -> Result<Option<D>, Status> {
-        D::unpack(bytes).map(Some).map_err(|why| Status::invalid_argument(why.to_string()))
+        self.last = bytes.copy_to_bytes(bytes.remaining());
+        D::unpack(self.last.clone())
+            .map(Some)
+            .map_err(|why| Status::invalid_argument(why.to_string()))
     }
 }
 

@@ -59,6 +59,8 @@ pub struct File {
     cached: OnceLock<Box<[AtomicU64]>>,
     misses: AtomicU64,
     disk_reads: AtomicU64,
+    /// A download found it damaged or missing, so warming passes it over.
+    pub unsound: AtomicBool,
     /// No copy on this node is going to read it again.
     dead: AtomicBool,
     /// No manifest can name it from now on, and it is for this node to delete.
@@ -90,6 +92,7 @@ impl File {
             cached: OnceLock::new(),
             misses: AtomicU64::default(),
             disk_reads: AtomicU64::default(),
+            unsound: AtomicBool::default(),
             dead: AtomicBool::default(),
             doomed: AtomicBool::default(),
             in_doubt: AtomicBool::default(),
@@ -324,7 +327,11 @@ impl File {
     }
 
     /// Copies the file to the disk cache, and keeps its metadata if there is room.
-    pub async fn download(self: &Arc<Self>, room: OwnedSemaphorePermit) -> Result<(), Error> {
+    pub async fn download(
+        self: &Arc<Self>,
+        room: OwnedSemaphorePermit,
+        urgency: Urgency,
+    ) -> Result<(), Error> {
         let file = self.clone();
         let load = async move {
             let (forest, info, _room) = (&file.home.forest, &file.info, room);
@@ -332,8 +339,8 @@ impl File {
                 return Ok(());
             };
             let _buffer = forest.memory.charge(Purpose::Buffers, info.size_bytes());
-            file.home.turn(Urgency::Background).await?;
-            let bytes = file.get(0..info.size_bytes(), Urgency::Background).await?;
+            file.home.turn(urgency).await?;
+            let bytes = file.get(0..info.size_bytes(), urgency).await?;
             if bytes.len() as u64 != info.size_bytes() {
                 return Err(file.damaged("it is cut short"));
             }
@@ -423,7 +430,7 @@ impl File {
             let room = home.forest.warming.wanted.enter(size_bytes).await;
             if let Some(file) = file.upgrade() {
                 // After a failure, further misses bring another attempt.
-                let _ = file.download(room).await;
+                let _ = file.download(room, Urgency::Warming).await;
                 file.misses.store(0, Relaxed);
             }
         });

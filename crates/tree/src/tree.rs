@@ -131,7 +131,16 @@ impl Tree {
                 Some(current) => {
                     warmer::catch_up(home, version.files_not_in(current), warmth).await?
                 }
-                None => warmer::warm(home, &warmer::handles(version.files()), warmth).await?,
+                None if inherits => {
+                    warmer::warm(
+                        home,
+                        &warmer::handles(version.files()),
+                        warmth,
+                        Urgency::Background,
+                    )
+                    .await?
+                }
+                None => warmer::recruit(home, &warmer::handles(version.files())).await?,
             }
         }
         local.switch(version.clone());
@@ -152,10 +161,17 @@ impl Tree {
         Ok(())
     }
 
+    /// Whether it has all the files of its manifest that a standby is going to download.
+    pub fn is_warm(&self) -> bool {
+        let downloads = self.is_awake() || self.0.home.forest.config.warmth == Warmth::Everything;
+        let is_missing = |file: &Arc<File>| warmer::is_due(file) && file.info.has_blocks();
+        !downloads || self.0.version().iter().all(|version| !version.files().any(is_missing))
+    }
+
     /// Becomes the holder: raises the manifest's generation, which fences earlier holders.
     /// `permit` is asked after each read of the manifest and before the swap. Where there is no
     /// manifest nothing is written until the first publish; but files without one are `Damaged`.
-    /// Waits for no file, so that a damaged tree can still be dropped.
+    /// Waits only briefly for files, so that a damaged tree can still be dropped.
     pub async fn claim(&self, permit: &(dyn Fn() -> bool + Sync)) -> Result<Writer, Error> {
         write::claim(&self.0, permit).await
     }
@@ -265,10 +281,12 @@ impl Local {
     /// Warms `files` in the background, in place of those that it was warming.
     pub fn warm<'a>(&self, files: impl IntoIterator<Item = &'a Arc<File>>, warmth: Warmth) {
         let (home, files) = (self.home.clone(), warmer::handles(files));
+        let urgency =
+            if self.is_awake.load(Relaxed) { Urgency::Warming } else { Urgency::Background };
         self.warming.lock().task = Some(self.home.forest.env.spawn(async move {
             // Rows come first, and bring the metadata of the youngest runs along.
             home.rows.filled().await;
-            let _ = home.persist(|| warmer::warm(&home, &files, warmth)).await;
+            let _ = home.persist(|| warmer::warm(&home, &files, warmth, urgency)).await;
         }));
     }
 }

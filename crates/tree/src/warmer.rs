@@ -2,10 +2,12 @@
 //!
 //! A file that turns out damaged or missing is skipped: a read that needs it will say so.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use crate::file::{File, ROOMY_METADATA_SHARE};
 use crate::forest::{Lane, Urgency};
@@ -17,6 +19,12 @@ const METADATA_LOADS: usize = 64;
 const DOWNLOADS: usize = 4;
 /// A standby waits no longer for downloads, since the owner's floor waits for the standby.
 pub const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
+/// How many trees a node starts to stand by for at once, and how long another waits for its turn.
+/// Waiting longer would only have it download files that merges have replaced meanwhile.
+const RECRUITS: usize = 32;
+const RECRUIT_WAIT: Duration = Duration::from_secs(1);
+/// New standbys get one in this many of the GET budget's turns. After a death there are very many.
+const RECRUIT_PART: u32 = 4;
 
 /// Bounds the buffers of a node's warming.
 pub struct WarmingLanes {
@@ -29,6 +37,9 @@ pub struct WarmingLanes {
     pub rows: Lane,
     /// Hot sets on their way to storage.
     pub saving: Lane,
+    recruits: Semaphore,
+    /// Held by the one download for a new standby that may wait in the bulk lane.
+    recruit_turn: Mutex<()>,
 }
 
 impl WarmingLanes {
@@ -40,6 +51,8 @@ impl WarmingLanes {
             bulk: lane(8),
             rows: lane(16),
             saving: lane(64),
+            recruits: Semaphore::new(RECRUITS),
+            recruit_turn: Mutex::new(()),
         }
     }
 }
@@ -50,20 +63,54 @@ pub fn handles<'a>(files: impl IntoIterator<Item = &'a Arc<File>>) -> Vec<Weak<F
 }
 
 /// Loads all metadata, then the files themselves in order, each as far as there is room.
-pub async fn warm(home: &Home, files: &[Weak<File>], warmth: Warmth) -> Result<(), Error> {
-    load_all_metadata(files, Urgency::Background).await?;
+pub async fn warm(
+    home: &Home,
+    files: &[Weak<File>],
+    warmth: Warmth,
+    urgency: Urgency,
+) -> Result<(), Error> {
+    load_all_metadata(files, urgency).await?;
     if warmth == Warmth::Everything && home.forest.disk.is_some() {
         let lane = &home.forest.warming.bulk;
-        run(files.iter().map(|file| download(file, lane)).collect(), DOWNLOADS).await?;
+        run(files.iter().map(|file| download(file, lane, urgency)).collect(), DOWNLOADS).await?;
     }
     Ok(())
+}
+
+/// As [`warm`], for a new standby. No read is waiting, so it goes slowly, and spends no GET on the
+/// metadata of a file that it is going to download.
+pub async fn recruit(home: &Home, files: &[Weak<File>]) -> Result<(), Error> {
+    let (forest, lanes) = (&home.forest, &home.forest.warming);
+    if files.is_empty() {
+        return Ok(());
+    }
+    let busy = |_| Error::Unavailable("the node is warming up for other trees".into());
+    let _place = forest.env.timeout(RECRUIT_WAIT, lanes.recruits.acquire()).await.map_err(busy)?;
+    let pause = Duration::from_secs(1) * RECRUIT_PART / forest.config.gets_per_s.max(1);
+    let load = async |handle: &Weak<File>| {
+        let Some(file) = handle.upgrade() else { return Ok(()) };
+        if !file.is_on_disk() {
+            let turn = lanes.recruit_turn.lock().await;
+            forest.env.sleep(pause).await;
+            if forest.config.warmth == Warmth::Everything && is_due(&file) {
+                let room = lanes.bulk.enter(file.info.size_bytes()).await;
+                drop(turn);
+                Box::pin(fetch(&file, room, Urgency::Background)).await?;
+            }
+        }
+        load_metadata(handle, Urgency::Background).await
+    };
+    run(files.iter().map(&load).collect(), DOWNLOADS).await
 }
 
 /// Warms the files that a standby's next manifest adds. A download brings its metadata along.
 pub async fn catch_up(home: &Home, files: Vec<Arc<File>>, warmth: Warmth) -> Result<(), Error> {
     let (forest, files) = (&home.forest, handles(files.iter().filter(|it| it.info.has_blocks())));
     if warmth == Warmth::Everything {
-        let downloads = files.iter().map(|file| download(file, &forest.warming.wanted)).collect();
+        let downloads = files
+            .iter()
+            .map(|file| download(file, &forest.warming.wanted, Urgency::Background))
+            .collect();
         // What is not downloaded in time is left to the background.
         let _ = forest.env.timeout(CATCH_UP_LIMIT, run(downloads, DOWNLOADS)).await;
     }
@@ -75,13 +122,23 @@ pub async fn load_all_metadata(files: &[Weak<File>], urgency: Urgency) -> Result
     run(files.iter().map(|file| load_metadata(file, urgency)).collect(), METADATA_LOADS).await
 }
 
+/// For an heir: the old holder may have swapped in files that it never told its standby of. The
+/// owner reads the manifest before them until they are warm.
+pub async fn before_claim(home: &Home, files: Vec<Arc<File>>) {
+    let warmth = home.forest.config.warmth;
+    if warmth != Warmth::None {
+        let _ = home.forest.env.timeout(CATCH_UP_LIMIT, catch_up(home, files, warmth)).await;
+    }
+}
+
 /// Downloads what a running merge has written. Other warming starts over with each piece of news,
 /// and so would never keep up with a fast merge.
 pub fn fetch_ahead(home: &Home, files: Vec<Weak<File>>) {
     let forest = home.forest.clone();
     if forest.config.warmth == Warmth::Everything && !files.is_empty() {
         home.forest.env.detach(async move {
-            let downloads = files.iter().map(|file| download(file, &forest.warming.bulk));
+            let downloads =
+                files.iter().map(|file| download(file, &forest.warming.bulk, Urgency::Background));
             let _ = run(downloads.collect(), DOWNLOADS).await;
         });
     }
@@ -112,15 +169,28 @@ async fn load_metadata(file: &Weak<File>, urgency: Urgency) -> Result<(), Error>
     Ok(())
 }
 
-async fn download(file: &Weak<File>, lane: &Lane) -> Result<(), Error> {
-    let is_due = |file: &Arc<File>| {
-        let (disk, size_bytes) = (file.home.forest.disk.as_ref(), file.info.size_bytes());
-        disk.is_some_and(|disk| !disk.contains(&file.path) && disk.free_bytes() >= size_bytes)
-    };
+/// Whether the file should be in the disk cache, and is not.
+pub fn is_due(file: &Arc<File>) -> bool {
+    let (disk, size_bytes) = (file.home.forest.disk.as_ref(), file.info.size_bytes());
+    disk.is_some_and(|disk| !disk.contains(&file.path) && disk.free_bytes() >= size_bytes)
+        && !file.unsound.load(Relaxed)
+}
+
+async fn download(file: &Weak<File>, lane: &Lane, urgency: Urgency) -> Result<(), Error> {
     let Some(size_bytes) = file.upgrade().filter(is_due).map(|file| file.info.size_bytes()) else {
         return Ok(());
     };
     let room = lane.enter(size_bytes).await;
     let Some(file) = file.upgrade().filter(is_due) else { return Ok(()) };
-    Box::pin(file.download(room)).await
+    Box::pin(fetch(&file, room, urgency)).await
+}
+
+async fn fetch(
+    file: &Arc<File>,
+    room: OwnedSemaphorePermit,
+    urgency: Urgency,
+) -> Result<(), Error> {
+    let outcome = file.download(room, urgency).await;
+    file.unsound.store(matches!(outcome, Err(Error::Damaged { .. })), Relaxed);
+    outcome
 }

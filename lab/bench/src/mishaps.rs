@@ -106,6 +106,8 @@ impl<'a> Mishaps<'a> {
                 processes.down.push(node.address());
                 node.kill().await;
                 self.say(format!("killed the node at {}", node.address()));
+                // The survivors are about to need the room, and they share one machine with it.
+                tokio::spawn(tokio::fs::remove_dir_all(processes.folders.cache_of(node.spec())));
                 return Ok(None);
             }
             Action::StopNode { duration } => {
@@ -120,7 +122,13 @@ impl<'a> Mishaps<'a> {
             Action::DrainNode => {
                 let node = self.busiest_node(processes).await?;
                 processes.down.push(node.address());
-                async move { drain(&node).await.map(|()| Aftermath::default()) }.boxed()
+                let cache = processes.folders.cache_of(node.spec());
+                let course = async move {
+                    drain(&node).await?;
+                    drop(tokio::fs::remove_dir_all(cache).await);
+                    Ok(Aftermath::default())
+                };
+                course.boxed()
             }
             Action::RestartNodes => restart(take_down(processes)).boxed(),
             Action::WipeNodes => {

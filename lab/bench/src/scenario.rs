@@ -140,9 +140,9 @@ impl Scenario {
         let times = |number: u64| ((number as f64 * scale).round() as u64).max(1);
         // Two are the fewest among which anything can move or stand by.
         let count = |count: u32| (times(count.into()) as u32).max(count.min(2));
-        // The loss of a node must leave others to hold its tasks and to stand by for them.
+        // How large a share one node is, is part of a scenario that loses one.
         let loses_nodes = self.events.iter().any(|event| event.action.ends_nodes());
-        let least_nodes = if loses_nodes { self.nodes.count.min(4) } else { 1 };
+        let least_nodes = if loses_nodes { self.nodes.count } else { 1 };
         let Self { workload, workers, nodes, .. } = &mut self;
         workload.tasks = count(workload.tasks);
         workload.cards = times(workload.cards);

@@ -189,6 +189,35 @@ async fn a_read_that_waits_for_object_storage_is_not_hedged_but_one_that_is_stuc
 }
 
 #[tokio::test(start_paused = true)]
+async fn when_all_nodes_are_slow_reads_soon_stop_going_to_two() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(|_, _| Cue::ArriveLate(Duration::from_millis(50)));
+    for key in 0..100 {
+        get(&mut task, &key.to_string()).await;
+    }
+    let reads = world.nodes.reads(FIRST) + world.nodes.reads(SECOND);
+    assert!((100..115).contains(&reads), "{reads}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_at_a_cold_standby_returns_to_a_holder_that_answers_again() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(|node, _| match node {
+        FIRST => Cue::ArriveLate(Duration::from_millis(30)),
+        _ => Cue::Serve,
+    });
+    get(&mut task, "first").await;
+    world.nodes.script(|node, body| match node {
+        SECOND if is_read(body) => Cue::Ignore,
+        _ => Cue::Serve,
+    });
+    let read = world.env.timeout(Duration::from_millis(100), get(&mut task, "second")).await;
+    assert_eq!((read, world.metric("standby_reads")), (Ok(None), 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_gives_up_when_no_node_answers_and_the_task_goes_on() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();

@@ -9,7 +9,7 @@ use super::holder::Holder;
 use crate::format::{Edition, Manifest};
 use crate::tree::Local;
 use crate::version::Version;
-use crate::{Error, Head, Writer};
+use crate::{Error, Head, Writer, warmer};
 
 type Permit<'a> = &'a (dyn Fn() -> bool + Sync);
 
@@ -22,6 +22,11 @@ pub async fn claim(tree: &Arc<Local>, permit: Permit<'_>) -> Result<Writer, Erro
         let blank = Manifest { generation: Generation(1), ..Manifest::default() };
         return Ok(Writer::start(Holder::new(tree, Version::load(tree, blank), None)));
     };
+    // Keeps what is loaded for its files until the claim has them.
+    let last = Version::load(tree, home.parse_manifest(&found.bytes)?);
+    if let Some(current) = tree.version() {
+        warmer::before_claim(home, last.files_not_in(&current)).await;
+    }
     take_over(tree, Some(found), permit, |found| {
         let found = found.ok_or_else(|| Error::damaged(&home.manifest_path, "it is missing"))?;
         let old = home.parse_manifest(&found.bytes)?;
