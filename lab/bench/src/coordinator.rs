@@ -51,6 +51,7 @@ pub async fn run(
         step(format!("Loading {} of state into {tasks} tasks.", size.display().si()));
         run.preload().await?;
         run.settle().await?;
+        run.warm().await?;
         let rate = scenario.workload.payments_per_s as f64 * scenario.load;
         step(format!("Running {rate:.0} payments a second, and checking every read."));
         run.load().await?;
@@ -173,6 +174,21 @@ impl<'a> Run<'a> {
             self.status(format!("{} left to merge", ByteSize(debt).display().si()));
             self.attend(Instant::now() + POLL).await?;
         }
+    }
+
+    /// Has each task read its working set, as a job that had been running would have.
+    async fn warm(&mut self) -> Result<()> {
+        if self.scenario.workload.working_set.is_none() || self.scenario.embedding.is_some() {
+            return Ok(());
+        }
+        let began = Instant::now();
+        self.crew.warm().await?;
+        while self.crew.ready_tasks() < self.tasks.len() {
+            self.attend(Instant::now() + POLL).await?;
+            ensure!(began.elapsed() < STUCK, "the working set cannot be read");
+            self.status(format!("{} tasks have read their working set", self.crew.ready_tasks()));
+        }
+        Ok(())
     }
 
     async fn load(&mut self) -> Result<()> {

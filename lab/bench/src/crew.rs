@@ -85,6 +85,12 @@ impl<'a> Crew<'a> {
         Ok(())
     }
 
+    /// No task counts as ready until it has read its working set.
+    pub async fn warm(&mut self) -> Result<()> {
+        self.tasks.iter_mut().for_each(|task| task.ready = false);
+        self.tell_all(Order::Warm).await
+    }
+
     pub fn ready_tasks(&self) -> usize {
         self.tasks.iter().filter(|task| task.ready).count()
     }

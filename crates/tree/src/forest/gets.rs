@@ -96,6 +96,11 @@ impl GetBudget {
         turn.await.map_err(|_| Error::Unavailable("the node is stopping".into()))
     }
 
+    /// Whether anybody is waiting, so that a needless GET would be at their cost.
+    pub fn is_scarce(&self) -> bool {
+        self.state.lock().is_serving
+    }
+
     /// Gives back a turn that was not needed after all.
     pub fn refund(&self) {
         let mut state = self.state.lock();

@@ -185,12 +185,12 @@ impl<'a> Cursor<'a> {
         Stand::AtRow
     }
 
-    /// For a stalled one: whether its load is quick, and may spare older runs theirs.
-    pub fn is_cheap_to_load(&self, query: &Query<'_>) -> bool {
+    /// For a stalled one: whether it should load alone, since that may spare older runs their loads.
+    /// It should if its load is quick, or if GETs are scarce.
+    pub fn loads_frugally(&self, query: &Query<'_>) -> bool {
         let Source::Files(files) = &self.source else { return false };
-        files
-            .file(query)
-            .is_some_and(|file| query.prefix_in(&file.info).is_some() && file.is_on_disk())
+        let file = files.file(query).filter(|file| query.prefix_in(&file.info).is_some());
+        file.is_some_and(|file| file.is_on_disk() || file.home.forest.gets.is_scarce())
     }
 
     /// Fetches what a stalled one lacks.

@@ -131,12 +131,12 @@ impl<'a> Scan<'a> {
     }
 
     /// Loads for a stalled cursor, and at the same time for older ones that may be needed next.
-    /// From storage that is all of them. From disk, where a wait is short and a needless read costs
+    /// From storage that is all of them, while GETs are plenty. From disk, where a wait is short and a needless read costs
     /// as much as the rest of the page, it is few at first.
     async fn load(&mut self, mut position: usize) -> Result<(), Error> {
         let (query, first) = (self.query, self.waiting[position]);
         self.loads += 1;
-        let frugal = self.cursors[first].is_cheap_to_load(query);
+        let frugal = self.cursors[first].loads_frugally(query);
         let most = if frugal { self.loads.div_ceil(2) } else { usize::MAX };
         let mut stalled = Indexes::from_slice(&[first]);
         position += 1;

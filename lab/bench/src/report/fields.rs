@@ -202,6 +202,9 @@ impl Fields {
         );
         let reads = span.work.reads.count() as f64 * READS_PER_PAYMENT;
         self.set("miss_gets_per_read", span.rise("miss_gets") / reads);
+        for name in ["hot_sets_saved", "hot_sets_loaded"] {
+            self.set(name, span.rise(name) as u64);
+        }
     }
 
     /// A peer counts in the workers, at the end of each second.

@@ -15,8 +15,9 @@ use anyhow::{Context, Result, bail};
 use tidemark_client::{Changelog, Client, Config, Error, Offset, TaskId};
 use tidemark_harness::Usage;
 use tidemark_log::LogClient;
-use tidemark_payments::{Input, Preload, Table};
+use tidemark_payments::{Input, Preload, State, Table};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::sleep;
 
@@ -56,6 +57,7 @@ pub async fn work(address: &str) -> Result<()> {
         log: Arc::new(GatedLog { log: LogClient::new(&briefing.logs), gate: gate.clone() }),
         gate,
         inputs,
+        warm: watch::Sender::default(),
         desk: Rc::new(Desk::new(*briefing, outbox)),
     });
     let tasks = LocalSet::new();
@@ -71,6 +73,8 @@ struct Worker {
     log: Arc<dyn Changelog>,
     gate: Arc<Gate>,
     inputs: Vec<Input>,
+    /// The order to read the working set has come.
+    warm: watch::Sender<bool>,
 }
 
 impl Worker {
@@ -84,6 +88,7 @@ impl Worker {
                     old.inspect(JoinHandle::abort);
                 }
                 Order::Release(task) => drop(tasks.remove(&task).inspect(JoinHandle::abort)),
+                Order::Warm => _ = self.warm.send_replace(true),
                 Order::Start => self.desk.start(),
                 Order::Pause(duration) => self.pause(std::mem::take(&mut tasks), duration).await,
                 Order::Finish => self.desk.finishing.set(true),
@@ -129,6 +134,11 @@ impl Worker {
         if position.is_none() {
             Preload::run(input, state, briefing.flush_age).await?;
             self.desk.send(News::Ready(task)).await;
+            if briefing.workload.working_set.is_some() {
+                _ = self.warm.subscribe().wait_for(|&warm| warm).await;
+                state.read(&input.working_set()).await?;
+                self.desk.send(News::Ready(task)).await;
+            }
         }
         let position = position.unwrap_or(input.window());
         if position < input.window() {
