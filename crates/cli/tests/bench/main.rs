@@ -141,6 +141,16 @@ async fn moves_a_stale_owner_and_a_dead_node_cost_no_answer() {
 }
 
 #[tokio::test]
+async fn cold_nodes_take_over_from_saved_hot_sets() {
+    let ended = Bench::start(include_str!("cold.toml"), &[]).end().await;
+    assert!(ended.success);
+    assert_eq!(ended.counts(["wrong_answers", "lost_updates"]), [0; 2]);
+    let [loaded, miss_gets] = ended.counts(["hot_sets_loaded", "miss_gets"]);
+    // The busiest task alone has 200 hot rows and pages, nearly each in a block of its own.
+    assert!(loaded >= 2 && miss_gets < 150, "{loaded} hot sets, {miss_gets} GETs");
+}
+
+#[tokio::test]
 async fn with_merges_held_back_trees_reach_their_cap_and_never_pass_it() {
     let events = r#"
         [[events]]

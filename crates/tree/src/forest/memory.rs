@@ -1,4 +1,4 @@
-//! The one memory budget. Cached rows may have most of what the other purposes leave, and the block
+//! The one memory budget. Cached rows may have a share of what the other purposes leave, and the block
 //! cache has the rest.
 
 use std::sync::Arc;
@@ -17,8 +17,9 @@ const UNFLUSHED_SHARE: f64 = 0.375;
 const METADATA_SHARE: f64 = 0.5;
 /// The cache is resized in steps of this part of the budget, and never shrinks below one.
 const STEPS: u64 = 32;
-/// Rows leave this part of the caches' room to blocks.
-const BLOCK_PART: u64 = 8;
+/// How many eighths of the caches' room rows may take. Beside a disk cache they save far less.
+const ROW_EIGHTHS: u64 = 7;
+const ROW_EIGHTHS_WITH_DISK: u64 = 2;
 const SHARD_BYTES: u64 = 16 << 20;
 /// What the cache and the allocator add to a block.
 const BLOCK_OVERHEAD_BYTES: u64 = 128;
@@ -51,6 +52,7 @@ pub struct Memory {
     pub blocks: Cache<BlockKey, Block, BySize, FixedState>,
     /// Cached rows may have less room than they take.
     pub rows_crowded: Notify,
+    row_eighths: u64,
     budget_bytes: u64,
     held_bytes: [AtomicU64; 5],
     cache_bytes: AtomicU64,
@@ -59,7 +61,7 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn new(budget_bytes: u64) -> Self {
+    pub fn new(budget_bytes: u64, has_disk: bool) -> Self {
         let budget_bytes = budget_bytes.max(STEPS);
         let options = OptionsBuilder::new()
             .shards((budget_bytes / SHARD_BYTES).clamp(1, 256) as usize)
@@ -71,6 +73,7 @@ impl Memory {
         Self {
             blocks: Cache::with_options(options, BySize, hasher, lifecycle),
             rows_crowded: Notify::new(),
+            row_eighths: if has_disk { ROW_EIGHTHS_WITH_DISK } else { ROW_EIGHTHS },
             budget_bytes,
             held_bytes: Default::default(),
             cache_bytes: budget_bytes.into(),
@@ -108,8 +111,7 @@ impl Memory {
     pub fn row_room_bytes(&self) -> u64 {
         let others = [Purpose::Unflushed, Purpose::Metadata, Purpose::Buffers];
         let other_bytes = others.map(|purpose| self.held_bytes(purpose)).iter().sum();
-        let left_bytes = self.budget_bytes.saturating_sub(other_bytes);
-        left_bytes - left_bytes / BLOCK_PART
+        self.budget_bytes.saturating_sub(other_bytes) / 8 * self.row_eighths
     }
 
     pub fn held_bytes(&self, purpose: Purpose) -> u64 {

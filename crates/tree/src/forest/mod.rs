@@ -69,8 +69,8 @@ impl Forest {
         config: Config,
     ) -> Self {
         let config = Config { file_bytes: lanes::fitting_file_bytes(&config), ..config };
-        let memory = Arc::new(Memory::new(config.memory_bytes));
-        let rows = Arc::new(RowCaches::new(memory.clone(), config.memory_bytes));
+        let memory = Arc::new(Memory::new(config.memory_bytes, disk.is_some()));
+        let rows = Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));
         Self(Arc::new(Shared {
             _eviction: env.spawn_on(Pool::Flush, keep_room(rows.clone())),
             memory,

@@ -1,8 +1,8 @@
 //! A tree's table, as reads and the memory budget see it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -10,6 +10,10 @@ use tokio::sync::Notify;
 use super::table::{Origin, Table};
 use super::{Answer, Question, RowCaches};
 use crate::format::{Edition, FileId};
+
+/// Keeping an answer costs more than reading it from the disk cache once more. So of those answers
+/// only one in this many is kept, which in time finds the hottest.
+const DISK_SAMPLE: u32 = 64;
 
 pub struct RowCache {
     all: Arc<RowCaches>,
@@ -23,6 +27,9 @@ pub struct RowCache {
     filled: Notify,
     /// Keys are looked up, so one that is written may well be read soon.
     pub(super) has_gets: AtomicBool,
+    /// A read has gone to storage since the last flush.
+    pub has_missed: AtomicBool,
+    offers: AtomicU32,
     /// The hot set may be worth saving.
     pub changed: Notify,
 }
@@ -41,6 +48,8 @@ impl RowCache {
             is_filling: AtomicBool::default(),
             filled: Notify::new(),
             has_gets: AtomicBool::default(),
+            has_missed: AtomicBool::default(),
+            offers: AtomicU32::default(),
             changed: Notify::new(),
         })
     }
@@ -63,7 +72,10 @@ impl RowCache {
         edition: Edition,
         make: impl FnOnce() -> Option<Answer>,
     ) {
-        let Some(answer) = self.all.has_room().then(make).flatten() else { return };
+        let is_wanted = !self.all.has_disk
+            || self.has_missed.load(Relaxed)
+            || self.offers.fetch_add(1, Relaxed).is_multiple_of(DISK_SAMPLE);
+        let Some(answer) = (is_wanted && self.all.has_room()).then(make).flatten() else { return };
         // Nobody keeps this table up to date.
         if self.with_table(|table| table.target < edition)
             && !self.is_filling()

@@ -28,14 +28,15 @@ const SHELVES: [(Shelf, Purpose); 2] =
 pub struct RowCaches {
     pub(super) memory: Arc<Memory>,
     pub(super) caches: Registry<u64, RowCache>,
+    pub(super) has_disk: bool,
     entered_bytes: AtomicU64,
     tick_shift: u32,
 }
 
 impl RowCaches {
-    pub fn new(memory: Arc<Memory>, budget_bytes: u64) -> Self {
+    pub fn new(memory: Arc<Memory>, budget_bytes: u64, has_disk: bool) -> Self {
         let tick_shift = (budget_bytes / TICKS).max(1).ilog2();
-        Self { memory, caches: Registry::default(), entered_bytes: 0.into(), tick_shift }
+        Self { memory, caches: Registry::default(), has_disk, entered_bytes: 0.into(), tick_shift }
     }
 
     pub fn size_bytes(&self) -> u64 {

@@ -74,6 +74,7 @@ pub async fn absorb(version: Arc<Version>, before: Edition, batches: Vec<Batch>)
     let absorb = async move {
         let (_filling, forest, rows) = (filling, &version.home.forest, &version.home.rows);
         let _keeping = rows.keeping.lock().await;
+        rows.has_missed.store(false, Relaxed);
         let through = rows.with_table(|table| table.through);
         // With a disk cache, a row that was just written is cheap to read when it is wanted.
         let adds_rows = forest.disk.is_none() && rows.has_gets.load(Relaxed);

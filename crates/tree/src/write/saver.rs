@@ -18,7 +18,8 @@ impl Holder {
         loop {
             home.rows.changed.notified().await;
             forest.env.sleep(forest.env.jitter(forest.config.hot_set_age)).await;
-            if forest.env.spawn_on(Pool::Merge, self.clone().save_hot_set()).await.is_err() {
+            // Not at the priority of merges, since it takes a lock that reads need.
+            if forest.env.spawn_on(Pool::Flush, self.clone().save_hot_set()).await.is_err() {
                 return;
             }
         }
