@@ -12,6 +12,7 @@ use tidemark_tree::{Error, Snapshot, Tree};
 use crate::context::{Context, Counter, refusal};
 use crate::holding::Holding;
 use crate::read::{Source, behind};
+use crate::stand_in::ColdReads;
 
 const CLAIM_LIMIT: Duration = Duration::from_secs(20);
 
@@ -22,8 +23,7 @@ pub(crate) struct Partition {
     pub work: Counter,
     /// Set by each request, and cleared by upkeep.
     pub used: AtomicBool,
-    /// Set by an owner's read while the tree is not awake, and cleared once that has been looked into.
-    pub read_while_cold: AtomicBool,
+    pub cold_reads: Mutex<ColdReads>,
     /// A holding is kept alive by its own task.
     holding: Mutex<Weak<Holding>>,
     claiming: tokio::sync::Mutex<()>,
@@ -39,8 +39,8 @@ pub(crate) enum IfDamaged {
 
 impl Partition {
     pub fn new(id: PartitionId, tree: Tree) -> Self {
-        let (work, used, read_while_cold, holding, claiming) = Default::default();
-        Self { id, tree, work, used, read_while_cold, holding, claiming }
+        let (work, used, cold_reads, holding, claiming) = Default::default();
+        Self { id, tree, work, used, cold_reads, holding, claiming }
     }
 
     pub fn note_use(&self) {

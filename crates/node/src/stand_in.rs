@@ -1,17 +1,20 @@
 //! Warms a standby as soon as it has to stand in, which is seconds before any takeover.
 //!
 //! An owner's read alone proves little, since owners also turn to the standby when the holder is
-//! merely slow. So the standby asks the holder itself.
+//! merely slow. So the standby asks the holder itself. Until the holder proves silent, a standby
+//! that keeps nothing warm turns reads away: they would take longer here, and spend the GET budget.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_cluster::Role;
+use tidemark_env::Instant;
 use tidemark_protocol::wire::{Locate, request};
+use tidemark_protocol::{Reason, Refusal};
 use tidemark_rpc::Lane;
+use tidemark_tree::Warmth;
 
 use crate::context::Context;
 use crate::partition::Partition;
@@ -19,13 +22,44 @@ use crate::partition::Partition;
 /// A holder that takes this long over an answer from memory is taken to be gone.
 const PROBE_LIMIT: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(100);
+/// An owner that keeps asking for this long cannot reach its holder, though the standby can.
+const INSISTENCE: Duration = Duration::from_secs(3);
+/// An owner that needs an answer never pauses for longer.
+const LONGEST_GAP: Duration = Duration::from_secs(1);
+
+/// The owner's reads of a copy that is not awake.
+#[derive(Default)]
+pub(crate) struct ColdReads {
+    /// One has come since the holder was last asked.
+    is_new: bool,
+    /// When the first and the last came, of those that followed each other closely.
+    streak: Option<(Instant, Instant)>,
+}
+
+impl ColdReads {
+    /// Says whether the owner insists.
+    fn note(&mut self, now: Instant) -> bool {
+        let streak = self.streak.filter(|&(_, last)| now - last <= LONGEST_GAP);
+        let first = streak.map_or(now, |(first, _)| first);
+        *self = Self { is_new: true, streak: Some((first, now)) };
+        now - first >= INSISTENCE
+    }
+}
 
 impl Partition {
-    /// Notes an owner's read, in case this copy is cold.
-    pub fn note_owner_read(&self, context: &Context) {
-        if !self.tree.is_awake() && !self.read_while_cold.swap(true, Relaxed) {
-            context.cold_read.notify_one();
+    pub fn admit_owner_read(&self, context: &Context) -> Result<(), Refusal> {
+        if self.tree.is_awake() {
+            return Ok(());
         }
+        let insists = self.cold_reads.lock().note(context.env.now());
+        context.cold_read.notify_one();
+        if insists
+            || context.config.tree.warmth != Warmth::None
+            || matches!(context.member.role(&self.id.task), Role::Holder(_))
+        {
+            return Ok(());
+        }
+        Err(Refusal::new(Reason::Unavailable, "this standby is cold, and the holder may be alive"))
     }
 }
 
@@ -47,7 +81,7 @@ pub(crate) async fn run(context: &Context) {
 
 /// Wakes this node's `copies` of what `holder` holds, if one was read and the holder is silent.
 async fn check(context: &Context, holder: &str, copies: &[Arc<Partition>]) {
-    let read = copies.iter().filter(|copy| copy.read_while_cold.swap(false, Relaxed));
+    let read = copies.iter().filter(|copy| std::mem::take(&mut copy.cold_reads.lock().is_new));
     let Some(task) = read.fold(None, |_, copy| Some(&copy.id.task)) else { return };
     let probe = request::Body::Locate(Locate { job: task.job.as_str().into(), task: task.index });
     if holder.is_empty()
@@ -58,4 +92,19 @@ async fn check(context: &Context, holder: &str, copies: &[Arc<Partition>]) {
     tracing::info!(holder, partitions = copies.len(), "standing in for a silent holder");
     let is_wanted = |copy: &&Arc<Partition>| context.member.role(&copy.id.task) != Role::None;
     copies.iter().filter(is_wanted).for_each(|copy| copy.tree.wake());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_owner_that_keeps_asking_insists() {
+        let insists = |gap_ms: u64| {
+            let (mut reads, at) =
+                (ColdReads::default(), |ms| Instant::at(Duration::from_millis(ms)));
+            (0..20).position(|read| reads.note(at(read * gap_ms)))
+        };
+        assert_eq!([insists(500), insists(1500)], [Some(6), None]);
+    }
 }

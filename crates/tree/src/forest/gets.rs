@@ -15,6 +15,8 @@ use crate::Error;
 const BURST: Duration = Duration::from_millis(25);
 /// A job's reads are refused once this many seconds of the whole budget are waiting.
 const LONGEST_LINE_S: usize = 5;
+const LULL_CHECK: Duration = Duration::from_millis(500);
+const LONGEST_LULL_WAIT: Duration = Duration::from_secs(20);
 
 /// Who wants a GET. The first that has any waiting is served, but for the turns in [`RESERVED`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +101,16 @@ impl GetBudget {
     /// Whether anybody is waiting, so that a needless GET would be at their cost.
     pub fn is_scarce(&self) -> bool {
         self.state.lock().is_serving
+    }
+
+    /// Waits, though not for ever, until no background work is in line. More of it would only hold
+    /// memory while it waits.
+    pub async fn lull(&self) {
+        let is_behind = || !self.state.lock().lines[Urgency::Background as usize].jobs.is_empty();
+        let give_up = self.env.now() + LONGEST_LULL_WAIT;
+        while is_behind() && self.env.now() < give_up {
+            self.env.sleep(self.env.jitter(LULL_CHECK)).await;
+        }
     }
 
     /// Gives back a turn that was not needed after all.

@@ -184,6 +184,9 @@ impl Holder {
     ) -> Result<(), Error> {
         let (forest, input_bytes) = (&self.home.forest, merge::input_bytes(inputs));
         let flushed_bytes = self.upkeep.lock().traffic.flushed_bytes;
+        if !inputs.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()) {
+            forest.gets.lull().await;
+        }
         let room =
             forest.merges.enter(input_bytes, Output::buffer_bytes(forest, input_bytes)).await;
         let _running = forest.merges.running.add(1);
