@@ -17,6 +17,7 @@ Trust its ratios more than its times.
 | [file-format](file-format.md) | How do index and filters fit 3 bytes a row? |
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? |
 | [merge-policy](merge-policy.md) | Which runs are merged, and when? |
+| [compaction-debt](compaction-debt.md) | What do held merges, and one very large task, do to reads? |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
 | [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
 | [fuzzing](fuzzing.md) | What did bad bytes find? |

@@ -1,0 +1,53 @@
+# Compaction debt, and one deep task
+
+Each figure is one run, on 8 cores of a machine with a load of over 100, with disk caches on tmpfs. The
+runs are shorter than the scenarios: 110 s with the limit from second 10, and 50 to 80 s for `deep`.
+No run had a wrong answer or a lost update. Neither scenario has been run at its full size here.
+
+## `compaction-debt`
+
+Merges are held to a quarter of their need for 60 s. Without the defence, the cap was 1,000 runs, so no
+flush was merged and no writer was held back.
+
+| scale | defence | most runs | issued read p99, worst 5 s | backlog gone | amplification | rate held |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.03 | none | 21 | 8.3 ms | 14 s | 2.53 | 100% |
+| 0.03 | cap | 12 | 7.4 ms | 10 s | 3.13 | 100% |
+| 0.05, a later build | cap | 12 | 7.9 ms | 18 s | 3.97 | 100% |
+| 0.1 | none | 63 | 2,605 ms | 19 s | 2.60 | 91% |
+| 0.1 | cap | 12 | 1,004 ms | 13 s | 3.35 | 93% |
+
+- **Runs pile up without the cap, but alone they hurt less than we feared.** Filters and time bounds keep
+  most runs out of a read. At 0.03, disk reads rose by about half, with the cap and without.
+- **At 0.1 both fail.** The nodes were not steady before the limit either, and debt tipped them over.
+  After the release, reads began to miss the disk cache and took the whole GET budget. Without the cap,
+  metadata also passed its half of the memory. The likely cause is that reads which had waited for
+  seconds kept replaced files alive, beside the new ones. `peak` fills about 80% of its disk caches
+  and 90% of its room for metadata, which leaves little for that.
+- **Memory is missed.** A node's resident size was 3.7 to 4 times its budget at the small scales, about the
+  same before the limit and during it. At 0.1 it reached 16 times, once reads queued up.
+- **The cap is paid for with rewriting, more than with back-pressure.** No task blocked. By the end of the
+  minute, flushes at the cap were rewriting about twice what merges normally do. Flushes by age come
+  no less often when a writer is slowed, so back-pressure could not have saved much of it.
+
+## `deep`
+
+| state | rate offered | held | read p50, p99 | most runs | amplification | metadata a row | move |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3.3 GB, first build | 33,670 | 100% | 7.4, 436 ms | 10 | 4.79 | 2.31 | 0.40 s |
+| 3.3 GB, with smaller files and stepwise trims | 33,670 | 92% | 5, 6 s | 11 | 4.23 | 2.53 | 0.46 s |
+| 6.6 GB, with reads spread | 33,670 | 85% | 5, 9 s | 10 | 6.07 | 2.42 | 0.54 s |
+| 3.3 GB, with the row cache too | 33,670 | 100% | 158 ms, 1.9 s | 11 | 4.09 | 2.97 | 1.04 s |
+
+**The read target is missed, and the bottleneck is one task's serial loop.** It reads a batch, waits, and
+processes it. A payment takes the worker 11 to 16 µs and the node's reads about 20, against 30 µs between
+payments. So the task is at its limit while most cores idle, and the machine's other load decides whether
+it keeps up. Two changes came of it:
+
+- A flush left the owner's overlay in one step, and read p99 was 40 to 60 ms in most seconds with a flush,
+  against 12 ms in others. It now leaves in up to 32 steps. That showed no gain: the last run still had
+  such seconds, at up to 130 ms. So the cause is at least partly elsewhere, and is not found.
+- A read of 128 lookups or more is spread over the node's threads. Side by side at 25,000 payments a second
+  with two such threads, the median fell from 9.7 to 7.6 ms, for 7% more CPU.
+
+Having the job prefetch its next batch while it processes one would overlap the two. That is not tried.
