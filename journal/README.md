@@ -18,6 +18,7 @@ Trust its ratios more than its times.
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? |
 | [merge-policy](merge-policy.md) | Which runs are merged, and when? |
 | [compaction-debt](compaction-debt.md) | What do held merges, and one very large task, do to reads? |
+| [cold-cache](cold-cache.md) | Rows or blocks, and how does a cold node spare storage? |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
 | [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
 | [fuzzing](fuzzing.md) | What did bad bytes find? |

@@ -23,7 +23,7 @@ use crate::version::Version;
 use crate::{Batch, Error, warmer};
 
 /// Answers are given up if the runs that they lack are more than this many times as large.
-const MAX_BEHIND_RATIO: u64 = 64;
+const MAX_BEHIND_RATIO: u64 = 256;
 const FILES_AT_ONCE: usize = 8;
 /// The table's lock is held for this many changes at most.
 const CHANGES_PER_TURN: usize = 256;

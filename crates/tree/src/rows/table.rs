@@ -11,6 +11,9 @@ use crate::format::{Edition, Entry, key};
 const SLOT_BYTES: u64 = size_of::<Slot>() as u64 + 80;
 /// An answer is proven once it has been read or rewritten this often.
 const PROVING_USES: u8 = 2;
+/// Far more rows are written than are read again. So an answer that was read goes through probation
+/// this many more times than one that was only written.
+const REPRIEVES: u8 = 7;
 
 /// What is used only once stays on probation, where it displaces nothing that is proven.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +36,7 @@ struct Slot {
     since: Edition,
     used_at: u32,
     uses: u8,
+    reprieves: u8,
 }
 
 impl Slot {
@@ -82,7 +86,10 @@ impl Table {
             None => self.has_rows = true,
         }
         let uses = self.remove(question).map_or(0, |old| old.uses).max(origin as u8);
-        self.put(question, Slot { answer, since: self.target, used_at: self.now, uses });
+        self.put(
+            question,
+            Slot { answer, since: self.target, used_at: self.now, uses, reprieves: REPRIEVES },
+        );
     }
 
     /// Takes in rows and tombstones in key order. Keys that it lacks are added if `adds_rows`.
@@ -94,7 +101,7 @@ impl Table {
                 None if adds_rows && let Some(answer) = Answer::of_row(change) => {
                     self.has_rows = true;
                     let (since, used_at, uses) = (self.target, self.now, Origin::Write as u8);
-                    self.put(question, Slot { answer, since, used_at, uses });
+                    self.put(question, Slot { answer, since, used_at, uses, reprieves: 0 });
                 }
                 Some(false) | None => {}
             }
@@ -135,9 +142,16 @@ impl Table {
         Some(self.now.wrapping_sub(oldest.used_at))
     }
 
+    /// Evicts the oldest answer on the shelf, or uses up one of its reprieves.
     pub fn evict_oldest(&mut self, shelf: Shelf) {
         let slots = &mut self.shelves[shelf as usize];
-        if let Some((_, slot)) = slots.pop_front() {
+        let Some((question, slot)) = slots.pop_front() else { return };
+        if shelf == Shelf::Probation && slot.reprieves > 0 {
+            slots.insert(
+                question,
+                Slot { used_at: self.now, reprieves: slot.reprieves - 1, ..slot },
+            );
+        } else {
             self.shelf_bytes[shelf as usize] -= slot.size_bytes();
         }
         if slots.len() * 4 < slots.capacity() {
