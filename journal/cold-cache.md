@@ -1,0 +1,88 @@
+# Rows or blocks, and a cold start
+
+## The problem
+
+A node cached only blocks. A hot row of 350 bytes kept 4 KB alive, and a merge scattered it among
+cold ones. A node that took over had nothing, and asked storage for each row on its own.
+
+All figures are from `cold-cache` at scale 0.1: 240 tasks, 4 nodes, 37,882 payments a second, 8 cores
+of a machine with a load of 120, seed 1, **one run each**. The limit on GETs scales to 500 a second.
+The figures come from each second's metrics, since the runs were stopped before the final scan, which
+takes minutes within the budget. Every read was checked, and none was wrong.
+
+| | read p99 before the kill (median second of the last 10) | GETs for misses a second, before | most GETs in a second, after | payments a second, after |
+| --- | --- | --- | --- | --- |
+| rows; no hot set, no budget, a GET for each block | 165 ms | 149 | **27,291** | 33,665, and p99 was still rising, past 10 s |
+| blocks and a hot set of blocks | 7717 ms | 412, all that the budget left | 408 | 6598 |
+| **rows and a hot set of rows** | 55 ms | 23 | **408** | 37,881 |
+
+The first line is the failure: a tenth of the cluster sent 27,000 GETs a second and did not recover
+in 30 s. Blocks could not hold the working set even before the kill, in 220 MB of cache where rows
+needed 67 MB. They are in [alternatives/hot-blocks.patch](alternatives/hot-blocks.patch), a first
+version that was not tuned.
+
+## The target on latency is missed
+
+The target is a p99 under 10 ms within 15 s. Read p99 in ms, for each second after the kill:
+
+    6 191 2228 3195 4456 5210 6423 6783 3064 124 61 48 45 428 1671 1606 1458 2040 2261 2097
+    1761 635 1327 1540 1286 1245 467 557 326 410 141 1130 422 132 78 115 43 154 42
+
+- **It is not under 10 ms before the kill either.** The workload's strays and the filters' false
+  positives make about 16 GETs a second, by calculation. Each stalls its task for 110 ms, the busiest
+  tasks most often. That is a little over 1% of payments. Sending each GET twice would shorten the
+  stall to 80 ms; it was not tried.
+- **It is back at its old level after 11 s, and then relapses for 20 s.** The planner moves 129 more
+  partitions to even out the survivors. Their warm-up, the new metadata and the merges that were put
+  off share a budget that is already full. A planner that rests after a failure is the thing to try.
+- State was 7.4 times the memory that held rows at the worst moment, and not 8.
+
+## How an answer stays right
+
+Each publish starts an *edition*. A tree's table is right through one edition, and each answer says
+since which. A snapshot uses an answer only between the two. A flush applies its records to the table,
+so merges have nothing to invalidate. Each run says the last edition that it has changes of, so a table
+that is behind reads the later runs, whole, and applies them. That serves a saved hot set and a
+standby that skipped manifests alike.
+
+A merge may drop a tombstone together with its row, and then no run tells of the delete. So the manifest
+keeps the last edition that lost one. A table from before it doubts every row that may be younger than
+the older runs.
+
+Offsets were the first idea for the tag. But then the tree would have to trust its caller never to
+change rows without moving the offset.
+
+## The hot set is a file like any other
+
+The manifest names it. That costs a second PUT for each save, and buys fencing, deletion, the rules for
+orphans, and no GET where there is none. About 7 were saved a second, among 293 PUTs. It holds
+values: keys alone would cost a GET each, in a tree of real size.
+
+A partition with a hot set warms in one GET for each file and one for the hot set. A later run comes
+whole, with its metadata. The 177 or so partitions of the dead node were serving again after about
+3,500 GETs of all kinds.
+
+## Beside a disk cache
+
+At first every answer was kept. In `peak` 4% of a node's reads then hit, since the tasks' own caches take
+the hottest rows, and reading the disk costs little more than keeping the answer. Now one answer in 64
+is kept, until the tree has to read from storage, and rows get a quarter of the room.
+
+`peak` at scale 0.1 and 15,000 payments a second, both sides at once on the same 8 cores, one run: 4,818
+payments a core-second with rows and 4,873 without. Nodes took 1.63 and 1.62 cores, and the workers,
+which are the same on both sides, 1.48 and 1.46. Runs one after the other were useless: the same
+code gave 8,606 and 6,913.
+
+## What failed
+
+- **Cold standbys made the misses.** On a busy machine owners often suspect a holder for a moment.
+  Their reads went to a standby with nothing loaded, took the whole budget and starved merges, whose
+  buffers then evicted the hot rows. The job collapsed before any node died. Such a standby now asks
+  the holder first, and merges wait for a lull before they take memory.
+- **Reads ahead of all else** would starve the warm-up that answers them. So a tree's reads go behind
+  its warm-up, and leave the line when it has answered them.
+- **Misses that share a GET** took up to 1 MB each with no bound, and evicted what they came for.
+- **Written rows pushed out read ones** before a flush could prove them. A read answer now stays
+  eight times as long on probation.
+- **Merges need the budget too.** Without a disk they took 180 GETs a second, with a flush age of 10 s.
+  With 5 s and smaller chunks, the preload did not finish in three minutes.
