@@ -44,6 +44,9 @@ pub struct Args {
     /// Write the report as a page with plots
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    /// Write a plot of the rate and the reads over time, with the events marked
+    #[arg(long, value_name = "FILE")]
+    svg: Option<PathBuf>,
     /// Write every metric of every second, one JSON object a line
     #[arg(long, value_name = "FILE")]
     series: Option<PathBuf>,
@@ -133,8 +136,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(listen) => Place::Existing(Existing { listen, nodes, logs, s3 }),
         None => args.local.place()?,
     };
-    let forms: [fn(&Report) -> String; 3] = [Report::json, Report::html, Report::series];
-    let files = [args.json, args.html, args.series].into_iter().zip(forms);
+    let forms: [fn(&Report) -> String; 4] =
+        [Report::json, Report::html, Report::svg, Report::series];
+    let files = [args.json, args.html, args.svg, args.series].into_iter().zip(forms);
     let files: Vec<_> = files.filter_map(|(path, form)| Some((path?, form))).collect();
     let write = |path: &PathBuf, text: String| {
         std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))

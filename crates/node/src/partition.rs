@@ -105,11 +105,13 @@ impl Partition {
     /// Rule 7, for the owner: any durable state at or above its floor. This needs no lease.
     pub async fn durable_state(
         &self,
+        context: &Context,
         incarnation: Incarnation,
         floor: Offset,
     ) -> Result<Source, Refusal> {
         match judge(self.tree.snapshot(), incarnation, floor) {
             Err(stale) if stale.reason() != Reason::Fenced => {
+                Box::pin(self.defer_to_holder(context)).await?;
                 judge(Box::pin(self.tree.refresh()).await.map_err(refusal)?, incarnation, floor)
             }
             verdict => verdict,

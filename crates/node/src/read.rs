@@ -104,7 +104,7 @@ async fn source(
         if source.offset < at_least { Err(behind(source.offset, at_least)) } else { Ok(source) }
     } else if store.incarnation != 0 {
         partition.admit_owner_read(context)?;
-        partition.durable_state(Incarnation(store.incarnation), at_least).await
+        partition.durable_state(context, Incarnation(store.incarnation), at_least).await
     } else {
         Box::pin(async {
             partition.hold(context, IfDamaged::Refuse).await?.applied_state(at_least, wait).await

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tidemark_cluster::Role;
 use tidemark_env::Instant;
 use tidemark_protocol::wire::{Locate, request};
-use tidemark_protocol::{Reason, Refusal};
+use tidemark_protocol::{Reason, Refusal, TaskId};
 use tidemark_rpc::Lane;
 use tidemark_tree::Warmth;
 
@@ -21,6 +21,8 @@ use crate::partition::Partition;
 
 /// A holder that takes this long over an answer from memory is taken to be gone.
 const PROBE_LIMIT: Duration = Duration::from_millis(500);
+/// The same, while a read waits to hear it.
+const READ_PROBE_LIMIT: Duration = Duration::from_millis(100);
 const PAUSE: Duration = Duration::from_millis(100);
 /// An owner that keeps asking for this long cannot reach its holder, though the standby can.
 const INSISTENCE: Duration = Duration::from_secs(3);
@@ -61,6 +63,18 @@ impl Partition {
         }
         Err(Refusal::new(Reason::Unavailable, "this standby is cold, and the holder may be alive"))
     }
+
+    /// For a read that this copy is too far behind for. Catching up at once would mean a cold read
+    /// and a rush of GETs, so it is refused while the holder is there to answer it.
+    pub async fn defer_to_holder(&self, context: &Context) -> Result<(), Refusal> {
+        let (task, holder) = (&self.id.task, context.member.route(&self.id.task).holder);
+        let is_other = !holder.is_empty() && holder != context.config.cluster.address;
+        if is_other && answers(context, &holder, task, READ_PROBE_LIMIT).await {
+            let why = "this copy is behind, and its holder is alive";
+            return Err(Refusal::new(Reason::Unavailable, why));
+        }
+        Ok(())
+    }
 }
 
 pub(crate) async fn run(context: &Context) {
@@ -83,15 +97,17 @@ pub(crate) async fn run(context: &Context) {
 async fn check(context: &Context, holder: &str, copies: &[Arc<Partition>]) {
     let read = copies.iter().filter(|copy| std::mem::take(&mut copy.cold_reads.lock().is_new));
     let Some(task) = read.fold(None, |_, copy| Some(&copy.id.task)) else { return };
-    let probe = request::Body::Locate(Locate { job: task.job.as_str().into(), task: task.index });
-    if holder.is_empty()
-        || context.peers.call(holder, Lane::Quick, probe, PROBE_LIMIT).await.is_ok()
-    {
+    if holder.is_empty() || answers(context, holder, task, PROBE_LIMIT).await {
         return;
     }
     tracing::info!(holder, partitions = copies.len(), "standing in for a silent holder");
     let is_wanted = |copy: &&Arc<Partition>| context.member.role(&copy.id.task) != Role::None;
     copies.iter().filter(is_wanted).for_each(|copy| copy.tree.wake());
+}
+
+async fn answers(context: &Context, holder: &str, task: &TaskId, limit: Duration) -> bool {
+    let probe = request::Body::Locate(Locate { job: task.job.as_str().into(), task: task.index });
+    context.peers.call(holder, Lane::Quick, probe, limit).await.is_ok()
 }
 
 #[cfg(test)]

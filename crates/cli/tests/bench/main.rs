@@ -1,5 +1,6 @@
 //! `tidemark bench`, small. These tests assert counts and never times.
 
+mod faults;
 mod liar;
 
 use std::path::{Path, PathBuf};
@@ -93,7 +94,7 @@ async fn a_run_checks_everything_and_a_missed_target_is_no_error() {
     assert!(reads > 0 && (1..=12).contains(&runs));
     // Every card, and two rows for each of the 1,800 payments within retention that is no repeat.
     assert!((2000 + 3300..2000 + 3600).contains(&rows), "{rows}");
-    assert_eq!(ended.file("report.html").matches("<svg").count(), 7);
+    assert_eq!(ended.file("report.html").matches("<g ").count(), 7);
 }
 
 #[cfg(not(feature = "peers"))]

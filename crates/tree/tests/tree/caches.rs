@@ -141,6 +141,48 @@ async fn a_standby_downloads_a_long_merge_while_it_is_written() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_heir_warms_the_files_that_it_was_never_told_of_before_it_switches_to_them() {
+    let (world, config) = (World::new(1), Config::default());
+    let writer = world.node(&config, None).claim().await;
+    let heir = world.node(&config, Some(Disk::new(1 << 30)));
+    put(&writer, 0..100).await.unwrap();
+    let news = writer.news().borrow().clone();
+    heir.tree.follow(news.bytes).await.unwrap();
+    put(&writer, 100..200).await.unwrap();
+    let snapshot = heir.claim().await.snapshot().unwrap();
+    assert_eq!((all_rows(&snapshot).await.unwrap().len(), heir.metric("miss_gets")), (200, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_standby_takes_one_get_a_file_and_a_quarter_of_the_budget() {
+    let config = Config { gets_per_s: 100, file_bytes: 4000, ..Config::default() };
+    let world = filled(5000, &config).await;
+    let news = world.node(&config, None).claim().await.news().borrow().clone();
+    let standby = world.node(&config, Some(Disk::new(1 << 30)));
+    let cut_short =
+        world.env.timeout(Duration::from_secs(1), standby.tree.follow(news.bytes.clone()));
+    assert!(cut_short.await.is_err() && (20..=25).contains(&standby.requests()));
+    standby.tree.follow(news.bytes).await.unwrap();
+    assert_eq!(standby.requests(), world.files().await.len() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_switched_before_its_downloads_ended_is_not_warm() {
+    let (world, config) = (World::new(1), Config { file_bytes: 4000, ..Config::default() });
+    let writer = world.node(&config, None).claim().await;
+    let standby = world.node(&Config { gets_per_s: 20, ..config }, Some(Disk::new(1 << 30)));
+    for (rows, is_warm) in [(0..10, true), (10..5000, false)] {
+        put(&writer, rows).await.unwrap();
+        let news = writer.news().borrow().clone();
+        standby.tree.follow(news.bytes).await.unwrap();
+        assert_eq!(standby.tree.is_warm(), is_warm);
+    }
+    drop(writer);
+    world.settle().await;
+    assert!(standby.tree.is_warm());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_loads_as_much_as_it_is_told() {
     let world = filled(100, &Config::default()).await;
     let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();

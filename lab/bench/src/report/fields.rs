@@ -145,6 +145,9 @@ impl Fields {
         let budget_bytes = scenario.node_memory_bytes() as f64;
         self.set("node_rss_to_budget", node_rss.map(|bytes| bytes as f64 / budget_bytes));
         self.set("peak_tail_bytes", span.peak(|second| second.work.client.get("tail_bytes")));
+        for name in ["standby_reads", "hedged_reads"] {
+            self.set(name, span.peak(|second| second.work.client.get(name)));
+        }
         let blocked_ms = span.peak(|second| second.work.client.get("blocked_ms"));
         self.set("blocked_task_s", blocked_ms.map(|ms| ms as f64 / 1000.0));
     }

@@ -2,6 +2,7 @@
 
 mod fields;
 mod html;
+mod plot;
 mod recovery;
 mod rounds;
 mod series;

@@ -1,0 +1,53 @@
+//! The events of the built-in scenarios, on a tiny job.
+
+use crate::{Bench, Ended, TINY};
+
+/// Runs the events of the scenario `name` in `seconds`, with `changes` to the tiny job.
+async fn run(name: &str, seconds: u64, changes: &[(&str, &str)]) -> Ended {
+    let path = format!("{}/../../lab/bench/scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let full = std::fs::read_to_string(path).unwrap();
+    let duration = full.lines().find(|line| line.starts_with("duration")).unwrap();
+    let events = &full[full.find("[[events]]").unwrap()..full.find("[targets]").unwrap()];
+    let mut scenario = TINY.to_owned() + events;
+    for (old, new) in changes.iter().chain([&("duration = \"4s\"", duration)]) {
+        assert!(scenario.contains(old));
+        scenario = scenario.replace(old, new);
+    }
+    let ended = Bench::start(&scenario, &[&format!("--seconds={seconds}")]).end().await;
+    assert!(ended.success);
+    assert_eq!(ended.counts(["wrong_answers", "lost_updates", "reopens"]), [0; 3]);
+    ended
+}
+
+const FOUR_NODES: (&str, &str) = ("[nodes]\ncount = 2", "[nodes]\ncount = 4");
+
+#[tokio::test]
+async fn in_a_rebalance_every_task_moves_once_and_every_stale_segment_is_refused() {
+    let changes = [("tasks = 4", "tasks = 12"), ("[workers]\ncount = 2", "[workers]\ncount = 3")];
+    let ended = run("rebalance", 24, &changes).await;
+    let [moves, stale_tried, stale_applied] =
+        ended.counts(["moves", "stale_tried", "stale_applied"]);
+    assert!(moves == 12 && stale_tried > 0 && stale_applied == 0);
+}
+
+#[tokio::test]
+async fn in_a_failover_standbys_answer_and_no_tree_passes_its_cap() {
+    let ended = run("failover", 36, &[FOUR_NODES]).await;
+    let [standby_reads, runs] = ended.counts(["standby_reads", "max_runs"]);
+    assert!(standby_reads > 0 && runs <= 12);
+}
+
+#[tokio::test]
+async fn in_a_rolling_restart_every_node_drains_and_no_task_is_opened_again() {
+    let ended = run("rolling-restart", 24, &[]).await;
+    assert_eq!(ended.counts(["nodes"]), [3]);
+    assert_eq!(ended.output.matches("over after").count(), 3);
+}
+
+#[tokio::test]
+async fn in_an_outage_full_tails_block_and_wiped_nodes_lose_nothing() {
+    let ended = run("outage", 25, &[("tail = \"8MB\"", "tail = \"300kB\"")]).await;
+    let report: serde_json::Value = serde_json::from_str(&ended.file("report.json")).unwrap();
+    assert!(report["blocked_task_s"].as_f64().unwrap() > 0.0);
+    assert_eq!(ended.output.matches("over after").count(), 2);
+}
