@@ -10,7 +10,7 @@ use tidemark_payments::Workload;
 use tidemark_peers::Peer;
 use tidemark_s3::Latency;
 
-use crate::event::Event;
+use crate::event::{Action, Event};
 
 const BUILT_IN: &[(&str, &str)] = &[
     ("peak", include_str!("../scenarios/peak.toml")),
@@ -143,11 +143,14 @@ impl Scenario {
         // How large a share one node is, is part of a scenario that loses one.
         let loses_nodes = self.events.iter().any(|event| event.action.ends_nodes());
         let least_nodes = if loses_nodes { self.nodes.count } else { 1 };
+        // While one worker is frozen, tasks need two more to move between.
+        let pauses = self.events.iter().any(|it| matches!(it.action, Action::PauseWorkers { .. }));
+        let least_workers = if pauses { self.workers.count.min(3) } else { 1 };
         let Self { workload, workers, nodes, .. } = &mut self;
         workload.tasks = count(workload.tasks);
         workload.cards = times(workload.cards);
         workload.payments_per_s = times(workload.payments_per_s);
-        workers.count = count(workers.count);
+        workers.count = count(workers.count).max(least_workers);
         workers.cache.0 = times(workers.cache.0);
         nodes.count = count(nodes.count).max(least_nodes);
         nodes.memory.0 = times(nodes.memory.0);
