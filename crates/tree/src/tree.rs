@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_env::{Pool, Spawned};
+use tidemark_env::{Instant, Pool, Spawned};
 use tidemark_storage::Object;
 
 use crate::file::File;
@@ -19,6 +20,9 @@ use crate::rows::keep_rows;
 use crate::version::Version;
 use crate::warmer::CATCH_UP_LIMIT;
 use crate::{Error, Snapshot, Warmth, Writer, warmer, write};
+
+/// A full disk cache is given this long to be rid of the copies that have moved away.
+const ROOM_WAIT: Duration = Duration::from_secs(10);
 
 /// One node's copy of one partition. It only ever moves to newer manifests.
 #[derive(Clone)]
@@ -42,6 +46,8 @@ struct Warming {
     /// The files of the holder's last news. What they have loaded outlives a cancelled `follow`.
     expected: Vec<Arc<File>>,
     task: Option<Spawned<()>>,
+    /// Since when the disk cache has lacked some of its files.
+    lacks_since: Option<Instant>,
     rows_task: Option<Spawned<()>>,
 }
 
@@ -163,9 +169,19 @@ impl Tree {
 
     /// Whether it has all the files of its manifest that a standby is going to download.
     pub fn is_warm(&self) -> bool {
-        let downloads = self.is_awake() || self.0.home.forest.config.warmth == Warmth::Everything;
-        let is_missing = |file: &Arc<File>| warmer::is_due(file) && file.info.has_blocks();
-        !downloads || self.0.version().iter().all(|version| !version.files().any(is_missing))
+        let forest = &self.0.home.forest;
+        let downloads = self.is_awake() || forest.config.warmth == Warmth::Everything;
+        let Some(version) = self.0.version().filter(|_| downloads && forest.disk.is_some()) else {
+            return true;
+        };
+        let mut missing =
+            version.files().filter(|file| file.info.has_blocks() && !file.is_on_disk()).peekable();
+        let (now, mut warming) = (forest.env.now(), self.0.warming.lock());
+        if missing.peek().is_none() {
+            warming.lacks_since = None;
+            return true;
+        }
+        now - *warming.lacks_since.get_or_insert(now) >= ROOM_WAIT && !missing.any(warmer::is_due)
     }
 
     /// Becomes the holder: raises the manifest's generation, which fences earlier holders.

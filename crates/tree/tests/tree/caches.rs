@@ -183,6 +183,17 @@ async fn a_standby_that_switched_before_its_downloads_ended_is_not_warm() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standby_with_a_full_disk_counts_as_warm_only_once_no_room_has_come() {
+    let world = filled(1000, &Config::default()).await;
+    let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();
+    let standby = world.node(&Config::default(), Some(Disk::new(1)));
+    standby.tree.follow(news.bytes).await.unwrap();
+    assert!(!standby.tree.is_warm());
+    world.settle().await;
+    assert!(standby.tree.is_warm());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_loads_as_much_as_it_is_told() {
     let world = filled(100, &Config::default()).await;
     let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();
