@@ -13,6 +13,8 @@ pub(crate) struct Schedule {
     pub waiting_bytes: u64,
     /// The size of the flush that is under way.
     pub flushing_bytes: Option<u64>,
+    /// A timer has been set since the last open or claim.
+    pub is_scattered: bool,
 }
 
 impl Holding {
@@ -23,9 +25,14 @@ impl Holding {
         if state.schedule.waiting_bytes >= config.flush_bytes {
             self.flush_now(state);
         } else if state.schedule.due.is_none() {
-            // The jitter keeps partitions that started together from flushing together.
+            // Partitions that were opened together must not flush together ever after. So the first
+            // wait is anywhere up to the age, and the later ones vary a little.
             let half = config.flush_age / 2;
-            state.schedule.due = Some(env.now() + half + env.jitter(half));
+            let wait = match std::mem::replace(&mut state.schedule.is_scattered, true) {
+                false => env.jitter(config.flush_age).saturating_sub(half) * 2,
+                true => half + env.jitter(half),
+            };
+            state.schedule.due = Some(env.now() + wait);
             self.flush_wanted.notify_one();
         }
     }
@@ -87,7 +94,8 @@ impl Holding {
             let mut state = self.state();
             let started = state.ledger.start_flush();
             let flushing_bytes = started.as_ref().map(|_| state.schedule.waiting_bytes);
-            state.schedule = Schedule { due: None, waiting_bytes: 0, flushing_bytes };
+            state.schedule =
+                Schedule { due: None, waiting_bytes: 0, flushing_bytes, ..state.schedule };
             started
         };
         let Some((batches, head)) = started else { return Ok(()) };

@@ -194,6 +194,7 @@ impl Holding {
         if head != *state.ledger.applied() {
             state.ledger.begin(head);
             state.upload = None;
+            state.schedule.is_scattered = false;
             self.changed.notify_waiters();
         }
         self.flush_now(state);
