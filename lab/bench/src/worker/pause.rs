@@ -52,6 +52,8 @@ struct GatedProducer {
     task: u32,
     producer: Box<dyn Producer>,
     gate: Arc<Gate>,
+    /// Where each store's partition ended after the last transaction.
+    ends: Vec<Offset>,
 }
 
 #[async_trait]
@@ -62,6 +64,7 @@ impl Changelog for GatedLog {
             task: task.index,
             producer: ownership.producer,
             gate: self.gate.clone(),
+            ends: ownership.extents.iter().map(|extent| extent.end).collect(),
         };
         Ok(Ownership { producer: Box::new(producer), ..ownership })
     }
@@ -89,12 +92,16 @@ impl Producer for GatedProducer {
 
     async fn commit(&mut self, position: u64) -> Result<Vec<Offset>, LogError> {
         let ends = self.producer.commit(position).await?;
-        self.gate.pass(self.task, &ends).await;
+        // A commit of nothing but repeats has no segment, so there is nothing to catch it with.
+        if std::mem::replace(&mut self.ends, ends.clone()) != ends {
+            self.gate.pass(self.task, &ends).await;
+        }
         Ok(ends)
     }
 
     async fn abort(&mut self) -> Result<Vec<Offset>, LogError> {
-        self.producer.abort().await
+        self.ends = self.producer.abort().await?;
+        Ok(self.ends.clone())
     }
 
     async fn confirm(&mut self) -> Result<(), LogError> {
