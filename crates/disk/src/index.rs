@@ -91,12 +91,14 @@ impl Index {
         true
     }
 
-    /// Whether it is new, and then its rate of reads for each byte that it takes.
-    fn worth(&self, entry: &Entry) -> (bool, u64) {
+    /// Whether it is new, whether it was ever read, which a standby's file is not, and then its rate
+    /// of reads for each byte that it takes.
+    fn worth(&self, entry: &Entry) -> (bool, bool, u64) {
         let age_bytes = self.written_bytes - entry.added_at;
         let cost = footprint_bytes(entry.name.size_bytes) as f64 * (age_bytes + 1) as f64;
-        let rate = (entry.reads.load(Relaxed) + 1) as f64 / cost;
+        let reads = entry.reads.load(Relaxed);
+        let rate = (reads + 1) as f64 / cost;
         // The bits of positive floats order as the floats do.
-        (age_bytes < self.used_bytes / NEW_FRACTION, rate.to_bits())
+        (age_bytes < self.used_bytes / NEW_FRACTION, reads > 0, rate.to_bits())
     }
 }

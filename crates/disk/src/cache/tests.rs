@@ -194,3 +194,15 @@ async fn files_that_no_tree_wants_count_as_room_and_go_first() {
     insert(&cache, "new", 2 * PAGE).await;
     assert!(cache.contains("kept") && !cache.contains("left behind") && !cache.contains("let go"));
 }
+
+#[tokio::test]
+async fn a_small_file_that_was_never_read_goes_before_a_large_one_that_was() {
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 30 * PAGE, Way::Inline);
+    insert(&cache, "held", 20 * PAGE).await;
+    read(&cache, "held", 0..1).await.unwrap();
+    for (path, pages) in [("stood by for", 1), ("young", 9), ("new", 1)] {
+        insert(&cache, path, pages * PAGE).await;
+    }
+    assert!(cache.contains("held") && !cache.contains("stood by for"));
+}
