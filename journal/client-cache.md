@@ -34,7 +34,8 @@ prefixes are not cached, nor is a window that slides beyond the range first aske
 
 ## What stays
 
-All tasks of a client share one `quick_cache`, weighed in bytes. New entries are on probation in a tenth
+All tasks of a client share one `quick_cache`, weighed in bytes. Once it is full, a key gets in only on
+its second visit ([worker-cpu](worker-cpu.md)). New entries are on probation in a twentieth
 of it, so keys that are read once displace only each other. Scans pass it by. Values are copied in, since a
 slice would keep its whole reply alive.
 
