@@ -22,4 +22,5 @@ Trust its ratios more than its times.
 | [cold-cache](cold-cache.md) | Rows or blocks, and how does a cold node spare storage? |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
 | [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
+| [failover](failover.md) | What does it take for no task to notice a move or a death? |
 | [fuzzing](fuzzing.md) | What did bad bytes find? |

@@ -41,7 +41,8 @@ pub struct Args {
     /// The address at which others reach this node [default: the one it listens on]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The budget for unflushed segments, indexes, filters, merges and the cache together
+    /// The budget for unflushed segments, indexes, filters, merges and the cache together. The
+    /// allocator takes about 300 MB on top
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     memory: ByteSize,
     /// A folder for the disk cache [default: no disk cache]

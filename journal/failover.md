@@ -1,0 +1,89 @@
+# Moves, failover and outages
+
+What happens to a job when its tasks move, a node dies or freezes, or object storage goes away.
+
+All figures are from single runs with shortened times and disk caches on tmpfs. Unless it says
+otherwise, a run had 8 cores of a machine whose load was 45 to 140. Trust the counts more than the
+times. No run that finished gave a wrong answer or lost an update. Nothing here was run at full scale.
+
+## Without the defences
+
+These two ran on whatever cores were free.
+
+- **The stale owner.** `rebalance` at scale 0.02, on nodes that accept an old epoch's segment at any
+  offset (rules 3 and 4). The run could not finish. A new owner stopped with "the store is back at
+  offset 50674, after it reported 51238 as durable".
+- **No standby.** One of 4 nodes killed at scale 0.03, with `--standby none` and a client that never
+  turns to a standby. The longest pause was 6.3 s, and read p99 in the worst 5 s was 6,193 ms.
+
+## With them
+
+| scenario | size | result | missed |
+| --- | --- | --- | --- |
+| `failover` | scale 0.1, 200 tasks, 20,000 payments/s, 80 s | longest pause 36 ms; at most 1,069 GET/s | read p99 of 10.2 ms in the worst 5 s |
+| `rolling-restart` | scale 0.07, 120 tasks, 14,000 payments/s, 100 s | longest pause 182 ms; read p99 6.6 ms in the worst 5 s; at most 1,347 GET/s | |
+| `rebalance` | scale 0.1, 600 tasks, 12,000 payments/s, 48 s | move p99 0.61 s and 0.95 s in two runs; 237 and 240 stale segments, all refused | steady within 5 s |
+| `outage` | scale 0.1, 60 tasks, storage away for 25 s | the busiest tasks block and the rest go on; steady 2.6 s after storage is back, and 24 s after the wipe | resident memory was 3.1 times the budget |
+
+In the first two, state was only 7.7 and 6.9 times the memory that held rows: a node gets 64 MiB at
+any scale. `rebalance` commits the full rate again within a second. But in one run read p99 took 11 s
+to stay under 10 ms, and in the other it was over that before the move too. Two small nodes were
+flushing 1,800 trees. The woken owners also read their whole backlog before they learn that they are
+fenced, which shows as one slow second.
+
+![A failover](../docs/failover.svg)
+
+## What went wrong on the way
+
+The first moments after a kill or a freeze were fine from the start. The trouble came seconds later.
+
+1. **Hedges fed an overload.** When every node is busy, every node looks silent. With 600 tasks moving
+   on two small nodes, 20,000 reads a second went to a second node, and the job never caught up. Now a
+   hedge that the first node wins doubles that node's allowance, up to 160 ms, and this fades.
+2. **An heir can lack files.** A holder may swap a manifest and die before it tells its standby. The
+   heir now downloads the difference before it claims, while the owner reads the manifest before. We
+   found this by reading the code after a 360 ms pause at a takeover. A test shows the misses.
+3. **A hedge made a new standby jump.** One read at a copy with nothing loaded had it switch at once
+   and fetch everything: 1,836 GETs in a second with only 60 tasks, and pauses of 400 ms. A copy that
+   is behind now refuses the read while the holder answers. New standbys load one GET a file, at a
+   quarter of the GET budget.
+4. **"Warm" was not.** A follower counted as warm when it answered quickly, even with downloads to go
+   or a full disk. It now says whether it has its files, and a move waits for that.
+5. **A full disk evicted the wrong files.** By reads for each byte, a holder's large file could lose to
+   a standby's small one. Files that were never read now go first.
+6. **Reads starved the warm-up.** After a wipe, misses filled the GET budget, downloads got a few turns
+   a second, and no payment committed again. The budget now keeps turns for warming, and the downloads
+   of a tree that is being read count as that.
+7. **Reads piled up on a cold node,** to 771 MB resident on a budget of 150. Those that wait for storage
+   now share a quarter of the budget, and the rest are told to come again: 460 MB.
+8. **Tasks that open together flushed together,** between 100 and 4,000 PUTs a second for 15 s after a
+   move. The first flush after an open now comes anywhere within the flush age: 790 to 1,560.
+
+## Room is part of the design
+
+With `peak`'s four nodes and sizes, losing two left no room for the filters. The nodes spent their time
+loading and evicting them, stopped answering, and did not recover before the run ended. That is still
+unfixed: the scenario now has 8 nodes and 4 GB, so that three quarters survive.
+
+With disks for 1.8 times the two copies (76 GB at full scale), tasks paused for 600 ms after the frozen
+node came back. Moves hold a third copy for a while, and the planner evens out load, not bytes. With
+128 GB and fix 5, which came together, the pause was 36 ms. `rolling-restart` went from 606 to 182 ms
+in the same way. A move to a node whose disk stays full still goes ahead after 10 s, partly cold.
+
+## Memory
+
+A node with a budget of 150 MB had 490 MB resident. A sampling heap profile found 251 MB alive. Of
+that, 76 MB were gRPC's buffers for decoding: each stream kept one as large as its largest message.
+They are freed now, and a later profile found 161 MB alive and 405 MB resident.
+
+The rest is the allocator's, and does not grow with the budget. On 32 cores a budget of 64 MiB had
+360 MB resident, and one of 500 MB had 260 to 320 MB more than it counted. Without huge pages the
+360 MB were 293, and with a purge delay of 25 ms as well 270, for 13 to 19% more CPU on the nodes. We
+kept the CPU. So `--memory` bounds what is alive, and a machine needs about 300 MB on top.
+
+## A check that was wrong
+
+One `rebalance` reported 3 stale segments as applied, beside 237 refused. The nodes had counted 237
+too. The check took a task for caught at any commit, and a commit of nothing but repeats has no
+segment, so its end was "reached" already. With half of all payments repeats it reported 24 of 60. It
+now catches only commits that wrote something: 0 of 51 on the same seed.
