@@ -64,6 +64,7 @@ They all passed, which made us doubt the oracle until the mutants had run.
 | 494, 699, 1979 | false alarm | The log was compacted or trimmed while `verify` read it. A first fix missed compaction up to exactly the offset compared (699). | If the log forgot anything meanwhile, the rows count as not compared. |
 | 103 | false alarm | An old owner woke in its replay, after the log had dropped what its successor made durable. It said "corrupt". | It asks the log first, and says "fenced". |
 | 1930 | false alarm | Two rebuilds share an epoch, and the second took the first's progress for a malformed reply. | It says "fenced". |
+| 187, 436 | false alarm | A new check stops a replay that compaction has overtaken. It also stopped one from empty that had read nothing yet. | That one reads again. |
 
 One failure was the simulation's own. In seed 8991 two faults removed a partition's only file and its
 manifest, so it looked new and its epoch started over. No store could tell. Faults now leave one object.

@@ -185,19 +185,29 @@ pub(crate) async fn replay(
     if from >= extent.end {
         return add(extent.end, Records::default());
     }
+    let (mut intact_from, mut is_empty) = (extent.intact_from, applied == Offset::ZERO);
     while from < extent.end {
         let stuck = |_| Error::Retry(format!("{} takes no more of its replay", opened.id));
         client.env.timeout(client.config.patience, owner.room()).await.map_err(stuck)??;
         let segment = read_log(client, log, &opened.id, from, extent.end).await?;
         // A compacted log forgets without a trace in what it returns. Had it done so ahead of this
-        // replay, a row that was read earlier could outlive its delete.
-        let intact_from = log.extent(&opened.id).await?.intact_from;
-        if intact_from > from.max(extent.intact_from) {
+        // replay, a row that was read earlier could outlive its delete. With no rows yet, it is
+        // enough to read again.
+        let now = log.extent(&opened.id).await?;
+        if now.intact_from > from.max(intact_from) {
+            intact_from = now.intact_from;
+            if is_empty
+                && intact_from <= extent.end
+                && now.replay_from.is_some_and(|start| start <= from)
+            {
+                continue;
+            }
             return Err(Error::Corrupt(format!(
                 "the log of {} forgot records up to offset {intact_from} while it was replayed from {from}",
                 opened.id
             )));
         }
+        is_empty = false;
         client.metrics.replayed_records.add(segment.records.len() as u64);
         from = segment.end;
         add(segment.end, segment.records)?;

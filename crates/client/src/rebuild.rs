@@ -49,7 +49,16 @@ impl Client {
         let router = self.0.router(&partition.task);
         let owner = Arc::new(Owner::new(self.0.clone(), router, vec![store], None));
         let _senders = sender::start(&owner);
-        replay(&owner, 0, log, &target.extent).await?;
+        let replayed = replay(&owner, 0, log, &target.extent).await;
+        // The log may forget what an owner has made durable meanwhile.
+        if let Err(Error::Corrupt(_)) = replayed
+            && self.describe(partition).await?.epoch != owner.stores[0].epoch.0
+        {
+            return Err(Error::Fenced(format!(
+                "an owner has taken over the replay of {partition}"
+            )));
+        }
+        replayed?;
         let stuck = |_| Error::Retry(format!("{partition} is filled, but not durable yet"));
         self.0.env.timeout(self.0.config.patience, owner.flush()).await.map_err(stuck)??;
         Ok(target.extent.end)

@@ -335,8 +335,10 @@ async fn without_log_epochs_a_zombie_that_opens_late_loses_and_a_lost_reply_does
 async fn a_replay_that_compaction_overtakes_stops_the_open() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
+    save(&mut task, "key", "first").await;
+    task.flush().await.unwrap();
     world.nodes.script(once(is_append, Cue::Ignore));
-    save(&mut task, "key", "value").await;
+    save(&mut task, "key", "second").await;
     drop(task);
     world.log.state.lock().overtakes_readers = true;
     assert!(matches!(world.open().await, Err(Error::Corrupt(why)) if why.contains("forgot")));
