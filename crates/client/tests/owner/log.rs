@@ -23,8 +23,10 @@ pub struct Log {
 pub struct State {
     pub hides_epochs: bool,
     pub loses_answers: bool,
-    /// A read finds that compaction has just gone through all of the log.
-    pub overtakes_readers: bool,
+    /// A read from this offset finds that compaction has just gone through all of the log.
+    pub overtakes_readers_at: Option<Offset>,
+    /// What is below the start had all been deleted, so an empty store can still be replayed.
+    pub lost_only_deleted_rows: bool,
     /// Everything below this has been lost.
     pub start: Offset,
     pub segments: Vec<Segment>,
@@ -37,7 +39,8 @@ impl State {
         Extent {
             id: ChangelogId::default(),
             intact_from: self.start,
-            replay_from: (self.start == Offset::ZERO).then_some(Offset::ZERO),
+            replay_from: (self.start == Offset::ZERO || self.lost_only_deleted_rows)
+                .then_some(Offset::ZERO),
             end: self.segments.last().map_or(Offset::ZERO, |segment| segment.end),
         }
     }
@@ -79,8 +82,9 @@ impl Changelog for Log {
         _: usize,
     ) -> Result<Segment, LogError> {
         let mut state = self.state.lock();
-        if state.overtakes_readers {
+        if state.overtakes_readers_at == Some(from) {
             state.start = state.extent().end;
+            state.segments.iter_mut().for_each(|segment| segment.records = Records::default());
         }
         Ok(state.segments.iter().find(|segment| segment.start == from).unwrap().clone())
     }

@@ -340,8 +340,33 @@ async fn a_replay_that_compaction_overtakes_stops_the_open() {
     world.nodes.script(once(is_append, Cue::Ignore));
     save(&mut task, "key", "second").await;
     drop(task);
-    world.log.state.lock().overtakes_readers = true;
+    world.log.state.lock().overtakes_readers_at = Some(Offset(2));
     assert!(matches!(world.open().await, Err(Error::Corrupt(why)) if why.contains("forgot")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_replay_from_empty_goes_on_only_if_it_has_read_nothing_and_can_start_again() {
+    // The put is at offset 0 and its delete at 2.
+    for (at, can_start_again, opens) in [(0, true, true), (0, false, false), (2, true, false)] {
+        let world = World::new(|_| {});
+        let mut task = world.open().await.unwrap();
+        world.nodes.script(|_, _| Cue::Ignore);
+        save(&mut task, "key", "value").await;
+        task.delete(STORE, b"key", Timestamp::ZERO).unwrap();
+        task.commit(0).await.unwrap();
+        drop(task);
+        world.nodes.script(|_, _| Cue::Serve);
+        world.log.state.lock().overtakes_readers_at = Some(Offset(at));
+        world.log.state.lock().lost_only_deleted_rows = can_start_again;
+        if opens {
+            assert_eq!(get(&mut world.open().await.unwrap(), "key").await, None);
+        } else {
+            assert!(matches!(world.open().await, Err(Error::Corrupt(_))), "overtaken at {at}");
+        }
+        if let Ok(mut task) = world.open().await {
+            assert_eq!(get(&mut task, "key").await, None, "the row outlived its delete");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -115,7 +115,9 @@ async fn a_restart_keeps_whole_files_and_deletes_only_its_own() {
     let cache = DiskCache::open(folder.path(), 1 << 20).unwrap();
     assert_eq!(read(&cache, "whole", 0..5000).await, Some(whole));
     assert!(!cache.contains("torn") && !cache.contains("removed"));
-    cache.set_wanted("whole", true);
+    for path in ["torn", "whole", "removed"] {
+        cache.set_wanted(path, true);
+    }
     assert_eq!(cache.free_bytes(), (1 << 20) - 2 * PAGE);
     drop(cache);
 

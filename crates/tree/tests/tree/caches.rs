@@ -141,6 +141,31 @@ async fn a_standby_downloads_a_long_merge_while_it_is_written() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standby_keeps_the_files_that_a_merge_passes_through() {
+    let world = World::new(1);
+    let config = Config { file_bytes: 32 << 10, ..Config::default() };
+    let (holder, standby) =
+        (world.node(&config, None), world.node(&config, Some(Disk::new(1 << 30))));
+    holder.forest.limit_merges(Some(0));
+    let writer = holder.claim().await;
+    put(&writer, 0..10_000).await.unwrap();
+    put(&writer, 10_000..20_000).await.unwrap();
+    let news = writer.news().borrow().clone();
+    standby.tree.follow(news.bytes).await.unwrap();
+    assert_eq!(standby.tree.snapshot().unwrap().runs(), 2);
+
+    let before = standby.requests();
+    holder.forest.limit_merges(None);
+    world.settle().await;
+    let news = writer.news().borrow().clone();
+    standby.tree.follow(news.bytes).await.unwrap();
+    world.settle().await;
+    let snapshot = standby.tree.snapshot().unwrap();
+    assert_eq!((snapshot.runs(), all_rows(&snapshot).await.unwrap().len()), (1, 20_000));
+    assert!(standby.requests() - before <= 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_heir_warms_the_files_that_it_was_never_told_of_before_it_switches_to_them() {
     let (world, config) = (World::new(1), Config::default());
     let writer = world.node(&config, None).claim().await;
