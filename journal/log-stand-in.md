@@ -29,7 +29,7 @@ None of the alternatives was built; the reasons are arithmetic.
 
 ## Measured
 
-`standins/log/examples/load.rs`: 600 tasks offer 6,000 commits a second for 20 s, 300 MB/s, while
+`standins/log/examples/log_load.rs`: 600 tasks offer 6,000 commits a second for 20 s, 300 MB/s, while
 readers read and trim everything. One run each, on 32 cores that others kept busy (a load average of 10
 to 18) and a disk that they were compiling on.
 

@@ -27,7 +27,7 @@ The order of syncs, renames and answers was read from strace. [chaos.md](chaos.m
 
 ## What it carries
 
-One process on tmpfs, through the store's own client (`standins/s3/examples/load.rs`). Other builds
+One process on tmpfs, through the store's own client (`standins/s3/examples/s3_load.rs`). Other builds
 were using the machine's 32 cores, so these are rough. With no latency, two runs:
 
 | request | at once | rate | the server's CPU for each |

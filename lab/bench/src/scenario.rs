@@ -148,7 +148,8 @@ impl Scenario {
         let least_workers = if pauses { self.workers.count.min(3) } else { 1 };
         let Self { workload, workers, nodes, .. } = &mut self;
         workload.tasks = count(workload.tasks);
-        workload.cards = times(workload.cards);
+        let hot_cards = workload.working_set.map_or(0, |set| set.cards_per_task);
+        workload.cards = times(workload.cards).max(hot_cards * u64::from(workload.tasks));
         workload.payments_per_s = times(workload.payments_per_s);
         workers.count = count(workers.count).max(least_workers);
         workers.cache.0 = times(workers.cache.0);
