@@ -69,6 +69,11 @@ They all passed, which made us doubt the oracle until the mutants had run.
 One failure was the simulation's own. In seed 8991 two faults removed a partition's only file and its
 manifest, so it looked new and its epoch started over. No store could tell. Faults now leave one object.
 
+So was seed 9120, in a later run. A store was dropped under an owner with no tail, whose next commits
+happened to be empty. It never spoke to a node again, so the store rightly stayed dropped, and the check
+wanted it at the log's end. Every check stays, and one more comes before the owners go idle: each
+partition must be written again.
+
 These seeds stay in the test. But a seed means one history only for one version of the code: any change
 that draws another random number sends it elsewhere. The seeds are a record more than a guard.
 

@@ -19,8 +19,14 @@ pub(crate) async fn check(world: &Arc<World>) {
     let orphans = manifests::orphans(world);
     let commits = || (0..world.plan.tasks).map(|task| world.workers.commits(task));
     let before: Vec<_> = commits().collect();
+    let ends: Vec<_> = world.plan.partitions().map(|it| (it, world.log.end(it))).collect();
     expect(world, "a task does not commit again", || {
         commits().zip(&before).position(|(now, before)| now < before + 3)
+    })
+    .await;
+    // Empty commits reach no node, so they would not tell an owner that its store was dropped.
+    expect(world, "a partition is not written again", || {
+        ends.iter().find(|(partition, before)| world.log.end(*partition) == *before)
     })
     .await;
     expect(world, "a drain does not finish", || world.nodes.draining()).await;
