@@ -145,6 +145,38 @@ LD_PRELOAD=./nosync.so tidemark log ...
 These machines never wrote half a block, and any sync made all renames durable. So the runs cannot
 show a torn block, or a sync of the wrong folder.
 
+## After the last fixes
+
+A release build of commit 44bc167, checked by someone who wrote none of it. Each seed ran once, on a
+virtual machine of its own with 4 cores. No run was repeated or left out.
+
+```sh
+tidemark chaos --seed 201 --seconds 420 --rate 60000 --patience 60s
+```
+
+| seeds | seconds of faults | faults | operations checked | too old to check | violations |
+| --- | --- | --- | --- | --- | --- |
+| 201 to 216 | 6,720 | 1,811 | 177,730,686 | 1,498 | 0 |
+| 217, on separate machines | 290 | 105, and 22 from outside | 11,131,908 | 126 | 0 |
+
+Every run converged. In the first sixteen, each of the 44 kinds struck 26 times or more, and 1,577
+faults overlapped another. An old owner's segment came at exactly the applied offset 72 times, and at
+its old holder 93 times. 810 commits were never confirmed to their owner, and nodes read damage from
+their disks 68 times.
+
+Seed 217 had seven machines, as above. Power went 5 times under the log, 5 under storage, twice under a
+node and once under all nodes. There were 7 cuts, 4 of them one-way. A node was paused for 30 s, and
+another destroyed for good. Then the log, storage and the nodes lost power, and the nodes' disks were
+wiped. `verify` passed: 18 partitions agreed with the log, and 18 had been trimmed.
+
+Both forms of `failover` ran once on 8 cores, with `--scale 0.1 --tasks 200 --rate 20000 --seconds 120
+--seed 1 --cache-on-tmpfs`. Each held its rate, with no wrong answer and no lost update.
+
+| scenario | longest pause | read p99, worst 5 s | steady again | missed |
+| --- | --- | --- | --- | --- |
+| `failover-tight.toml` | 889 ms | 729 ms | not after each event; filters were evicted | the pause and the p99 |
+| `failover` | 28 ms | 8.6 ms | at once | state was 6.9 times memory, not 8 |
+
 ## Tests that were changed after they failed
 
 Each was read by someone who did not change it. Most were changed before their first commit, so the
@@ -173,6 +205,7 @@ slots still has more time than at first, and the benchmark still excuses a succe
 | `a_replay_that_compaction_overtakes_stops_the_open` now starts from a store with a row. | No. It left no test of a replay from empty, which is what the fix changed. A new test has all three cases. With a log that hides its compaction, the deleted row came back and it failed. |
 | The benchmark no longer catches a commit that wrote nothing as a stale segment. | Yes. Such a commit has no segment, and the task is caught at its next. The tests still require stale segments to be tried. |
 | `failover` went from 4 nodes, 3 GB and 64 GB of disk to 8, 4 and 128. `rolling-restart` went to 6, 4 and 96. | No. The targets are the same, but `failover` loses a quarter of its nodes and not half, and its first failure is not fixed. That form is back as `failover-tight.toml`. `rolling-restart` stays easier. |
+| After seed 9120, the simulation waits until each partition is written again before its owners go idle. | Almost. The old form was wrong: an owner with no tail is silent, so it cannot know of a drop. Every check stays. But a partition that was never dropped now gets that write too, so none goes from the faults to the last checks unwritten. Waiting only for dropped ones would keep that case. |
 | A scenario that freezes a worker keeps three workers at any scale. | Yes. Tasks need two others to move between. |
 
 ## Wrong guesses
