@@ -174,7 +174,7 @@ Both forms of `failover` ran once on 8 cores, with `--scale 0.1 --tasks 200 --ra
 
 | scenario | longest pause | read p99, worst 5 s | steady again | missed |
 | --- | --- | --- | --- | --- |
-| `failover-tight.toml` | 889 ms | 729 ms | not after each event; filters were evicted | the pause and the p99 |
+| `failover-tight.toml` | 889 ms | 729 ms | not during the freeze, and 38 s after it; filters were evicted | the pause and the p99 |
 | `failover` | 28 ms | 8.6 ms | at once | state was 6.9 times memory, not 8 |
 
 ## Tests that were changed after they failed
