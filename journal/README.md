@@ -14,6 +14,7 @@ Trust its ratios more than its times.
 | [tail](tail.md) | How does an owner keep and find what it has written? |
 | [client-cache](client-cache.md) | What does a task cache, and how does that stay right? |
 | [worker-cpu](worker-cpu.md) | Where does a worker's time go, and what holds a replay back? |
+| [node-cpu](node-cpu.md) | Where does a node's time go? |
 | [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? |
 | [file-format](file-format.md) | How do index and filters fit 3 bytes a row? |
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? |
@@ -23,4 +24,8 @@ Trust its ratios more than its times.
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
 | [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? |
+| [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? |
+| [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? |
+| [chaos](chaos.md) | Do the promises hold on real processes and real machines? |
+| [simulation](simulation.md) | Do they hold in histories too rare for that, and can the checks fail? |
 | [fuzzing](fuzzing.md) | What did bad bytes find? |

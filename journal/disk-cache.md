@@ -8,7 +8,7 @@ block. Its CPU counts in full against payments per core, and so does writing the
 
 ## How to read
 
-`disk-cache/` is the program that measured this. Four Tokio threads ask for 3,000 bytes at random in
+`alternatives/disk-reads/` is the program that measured this. Four Tokio threads ask for 3,000 bytes at random in
 1 GiB, eight at a time, with `O_DIRECT`. The machine is a virtual one with ext4, and others kept it
 busy (a load average of 20 to 75 on 32 cores). So the latencies are pessimistic, and only large
 differences mean anything. The CPU is the whole process's; the callers alone take 0.7 to 2.5 µs a read.
