@@ -205,7 +205,7 @@ slots still has more time than at first, and the benchmark still excuses a succe
 | `a_replay_that_compaction_overtakes_stops_the_open` now starts from a store with a row. | No. It left no test of a replay from empty, which is what the fix changed. A new test has all three cases. With a log that hides its compaction, the deleted row came back and it failed. |
 | The benchmark no longer catches a commit that wrote nothing as a stale segment. | Yes. Such a commit has no segment, and the task is caught at its next. The tests still require stale segments to be tried. |
 | `failover` went from 4 nodes, 3 GB and 64 GB of disk to 8, 4 and 128. `rolling-restart` went to 6, 4 and 96. | No. The targets are the same, but `failover` loses a quarter of its nodes and not half, and its first failure is not fixed. That form is back as `failover-tight.toml`. `rolling-restart` stays easier. |
-| After seed 9120, the simulation waits until each partition is written again before its owners go idle. | Almost. The old form was wrong: an owner with no tail is silent, so it cannot know of a drop. Every check stays. But a partition that was never dropped now gets that write too, so none goes from the faults to the last checks unwritten. Waiting only for dropped ones would keep that case. |
+| After seed 9120, the simulation waits until each partition is written again before its owners go idle. | Almost. The old form was wrong: an owner with no tail is silent, so it cannot know of a drop. Every check stays. But a partition that was never dropped now gets that write too, so none goes from the faults to the last checks unwritten. Waiting only for dropped ones would keep that case, and it now does that. |
 | A scenario that freezes a worker keeps three workers at any scale. | Yes. Tasks need two others to move between. |
 
 ## Wrong guesses

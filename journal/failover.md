@@ -31,7 +31,7 @@ to stay under 10 ms, and in the other it was over that before the move too. Two 
 flushing 1,800 trees. The woken owners also read their whole backlog before they learn that they are
 fenced, which shows as one slow second.
 
-![A failover](../docs/failover.svg)
+[docs/performance.md](../docs/performance.md) has later runs, with all 600 tasks on a quiet machine.
 
 ## What went wrong on the way
 

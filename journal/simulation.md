@@ -72,7 +72,10 @@ manifest, so it looked new and its epoch started over. No store could tell. Faul
 So was seed 9120, in a later run. A store was dropped under an owner with no tail, whose next commits
 happened to be empty. It never spoke to a node again, so the store rightly stayed dropped, and the check
 wanted it at the log's end. Every check stays, and one more comes before the owners go idle: each
-partition must be written again.
+partition that was dropped must be written again.
+
+With that, and the row cache and hot sets, seeds 0 to 9,999 ran again: 456 simulated hours, 10.1 million
+reads, 69,000 takeovers, no violation. All nine mutants were caught again.
 
 These seeds stay in the test. But a seed means one history only for one version of the code: any change
 that draws another random number sends it elsewhere. The seeds are a record more than a guard.

@@ -19,13 +19,14 @@ pub(crate) async fn check(world: &Arc<World>) {
     let orphans = manifests::orphans(world);
     let commits = || (0..world.plan.tasks).map(|task| world.workers.commits(task));
     let before: Vec<_> = commits().collect();
-    let ends: Vec<_> = world.plan.partitions().map(|it| (it, world.log.end(it))).collect();
+    let dropped = world.plan.partitions().filter(|it| world.ledgers.of(*it).dropped);
+    let ends: Vec<_> = dropped.map(|it| (it, world.log.end(it))).collect();
     expect(world, "a task does not commit again", || {
         commits().zip(&before).position(|(now, before)| now < before + 3)
     })
     .await;
     // Empty commits reach no node, so they would not tell an owner that its store was dropped.
-    expect(world, "a partition is not written again", || {
+    expect(world, "a dropped partition is not written again", || {
         ends.iter().find(|(partition, before)| world.log.end(*partition) == *before)
     })
     .await;
