@@ -82,3 +82,9 @@ checksum, and the log's test of whether a bad group is the last. `tree-object`, 
 - A manifest or news with a good checksum decodes into up to some hundred times its size. Only the size
   of a gRPC message limits that for news, and nothing does for a manifest.
 - The names of the disk cache's files, and the S3 stand-in's HTTP.
+
+## After the row cache
+
+A second long run was stopped after 13 million inputs, before the RPC targets had finished. It found one
+panic (`tree-resealed --seed 3680 --scale 0`): a claim asserted that the runs of a forged manifest, with
+a good checksum, were still in order once loaded. It now reports the manifest as damaged.

@@ -117,8 +117,12 @@ struct StoredHead {
 }
 
 impl Manifest {
+    pub fn check(&self) -> Result<(), Problem> {
+        check(&self.runs)
+    }
+
     pub fn encode(self, partition: &PartitionId, nonce: u64) -> Bytes {
-        assert_eq!(check(&self.runs), Ok(()));
+        assert_eq!(self.check(), Ok(()));
         let stored = StoredManifest {
             format: MANIFEST_FORMAT,
             partition: partition.to_string(),

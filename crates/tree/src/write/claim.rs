@@ -80,7 +80,10 @@ async fn take_over(
     let (home, forest) = (&tree.home, &tree.home.forest);
     loop {
         let version = Version::load(tree, successor(found.as_ref())?);
-        let bytes = version.to_manifest().encode(&home.partition, forest.env.random());
+        // A file that is open already keeps its bounds, whatever a forged manifest says of it.
+        let manifest = version.to_manifest();
+        manifest.check().map_err(|problem| Error::damaged(&home.manifest_path, problem))?;
+        let bytes = manifest.encode(&home.partition, forest.env.random());
         if !permit() {
             return Err(Error::Superseded);
         }
