@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use humantime::parse_duration;
-use tidemark_client::{PartitionId, Settings};
+use tidemark_client::{PartitionId, Prefix, Settings};
 
 use crate::endpoints::Endpoints;
 
@@ -16,18 +16,22 @@ pub struct Args {
     #[command(flatten)]
     endpoints: Endpoints,
     /// The store's retention, or 0s for none. Needed if the partition cannot tell its own settings
-    #[arg(long, value_parser = parse_duration, value_name = "TIME", requires = "prefix_bytes")]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME", requires = "prefix")]
     retention: Option<Duration>,
     /// The store's prefix length, or 0 for none. Needed with --retention
-    #[arg(long, value_name = "N", requires = "retention")]
+    #[arg(long, value_name = "N", requires = "retention", group = "prefix")]
     prefix_bytes: Option<u32>,
+    /// In place of --prefix-bytes: the store's prefixes end with the bytes 00 01
+    #[arg(long, requires = "retention", group = "prefix")]
+    escaped_prefix: bool,
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let settings = match args.retention.zip(args.prefix_bytes) {
-        Some((retention, prefix_bytes)) => {
-            Some(Settings { retention_ms: retention.as_millis().try_into()?, prefix_bytes })
+    let settings = match args.retention {
+        Some(retention) => {
+            let prefix = Prefix::from_fields(args.prefix_bytes.unwrap_or(0), args.escaped_prefix);
+            Some(Settings { retention_ms: retention.as_millis().try_into()?, prefix })
         }
         None => None,
     };

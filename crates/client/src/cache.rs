@@ -189,7 +189,7 @@ impl StoreCache {
     }
 
     fn span_key<'a>(&self, range: &'a Range) -> Option<KeyRef<'a>> {
-        let prefix = range.keys.shared_prefix(self.settings.prefix_bytes as usize)?;
+        let prefix = self.settings.prefix.of_range(&range.keys)?;
         Some(self.key(Kind::Span(range.direction), prefix))
     }
 
@@ -258,7 +258,7 @@ impl StoreCache {
                 self.absorb_row(batches.version(slot), slot.is_hot());
             }
         }
-        let prefix = |slot: &Slot| batches.key(*slot).get(..self.settings.prefix_bytes as usize);
+        let prefix = |slot: &Slot| self.settings.prefix.of(batches.key(*slot));
         let live =
             |row: &Version<'_>| row.value.is_some() && !self.settings.expired(row.written, time);
         for &kind in &self.kinds {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidemark_protocol::Settings;
+use tidemark_protocol::{Prefix, Settings};
 
 /// How a worker uses the store.
 #[derive(Clone, Debug)]
@@ -60,8 +60,14 @@ impl StoreSpec {
 
     /// Ranges mostly stay among keys that share this many leading bytes. Only those are cached.
     #[must_use]
-    pub fn prefix_bytes(mut self, len: u32) -> Self {
-        self.settings.prefix_bytes = len;
+    pub fn prefix_bytes(self, len: u32) -> Self {
+        self.prefix(Prefix::Bytes(len))
+    }
+
+    /// As [`StoreSpec::prefix_bytes`], for any kind of prefix.
+    #[must_use]
+    pub fn prefix(mut self, prefix: Prefix) -> Self {
+        self.settings.prefix = prefix;
         self
     }
 }

@@ -12,7 +12,7 @@ use foldhash::fast::FixedState;
 use futures::future::Either;
 use hashbrown::HashTable;
 use smallvec::{SmallVec, smallvec};
-use tidemark_protocol::{Direction, KeyRange};
+use tidemark_protocol::{Direction, KeyRange, Prefix};
 
 use crate::overlay::{Batches, Slot};
 use crate::version::directed;
@@ -23,8 +23,7 @@ pub(crate) const INDEX_BYTES_PER_RECORD: u64 = 48;
 const MAX_SHIFTED_SLOTS: usize = 2048;
 
 pub(crate) struct Index {
-    /// `usize::MAX` if the store has no prefix.
-    prefix_bytes: usize,
+    prefix: Prefix,
     hasher: FixedState,
     shape: Shape,
 }
@@ -49,13 +48,13 @@ struct Group {
 struct Probe<'a> {
     hash: u32,
     prefix: &'a [u8],
-    prefix_bytes: usize,
+    rule: Prefix,
 }
 
 impl Probe<'_> {
     fn matches(self, group: &Group, batches: &Batches) -> bool {
         let last = group.slots[group.slots.len() - 1];
-        group.hash == self.hash && prefix_of(batches.key(last), self.prefix_bytes) == self.prefix
+        group.hash == self.hash && prefix_of(batches.key(last), self.rule) == self.prefix
     }
 }
 
@@ -64,8 +63,8 @@ fn widen(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 
-fn prefix_of(key: &[u8], prefix_bytes: usize) -> &[u8] {
-    &key[..key.len().min(prefix_bytes)]
+fn prefix_of(key: &[u8], prefix: Prefix) -> &[u8] {
+    prefix.of(key).unwrap_or(key)
 }
 
 impl Group {
@@ -89,17 +88,13 @@ impl Group {
 }
 
 impl Index {
-    pub(crate) fn new(prefix_bytes: u32, seed: u64) -> Self {
-        Self {
-            prefix_bytes: if prefix_bytes == 0 { usize::MAX } else { prefix_bytes as usize },
-            hasher: FixedState::with_seed(seed),
-            shape: Shape::Hashed(HashTable::new()),
-        }
+    pub(crate) fn new(prefix: Prefix, seed: u64) -> Self {
+        Self { prefix, hasher: FixedState::with_seed(seed), shape: Shape::Hashed(HashTable::new()) }
     }
 
     fn probe<'a>(&self, key: &'a [u8]) -> Probe<'a> {
-        let prefix = prefix_of(key, self.prefix_bytes);
-        Probe { hash: self.hasher.hash_one(prefix) as u32, prefix, prefix_bytes: self.prefix_bytes }
+        let prefix = prefix_of(key, self.prefix);
+        Probe { hash: self.hasher.hash_one(prefix) as u32, prefix, rule: self.prefix }
     }
 
     pub(crate) fn get(&mut self, key: &[u8], batches: &Batches) -> Option<&mut Slot> {
@@ -168,7 +163,7 @@ impl Index {
         direction: Direction,
         batches: &Batches,
     ) -> impl Iterator<Item = Slot> + Clone + use<'a> {
-        let probe = keys.shared_prefix(self.prefix_bytes).map(|prefix| self.probe(prefix));
+        let probe = self.prefix.of_range(keys).map(|prefix| self.probe(prefix));
         if probe.is_none() {
             self.order(batches);
         }

@@ -41,7 +41,7 @@ mod verify;
 mod version;
 
 pub use tidemark_protocol::{
-    Direction, Epoch, KeyRange, Offset, PartitionId, Settings, TaskId, Timestamp,
+    Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, TaskId, Timestamp,
 };
 
 pub use crate::changelog::{Changelog, Extent, LogError, Ownership, Producer};

@@ -108,7 +108,7 @@ impl Overlay {
         // The numbers wrap around early on, so that the tests see it happen.
         let batches = Batches { first: u32::MAX - 2, ..Batches::default() };
         let undo = Undo { batch: batches.first, time, hidden: Vec::new() };
-        Self { batches, index: Index::new(settings.prefix_bytes, seed), time, undo, usual_bytes: 0 }
+        Self { batches, index: Index::new(settings.prefix, seed), time, undo, usual_bytes: 0 }
     }
 
     /// Stream time, the open transaction included.

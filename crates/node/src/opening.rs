@@ -115,6 +115,8 @@ pub(crate) fn tombstone(head: &Head) -> Head {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_protocol::Prefix;
+
     use super::*;
 
     fn opening(claim: Claim) -> Opening {
@@ -175,7 +177,7 @@ mod tests {
     #[test]
     fn other_settings_or_another_kind_of_claim_are_refused() {
         let head = log(5).decide(&Head::default()).unwrap();
-        let settings = Settings { retention_ms: 1, prefix_bytes: 0 };
+        let settings = Settings { retention_ms: 1, prefix: Prefix::NONE };
         assert_eq!(reason(Opening { settings, ..log(6) }, &head), Reason::Mismatch);
         assert_eq!(reason(opening(Claim::After(head.epoch)), &head), Reason::Mismatch);
     }

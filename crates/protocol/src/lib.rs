@@ -3,6 +3,7 @@
 mod codec;
 mod counters;
 mod names;
+mod prefix;
 mod range;
 mod records;
 mod refusal;
@@ -11,6 +12,7 @@ mod settings;
 pub use crate::codec::Parcel;
 pub use crate::counters::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};
 pub use crate::names::{ChangelogId, Name, PartitionId, TaskId};
+pub use crate::prefix::Prefix;
 pub use crate::range::{Direction, KeyRange};
 pub use crate::records::{Record, Records, RecordsBuilder, Segment};
 pub use crate::refusal::{Invalid, Reason, Refusal};

@@ -1,13 +1,12 @@
-use crate::{Timestamp, wire};
+use crate::{Prefix, Timestamp, wire};
 
 /// What is fixed when a store is first opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
     /// A row expires once stream time is this far past the time at which it was written. 0: never.
     pub retention_ms: u64,
-    /// Ranges mostly stay among keys that share this many leading bytes. 0: no such pattern.
-    /// It changes how fast an answer comes, never the answer.
-    pub prefix_bytes: u32,
+    /// Ranges mostly stay among keys that share this.
+    pub prefix: Prefix,
 }
 
 impl Settings {
@@ -18,13 +17,14 @@ impl Settings {
 }
 
 impl From<wire::Settings> for Settings {
-    fn from(wire::Settings { retention_ms, prefix_bytes }: wire::Settings) -> Self {
-        Self { retention_ms, prefix_bytes }
+    fn from(wire::Settings { retention_ms, prefix_bytes, escaped_prefix }: wire::Settings) -> Self {
+        Self { retention_ms, prefix: Prefix::from_fields(prefix_bytes, escaped_prefix) }
     }
 }
 
 impl From<Settings> for wire::Settings {
-    fn from(Settings { retention_ms, prefix_bytes }: Settings) -> Self {
-        Self { retention_ms, prefix_bytes }
+    fn from(Settings { retention_ms, prefix }: Settings) -> Self {
+        let (prefix_bytes, escaped_prefix) = prefix.to_fields();
+        Self { retention_ms, prefix_bytes, escaped_prefix }
     }
 }

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_env::Env;
 use tidemark_protocol::{
-    Direction, Incarnation, KeyRange, PartitionId, Record, RecordsBuilder, Settings, Timestamp,
+    Direction, Incarnation, KeyRange, PartitionId, Prefix, Record, RecordsBuilder, Settings,
+    Timestamp,
 };
 use tidemark_storage::{Cloud, Storage};
 use tidemark_tree::{Config, Forest, Head, Snapshot};
@@ -46,7 +47,7 @@ async fn main() {
         let forest = Forest::new(env.clone(), storage, None, config);
         let tree = forest.tree(PartitionId::new("job", name, 0).unwrap());
         let writer = tree.claim(&|| true).await.unwrap();
-        let settings = Settings { retention_ms: 0, prefix_bytes };
+        let settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(prefix_bytes) };
         let head = Head { incarnation: Incarnation(1), settings, ..Head::default() };
         let (mut flushing, mut merging, mut keys) = (Duration::ZERO, Duration::ZERO, Vec::new());
         for flush in 0..FLUSHES {
@@ -93,7 +94,7 @@ async fn read(forest: &Forest, snapshot: &Snapshot, keys: &[Bytes], rng: &mut Rn
         }
         println!("  get, {name}: {:?}", start.elapsed() / keys.len() as u32);
     }
-    if snapshot.head().settings.prefix_bytes > 0 {
+    if snapshot.head().settings.prefix != Prefix::NONE {
         let ranges: Vec<_> = (0..READS).map(|_| KeyRange::prefix(&prefix(rng))).collect();
         let (hits, start) = (metric(forest, "cache_hits"), Instant::now());
         for range in &ranges {

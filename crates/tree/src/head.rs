@@ -15,7 +15,7 @@ pub struct Head {
     pub owned: bool,
     /// The log that the rows came from.
     pub changelog: ChangelogId,
-    /// Retention and prefix length.
+    /// Retention and prefix.
     pub settings: Settings,
     /// The durable offset.
     pub offset: Offset,

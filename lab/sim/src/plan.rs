@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_client::StoreSpec;
-use tidemark_protocol::{PartitionId, Settings, TaskId};
+use tidemark_protocol::{PartitionId, Prefix, Settings, TaskId};
 use tidemark_tree::Warmth;
 
 use crate::dice::Dice;
@@ -73,7 +73,7 @@ impl Plan {
         let millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
         let store = |_| Settings {
             retention_ms: dice.pick(&[0, 0, 300, 5_000]),
-            prefix_bytes: dice.pick(&[0, 1, 1, 2, 2, 8, 70]),
+            prefix: Prefix::Bytes(dice.pick(&[0, 1, 1, 2, 2, 8, 70])),
         };
         let huge_values = dice.one_in(16);
         Self {
@@ -120,7 +120,7 @@ impl Plan {
 
     pub(crate) fn specs(&self) -> Vec<StoreSpec> {
         let spec = |(settings, name): (&Settings, &str)| {
-            let spec = StoreSpec::new(name).prefix_bytes(settings.prefix_bytes);
+            let spec = StoreSpec::new(name).prefix(settings.prefix);
             match settings.retention_ms {
                 0 => spec,
                 retention_ms => spec.retention(Duration::from_millis(retention_ms)),

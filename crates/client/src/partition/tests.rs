@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use tidemark_protocol::{Direction, KeyRange, Record};
+use tidemark_protocol::{Direction, KeyRange, Prefix, Record};
 
 use super::*;
 use crate::tail::Action;
@@ -214,36 +214,74 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
+/// Makes the first byte a prefix of varying length.
+fn escaped(key: &[u8]) -> Vec<u8> {
+    match key {
+        [] => Vec::new(),
+        [0, rest @ ..] => [&[0, 255, 0, 1], rest].concat(),
+        [first, rest @ ..] => [&[*first, 0, 1], rest].concat(),
+    }
+}
+
+fn escape(step: &mut Step) {
+    match step {
+        Step::Write { key, .. } => *key = escaped(key),
+        Step::Read { query: Query::Get(_, key), .. } => *key = escaped(key).into(),
+        Step::Read { query: Query::Range(_, Range { keys, .. }), .. } => {
+            *keys = match keys.end.as_deref() {
+                Some(end) if *keys != KeyRange::prefix(&keys.start) => {
+                    KeyRange::between(&escaped(&keys.start), &escaped(end))
+                }
+                _ => KeyRange::prefix(&escaped(&keys.start)),
+            };
+        }
+        _ => {}
+    }
+}
+
+fn play(mut rig: Rig, steps: Vec<Step>) {
+    for step in steps {
+        match step {
+            // Half of the records are late.
+            Step::Write { key, is_put, later_ms } => {
+                rig.write(&key, is_put, (rig.now.time.0 + later_ms).saturating_sub(2));
+            }
+            Step::Seal => rig.seal(),
+            Step::Commit => rig.commit(),
+            Step::Abort => rig.abort(),
+            Step::Flush { spared } => rig.flush(spared),
+            Step::FlushUntrimmed { spared } => rig.flush_untrimmed(spared),
+            Step::Read { query, pick } => rig.check(&query, pick),
+        }
+    }
+    rig.commit();
+    rig.flush(0);
+    assert_eq!(rig.partition.tail.size_bytes(), 0);
+}
+
 proptest! {
     #[test]
     fn every_read_agrees_with_a_map(
         steps in prop::collection::vec(step(), 0..600),
         retention_ms in prop::sample::select(vec![0, 10, 60]),
-        prefix_bytes in prop::sample::select(vec![0, 1, 1, 2]),
+        prefix in prop::sample::select(vec![0, 1, 1, 2]).prop_map(Prefix::Bytes),
         cache_bytes in prop::sample::select(vec![0, 700, 3000, 1 << 20]),
     ) {
-        let mut rig = Rig::new(Settings { retention_ms, prefix_bytes }, cache_bytes);
-        for step in steps {
-            match step {
-                // Half of the records are late.
-                Step::Write { key, is_put, later_ms } => {
-                    rig.write(&key, is_put, (rig.now.time.0 + later_ms).saturating_sub(2));
-                }
-                Step::Seal => rig.seal(),
-                Step::Commit => rig.commit(),
-                Step::Abort => rig.abort(),
-                Step::Flush { spared } => rig.flush(spared),
-                Step::FlushUntrimmed { spared } => rig.flush_untrimmed(spared),
-                Step::Read { query, pick } => rig.check(&query, pick),
-            }
-        }
-        rig.commit();
-        rig.flush(0);
-        prop_assert_eq!(rig.partition.tail.size_bytes(), 0);
+        play(Rig::new(Settings { retention_ms, prefix }, cache_bytes), steps);
+    }
+
+    #[test]
+    fn every_read_agrees_with_a_map_when_prefixes_are_escaped(
+        mut steps in prop::collection::vec(step(), 0..600),
+        retention_ms in prop::sample::select(vec![0, 10, 60]),
+        cache_bytes in prop::sample::select(vec![0, 700, 3000, 1 << 20]),
+    ) {
+        steps.iter_mut().for_each(escape);
+        play(Rig::new(Settings { retention_ms, prefix: Prefix::Escaped }, cache_bytes), steps);
     }
 }
 
-const PREFIXED: Settings = Settings { retention_ms: 0, prefix_bytes: 1 };
+const PREFIXED: Settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(1) };
 
 #[test]
 fn a_crowded_prefix_stays_in_order() {

@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use tidemark_protocol::Prefix;
 
 use super::block::{BlockBuilder, MAX_TARGET_BYTES};
 use super::filter::StoredFilter;
@@ -43,16 +44,18 @@ pub struct Built {
 
 impl FileBuilder {
     /// `expected_bytes` is a guess at what is left to write, to size the buffer by.
-    pub fn new(id: FileId, prefix_bytes: u32, config: &Config, expected_bytes: usize) -> Self {
+    pub fn new(id: FileId, prefix: Prefix, config: &Config, expected_bytes: usize) -> Self {
         let file_bytes = config.file_bytes.min(MAX_FILE_BYTES);
         let room_bytes = expected_bytes.min(file_bytes);
+        let (prefix_bytes, escaped_prefix) = prefix.to_fields();
         Self {
             info: FileInfo {
                 generation: id.generation.0,
                 nonce: id.nonce,
                 prefix_bytes,
+                escaped_prefix,
                 oldest: u64::MAX,
-                lowest_suffix: if prefix_bytes == 0 { 0 } else { u64::MAX },
+                lowest_suffix: if prefix == Prefix::NONE { 0 } else { u64::MAX },
                 ..FileInfo::default()
             },
             block_bytes: config.block_bytes.min(MAX_TARGET_BYTES),

@@ -1,7 +1,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use tidemark_protocol::{Generation, KeyRange, Settings, Timestamp};
+use tidemark_protocol::{Generation, KeyRange, Prefix, Settings, Timestamp};
 
 use super::key;
 
@@ -69,6 +69,9 @@ pub struct FileInfo {
     pub lowest_suffix: u64,
     #[prost(uint64, tag = 13)]
     pub highest_suffix: u64,
+    /// The prefixes in its filter are [`Prefix::Escaped`].
+    #[prost(bool, tag = 14)]
+    pub escaped_prefix: bool,
 }
 
 impl FileInfo {
@@ -89,8 +92,12 @@ impl FileInfo {
         self.blocks_bytes.into()..self.size_bytes()
     }
 
+    pub fn prefix(&self) -> Prefix {
+        Prefix::from_fields(self.prefix_bytes, self.escaped_prefix)
+    }
+
     pub fn prefix_of<'a>(&self, key: &'a [u8]) -> Option<&'a [u8]> {
-        key.get(..self.prefix_bytes as usize).filter(|prefix| !prefix.is_empty())
+        self.prefix().of(key)
     }
 
     pub fn may_hold(&self, key: &[u8]) -> bool {

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{
-    ChangelogId, Epoch, Generation, Incarnation, LogEpoch, Offset, PartitionId, Settings, Timestamp,
+    ChangelogId, Epoch, Generation, Incarnation, LogEpoch, Offset, PartitionId, Prefix, Settings,
+    Timestamp,
 };
 
 use super::FileInfo;
@@ -114,6 +115,8 @@ struct StoredHead {
     stream_time: u64,
     #[prost(uint64, tag = 11)]
     ready_at: u64,
+    #[prost(bool, tag = 12)]
+    escaped_prefix: bool,
 }
 
 impl Manifest {
@@ -177,6 +180,7 @@ fn sealed(message: &impl Message, seed: u32) -> Bytes {
 
 impl StoredHead {
     fn new(head: Head) -> Self {
+        let (prefix_bytes, escaped_prefix) = head.settings.prefix.to_fields();
         Self {
             incarnation: head.incarnation.0,
             dropped: head.dropped,
@@ -185,7 +189,8 @@ impl StoredHead {
             owned: head.owned,
             changelog: head.changelog.bytes().clone(),
             retention_ms: head.settings.retention_ms,
-            prefix_bytes: head.settings.prefix_bytes,
+            prefix_bytes,
+            escaped_prefix,
             offset: head.offset.0,
             stream_time: head.stream_time.0,
             ready_at: head.ready_at.0,
@@ -200,7 +205,10 @@ impl StoredHead {
             log_epoch: self.log_epoch.map(LogEpoch),
             owned: self.owned,
             changelog: ChangelogId::new(&self.changelog).map_err(|_| MALFORMED)?,
-            settings: Settings { retention_ms: self.retention_ms, prefix_bytes: self.prefix_bytes },
+            settings: Settings {
+                retention_ms: self.retention_ms,
+                prefix: Prefix::from_fields(self.prefix_bytes, self.escaped_prefix),
+            },
             offset: Offset(self.offset),
             stream_time: Timestamp(self.stream_time),
             ready_at: Offset(self.ready_at),

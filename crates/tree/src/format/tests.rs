@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_protocol::{Generation, PartitionId, Timestamp};
+use tidemark_protocol::{Generation, PartitionId, Prefix, Timestamp};
 
 use super::seal::{seal, unseal};
 use super::*;
@@ -14,8 +14,12 @@ fn rounds() -> u64 {
 
 fn file() -> Built {
     let config = Config { block_bytes: 100, ..Config::default() };
-    let mut builder =
-        FileBuilder::new(FileId { generation: Generation(1), nonce: 2 }, 7, &config, 0);
+    let mut builder = FileBuilder::new(
+        FileId { generation: Generation(1), nonce: 2 },
+        Prefix::Bytes(7),
+        &config,
+        0,
+    );
     for number in 0..120u64 {
         let (key, value) = ((number * 50).to_be_bytes(), vec![7; (number % 40) as usize]);
         let value = (number % 9 > 0).then_some(&value[..]);

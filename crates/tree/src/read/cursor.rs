@@ -27,6 +27,7 @@ pub struct Query<'a> {
     pub now: Timestamp,
     /// The hash of the prefix that the whole range shares, if it does.
     prefix_hash: Option<u64>,
+    prefix_bytes: usize,
 }
 
 impl<'a> Query<'a> {
@@ -36,18 +37,19 @@ impl<'a> Query<'a> {
         settings: Settings,
         now: Timestamp,
     ) -> Self {
-        let prefix_hash = range.shared_prefix(settings.prefix_bytes as usize).map(key::hash);
-        Self { range, direction, settings, now, prefix_hash }
+        let prefix = settings.prefix.of_range(range);
+        let (prefix_hash, prefix_bytes) = (prefix.map(key::hash), prefix.map_or(0, <[u8]>::len));
+        Self { range, direction, settings, now, prefix_hash, prefix_bytes }
     }
 
-    /// The hash of the range's prefix, if the file knows prefixes of that length.
+    /// The hash of the range's prefix, if the file knows prefixes of that kind.
     pub fn prefix_in(&self, info: &FileInfo) -> Option<u64> {
-        self.prefix_hash.filter(|_| info.prefix_bytes == self.settings.prefix_bytes)
+        self.prefix_hash.filter(|_| info.prefix() == self.settings.prefix)
     }
 
     /// Whether the manifest alone shows that the file has nothing for this query.
     fn rules_out(&self, info: &FileInfo) -> bool {
-        let length = info.prefix_bytes as usize;
+        let length = self.prefix_bytes;
         let outside_suffixes = || {
             let prefix = &self.range.start[..length];
             let end = self.range.end.as_ref().filter(|end| end.starts_with(prefix));
@@ -60,7 +62,7 @@ impl<'a> Query<'a> {
 
     /// Whether the file may hold `key`, which is in the range, or a key that comes before it.
     fn may_reach(&self, info: &FileInfo, key: &[u8]) -> bool {
-        let suffix = self.prefix_in(info).map(|_| key::suffix(key, info.prefix_bytes as usize));
+        let suffix = self.prefix_in(info).map(|_| key::suffix(key, self.prefix_bytes));
         match self.direction {
             Direction::Forward => {
                 suffix.is_none_or(|suffix| info.lowest_suffix <= suffix) && *info.first <= *key

@@ -97,7 +97,7 @@ impl Snapshot {
             return Ok(Page::default());
         }
         let (settings, version) = (self.head().settings, &*self.version);
-        let prefix = range.shared_prefix(settings.prefix_bytes as usize);
+        let prefix = settings.prefix.of_range(range);
         let scan = || self.scan(range, direction, max_rows, max_bytes);
         let Some(prefix) = prefix.filter(|_| self.is_durable()) else { return scan().await };
         let question = Question::page(key::hash(prefix), direction);

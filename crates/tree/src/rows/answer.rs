@@ -217,7 +217,7 @@ impl Answer {
             return Ok((Question::row(key::hash(key)), Self { records, shape: None }));
         }
         let direction = if stored.reverse { Direction::Reverse } else { Direction::Forward };
-        let prefix = key.get(..settings.prefix_bytes as usize).ok_or(MALFORMED)?;
+        let prefix = settings.prefix.of(key).ok_or(MALFORMED)?;
         let shape = Some(Shape { direction, limit, more: stored.more });
         Ok((Question::page(key::hash(prefix), direction), Self { records, shape }))
     }

@@ -106,11 +106,11 @@ impl Table {
                 Some(false) | None => {}
             }
         }
-        let length = settings.prefix_bytes as usize;
+        let prefix = settings.prefix;
         for direction in [Direction::Forward, Direction::Reverse] {
             let changes = if self.has_pages[direction as usize] { changes } else { &[] };
-            for changes in changes.chunk_by(|a, b| a.key.get(..length) == b.key.get(..length)) {
-                let Some(prefix) = changes[0].key.get(..length) else { continue };
+            for changes in changes.chunk_by(|a, b| prefix.of(a.key) == prefix.of(b.key)) {
+                let Some(prefix) = prefix.of(changes[0].key) else { continue };
                 let question = Question::page(key::hash(prefix), direction);
                 if let Some(slot) = self.touch(question) {
                     let updated = slot.answer.updated(changes);

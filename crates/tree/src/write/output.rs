@@ -113,12 +113,7 @@ impl<'a> Output<'a> {
         let builder = self.builder.get_or_insert_with(|| {
             let forest = &self.holder.home.forest;
             let id = FileId { generation: self.holder.generation, nonce: forest.env.random() };
-            FileBuilder::new(
-                id,
-                settings.prefix_bytes,
-                &forest.config,
-                self.expected_bytes as usize,
-            )
+            FileBuilder::new(id, settings.prefix, &forest.config, self.expected_bytes as usize)
         });
         builder.push(entry, is_hot && self.keeps_hot_blocks);
         self.step_bytes >= STEP_BYTES || builder.is_full()

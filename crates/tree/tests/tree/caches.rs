@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
+use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, Warmth};
 
 use crate::world::{Disk, LATENCY, World, all_rows, head, key, put, records, value};
@@ -73,7 +73,7 @@ async fn the_newest_rows_of_a_prefix_take_only_the_young_runs_or_one_wait() {
         let keys = (0..20).flat_map(|prefix| (0..6).map(move |time| vec![prefix, run, time]));
         let batch =
             writer.batch(records(keys.map(|key| (key, Some(value(1)), 0))), Timestamp::ZERO);
-        let settings = Settings { retention_ms: 0, prefix_bytes: 1 };
+        let settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(1) };
         writer.publish(vec![batch], head(settings)).await.unwrap();
     }
     let range = KeyRange::prefix(&[1]);
@@ -90,6 +90,27 @@ async fn the_newest_rows_of_a_prefix_take_only_the_young_runs_or_one_wait() {
     world.settle().await;
     let page = snapshot.page(&range, Direction::Reverse, 100, usize::MAX);
     assert_eq!(world.env.timeout(LATENCY * 3 / 2, page).await.unwrap().unwrap().rows.len(), 48);
+}
+
+#[tokio::test(start_paused = true)]
+async fn escaped_prefixes_survive_in_the_manifest_and_spare_the_runs_that_lack_them() {
+    let world = World::new(1);
+    let writer = world.node(&Config::default(), None).claim().await;
+    let settings = Settings { retention_ms: 0, prefix: Prefix::Escaped };
+    let prefix = |length| [vec![7; length], vec![0, 1]].concat();
+    for run in 0..3 {
+        let keys = (run..30).step_by(3).map(|length| [prefix(length), vec![5]].concat());
+        let batch =
+            writer.batch(records(keys.map(|key| (key, Some(value(1)), 0))), Timestamp::ZERO);
+        writer.publish(vec![batch], head(settings)).await.unwrap();
+    }
+    let node = world.node(&Config::default(), None);
+    let snapshot = node.refresh().await;
+    world.settle().await;
+    assert_eq!((snapshot.head().settings, snapshot.runs()), (settings, 3));
+    let range = KeyRange::prefix(&prefix(10));
+    let page = snapshot.page(&range, Direction::Forward, 10, usize::MAX).await.unwrap();
+    assert_eq!((page.rows.len(), node.metric("miss_gets")), (1, 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,8 @@
 use std::path::Path;
 
 use tidemark_protocol::{
-    ChangelogId, Direction, Epoch, Incarnation, KeyRange, LogEpoch, Offset, Settings, Timestamp,
+    ChangelogId, Direction, Epoch, Incarnation, KeyRange, LogEpoch, Offset, Prefix, Settings,
+    Timestamp,
 };
 use tidemark_tree::{Config, Head};
 
@@ -18,7 +19,7 @@ fn head() -> Head {
         log_epoch: Some(LogEpoch(4)),
         owned: true,
         changelog: ChangelogId::new(b"log").unwrap(),
-        settings: Settings { retention_ms: 280, prefix_bytes: 7 },
+        settings: Settings { retention_ms: 280, prefix: Prefix::Bytes(7) },
         offset: Offset(500),
         stream_time: Timestamp(300),
         ready_at: Offset(6),

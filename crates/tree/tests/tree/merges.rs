@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_protocol::{Direction, KeyRange, PartitionId, Settings, Timestamp};
+use tidemark_protocol::{Direction, KeyRange, PartitionId, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, Head, Writer};
 
 use crate::world::{Disk, World, all_rows, head, key, put, records, value};
@@ -55,7 +55,7 @@ async fn expired_files_are_dropped_unread() {
     let writer = node.claim().await;
     for time in 0..50 {
         let batch = records([(key(time).into(), Some(value(time)), time)]);
-        let settings = Settings { retention_ms: 5, prefix_bytes: 0 };
+        let settings = Settings { retention_ms: 5, prefix: Prefix::NONE };
         let head = Head { stream_time: Timestamp(time), ..head(settings) };
         writer.publish(vec![writer.batch(batch, Timestamp::ZERO)], head).await.unwrap();
     }
@@ -141,7 +141,7 @@ async fn ranges_over_expired_rows_bring_on_a_purge() {
     let world = World::new(1);
     let node = world.node(&Config::default(), None);
     let writer = node.claim().await;
-    let settings = Settings { retention_ms: 20_000, prefix_bytes: 0 };
+    let settings = Settings { retention_ms: 20_000, prefix: Prefix::NONE };
     for (times, now) in [(0..20_000, 19_999), (0..0, 24_999)] {
         let batch = records(times.map(|time| (key(time).into(), Some(value(time)), time)));
         let head = Head { stream_time: Timestamp(now), ..head(settings) };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
+use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
 use tidemark_tree::{Batch, Config, Error, Head, Row, Snapshot, Warmth, Writer};
 
 use crate::world::{Disk, Node, Update, World, head, records};
@@ -47,12 +47,20 @@ struct Dice {
     stem: Vec<u8>,
     /// Keys end in the time, as in a windowed store.
     windowed: bool,
+    /// Prefixes vary in length, and most end in a terminator.
+    escaped: bool,
 }
 
 impl Dice {
     fn key(&mut self, now: u64) -> Vec<u8> {
         let mut key = if self.rng.u8(..8) == 0 { Vec::new() } else { self.stem.clone() };
-        let length = if self.windowed { 2 } else { self.rng.usize(..6) };
+        if self.escaped {
+            (0..self.rng.usize(..3))
+                .for_each(|_| key.extend(self.pick(&[&[0, 255][..], &[1], &[7]])));
+            key.extend(self.pick(&[&[0, 1][..], &[0, 1], &[0, 1], &[0], &[]]));
+        }
+        let length =
+            if self.windowed { 2 * usize::from(!self.escaped) } else { self.rng.usize(..6) };
         key.extend((0..length).map(|_| [0, 1, 7, 255][self.rng.usize(..4)]));
         if self.windowed {
             let back = if self.rng.bool() { 5 } else { 500 };
@@ -70,7 +78,8 @@ impl Dice {
 
     fn range(&mut self, now: u64) -> KeyRange {
         let (a, b) = (self.key(now), self.key(now));
-        let prefix = &a[..a.len().min(self.stem.len() + 2)];
+        let prefix = Prefix::Escaped.of(&a).filter(|_| self.escaped);
+        let prefix = prefix.unwrap_or(&a[..a.len().min(self.stem.len() + 2)]);
         match self.rng.u8(..8) {
             0 => KeyRange::all(),
             1 => KeyRange { start: a.into(), end: None },
@@ -127,9 +136,9 @@ struct History {
 }
 
 impl History {
-    async fn new(seed: u64) -> Self {
+    async fn new(seed: u64, escaped: bool) -> Self {
         let mut dice =
-            Dice { rng: Rng::with_seed(seed), stem: Vec::new(), windowed: seed % 2 == 1 };
+            Dice { rng: Rng::with_seed(seed), stem: Vec::new(), windowed: seed % 2 == 1, escaped };
         dice.stem = vec![9; dice.pick(&[0, 0, 0, 15, 70])];
         let config = Config {
             hot_set_age: Duration::from_millis(200),
@@ -142,13 +151,13 @@ impl History {
         };
         let retention_ms = dice.pick(&[0, 0, 60, 1500]);
         let prefix_bytes = dice.pick(&[0, 1, 1]) * (dice.stem.len() as u32 + 2);
+        let prefix = Prefix::from_fields(prefix_bytes, escaped);
         let disk = dice.pick(&[None, Some(20 << 10), Some(1 << 30)]).map(Disk::new);
         let world = World::new(seed);
         let node = world.node(&config, disk.clone());
         let writer = node.tree.claim(&|| true).await.unwrap();
         let standby = world.node(&config, Some(Disk::new(1 << 30)));
-        let model =
-            Model { head: head(Settings { retention_ms, prefix_bytes }), ..Model::default() };
+        let model = Model { head: head(Settings { retention_ms, prefix }), ..Model::default() };
         writer.publish(Vec::new(), model.head.clone()).await.unwrap();
         let (applied, durable, batches, zombies) = (model.clone(), model, Vec::new(), Vec::new());
         Self {
@@ -267,15 +276,24 @@ impl History {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn random_histories_agree_with_a_map() {
+async fn run_histories(escaped: bool) {
     let seeds = std::env::var("TIDEMARK_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
-        let mut history = History::new(seed).await;
+        let mut history = History::new(seed, escaped).await;
         for _ in 0..300 {
             history.step().await;
         }
         history.converge().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_histories_agree_with_a_map() {
+    run_histories(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_histories_with_escaped_prefixes_agree_with_a_map() {
+    run_histories(true).await;
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
-use tidemark_protocol::{Direction, Incarnation, KeyRange, Settings, Timestamp};
+use tidemark_protocol::{Direction, Incarnation, KeyRange, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, Head, Row, Snapshot, Warmth, Writer};
 
 use crate::world::{Node, World, head, key, put, records, value};
@@ -222,7 +222,8 @@ async fn cached_answers_are_right_for_every_snapshot_of_every_copy() {
         let (hot_set_age, delete_grace) = (Duration::from_millis(300), Duration::from_secs(3600));
         let config = Config { block_bytes: 64, hot_set_age, delete_grace, ..Config::default() };
         let (mut holder, mut standby) = (world.node(&config, None), world.node(&config, None));
-        let mut head = head(Settings { retention_ms: [0, 60][seed as usize % 2], prefix_bytes: 1 });
+        let mut head =
+            head(Settings { retention_ms: [0, 60][seed as usize % 2], prefix: Prefix::Bytes(1) });
         let (mut writer, mut model) = (holder.claim().await, Model::new());
         // Rows that nobody changes, so that the oldest run is seldom merged.
         let ballast = (0..seed % 3 * 100).map(|number| (vec![9, number as u8], Some(value(1)), 0));

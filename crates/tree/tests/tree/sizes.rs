@@ -1,7 +1,7 @@
 //! The largest rows, and the size of what is kept about them.
 
 use fastrand::Rng;
-use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Settings, Timestamp};
+use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Prefix, Settings, Timestamp};
 use tidemark_tree::Config;
 
 use crate::world::{MANIFEST, World, all_rows, head, records};
@@ -43,7 +43,10 @@ async fn metadata_takes_at_most_three_bytes_a_row() {
         let writer = node.claim().await;
         let batch = writer.batch(records(rows), Timestamp::ZERO);
         writer
-            .publish(vec![batch], head(Settings { retention_ms: 0, prefix_bytes }))
+            .publish(
+                vec![batch],
+                head(Settings { retention_ms: 0, prefix: Prefix::Bytes(prefix_bytes) }),
+            )
             .await
             .unwrap();
         let size_bytes = node.metric("metadata_bytes");

@@ -140,7 +140,7 @@ fn partition(store: &str) -> Option<wire::Partition> {
 }
 
 fn open(store: &str, state: &wire::Description) -> Body {
-    let fresh = wire::Settings { retention_ms: 1000, prefix_bytes: 1 };
+    let fresh = wire::Settings { retention_ms: 1000, prefix_bytes: 1, escaped_prefix: false };
     Body::Open(wire::Open {
         partition: partition(store),
         settings: state.settings.filter(|_| state.exists).or(Some(fresh)),

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_protocol::{
-    Direction, Incarnation, KeyRange, Offset, PartitionId, Record, RecordsBuilder, Settings,
+    Direction, Incarnation, KeyRange, Offset, PartitionId, Prefix, Record, RecordsBuilder, Settings,
 };
 use tidemark_tree::{Config, Error, FileCache, Forest, Head, Snapshot, Tree, Writer};
 
@@ -39,8 +39,10 @@ impl Sample {
     async fn new(random: &mut Rng) -> Self {
         let (env, bucket, mut rows) = (Env::seeded(random.u64(..)), Memory::default(), Rows::new());
         let writer = open(&env, &bucket, None).claim(&|| true).await.unwrap();
-        let settings =
-            Settings { retention_ms: random.u64(..2) * 1000, prefix_bytes: random.u32(..3) };
+        let settings = Settings {
+            retention_ms: random.u64(..2) * 1000,
+            prefix: Prefix::Bytes(random.u32(..3)),
+        };
         let mut head = Head { incarnation: Incarnation(1), settings, ..Head::default() };
         for count in [40, 12, 6, 3].into_iter().take(random.usize(1..=4)) {
             head = write(random, &writer, head, count, &mut rows).await.unwrap();

@@ -1,5 +1,7 @@
 //! The policy, run on sizes alone. `--nocapture` shows the figures.
 
+use tidemark_protocol::Prefix;
+
 use super::*;
 
 const ROW_BYTES: f64 = 200.0;
@@ -103,7 +105,7 @@ impl Simulation {
 
     /// Spends `budget` bytes on merges, the smallest first.
     fn merge(&mut self, mut budget: f64) {
-        let settings = Settings { retention_ms: self.load.retention, prefix_bytes: 0 };
+        let settings = Settings { retention_ms: self.load.retention, prefix: Prefix::NONE };
         loop {
             while let Some(runs) =
                 choose(&self.shapes(), self.busy(), settings, Timestamp(self.now()), &self.traffic)
