@@ -75,6 +75,9 @@ Counting from the send went unnoticed at first, and now has a test of its own.
 - Smoothing and a 15% tolerance were meant to be enough against flapping. But when a job starts, load
   climbs everywhere, and the last node to report looks the heaviest. Slots moved in a cluster that was
   perfectly even. Now a slot moves for balance only once its load has stopped climbing.
+- That rule then held moves back for 20 s after a job began, since smoothing from zero makes constant
+  work look like a climb. A death in that time was not evened out within 15 s. A new slot's load is now
+  its mean so far.
 - Standbys that were lost in a death were replaced by the stripe, and evened out seconds later, which
   warmed some slots twice. Now the lightest node is chosen at once.
 - The slot count was a power of two. A job that wraps around the last slot then meets a seam in the

@@ -14,6 +14,7 @@ use crate::placement::{Move, Placement, Slot};
 /// What a task weighs for being loaded, in work a second. So idle tasks spread out too.
 pub(crate) const TASK_LOAD: u64 = 100;
 const SMOOTHING: Duration = Duration::from_secs(10);
+const SHORTEST_SPAN: Duration = Duration::from_millis(100);
 /// A slot keeps its load this long with no task loaded. Otherwise a new holder would call it unused
 /// before its owners have come back, and it would be moved off the node that is warm for it.
 const LINGER: Duration = Duration::from_secs(30);
@@ -35,6 +36,9 @@ pub(crate) struct Meter {
 struct Gauge {
     tenure: u64,
     load: f64,
+    /// How long a past `load` stands for. Were it always [`SMOOTHING`], a new slot's constant work
+    /// would look like a climb for twice that long.
+    past: Duration,
     last_loaded: Instant,
     last_climbed: Instant,
     /// The lowest load since then.
@@ -102,6 +106,7 @@ impl Gauge {
         Self {
             tenure: slot.since,
             load,
+            past: if slot.load > 0 { SMOOTHING } else { Duration::ZERO },
             last_loaded: now,
             last_climbed: now,
             lowest: load,
@@ -113,11 +118,15 @@ impl Gauge {
     fn weigh(&mut self, now: Instant, elapsed: Duration, tasks: usize, work: f64) {
         if tasks > 0 {
             let floor = (tasks as u64 * TASK_LOAD) as f64;
-            let (past_s, new_s) = (SMOOTHING.as_secs_f64(), elapsed.as_secs_f64());
-            let rate = ((self.load - floor).max(0.0) * past_s + work) / (past_s + new_s);
-            (self.load, self.last_loaded) = (floor + rate, now);
+            // A slot's first tasks came at some time within the span, so it tells nothing.
+            let (work, elapsed) =
+                if self.load > 0.0 { (work, elapsed) } else { Default::default() };
+            let work = (self.load - floor).max(0.0) * self.past.as_secs_f64() + work;
+            let span = self.past + elapsed;
+            let rate = work / span.max(SHORTEST_SPAN).as_secs_f64();
+            (self.load, self.past, self.last_loaded) = (floor + rate, span.min(SMOOTHING), now);
         } else if now - self.last_loaded > LINGER {
-            self.load = 0.0;
+            (self.load, self.past) = Default::default();
         }
         self.lowest = self.lowest.min(self.load);
         if self.load > self.lowest * CLIMB {

@@ -56,7 +56,7 @@ async fn a_death_is_evened_out_where_the_stripe_has_a_seam() {
         let victim =
             world.nodes.iter().position(|node| node.member.status().planner == (seed < 10));
         world.nodes.remove(victim.unwrap());
-        world.run(30).await;
+        world.run(15).await;
         assert_stalls_within(&world, TAKEOVER);
         assert_eq!((world.held(), world.cold_starts()), (vec![8; 3], 0));
         world.assert_settled();
