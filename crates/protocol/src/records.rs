@@ -277,6 +277,23 @@ mod tests {
     }
 
     #[test]
+    fn records_are_packed_as_the_shared_vectors_say() {
+        let bytes = |word: &str| {
+            let hex = if word == "empty" { "" } else { word };
+            let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+            (word != "none").then(|| (0..hex.len()).step_by(2).map(byte).collect::<Vec<_>>())
+        };
+        for line in include_str!("../vectors/records.txt").lines().filter(|l| !l.starts_with('#')) {
+            let words: Vec<_> = line.split(' ').collect();
+            let [given @ .., "->", packed, checksum] = &words[..] else { panic!("{line}") };
+            let record = |w: &[&str]| (bytes(w[0]).unwrap(), bytes(w[1]), w[2].parse().unwrap());
+            let records = pack(&given.chunks(3).map(record).collect::<Vec<_>>());
+            assert_eq!(Some(records.bytes().to_vec()), bytes(packed));
+            assert_eq!(format!("{:08x}", records.checksum()), *checksum);
+        }
+    }
+
+    #[test]
     fn a_torn_record_is_refused() {
         let whole = pack(&[(b"key".to_vec(), Some(b"value".to_vec()), 7)]);
         for len in 1..whole.bytes().len() {
