@@ -4,6 +4,7 @@
 
 mod bucket;
 mod cloud;
+mod gate;
 mod probe;
 mod striped;
 
@@ -17,6 +18,7 @@ use tidemark_env::{Backoff, Env};
 
 pub use crate::bucket::{Bucket, Condition, Error, Listed, Object, Tag};
 pub use crate::cloud::{Cloud, OpenError};
+use crate::gate::Gate;
 pub use crate::probe::ProbeError;
 pub use crate::striped::Striped;
 
@@ -33,6 +35,15 @@ const ATTEMPTS: u32 = 4;
 pub struct Storage {
     env: Env,
     bucket: Arc<dyn Bucket>,
+    gate: Arc<Gate>,
+    is_gated: bool,
+}
+
+/// What an attempt moves.
+#[derive(Clone, Copy)]
+enum Load {
+    Read(u64),
+    Write(u64),
 }
 
 /// How a compare-and-swap ended.
@@ -48,17 +59,26 @@ pub enum Swap {
 impl Storage {
     /// Wraps a bucket.
     pub fn new(env: Env, bucket: Arc<dyn Bucket>) -> Self {
-        Self { env, bucket }
+        Self { env, bucket, gate: Arc::new(Gate::new()), is_gated: false }
+    }
+
+    /// The same storage, for work that comes in thousands. While storage is away only a few of its
+    /// attempts are sent, and the others wait until any request has an answer.
+    pub fn gated(&self) -> Self {
+        Self { is_gated: true, ..self.clone() }
     }
 
     /// A whole object.
     pub async fn get(&self, path: &str) -> Result<Object, Error> {
-        self.retry(UNKNOWN_SIZE_BYTES, || self.bucket.get(path, None)).await
+        self.retry(Load::Read(UNKNOWN_SIZE_BYTES), || self.bucket.get(path, None)).await
     }
 
     /// A whole object, unless it still has the tag `known`.
     pub async fn get_if_changed(&self, path: &str, known: &Tag) -> Result<Option<Object>, Error> {
-        match self.retry(UNKNOWN_SIZE_BYTES, || self.bucket.get(path, Some(known))).await {
+        match self
+            .retry(Load::Read(UNKNOWN_SIZE_BYTES), || self.bucket.get(path, Some(known)))
+            .await
+        {
             Err(Error::ConditionFailed) => Ok(None),
             other => other.map(Some),
         }
@@ -72,8 +92,8 @@ impl Storage {
         range: Range<u64>,
         turn: impl Fn() -> F,
     ) -> Result<Bytes, Error> {
-        let size_bytes = range.end.saturating_sub(range.start);
-        self.retry_in_turn(size_bytes, || self.bucket.get_range(path, range.clone()), turn).await
+        let load = Load::Read(range.end.saturating_sub(range.start));
+        self.retry_in_turn(load, || self.bucket.get_range(path, range.clone()), turn).await
     }
 
     /// Writes an object whose name is never used for other bytes. Gives the number of attempts that
@@ -84,7 +104,7 @@ impl Storage {
             attempts.fetch_add(1, Relaxed);
             self.bucket.put(path, bytes.clone(), Condition::None)
         };
-        self.retry(bytes.len() as u64, attempt).await?;
+        self.retry(Load::Write(bytes.len() as u64), attempt).await?;
         Ok(attempts.into_inner())
     }
 
@@ -119,29 +139,29 @@ impl Storage {
                 _ => Ok(Swap::Lost(found)),
             }
         };
-        self.retry(bytes.len() as u64, attempt).await
+        self.retry(Load::Write(bytes.len() as u64), attempt).await
     }
 
     /// Every object under the folder `prefix`, at any depth, in order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        self.retry(UNKNOWN_SIZE_BYTES * 8, || self.bucket.list(prefix)).await
+        self.retry(Load::Read(UNKNOWN_SIZE_BYTES * 8), || self.bucket.list(prefix)).await
     }
 
     /// Deletes objects. One that is gone already is no error.
     pub async fn delete(&self, paths: &[String]) -> Result<(), Error> {
-        self.retry(UNKNOWN_SIZE_BYTES, || self.bucket.delete(paths)).await
+        self.retry(Load::Write(UNKNOWN_SIZE_BYTES), || self.bucket.delete(paths)).await
     }
 
-    async fn retry<T, F>(&self, size_bytes: u64, attempt: impl Fn() -> F) -> Result<T, Error>
+    async fn retry<T, F>(&self, load: Load, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.retry_in_turn(size_bytes, attempt, || std::future::ready(true)).await
+        self.retry_in_turn(load, attempt, || std::future::ready(true)).await
     }
 
     async fn retry_in_turn<T, F, G>(
         &self,
-        size_bytes: u64,
+        load: Load,
         attempt: impl Fn() -> F,
         turn: impl Fn() -> G,
     ) -> Result<T, Error>
@@ -149,13 +169,10 @@ impl Storage {
         F: Future<Output = Result<T, Error>>,
         G: Future<Output = bool>,
     {
-        let limit =
-            ATTEMPT_LIMIT + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
         let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
         let mut attempts_left = ATTEMPTS;
         loop {
-            let timed_out = |_| Err(Error::Unavailable(format!("no answer in {limit:.0?}")));
-            let result = self.env.timeout(limit, attempt()).await.unwrap_or_else(timed_out);
+            let result = self.attempt(load, &attempt).await;
             attempts_left -= 1;
             if attempts_left == 0 || !matches!(result, Err(Error::Unavailable(_))) {
                 return result;
@@ -165,5 +182,24 @@ impl Storage {
                 return result;
             }
         }
+    }
+
+    async fn attempt<T, F>(&self, load: Load, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let (Load::Read(size_bytes) | Load::Write(size_bytes)) = load;
+        let limit =
+            ATTEMPT_LIMIT + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
+        let timed_out = |_| Error::Unavailable(format!("no answer in {limit:.0?}"));
+        let _place = if self.is_gated {
+            let pass = self.gate.pass(matches!(load, Load::Write(_)));
+            self.env.timeout(limit, pass).await.map_err(timed_out)?
+        } else {
+            None
+        };
+        let result = self.env.timeout(limit, attempt()).await.map_err(timed_out).flatten();
+        self.gate.note(!matches!(result, Err(Error::Unavailable(_))));
+        result
     }
 }

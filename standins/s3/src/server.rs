@@ -22,6 +22,8 @@ use crate::store::Store;
 
 /// A cold cluster opens thousands of connections at once.
 const BACKLOG: u32 = 4096;
+/// A connection keeps its buffer for life, and there are thousands.
+const BUFFER_BYTES: usize = 128 << 10;
 
 /// An S3 server over HTTP. It takes any credentials, or none.
 pub struct Server {
@@ -72,5 +74,6 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 async fn converse(service: Arc<Service>, stream: TcpStream) -> Result<()> {
     stream.set_nodelay(true)?;
     let serve = service_fn(|request| service.clone().serve(request).map_ok(Reply::into_response));
-    Ok(http1::Builder::new().serve_connection(TokioIo::new(stream), serve).await?)
+    let mut builder = http1::Builder::new();
+    Ok(builder.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), serve).await?)
 }

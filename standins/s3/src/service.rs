@@ -50,8 +50,8 @@ impl Service {
         let operation = Operation::parse(head);
         let kind = operation.as_ref().map_or(Kind::Other, Operation::kind);
         self.counts.lock().of(kind).requests += 1;
-        let faults = self.wait_out_outage().await?;
-        let arrived = Instant::now();
+        let (mut faults, mut arrived) = (self.faults.borrow().clone(), Instant::now());
+        self.refuse_in_outage(&faults)?;
         let fate = operation.as_ref().map_or(Fate::Served, |op| self.draw_fate(&faults, op));
         let received = match (operation, fate) {
             (Err(error), _) => Err(error),
@@ -61,6 +61,10 @@ impl Service {
         };
         payload.drain().await;
         self.counts.lock().of(kind).bytes += payload.received_bytes;
+        // Only with its body read can a caller be seen to give up, and its connection be closed.
+        if faults.outage.is_some() {
+            (faults, arrived) = (self.wait_out_outage().await?, Instant::now());
+        }
 
         let sent = arrived + faults.travel_time(payload.received_bytes);
         if let Fate::Late(delay) = fate {
@@ -83,11 +87,15 @@ impl Service {
         let mut faults = self.faults.subscribe();
         let served = faults.wait_for(|faults| faults.outage != Some(Outage::Hang));
         let faults = served.await.expect("we hold the sender").clone();
-        if faults.outage.is_some() {
+        self.refuse_in_outage(&faults).map(|()| faults)
+    }
+
+    fn refuse_in_outage(&self, faults: &Faults) -> io::Result<()> {
+        if faults.outage == Some(Outage::Refuse) {
             self.counts.lock().failed += 1;
             return Err(hang_up());
         }
-        Ok(faults)
+        Ok(())
     }
 
     fn draw_fate(&self, faults: &Faults, operation: &Operation) -> Fate {

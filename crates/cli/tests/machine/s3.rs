@@ -232,6 +232,18 @@ async fn a_request_hangs_through_an_outage_and_waits_for_latency_and_bandwidth()
 }
 
 #[tokio::test]
+async fn a_put_whose_caller_gives_up_in_an_outage_has_its_connection_closed() {
+    let s3 = S3::start().await;
+    s3.set(r#"{"outage": "hang"}"#).await;
+    let mut stream = TcpStream::connect(s3.cluster.s3[0].address()).await.unwrap();
+    let head = format!("PUT /{BUCKET}/a HTTP/1.1\r\ncontent-length: 300000\r\n\r\n");
+    stream.write_all(&[head.as_bytes(), &[0; 300_000]].concat()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let closed = tokio::time::timeout(Duration::from_secs(60), stream.read(&mut [0])).await;
+    assert_eq!(closed.unwrap().unwrap(), 0);
+}
+
+#[tokio::test]
 async fn senseless_faults_a_second_server_and_a_damaged_file_are_refused() {
     let s3 = S3::start().await;
     let senseless = Faults { error_rate: 2.0, ..Faults::default() };
