@@ -5,6 +5,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let schema = protox::compile(["tidemark/v1/tidemark.proto"], ["proto"])?;
     tonic_prost_build::configure()
         .bytes(".")
+        // It would make every reply several times as large.
+        .boxed(".tidemark.v1.Reply.body.report")
         .codec_path("crate::codec::Codec")
         .compile_fds(schema)?;
     Ok(())

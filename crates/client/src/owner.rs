@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_protocol::{Epoch, Incarnation, PartitionId};
+use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, wire};
 use tokio::sync::Notify;
 
 use crate::Error;
@@ -120,6 +120,15 @@ impl Owner {
         self.stores.iter().for_each(|store| store.work.notify_one());
         let is_durable = |Partition { tail, .. }: &_| tail.durable() == tail.offsets().committed;
         self.until(|state| state.partitions.iter().all(is_durable)).await
+    }
+
+    /// What the holder should tell operators, if `store` has committed more than `sent` or the
+    /// tails are full.
+    pub(crate) fn backlog(&self, store: usize, sent: Offset) -> Option<wire::Backlog> {
+        let state = self.state.lock();
+        let committed = state.partitions[store].tail.offsets().committed;
+        let blocked = state.tail_bytes() >= self.client.config.tail_bytes.max(1);
+        (blocked || committed > sent).then_some(wire::Backlog { committed: committed.0, blocked })
     }
 
     /// Waits while the tails are full.

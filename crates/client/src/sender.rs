@@ -121,6 +121,7 @@ impl Sender {
             floor: floor.0,
             wait_ms: WATCH_WAIT.as_millis() as u32,
             flush,
+            backlog: self.owner.backlog(self.store, applied),
         };
         Box::pin(self.call(request::Body::Watch(watch))).await
     }
@@ -146,6 +147,7 @@ impl Sender {
                 records: records.bytes().clone(),
                 part,
                 flush: segment.flush && last,
+                backlog: self.owner.backlog(self.store, segment.end),
             };
             let reply = self.call(request::Body::Append(append)).await;
             if reply.as_ref().is_err_and(|error| reason(error) == Some(Reason::Fenced)) {

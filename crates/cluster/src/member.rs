@@ -146,6 +146,11 @@ impl Member {
         }
     }
 
+    /// Whether the placement in storage was damaged or missing when it was last read.
+    pub fn placement_is_lost(&self) -> bool {
+        self.shared.view.read().is_lost
+    }
+
     fn lease_runs(&self, view: &View) -> bool {
         self.shared.env.now() < view.lease_ends
     }

@@ -40,6 +40,8 @@ pub(crate) struct View {
     pub planning: bool,
     pub draining: bool,
     pub left: bool,
+    /// The placement in storage was damaged or missing when it was last read.
+    pub is_lost: bool,
 }
 
 impl Shared {
@@ -66,11 +68,11 @@ impl Shared {
         let placement = match Placement::read(&object.bytes) {
             Ok(placement) => placement,
             Err(damage) => {
-                tracing::error!(path = placement::PATH, %damage, "the placement is damaged; {REPAIR}");
-                return false;
+                return self.lose(&format!("the placement is damaged: {damage}"));
             }
         };
         self.update(|view| {
+            view.is_lost = false;
             if placement.version >= view.placement.version {
                 (view.placement, view.tag) = (Arc::new(placement), Some(object.tag));
             }
@@ -93,12 +95,19 @@ impl Shared {
         };
         match persist(&self.env, self.config.lease, get).await {
             Some(Some(object)) => self.adopt(object),
-            None if known.is_some() => {
-                tracing::error!(path = placement::PATH, "the placement has been deleted; {REPAIR}");
-                false
+            None if known.is_some() => self.lose("the placement has been deleted"),
+            Some(None) | None => {
+                self.view.write().is_lost = false;
+                true
             }
-            Some(None) | None => true,
         }
+    }
+
+    fn lose(&self, how: &str) -> bool {
+        if !std::mem::replace(&mut self.view.write().is_lost, true) {
+            tracing::error!(path = placement::PATH, "{how}; {REPAIR}");
+        }
+        false
     }
 
     /// Follows the placement, more closely while a move or a join waits for this node.

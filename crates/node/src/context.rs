@@ -8,11 +8,14 @@ use tidemark_cluster::Member;
 use tidemark_env::Env;
 use tidemark_protocol::{Reason, Refusal, TaskId, wire};
 use tidemark_rpc::Peers;
+use tidemark_storage::Meter;
 use tidemark_tree::Forest;
 use tokio::sync::{Notify, watch};
 
 use crate::Config;
+use crate::history::History;
 use crate::partitions::Partitions;
+use crate::report::Damage;
 use crate::waiting::WaitingRoom;
 
 pub(crate) struct Context {
@@ -24,6 +27,9 @@ pub(crate) struct Context {
     pub partitions: Arc<Partitions>,
     pub waiting: WaitingRoom,
     pub counters: Counters,
+    pub meter: Arc<Meter>,
+    pub history: History,
+    pub damage: Damage,
     /// Unflushed segments are filling their share of memory.
     pub memory_wanted: Notify,
     /// They have filled it, and a segment was refused.
@@ -54,6 +60,11 @@ impl Counter {
 
     pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
+    }
+
+    /// Returns the count, and starts it over.
+    pub fn take(&self) -> u64 {
+        self.0.swap(0, Relaxed)
     }
 }
 

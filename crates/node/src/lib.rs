@@ -2,12 +2,14 @@
 //!
 //! A request enters at `session`. A segment goes on to its partition's `holding`, is judged by the
 //! `ledger`, and leaves for the tree through `flush`; `followers` then tells the standby. A read
-//! goes through `read`.
+//! goes through `read`. For operators, a `report` joins each partition's `vitals` to the `history`.
 
+mod catalog;
 mod context;
 mod floor;
 mod flush;
 mod followers;
+mod history;
 mod holding;
 mod ingest;
 mod ledger;
@@ -15,10 +17,12 @@ mod opening;
 mod partition;
 mod partitions;
 mod read;
+mod report;
 mod session;
 mod stand_in;
 mod upkeep;
 mod views;
+mod vitals;
 mod waiting;
 
 use std::sync::Arc;
@@ -26,11 +30,13 @@ use std::time::Duration;
 
 use tidemark_cluster::Member;
 use tidemark_env::{Env, Spawned};
+use tidemark_protocol::wire;
 use tidemark_rpc::{Network, Peers, Service, Session};
 use tidemark_storage::{ProbeError, Storage};
 use tidemark_tree::{FileCache, Forest};
 
 use crate::context::{Context, Life};
+use crate::history::History;
 use crate::partitions::Partitions;
 use crate::waiting::WaitingRoom;
 
@@ -47,6 +53,8 @@ pub struct Config {
     pub flush_age: Duration,
     /// How long the floor waits for the standby before it follows the durable offset.
     pub standby_patience: Duration,
+    /// The URL of its status page, if it has one. It only passes this on.
+    pub page: String,
 }
 
 impl Config {
@@ -58,6 +66,7 @@ impl Config {
             flush_bytes: 16 << 20,
             flush_age: Duration::from_secs(60),
             standby_patience: Duration::from_secs(2),
+            page: String::new(),
         }
     }
 }
@@ -78,6 +87,7 @@ impl Node {
         config: Config,
     ) -> Result<Self, ProbeError> {
         storage.probe().await?;
+        let (storage, meter) = storage.metered(tidemark_tree::job_of);
         let partitions = Arc::new(Partitions::default());
         let context = Arc::new(Context {
             forest: Forest::new(env.clone(), storage.clone(), disk, config.tree.clone()),
@@ -86,6 +96,9 @@ impl Node {
             partitions,
             waiting: WaitingRoom::new(config.tree.memory_bytes),
             counters: Default::default(),
+            meter,
+            history: History::new(&env),
+            damage: Default::default(),
             memory_wanted: Default::default(),
             memory_exhausted: Default::default(),
             cold_read: Default::default(),
@@ -99,6 +112,11 @@ impl Node {
     /// Completes once the node has a lease and is in the placement.
     pub async fn joined(&self) {
         self.context.member.joined().await;
+    }
+
+    /// How it stands, as it would answer that request.
+    pub fn report(&self, request: &wire::Report) -> wire::NodeReport {
+        self.context.report(request)
     }
 
     /// Starts to hand over all that the node holds.

@@ -13,6 +13,7 @@ use crate::context::{Context, Counter, refusal};
 use crate::holding::Holding;
 use crate::read::{Source, behind};
 use crate::stand_in::ColdReads;
+use crate::vitals::Vitals;
 
 const CLAIM_LIMIT: Duration = Duration::from_secs(20);
 
@@ -21,6 +22,7 @@ pub(crate) struct Partition {
     pub tree: Tree,
     /// Rows read and written, for the planner.
     pub work: Counter,
+    pub vitals: Arc<Vitals>,
     /// Set by each request, and cleared by upkeep.
     pub used: AtomicBool,
     pub cold_reads: Mutex<ColdReads>,
@@ -40,7 +42,7 @@ pub(crate) enum IfDamaged {
 impl Partition {
     pub fn new(id: PartitionId, tree: Tree) -> Self {
         let (work, used, cold_reads, holding, claiming) = Default::default();
-        Self { id, tree, work, used, cold_reads, holding, claiming }
+        Self { id, tree, work, vitals: Arc::default(), used, cold_reads, holding, claiming }
     }
 
     pub fn note_use(&self) {
@@ -94,7 +96,7 @@ impl Partition {
         };
         let writer = claimed.map_err(|error| match error {
             Error::Superseded => context.not_holder(&self.id.task),
-            other => refusal(other),
+            other => context.refuse(other),
         })?;
         let holding = Holding::start(context.clone(), self.id.clone(), tenure, writer);
         *self.holding.lock() = Arc::downgrade(&holding);

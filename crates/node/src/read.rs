@@ -12,7 +12,7 @@ use tidemark_protocol::{
 };
 use tidemark_tree::{Error, Snapshot};
 
-use crate::context::{Context, refusal};
+use crate::context::Context;
 use crate::holding::LONGEST_WAIT;
 use crate::partition::IfDamaged;
 use crate::views::Views;
@@ -69,7 +69,7 @@ pub(crate) async fn read(
                 }
                 // The tree has moved on to the manifest that replaced those files.
                 Err(Error::Outdated) => context.env.sleep(Duration::from_millis(1)).await,
-                Err(other) => return Err(refusal(other)),
+                Err(other) => return Err(context.refuse(other)),
             }
         }
     };

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
+use tidemark_env::Pool;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Incarnation, Reason, Refusal, TaskId};
 
-use crate::context::{Context, Life, refusal};
+use crate::catalog::{list, peek};
+use crate::context::{Context, Counter, Life, refusal};
 use crate::followers::FOLLOW_LIMIT;
 use crate::holding::Holding;
 use crate::ingest::Delivery;
@@ -18,17 +20,27 @@ use crate::read::read;
 use crate::views::Views;
 
 const VERIFY_LIMIT: Duration = Duration::from_secs(3600);
+/// One of this many reads on a stream is timed. The rest never look at the clock for it.
+const TIMED_EVERY: u64 = 16;
 const DONE: reply::Body = reply::Body::Done(wire::Done {});
 
 pub(crate) struct Session {
     /// A stream that outlives the node must not keep its lease running.
     context: Weak<Context>,
     views: Arc<Views>,
+    reads: Counter,
 }
 
 impl Session {
     pub fn new(context: &Arc<Context>) -> Self {
-        Self { context: Arc::downgrade(context), views: Arc::default() }
+        Self { context: Arc::downgrade(context), views: Arc::default(), reads: Counter::default() }
+    }
+
+    /// A read that may wait for an offset says nothing of the node's speed.
+    fn times(&self, read: &wire::Read) -> bool {
+        let is_owners = |store: &wire::StoreRead| store.incarnation != 0;
+        self.reads.add(1).is_multiple_of(TIMED_EVERY)
+            && read.stores.iter().all(|store| is_owners(store) || store.at_least == 0)
     }
 }
 
@@ -44,7 +56,10 @@ impl tidemark_rpc::Session for Session {
         let at_once = match request {
             Body::Read(request) => {
                 return async move {
-                    read(&context, &self.views, &request).await.map(reply::Body::Answers)
+                    let began = self.times(&request).then(|| context.env.now());
+                    let answers = read(&context, &self.views, &request).await;
+                    began.inspect(|&began| context.history.note_read(context.env.now() - began));
+                    answers.map(reply::Body::Answers)
                 }
                 .boxed();
             }
@@ -68,6 +83,21 @@ impl tidemark_rpc::Session for Session {
             }
             Body::Follow(request) => {
                 return follow(context, request).map_ok(reply::Body::Followed).boxed();
+            }
+            Body::List(request) => {
+                return async move { list(&context, &request).await.map(reply::Body::Listing) }
+                    .boxed();
+            }
+            Body::Peek(request) => {
+                return async move { peek(&context, &request).await.map(reply::Body::Description) }
+                    .boxed();
+            }
+            Body::Report(request) => {
+                let (env, report) = (context.env.clone(), async move { context.report(&request) });
+                return env
+                    .spawn_on(Pool::Flush, report)
+                    .map(|it| Ok(reply::Body::Report(it.into())))
+                    .boxed();
             }
             Body::Locate(request) => locate(&context, &request).map(reply::Body::Route),
             Body::Status(_) => Ok(reply::Body::Status(context.status())),
@@ -98,11 +128,16 @@ async fn holding(
 async fn append(context: Arc<Context>, append: wire::Append) -> Result<wire::Progress, Refusal> {
     let delivery = Delivery::from_wire(&append)?;
     let partition = context.partitions.named(&context.forest, append.partition.as_ref())?;
+    let (end, backlog) = (append.end, append.backlog);
     drop(append);
     let record_count = delivery.records.len();
     let progress = partition.hold(&context, IfDamaged::Refuse).await?.append(delivery).await;
+    partition.vitals.note_owner(&context.env, end, backlog, &progress);
     match progress.as_ref().map_err(Refusal::reason) {
-        Ok(_) => partition.work.add(record_count),
+        Ok(_) => {
+            partition.vitals.records.add(record_count);
+            partition.work.add(record_count)
+        }
         Err(Reason::Fenced) => context.counters.fenced_segments.add(1),
         Err(Reason::Busy) => context.counters.busy_segments.add(1),
         Err(_) => 0,
@@ -111,7 +146,14 @@ async fn append(context: Arc<Context>, append: wire::Append) -> Result<wire::Pro
 }
 
 async fn watch(context: Arc<Context>, watch: wire::Watch) -> Result<wire::Progress, Refusal> {
-    holding(&context, watch.partition.as_ref()).await?.watch(&watch).await
+    let partition = context.partitions.named(&context.forest, watch.partition.as_ref())?;
+    let (holding, vitals) =
+        (partition.hold(&context, IfDamaged::Refuse).await?, partition.vitals.clone());
+    // A copy that a request is using cannot be forgotten.
+    drop(partition);
+    let progress = holding.watch(&watch).await;
+    vitals.note_owner(&context.env, watch.applied, watch.backlog, &progress);
+    progress
 }
 
 async fn open(context: Arc<Context>, open: wire::Open) -> Result<wire::Description, Refusal> {
@@ -128,7 +170,10 @@ async fn describe(
 
 async fn drop_store(context: Arc<Context>, drop: wire::DropStore) -> Result<(), Refusal> {
     let partition = context.partitions.named(&context.forest, drop.partition.as_ref())?;
-    partition.hold(&context, IfDamaged::Drop).await?.drop_store(Incarnation(drop.incarnation)).await
+    let holding = partition.hold(&context, IfDamaged::Drop).await?;
+    holding.drop_store(Incarnation(drop.incarnation)).await?;
+    context.damage.forget(&partition.id);
+    Ok(())
 }
 
 async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Verified, Refusal> {
@@ -139,7 +184,7 @@ async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Ver
         let snapshot = snapshot
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
         Ok(wire::Verified {
-            files: snapshot.verify().await.map_err(refusal)?,
+            files: snapshot.verify().await.map_err(|error| context.refuse(error))?,
             bytes: snapshot.stored_bytes(),
         })
     };

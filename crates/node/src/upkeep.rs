@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_cluster::Role;
+use tidemark_env::Pool;
 
 use crate::context::{Context, Life};
 use crate::ingest::CROWDED_SHARE;
 use crate::ledger::exists;
 use crate::partition::{IfDamaged, Partition};
-use crate::stand_in;
+use crate::{history, stand_in};
 
 const CLAIM_EVERY: Duration = Duration::from_secs(10);
 /// A copy that has moved away takes room from those that move in, for up to twice this long.
@@ -30,6 +31,8 @@ pub(crate) async fn run(context: Arc<Context>) {
         forget_unused(&context),
         relieve_memory(&context),
         drain(&context),
+        // Off the threads that answer reads: a sample of many partitions takes milliseconds.
+        context.env.spawn_on(Pool::Flush, history::keep(context.clone())),
     );
 }
 

@@ -1,7 +1,9 @@
 //! The words that all of Tidemark shares, and the gRPC schema.
 
+mod activity;
 mod codec;
 mod counters;
+mod health;
 mod names;
 mod prefix;
 mod range;

@@ -5,6 +5,7 @@
 mod bucket;
 mod cloud;
 mod gate;
+mod meter;
 mod probe;
 mod striped;
 
@@ -19,6 +20,7 @@ use tidemark_env::{Backoff, Env};
 pub use crate::bucket::{Bucket, Condition, Error, Listed, Object, Tag};
 pub use crate::cloud::{Cloud, OpenError};
 use crate::gate::Gate;
+pub use crate::meter::{AccountOf, Meter, Requests};
 pub use crate::probe::ProbeError;
 pub use crate::striped::Striped;
 

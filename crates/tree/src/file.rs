@@ -205,7 +205,7 @@ impl File {
     /// Drops the metadata of the node's files, first of those that have not been read lately.
     fn evict_metadata(&self) {
         let forest = &self.home.forest;
-        if forest.counters.total(Counter::MetadataEvictions) == 0 {
+        if self.home.counters.total(Counter::MetadataEvictions) == 0 {
             tracing::warn!("indexes and filters do not fit in memory, so reads will be slow");
         }
         let mut files = forest.files.all();

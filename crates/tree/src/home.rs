@@ -6,10 +6,32 @@ use tidemark_protocol::PartitionId;
 use tidemark_storage::{Error as StorageError, Object};
 
 use crate::Error;
-use crate::forest::{Counter, Shared, Urgency};
+use crate::forest::{Counter, Counters, Shared, Urgency};
 use crate::format::{FileId, Manifest, key};
 use crate::rows::RowCache;
 use crate::waste::Waste;
+
+pub const MANIFESTS: &str = "manifests";
+
+/// What follows the folders in the path of a manifest, a file or a folder of either: `JOB/...`.
+fn owned_part(path: &str) -> Option<&str> {
+    match path.split_once('/')? {
+        (MANIFESTS, rest) => Some(rest),
+        ("files", rest) => Some(rest.split_once('/')?.1),
+        _ => None,
+    }
+}
+
+/// The job that the object or folder at `path` belongs to.
+pub fn job_of(path: &str) -> Option<&str> {
+    owned_part(path)?.split('/').next()
+}
+
+/// The partition that the manifest or file at `path` belongs to.
+pub fn partition_of(path: &str) -> Option<PartitionId> {
+    let mut steps = owned_part(path)?.split('/');
+    PartitionId::new(steps.next()?, steps.next()?, steps.next()?.parse().ok()?).ok()
+}
 
 /// Where a partition's objects are.
 pub struct Home {
@@ -18,6 +40,8 @@ pub struct Home {
     pub hash: u64,
     pub manifest_path: String,
     pub waste: Waste,
+    /// Its job's.
+    pub counters: Arc<Counters>,
     pub rows: Arc<RowCache>,
     /// Starts with a hash, since object storage limits the rate of requests to each prefix.
     folder: String,
@@ -26,10 +50,11 @@ pub struct Home {
 impl Home {
     pub fn new(forest: Arc<Shared>, partition: PartitionId) -> Self {
         let hash = key::hash(partition.to_string().as_bytes());
-        let manifest_path = format!("manifests/{partition}");
+        let manifest_path = format!("{MANIFESTS}/{partition}");
         let folder = format!("files/{:03x}/{partition}", hash >> 52);
         let rows = RowCache::new(&forest.rows);
-        Self { forest, partition, hash, manifest_path, waste: Waste::default(), rows, folder }
+        let (waste, counters) = (Waste::default(), forest.counters.of(&partition.task.job));
+        Self { forest, partition, hash, manifest_path, waste, counters, rows, folder }
     }
 
     pub fn file_path(&self, id: FileId) -> String {
@@ -37,7 +62,7 @@ impl Home {
     }
 
     pub fn count(&self, counter: Counter, amount: u64) {
-        self.forest.counters.add(self.hash, counter, amount);
+        self.counters.add(self.hash, counter, amount);
     }
 
     /// Waits until the node's budget allows for one GET.

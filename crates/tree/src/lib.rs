@@ -9,6 +9,7 @@
 //! - `read`: gets and ranges.
 //! - `rows`: the cache of rows and pages, and the hot set.
 //! - `write`: claims, flushes, merges and sweeps.
+//! - `outline`: what manifests and files say of themselves, for operators.
 
 mod batch;
 mod config;
@@ -20,6 +21,7 @@ mod format;
 mod head;
 mod home;
 mod misses;
+mod outline;
 mod read;
 mod rows;
 mod tree;
@@ -31,8 +33,10 @@ mod write;
 pub use crate::batch::Batch;
 pub use crate::config::{Config, Warmth};
 pub use crate::error::Error;
-pub use crate::forest::{FileCache, Forest};
+pub use crate::forest::{FileCache, Forest, Hits};
 pub use crate::head::Head;
+pub use crate::home::{job_of, partition_of};
+pub use crate::outline::{FileOutline, Outline};
 pub use crate::read::{Page, Row, Snapshot};
 pub use crate::tree::Tree;
 pub use crate::write::{News, Writer};

@@ -19,7 +19,7 @@ use crate::home::Home;
 use crate::rows::keep_rows;
 use crate::version::Version;
 use crate::warmer::CATCH_UP_LIMIT;
-use crate::{Error, Snapshot, Warmth, Writer, warmer, write};
+use crate::{Error, Hits, Snapshot, Warmth, Writer, warmer, write};
 
 /// A full disk cache is given this long to be rid of the copies that have moved away.
 const ROOM_WAIT: Duration = Duration::from_secs(10);
@@ -98,6 +98,11 @@ impl Tree {
     /// told to load, it returns once it is as warm as can be.
     pub async fn inherit(&self, news: Bytes) -> Result<(), Error> {
         self.follow_with(news, true).await
+    }
+
+    /// What reads have found so far, in all of its job's trees on this node.
+    pub fn job_hits(&self) -> Hits {
+        self.0.home.counters.hits()
     }
 
     /// Whether it is kept as warm as a holder.

@@ -1,6 +1,10 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use tidemark_protocol::Name;
 
 use super::{Purpose, Shared};
 
@@ -60,8 +64,50 @@ impl Counters {
         self.sum(counter as usize)
     }
 
+    pub fn hits(&self) -> Hits {
+        Hits {
+            memory: self.total(Counter::RowHits) + self.total(Counter::CacheHits),
+            disk: self.total(Counter::DiskHits),
+            misses: self.total(Counter::MissGets),
+        }
+    }
+
     fn sum(&self, counter: usize) -> u64 {
         self.0.iter().map(|stripe| stripe.0[counter].load(Relaxed)).sum()
+    }
+}
+
+/// Where the rows and blocks that reads needed were found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hits {
+    /// In the cache of rows or of blocks.
+    pub memory: u64,
+    /// In the disk cache.
+    pub disk: u64,
+    /// In object storage.
+    pub misses: u64,
+}
+
+/// The counters of each job that has a tree here, and what those of all others came to.
+#[derive(Default)]
+pub struct JobCounters(Mutex<(BTreeMap<Name, Arc<Counters>>, Counters)>);
+
+impl JobCounters {
+    pub fn of(&self, job: &Name) -> Arc<Counters> {
+        let (jobs, departed) = &mut *self.0.lock();
+        if !jobs.contains_key(job) {
+            for (_, counters) in jobs.extract_if(.., |_, it| Arc::strong_count(it) == 1) {
+                for (counter, sum) in departed.0[0].0.iter().enumerate() {
+                    sum.fetch_add(counters.sum(counter), Relaxed);
+                }
+            }
+        }
+        jobs.entry(job.clone()).or_default().clone()
+    }
+
+    fn sum(&self, counter: usize) -> u64 {
+        let (jobs, departed) = &*self.0.lock();
+        jobs.values().map(|job| job.sum(counter)).sum::<u64>() + departed.sum(counter)
     }
 }
 

@@ -19,8 +19,9 @@ use self::gets::GetBudget;
 pub(crate) use self::gets::Urgency;
 pub(crate) use self::lanes::{BUFFERED_FILES, Lane, MergeQueue};
 pub(crate) use self::memory::{Charge, Memory, Purpose};
-pub(crate) use self::metrics::{Counter, Part};
-use self::metrics::{Counters, Gauge};
+pub use self::metrics::Hits;
+pub(crate) use self::metrics::{Counter, Counters, Part};
+use self::metrics::{Gauge, JobCounters};
 pub(crate) use self::reaper::LANDING;
 use self::reaper::Reaper;
 pub(crate) use self::registry::Registry;
@@ -34,7 +35,7 @@ use crate::{Config, Tree};
 
 /// What all trees of a node share: storage, caches, budgets and the merge queue.
 #[derive(Clone)]
-pub struct Forest(Arc<Shared>);
+pub struct Forest(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub env: Env,
@@ -53,7 +54,7 @@ pub(crate) struct Shared {
     pub overflows: Lane,
     pub warming: WarmingLanes,
     pub reaper: Reaper,
-    pub counters: Counters,
+    pub counters: JobCounters,
     /// One [`File`] stands for each object, however many manifests and trees name it. The number is
     /// the hash of the partition.
     pub files: Registry<(u64, FileId), File>,
@@ -83,7 +84,7 @@ impl Forest {
             overflows: Lane::new(config.memory_bytes / 8),
             warming: WarmingLanes::new(&config),
             reaper: Reaper::new(env.clone(), storage.clone(), config.delete_grace),
-            counters: Counters::default(),
+            counters: JobCounters::default(),
             files: Registry::default(),
             trees: Registry::default(),
             env,

@@ -96,7 +96,16 @@ impl Victim {
             }
             26..30 => {
                 let (floor, wait_ms, flush) = (durable, 1, true);
-                Body::Watch(wire::Watch { partition, epoch, applied, floor, wait_ms, flush })
+                let backlog = Some(wire::Backlog { committed: applied, blocked: true });
+                Body::Watch(wire::Watch {
+                    partition,
+                    epoch,
+                    applied,
+                    floor,
+                    wait_ms,
+                    flush,
+                    backlog,
+                })
             }
             30 => Body::DropStore(wire::DropStore { partition, incarnation }),
             31 => Body::Verify(wire::Verify { partition }),
@@ -110,6 +119,9 @@ impl Victim {
                 let news = random.choice(objects.values()).cloned().unwrap_or_default();
                 Body::Follow(wire::Follow { partition, news, inherits: random.bool() })
             }
+            39 => Body::Report(wire::Report { job: "job".into(), partitions: true, history: true }),
+            40 => Body::List(wire::List { job: "job".into() }),
+            41 => Body::Peek(wire::Peek { partition }),
             _ => read(self.store_read(random, &state)),
         };
         Request { id: 1, body: Some(body) }

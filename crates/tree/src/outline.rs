@@ -1,0 +1,111 @@
+//! What objects say of themselves, for operators. It loads no tree, and tells no key or value.
+
+use bytes::Bytes;
+use tidemark_protocol::{Generation, Name, PartitionId, Timestamp};
+
+use crate::format::{FileInfo, HotPart, Manifest, Metadata};
+use crate::home::{Home, MANIFESTS, partition_of};
+use crate::{Error, Forest, Head};
+
+/// A manifest.
+#[derive(Clone, Debug, Default)]
+pub struct Outline {
+    /// The holder that wrote it.
+    pub generation: Generation,
+    /// Rises with every swap.
+    pub version: u64,
+    /// `None` if nothing has been published yet.
+    pub head: Option<Head>,
+    /// Oldest first.
+    pub runs: Vec<Vec<FileOutline>>,
+    /// The parts of the hot set.
+    pub hot_set: Vec<FileOutline>,
+}
+
+/// What a manifest says about a file.
+#[derive(Clone, Debug)]
+pub struct FileOutline {
+    /// Where it is in the bucket.
+    pub path: String,
+    /// Its whole size.
+    pub size_bytes: u64,
+    /// The size of its index and filters.
+    pub metadata_bytes: u64,
+    /// Tombstones included.
+    pub rows: u64,
+    /// The rows that are deletes.
+    pub tombstones: u64,
+    /// The stream times at which its oldest and its newest row were written.
+    pub written: (Timestamp, Timestamp),
+}
+
+impl Outline {
+    /// The files of its runs, and then the parts of its hot set.
+    pub fn files(&self) -> impl Iterator<Item = &FileOutline> {
+        self.runs.iter().flatten().chain(&self.hot_set)
+    }
+}
+
+impl Forest {
+    /// The partitions of one job, or of all, that have a manifest. Dropped ones keep theirs.
+    pub async fn partitions(&self, job: Option<&Name>) -> Result<Vec<PartitionId>, Error> {
+        let folder = job.map_or(MANIFESTS.into(), |job| format!("{MANIFESTS}/{job}"));
+        let listed = self.0.storage.list(&folder).await;
+        let listed = listed.map_err(|error| Error::Unavailable(error.to_string()))?;
+        Ok(listed.iter().filter_map(|object| partition_of(&object.path)).collect())
+    }
+
+    /// The manifest that is in storage, unless the partition never had one.
+    pub async fn outline(&self, partition: PartitionId) -> Result<Option<Outline>, Error> {
+        let home = Home::new(self.0.clone(), partition);
+        let Some(manifest) = manifest(&home).await? else { return Ok(None) };
+        let outlines = |files: &[FileInfo]| files.iter().map(|it| outline(&home, it)).collect();
+        Ok(Some(Outline {
+            generation: manifest.generation,
+            version: manifest.version,
+            runs: manifest.runs.iter().map(|run| outlines(&run.files)).collect(),
+            hot_set: manifest.hot_set.map(|set| outlines(&set.parts)).unwrap_or_default(),
+            head: manifest.head,
+        }))
+    }
+
+    /// Reads a whole file and checks it against its manifest. `None` if that does not name it.
+    pub async fn check_file(&self, path: &str) -> Result<Option<FileOutline>, Error> {
+        let Some(partition) = partition_of(path) else { return Ok(None) };
+        let home = Home::new(self.0.clone(), partition);
+        let Some(Manifest { runs, hot_set, .. }) = manifest(&home).await? else { return Ok(None) };
+        let parts = hot_set.into_iter().flat_map(|hot_set| hot_set.parts);
+        let mut files = runs.into_iter().flat_map(|run| run.files).chain(parts);
+        let Some(info) = files.find(|info| home.file_path(info.id()) == path) else {
+            return Ok(None);
+        };
+        // One byte more shows an object that is too long.
+        let read = self.0.storage.get_range(path, 0..info.size_bytes() + 1, || async { true });
+        let bytes = read.await.map_err(|error| Error::from_storage(path, error))?;
+        check(&info, &bytes).map_err(|problem| Error::damaged(path, problem))?;
+        Ok(Some(outline(&home, &info)))
+    }
+}
+
+async fn manifest(home: &Home) -> Result<Option<Manifest>, Error> {
+    home.fetch_manifest().await?.map(|object| home.parse_manifest(&object.bytes)).transpose()
+}
+
+fn check(info: &FileInfo, bytes: &Bytes) -> Result<(), crate::error::Problem> {
+    if info.has_blocks() {
+        Metadata::verify(info, bytes)
+    } else {
+        HotPart::parse(info, bytes).map(drop)
+    }
+}
+
+fn outline(home: &Home, info: &FileInfo) -> FileOutline {
+    FileOutline {
+        path: home.file_path(info.id()),
+        size_bytes: info.size_bytes(),
+        metadata_bytes: info.metadata_bytes.into(),
+        rows: info.rows.into(),
+        tombstones: info.tombstones.into(),
+        written: (Timestamp(info.oldest), Timestamp(info.newest)),
+    }
+}
