@@ -67,10 +67,9 @@ enum Kind {
 impl Storage {
     /// The same storage, with all its requests counted by the meter.
     pub fn metered(self, account_of: AccountOf) -> (Self, Arc<Meter>) {
-        let Self { env, bucket } = self;
-        let meter =
-            Arc::new(Meter { env: env.clone(), bucket, account_of, state: Mutex::default() });
-        (Self::new(env, meter.clone()), meter)
+        let (env, bucket) = (self.env.clone(), self.bucket.clone());
+        let meter = Arc::new(Meter { env, bucket, account_of, state: Mutex::default() });
+        (Self { bucket: meter.clone(), ..self }, meter)
     }
 }
 
