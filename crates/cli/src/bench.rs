@@ -29,6 +29,9 @@ pub struct Args {
     /// Spread the same state and rate over this many tasks instead
     #[arg(long, value_name = "N")]
     tasks: Option<u32>,
+    /// Spread the same memory and disk cache over this many nodes instead
+    #[arg(long, value_name = "N")]
+    node_count: Option<u32>,
     /// Measure for this long instead; events keep their parts of the run
     #[arg(long, value_name = "N")]
     seconds: Option<u64>,
@@ -50,6 +53,9 @@ pub struct Args {
     /// Write every metric of every second, one JSON object a line
     #[arg(long, value_name = "FILE")]
     series: Option<PathBuf>,
+    /// Run nothing, but print the scenario's arguments for a node with its disk cache here
+    #[arg(long, value_name = "DIR")]
+    print_node_args: Option<PathBuf>,
     #[command(flatten, next_help_heading = "On this machine")]
     local: LocalArgs,
     #[command(flatten, next_help_heading = "Against an embedded engine")]
@@ -96,9 +102,12 @@ struct ExistingArgs {
     /// The log's processes, in order
     #[arg(long, value_delimiter = ',', value_name = "ADDR,...")]
     logs: Vec<String>,
-    /// The S3 stand-ins, to count their requests
+    /// The S3 stand-ins, to slow them down and count their requests
     #[arg(long, value_delimiter = ',', value_name = "ADDR,...")]
     s3: Vec<SocketAddr>,
+    /// Leave the log and the final state to one `tidemark bench-checker` for each of --logs
+    #[arg(long)]
+    checkers: bool,
 }
 
 impl LocalArgs {
@@ -131,9 +140,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.tasks.inspect(|&tasks| scenario.spread(tasks));
     scenario.warm_up = args.warm_up.map_or(scenario.warm_up, Duration::from_secs);
     args.rate.inspect(|&rate| scenario.offer(rate));
-    let ExistingArgs { listen, nodes, logs, s3 } = args.existing;
+    args.node_count.map(|count| scenario.share_among(count)).transpose()?;
+    if let Some(cache_dir) = args.print_node_args {
+        println!("{}", tidemark_bench::node_args(&scenario, &cache_dir).join(" "));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let ExistingArgs { listen, nodes, logs, s3, checkers } = args.existing;
     let place = match listen {
-        Some(listen) => Place::Existing(Existing { listen, nodes, logs, s3 }),
+        Some(listen) => Place::Existing(Existing { listen, nodes, logs, s3, checkers }),
         None => args.local.place()?,
     };
     let forms: [fn(&Report) -> String; 4] =
@@ -162,8 +176,9 @@ pub fn watch(
     let seed = seed.unwrap_or_else(|| fastrand::u32(..).into());
     eprintln!("Seed {seed}.");
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = if let Place::Local(_) = place { cores.div_ceil(4) } else { cores };
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(cores.div_ceil(4).max(2)).enable_all().build()?.block_on(async {
+    runtime.worker_threads(threads.max(2)).enable_all().build()?.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut hang_up = signal(SignalKind::hangup())?;

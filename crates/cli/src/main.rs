@@ -1,6 +1,7 @@
 //! The one binary, `tidemark`: arguments and printing.
 
 mod bench;
+mod bench_checker;
 mod bench_restore;
 mod bench_worker;
 mod chaos;
@@ -39,6 +40,8 @@ enum Command {
     BenchRestore(bench_restore::Args),
     /// Run one worker of a benchmark that is spread over several machines
     BenchWorker(bench_worker::Args),
+    /// Run one checker of a benchmark that is spread over several machines
+    BenchChecker(bench_checker::Args),
     /// Run a cluster on this machine, with the stand-ins, until Ctrl-C
     Dev(dev::Args),
     /// Run a store node
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(*args),
         Command::BenchRestore(args) => bench_restore::run(args),
         Command::BenchWorker(args) => bench_worker::run(args),
+        Command::BenchChecker(args) => bench_checker::run(args),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
         Command::Verify(args) => verify::run(args),

@@ -11,11 +11,13 @@ use tidemark_client::{Changelog, Client, Error, LogError, Offset, Range, TaskId}
 use tidemark_log::LogClient;
 use tidemark_payments::{Findings, Input, Ledger, Model, Receipt, Table, Verdict};
 use tidemark_peers::{Host, oldest_kept_ms, scan};
+use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::stores;
+use crate::message::Briefing;
+use crate::{deputy, stores};
 
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 1 << 20;
@@ -103,7 +105,7 @@ impl Followers {
         let (positions, followed_bytes) = (watch::Sender::default(), Arc::<AtomicU64>::default());
         let scans = Arc::new(Semaphore::new(SCANS));
         let mut followers = JoinSet::new();
-        for (task, input) in tasks.iter().zip(inputs) {
+        for (turn, (task, input)) in (0..).zip(tasks.iter().zip(inputs)) {
             let follower = Follower {
                 keeper: keeper.clone(),
                 log: log.clone(),
@@ -113,10 +115,19 @@ impl Followers {
                 latest_ms: [0; 3],
                 followed_bytes: followed_bytes.clone(),
             };
-            let stagger = FOLLOW_EVERY * task.index / tasks.len() as u32;
+            let stagger = FOLLOW_EVERY * turn / tasks.len() as u32;
             followers.spawn(follower.run(stagger, positions.subscribe(), scans.clone()));
         }
         Self { followers, positions, followed_bytes }
+    }
+
+    /// Leaves all the following to other processes.
+    pub fn delegate(checkers: Vec<TcpStream>, briefing: &Briefing) -> Self {
+        let (positions, followed_bytes) = (watch::Sender::default(), Arc::<AtomicU64>::default());
+        let hear = |stream| {
+            deputy::hear(stream, briefing.clone(), positions.subscribe(), followed_bytes.clone())
+        };
+        Self { followers: checkers.into_iter().map(hear).collect(), positions, followed_bytes }
     }
 
     pub fn followed_bytes(&self) -> u64 {

@@ -9,9 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Config, TaskId};
 use tidemark_log::LogClient;
 use tidemark_payments::Table;
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use crate::callers::Callers;
 use crate::checker::{Checked, Followers, Keeper, Models};
 use crate::crew::Crew;
 use crate::event::{Action, Event};
@@ -102,7 +102,7 @@ impl<'a> Run<'a> {
         let (client, log) = (Client::new(Config::new(&site.nodes)), LogClient::new(&site.logs));
         let probe = Probe::new(client.clone());
         await_nodes(site, &probe).await?;
-        let workers = accept_workers(site, scenario.workers.count).await?;
+        let Callers { workers, checkers } = Callers::accept(site, scenario.workers.count).await?;
         let briefing = Briefing {
             worker: 0,
             job,
@@ -116,12 +116,15 @@ impl<'a> Run<'a> {
             peer: site.peer(scenario),
         };
         let models = models.await?;
-        let crew = Crew::brief(workers, briefing, &models, narrator).await?;
         let keeper = match site.peer(scenario) {
             Some(setup) => Keeper::Peer(setup.start()?, scenario.workload.retention),
             None => Keeper::Nodes(client.clone()),
         };
-        let followers = Followers::start(&keeper, &log, &tasks, &inputs);
+        let followers = match checkers.is_empty() {
+            true => Followers::start(&keeper, &log, &tasks, &inputs),
+            false => Followers::delegate(checkers, &briefing),
+        };
+        let crew = Crew::brief(workers, briefing, &models, narrator).await?;
         let warm_up_s = scenario.warm_up.as_secs() as usize;
         let seconds = vec![Second::default(); warm_up_s + scenario.duration.as_secs() as usize];
         let timeline = Timeline { seconds, warm_up_s, ..Timeline::default() };
@@ -192,9 +195,8 @@ impl<'a> Run<'a> {
     }
 
     async fn load(&mut self) -> Result<()> {
-        if let Some(processes) = &self.site.local {
-            let faults = storage_faults(&self.scenario.storage, None);
-            processes.cluster.control().set_faults(&faults).await?;
+        if let Some(control) = &self.site.storage {
+            control.set_faults(&storage_faults(&self.scenario.storage, None)).await?;
         }
         let mut reading = self.probe.read(self.site).await;
         let origin = Instant::now();
@@ -301,17 +303,6 @@ async fn await_nodes(site: &Site, probe: &Probe) -> Result<()> {
         ensure!(began.elapsed() < STUCK, "the nodes do not form one cluster");
         sleep(POLL).await;
     }
-}
-
-async fn accept_workers(site: &Site, count: u32) -> Result<Vec<TcpStream>> {
-    let mut workers = Vec::new();
-    while workers.len() < count as usize {
-        match timeout(POLL, site.listener.accept()).await {
-            Ok(accepted) => workers.push(accepted?.0),
-            Err(_) => site.check_alive()?,
-        }
-    }
-    Ok(workers)
 }
 
 async fn delete_job(client: &Client, log: &LogClient, tasks: &[TaskId]) -> Result<()> {

@@ -37,6 +37,8 @@ pub(crate) enum Action {
     },
     /// Starts one more node.
     JoinNode,
+    /// Starts as many nodes again as are running.
+    DoubleNodes,
     /// Has the node that holds the busiest task hand over all that it holds, and exit.
     DrainNode,
     /// Drains each node in turn and starts it again, with its disk.
@@ -86,12 +88,6 @@ impl Action {
             self,
             Self::KillNode | Self::StopNode { .. } | Self::DrainNode | Self::RestartNodes
         )
-    }
-
-    /// Whether only the one who started the processes can do it.
-    pub fn needs_processes(self) -> bool {
-        self.ends_nodes()
-            || matches!(self, Self::JoinNode | Self::WipeNodes | Self::StopStorage { .. })
     }
 
     /// Whether the job is not expected to be steady until it is over.

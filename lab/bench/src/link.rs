@@ -1,19 +1,39 @@
 //! Messages over TCP, each behind its length.
 
 use std::marker::PhantomData;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::time::{Instant, sleep};
+
+use crate::message::Caller;
 
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
+/// The parts of a run may be started in any order within this time.
+const CALL_PATIENCE: Duration = Duration::from_secs(60);
+const CALL_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Outbox<T>(OwnedWriteHalf, PhantomData<T>);
 
 pub(crate) struct Inbox<T>(BufReader<OwnedReadHalf>, PhantomData<T>);
+
+/// Connects to the coordinator, and says who is calling.
+pub(crate) async fn call(address: &str, caller: Caller) -> Result<TcpStream> {
+    let began = Instant::now();
+    let mut stream = loop {
+        match TcpStream::connect(address).await {
+            Err(_) if began.elapsed() < CALL_PATIENCE => sleep(CALL_EVERY).await,
+            other => break other.with_context(|| format!("cannot reach {address}"))?,
+        }
+    };
+    send(&mut stream, &caller).await?;
+    Ok(stream)
+}
 
 pub(crate) fn split<Out, In>(stream: TcpStream) -> Result<(Outbox<Out>, Inbox<In>)> {
     stream.set_nodelay(true)?;
@@ -21,21 +41,32 @@ pub(crate) fn split<Out, In>(stream: TcpStream) -> Result<(Outbox<Out>, Inbox<In
     Ok((Outbox(writer, PhantomData), Inbox(BufReader::new(reader), PhantomData)))
 }
 
+pub(crate) async fn send<T: Serialize>(
+    to: &mut (impl AsyncWrite + Unpin),
+    message: &T,
+) -> Result<()> {
+    let mut frame = postcard::to_extend(message, vec![0; 4])?;
+    let len = u32::try_from(frame.len() - 4)?;
+    frame[..4].copy_from_slice(&len.to_be_bytes());
+    Ok(to.write_all(&frame).await?)
+}
+
+pub(crate) async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -> Result<T> {
+    let len = from.read_u32().await?;
+    ensure!(len <= MAX_MESSAGE_BYTES, "a message of {len} bytes is too long");
+    let mut frame = vec![0; len as usize];
+    from.read_exact(&mut frame).await?;
+    Ok(postcard::from_bytes(&frame)?)
+}
+
 impl<T: Serialize> Outbox<T> {
     pub async fn send(&mut self, message: &T) -> Result<()> {
-        let mut frame = postcard::to_extend(message, vec![0; 4])?;
-        let len = u32::try_from(frame.len() - 4)?;
-        frame[..4].copy_from_slice(&len.to_be_bytes());
-        Ok(self.0.write_all(&frame).await?)
+        send(&mut self.0, message).await
     }
 }
 
 impl<T: DeserializeOwned> Inbox<T> {
     pub async fn receive(&mut self) -> Result<T> {
-        let len = self.0.read_u32().await?;
-        ensure!(len <= MAX_MESSAGE_BYTES, "a message of {len} bytes is too long");
-        let mut frame = vec![0; len as usize];
-        self.0.read_exact(&mut frame).await?;
-        Ok(postcard::from_bytes(&frame)?)
+        receive(&mut self.0).await
     }
 }

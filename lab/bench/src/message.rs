@@ -3,11 +3,27 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_payments::{Receipt, Workload};
+use tidemark_payments::{Findings, Receipt, Workload};
 use tidemark_peers::Setup;
 
 use crate::scenario::Workers;
 use crate::timeline::Work;
+
+/// The first message on a connection to the coordinator.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Caller {
+    Worker,
+    /// Of this process of the log.
+    Checker(u32),
+}
+
+/// What a checker tells. It is sent a briefing, and at the end every task's last position.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Tally {
+    Followed { bytes: u64 },
+    Found { log: Findings, state: Findings },
+    Failed(String),
+}
 
 /// All that a worker needs to know of a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,15 +5,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use tidemark_client::{Client, TaskId};
 use tidemark_harness::Process;
+use tidemark_s3::Outage;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::Scenario;
 use crate::event::Action;
+use crate::outside::Lookout;
 use crate::progress::{Narrator, Progress};
 use crate::site::{Processes, Site, node_spec, storage_faults};
 use crate::timeline::Timeline;
@@ -27,8 +29,8 @@ pub(crate) struct Mishaps<'a> {
     client: Client,
     busiest: TaskId,
     narrator: Narrator<'a>,
-    /// Each gives the number of its event, and when it ended.
-    running: JoinSet<Result<(usize, Duration, Aftermath)>>,
+    /// Each gives the number of its event, the start of the load, and how long after that it ended.
+    running: JoinSet<Result<(usize, Instant, Duration, Aftermath)>>,
 }
 
 /// The part of an event that takes time.
@@ -38,7 +40,17 @@ type Course = BoxFuture<'static, Result<Aftermath>>;
 struct Aftermath {
     /// Nodes that were down, and run again.
     back: Vec<SocketAddr>,
-    joined: Option<Process>,
+    joined: Vec<Process>,
+    seen: Seen,
+}
+
+/// What someone else was seen to do.
+#[derive(Default)]
+struct Seen {
+    /// If it was not when it was asked for.
+    began: Option<Instant>,
+    gone: Option<String>,
+    joined: Vec<String>,
 }
 
 impl<'a> Mishaps<'a> {
@@ -68,13 +80,18 @@ impl<'a> Mishaps<'a> {
                 let need_bytes_per_s = merged_bytes as f64 / before.len().max(1) as f64;
                 Some(self.limit_merges(site, share * need_bytes_per_s, duration))
             }
-            action => {
-                self.act(site.local.as_mut().context("the processes are not ours")?, action).await?
+            Action::StopStorage { requests, duration } => {
+                Some(self.stop_storage(site, requests, duration).await?)
             }
+            action => match &mut site.local {
+                Some(processes) => self.act(processes, action).await?,
+                None => Some(self.look_out(site, action).await?),
+            },
         };
         if let Some(course) = course {
-            self.running
-                .spawn(async move { course.await.map(|it| (number, origin.elapsed(), it)) });
+            self.running.spawn(async move {
+                course.await.map(|it| (number, origin, origin.elapsed(), it))
+            });
         }
         Ok(())
     }
@@ -82,8 +99,15 @@ impl<'a> Mishaps<'a> {
     /// Takes note of the events that have come to their end.
     pub fn collect(&mut self, site: &mut Site, timeline: &mut Timeline) -> Result<()> {
         while let Some(result) = self.running.try_join_next() {
-            let (number, ended, Aftermath { back, joined }) = result??;
+            let (number, origin, ended, Aftermath { back, joined, seen }) = result??;
             let episode = &mut timeline.events[number];
+            episode.began = seen.began.map_or(episode.began, |began| began - origin);
+            site.nodes.extend(seen.joined);
+            if let Some(node) = seen.gone {
+                self.say(format!("the node at {node} is gone"));
+                site.gone.push(node);
+                continue;
+            }
             episode.ended = Some(ended);
             self.say(format!("over after {:.1?}", ended - episode.began));
             if let Some(processes) = &mut site.local {
@@ -113,11 +137,14 @@ impl<'a> Mishaps<'a> {
             Action::StopNode { duration } => {
                 stop(self.busiest_node(processes).await?, duration).boxed()
             }
-            Action::JoinNode => {
+            Action::JoinNode | Action::DoubleNodes => {
                 let Processes { cluster, folders, .. } = &*processes;
-                let spec = node_spec(cluster, folders, self.scenario, cluster.nodes.len());
-                let joined = |node| Aftermath { joined: Some(node), ..Aftermath::default() };
-                async move { Process::start(spec).await.map(joined) }.boxed()
+                let count =
+                    if action == Action::JoinNode { 1 } else { processes.live_nodes().len() };
+                let spec = |index| node_spec(cluster, folders, self.scenario, index);
+                let specs = (cluster.nodes.len()..).take(count).map(spec);
+                let joined = |joined| Aftermath { joined, ..Aftermath::default() };
+                try_join_all(specs.map(Process::start)).map_ok(joined).boxed()
             }
             Action::DrainNode => {
                 let node = self.busiest_node(processes).await?;
@@ -136,19 +163,51 @@ impl<'a> Mishaps<'a> {
                 let caches = nodes.iter().map(|node| processes.folders.cache_of(node.spec()));
                 wipe(caches.collect(), nodes).boxed()
             }
-            Action::StopStorage { requests, duration } => {
-                let (control, storage) = (processes.cluster.control(), &self.scenario.storage);
-                control.set_faults(&storage_faults(storage, Some(requests))).await?;
-                let healed = storage_faults(storage, None);
-                let course = async move {
-                    sleep(duration).await;
-                    control.set_faults(&healed).await.map(|()| Aftermath::default())
-                };
-                course.boxed()
-            }
             other => bail!("{other:?} is done to no process"),
         };
         Ok(Some(course))
+    }
+
+    /// Asks for the event, and watches for it.
+    async fn look_out(&self, site: &Site, action: Action) -> Result<Course> {
+        let holder = self.client.locate(&self.busiest).await?.holder;
+        self.say(format!("that is yours to do, now; the busiest task is at {holder}"));
+        let lookout = Lookout { client: self.client.clone(), nodes: site.live_nodes() };
+        ensure!(!lookout.nodes.is_empty(), "no node is left");
+        let known = site.nodes.clone();
+        let course = async move {
+            let mut seen = Seen::default();
+            match action {
+                Action::KillNode | Action::DrainNode => {
+                    let (node, heard) = lookout.silence().await;
+                    (seen.gone, seen.began) = (Some(node), Some(heard));
+                }
+                Action::StopNode { .. } => {
+                    let (node, heard) = lookout.silence().await;
+                    lookout.answer(&node).await;
+                    seen.began = Some(heard);
+                }
+                Action::JoinNode => seen.joined = lookout.arrivals(&known, 1).await,
+                Action::DoubleNodes => {
+                    seen.joined = lookout.arrivals(&known, lookout.nodes.len()).await;
+                }
+                Action::RestartNodes | Action::WipeNodes => lookout.restarts().await,
+                other => bail!("{other:?} is done to no process"),
+            }
+            Ok(Aftermath { seen, ..Aftermath::default() })
+        };
+        Ok(course.boxed())
+    }
+
+    async fn stop_storage(&self, site: &Site, how: Outage, duration: Duration) -> Result<Course> {
+        let control = site.storage.clone().context("the storage is not the stand-in")?;
+        control.set_faults(&storage_faults(&self.scenario.storage, Some(how))).await?;
+        let healed = storage_faults(&self.scenario.storage, None);
+        let course = async move {
+            sleep(duration).await;
+            control.set_faults(&healed).await.map(|()| Aftermath::default())
+        };
+        Ok(course.boxed())
     }
 
     async fn busiest_node(&self, processes: &Processes) -> Result<Process> {
@@ -159,9 +218,7 @@ impl<'a> Mishaps<'a> {
     }
 
     fn limit_merges(&self, site: &Site, bytes_per_s: f64, duration: Duration) -> Course {
-        let nodes = site.local.as_ref().map_or(site.nodes.clone(), |processes| {
-            processes.live_nodes().iter().map(|node| node.address().to_string()).collect()
-        });
+        let nodes = site.live_nodes();
         self.say(format!("merges may write {:.1} MB a second", bytes_per_s / 1e6));
         let (client, each) = (self.client.clone(), (bytes_per_s / nodes.len() as f64) as u64);
         let course = async move {
@@ -203,7 +260,7 @@ async fn restart(nodes: Vec<Process>) -> Result<Aftermath> {
         drain(node).await?;
         node.restart().await?;
     }
-    Ok(Aftermath { back: nodes.iter().map(Process::address).collect(), joined: None })
+    Ok(Aftermath { back: nodes.iter().map(Process::address).collect(), ..Aftermath::default() })
 }
 
 async fn wipe(caches: Vec<PathBuf>, nodes: Vec<Process>) -> Result<Aftermath> {
@@ -211,5 +268,5 @@ async fn wipe(caches: Vec<PathBuf>, nodes: Vec<Process>) -> Result<Aftermath> {
     let existing = caches.into_iter().filter(|cache| cache.exists());
     try_join_all(existing.map(tokio::fs::remove_dir_all)).await?;
     try_join_all(nodes.iter().map(Process::restart)).await?;
-    Ok(Aftermath { back: nodes.iter().map(Process::address).collect(), joined: None })
+    Ok(Aftermath { back: nodes.iter().map(Process::address).collect(), ..Aftermath::default() })
 }

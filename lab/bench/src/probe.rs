@@ -44,6 +44,7 @@ impl Probe {
         reading.storage = counts;
         self.known.resize_with(statuses.len(), Metrics::default);
         for (known, status) in self.known.iter_mut().zip(statuses) {
+            let answered = status.is_some();
             if let Some(status) = status {
                 let mut said: Metrics = status.metrics.into_iter().collect();
                 said.0.insert("max_rss_bytes".into(), said.get("rss_bytes"));
@@ -54,6 +55,7 @@ impl Probe {
                 reading.gauges.add(known);
             }
             reading.counters.add(known);
+            reading.each.push(if answered { known.clone() } else { Metrics::default() });
         }
         reading.counters.add(&self.past);
         reading

@@ -172,6 +172,12 @@ impl Scenario {
         self.workload.tasks = tasks;
     }
 
+    /// Spreads the same memory and disk cache over this many nodes.
+    pub fn share_among(&mut self, nodes: u32) -> Result<()> {
+        self.nodes.count = nodes;
+        self.check_sizes()
+    }
+
     /// Makes the run this long. Events come, and last, for the same parts of it as before.
     pub fn last(&mut self, duration: Duration) {
         let ratio = duration.as_secs_f64() / self.duration.as_secs_f64();

@@ -13,6 +13,7 @@ use tidemark_s3::{Control, Faults, Outage};
 use tokio::net::TcpListener;
 
 use crate::Scenario;
+use crate::event::{Action, Event};
 use crate::scenario::Storage;
 
 const TMPFS: &str = "/dev/shm";
@@ -53,12 +54,18 @@ pub struct Existing {
     pub logs: Vec<String>,
     /// The S3 stand-ins, if that is the storage.
     pub s3: Vec<SocketAddr>,
+    /// Each of the log's processes has a checker, which calls as the workers do.
+    pub checkers: bool,
 }
 
 pub(crate) struct Site {
     pub listener: TcpListener,
     pub nodes: Vec<String>,
+    /// The nodes that someone else has been seen to end.
+    pub gone: Vec<String>,
     pub logs: Vec<String>,
+    /// How many checkers are to call.
+    pub checkers: usize,
     pub storage: Option<Control>,
     pub local: Option<Processes>,
 }
@@ -90,22 +97,24 @@ impl Site {
                 Ok(Self {
                     listener,
                     nodes: text(cluster.node_addresses()),
+                    gone: Vec::new(),
                     logs: text(cluster.log_addresses()),
+                    checkers: 0,
                     storage: Some(cluster.control()),
                     local: Some(processes),
                 })
             }
-            Place::Existing(Existing { listen, nodes, logs, s3 }) => {
-                let signals = scenario.events.iter().any(|event| event.action.needs_processes());
-                ensure!(
-                    !signals,
-                    "this scenario stops or starts processes, so they must be its own"
-                );
+            Place::Existing(Existing { listen, nodes, logs, s3, checkers }) => {
+                let stops = |event: &Event| matches!(event.action, Action::StopStorage { .. });
+                let stops = scenario.events.iter().any(stops);
+                ensure!(!stops || !s3.is_empty(), "only the S3 stand-ins can be told to stop");
                 let listener = TcpListener::bind(listen).await;
                 Ok(Self {
                     listener: listener.with_context(|| format!("cannot listen on {listen}"))?,
                     nodes: nodes.clone(),
+                    gone: Vec::new(),
                     logs: logs.clone(),
+                    checkers: if *checkers { logs.len() } else { 0 },
                     storage: (!s3.is_empty()).then(|| Control::new(s3.iter().copied())),
                     local: None,
                 })
@@ -123,6 +132,14 @@ impl Site {
             buckets: local.cluster.storage_url().split(',').map(Into::into).collect(),
             memory_bytes: embedding.memory_bytes,
         })
+    }
+
+    /// The nodes that no event has ended.
+    pub fn live_nodes(&self) -> Vec<String> {
+        match &self.local {
+            Some(local) => local.live_nodes().iter().map(|it| it.address().to_string()).collect(),
+            None => self.nodes.iter().filter(|node| !self.gone.contains(node)).cloned().collect(),
+        }
     }
 
     /// Fails if a process has ended that nobody killed.
@@ -190,7 +207,8 @@ pub(crate) fn node_spec(
     node
 }
 
-fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
+/// What the scenario asks of each node.
+pub fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
     let nodes = &scenario.nodes;
     let share = |size: ByteSize| size.0 / u64::from(nodes.count);
     let mut args = vec![

@@ -84,6 +84,8 @@ pub(crate) struct Reading {
     pub counters: Metrics,
     /// Only from the nodes that answered.
     pub gauges: Metrics,
+    /// What each node said, and nothing for one that did not answer.
+    pub each: Vec<Metrics>,
     /// Unknown if the storage is not the stand-in.
     pub storage: Option<Counts>,
     /// Unknown if they are on other machines.

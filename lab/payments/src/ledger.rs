@@ -1,10 +1,12 @@
 use std::ops::AddAssign;
 
+use serde::{Deserialize, Serialize};
+
 use crate::rows::{self, Profile};
 use crate::{Input, Payment, Table};
 
 /// What a check found.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
     /// Records or rows that were looked at.
     pub rows: u64,

@@ -21,6 +21,7 @@ pub(super) struct Point {
     pub node_cores: f64,
     pub worker_cores: f64,
     nodes: Metrics,
+    each_node: Vec<Metrics>,
     clients: Metrics,
 }
 
@@ -43,6 +44,7 @@ impl Point {
             node_cores: node_cpu_us as f64 / 1e6,
             worker_cores: work.cpu.as_secs_f64(),
             nodes: end.gauges.clone(),
+            each_node: end.each.clone(),
             clients: work.client.clone(),
         }
     }

@@ -16,7 +16,6 @@ use tidemark_client::{Changelog, Client, Config, Error, Offset, TaskId};
 use tidemark_harness::Usage;
 use tidemark_log::LogClient;
 use tidemark_payments::{Input, Preload, State, Table};
-use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::sleep;
@@ -27,7 +26,7 @@ use self::pause::{Gate, GatedLog};
 use self::remote::Remote;
 use self::runner::Runner;
 use crate::link::{self, Inbox};
-use crate::message::{News, Order};
+use crate::message::{Caller, News, Order};
 use crate::timeline::Metrics;
 use crate::{probe, stores};
 
@@ -39,8 +38,7 @@ type Tasks = BTreeMap<u32, JoinHandle<Option<Applied>>>;
 
 /// Works for the coordinator at `address` until it says to exit.
 pub async fn work(address: &str) -> Result<()> {
-    let stream = TcpStream::connect(address).await;
-    let stream = stream.with_context(|| format!("cannot reach the coordinator at {address}"))?;
+    let stream = link::call(address, Caller::Worker).await?;
     let (outbox, mut inbox) = link::split(stream)?;
     let Order::Brief(briefing) = inbox.receive().await? else { bail!("no briefing came") };
     let config = Config {

@@ -1,0 +1,52 @@
+//! Waits for the workers and the checkers of a run to call.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::link;
+use crate::message::Caller;
+use crate::site::Site;
+
+const POLL: Duration = Duration::from_millis(250);
+const GREETING_LIMIT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Callers {
+    /// From each machine in turn, so that the busiest tasks do not share one.
+    pub workers: Vec<TcpStream>,
+    pub checkers: Vec<TcpStream>,
+}
+
+impl Callers {
+    pub async fn accept(site: &Site, worker_count: u32) -> Result<Self> {
+        let (mut workers, mut checkers) = (Vec::new(), BTreeMap::new());
+        let mut by_machine = BTreeMap::<IpAddr, u32>::new();
+        while workers.len() < worker_count as usize || checkers.len() < site.checkers {
+            let Ok(accepted) = timeout(POLL, site.listener.accept()).await else {
+                site.check_alive()?;
+                continue;
+            };
+            let (mut stream, from) = accepted?;
+            match timeout(GREETING_LIMIT, link::receive(&mut stream)).await {
+                Ok(Ok(Caller::Worker)) if workers.len() < worker_count as usize => {
+                    let turn = by_machine.entry(from.ip()).or_default();
+                    *turn += 1;
+                    workers.push((*turn, stream));
+                }
+                Ok(Ok(Caller::Checker(shard))) => {
+                    let wanted = (shard as usize) < site.checkers;
+                    let is_new = checkers.insert(shard, stream).is_none();
+                    ensure!(wanted && is_new, "checker {shard}, at {from}, is one too many");
+                }
+                _ => tracing::warn!("{from} is no part that the run still needs"),
+            }
+        }
+        workers.sort_by_key(|(turn, _)| *turn);
+        let workers = workers.into_iter().map(|(_, stream)| stream).collect();
+        Ok(Self { workers, checkers: checkers.into_values().collect() })
+    }
+}

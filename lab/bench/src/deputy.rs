@@ -1,0 +1,83 @@
+//! A checker in a process of its own, for a log that is too much for the coordinator's machine.
+//!
+//! There is one for each process of the log. It follows that one's tasks, and scans their state.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tidemark_client::{Client, Config, TaskId};
+use tidemark_log::LogClient;
+use tidemark_payments::Findings;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::checker::{Followers, Keeper};
+use crate::link::{self, Inbox, Outbox};
+use crate::message::{Briefing, Caller, Tally};
+
+const TELL_EVERY: Duration = Duration::from_millis(250);
+
+/// Checks the tasks of the log's process number `shard`, for the coordinator at `address`.
+pub async fn check(address: &str, shard: u32) -> Result<()> {
+    let mut stream = link::call(address, Caller::Checker(shard)).await?;
+    let Briefing { job, seed, workload, nodes, logs, .. } = link::receive(&mut stream).await?;
+    let (mut outbox, inbox) = link::split(stream)?;
+    let (mut tasks, mut inputs) = (Vec::new(), Vec::new());
+    for (index, input) in (0..).zip(workload.inputs(seed)) {
+        if index % logs.len() as u32 == shard {
+            tasks.push(TaskId::new(&job, index)?);
+            inputs.push(input);
+        }
+    }
+    let keeper = Keeper::Nodes(Client::new(Config::new(nodes)));
+    let followers = Followers::start(&keeper, &LogClient::new(logs), &tasks, &inputs);
+    let tally = match follow(followers, inbox, &mut outbox).await {
+        Ok((log, state)) => Tally::Found { log, state },
+        Err(error) => Tally::Failed(format!("{error:#}")),
+    };
+    outbox.send(&tally).await.context("lost the coordinator")
+}
+
+async fn follow(
+    mut followers: Followers,
+    mut inbox: Inbox<Vec<u64>>,
+    outbox: &mut Outbox<Tally>,
+) -> Result<(Findings, Findings)> {
+    let mut positions = std::pin::pin!(inbox.receive());
+    loop {
+        tokio::select! {
+            positions = &mut positions => return followers.finish(positions?).await,
+            () = sleep(TELL_EVERY) => followers.check_alive()?,
+        }
+        outbox.send(&Tally::Followed { bytes: followers.followed_bytes() }).await?;
+    }
+}
+
+/// The coordinator's end: it stands for all of one deputy's followers.
+pub(crate) async fn hear(
+    mut stream: TcpStream,
+    briefing: Briefing,
+    mut positions: watch::Receiver<Option<Vec<u64>>>,
+    followed_bytes: Arc<AtomicU64>,
+) -> Result<(Findings, Findings)> {
+    link::send(&mut stream, &briefing).await?;
+    let (mut outbox, mut inbox) = link::split(stream)?;
+    let mut counted = 0;
+    loop {
+        match inbox.receive().await.context("a checker is gone")? {
+            Tally::Followed { bytes } => {
+                let more = bytes - std::mem::replace(&mut counted, bytes);
+                followed_bytes.fetch_add(more, Ordering::Relaxed);
+            }
+            Tally::Found { log, state } => return Ok((log, state)),
+            Tally::Failed(reason) => bail!("a checker failed: {reason}"),
+        }
+        if positions.has_changed()? {
+            let last = positions.borrow_and_update().clone().unwrap_or_default();
+            outbox.send(&last).await?;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Watches for the events that someone else carries out, on a cluster that the run did not start.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+use tidemark_client::Client;
+use tidemark_protocol::wire::NodeStatus;
+use tokio::time::{Instant, sleep, timeout};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A node that is only busy answers sooner than this.
+const SILENCE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Lookout {
+    pub client: Client,
+    /// Those that no event has ended.
+    pub nodes: Vec<String>,
+}
+
+impl Lookout {
+    /// Waits until a node falls silent. Gives it, and when it last answered.
+    pub async fn silence(&self) -> (String, Instant) {
+        let watch = async |node: &String| {
+            let mut heard = Instant::now();
+            while heard.elapsed() < SILENCE {
+                if self.status(node).await.is_some() {
+                    heard = Instant::now();
+                }
+                sleep(ASK_EVERY).await;
+            }
+            (node.clone(), heard)
+        };
+        select_all(self.nodes.iter().map(|node| Box::pin(watch(node)))).await.0
+    }
+
+    /// Waits until the node answers.
+    pub async fn answer(&self, node: &str) -> NodeStatus {
+        loop {
+            if let Some(status) = self.status(node).await {
+                return status;
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    /// Waits until the cluster has this many members besides those `known`, and gives them.
+    pub async fn arrivals(&self, known: &[String], count: usize) -> Vec<String> {
+        let mut new = BTreeSet::new();
+        while new.len() < count {
+            let members = self.answer(&self.nodes[0]).await.members;
+            new.extend(members.into_iter().filter(|member| !known.contains(member)));
+            sleep(ASK_EVERY).await;
+        }
+        new.into_iter().collect()
+    }
+
+    /// Waits until every node has joined as another member than it is now.
+    pub async fn restarts(&self) {
+        let watch = async |node: &String| {
+            let before = self.status(node).await.map(|status| status.member);
+            loop {
+                let status = self.answer(node).await;
+                if status.lease_running && Some(status.member) != before {
+                    return;
+                }
+                sleep(ASK_EVERY).await;
+            }
+        };
+        join_all(self.nodes.iter().map(watch)).await;
+    }
+
+    async fn status(&self, node: &str) -> Option<NodeStatus> {
+        timeout(SILENCE, self.client.status(node)).await.ok()?.ok()
+    }
+}
