@@ -48,8 +48,9 @@ impl Lookout {
     pub async fn arrivals(&self, known: &[String], count: usize) -> Vec<String> {
         let mut new = BTreeSet::new();
         while new.len() < count {
-            let members = self.answer(&self.nodes[0]).await.members;
-            new.extend(members.into_iter().filter(|member| !known.contains(member)));
+            let statuses = join_all(self.nodes.iter().map(|node| self.status(node))).await;
+            let members = statuses.into_iter().flatten().flat_map(|status| status.members);
+            new.extend(members.filter(|member| !known.contains(member)));
             sleep(ASK_EVERY).await;
         }
         new.into_iter().collect()

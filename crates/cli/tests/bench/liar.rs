@@ -1,7 +1,6 @@
-//! Stands in front of a node, and spoils one answer.
+//! Stands in front of a node, and spoils answers.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -11,13 +10,12 @@ use tidemark_protocol::{Reason, Refusal};
 use tidemark_rpc::{CallError, Grpc, Lane, Peers, Service, Session};
 use tokio::net::TcpListener;
 
-/// Spoils the answer if it is of the right kind, and says whether it did.
-pub type Lie = fn(&mut Answer) -> bool;
+/// Sees every answer, and may spoil it.
+pub type Lie = Box<dyn FnMut(&mut Answer) + Send>;
 
 struct Liar {
     node: String,
-    lie: Lie,
-    has_lied: AtomicBool,
+    lie: Mutex<Lie>,
 }
 
 struct Front(Arc<Liar>);
@@ -25,7 +23,7 @@ struct Front(Arc<Liar>);
 struct Relay(Arc<Liar>, Peers);
 
 pub fn serve(listener: TcpListener, node: String, lie: Lie) -> Spawned<()> {
-    let front = Arc::new(Front(Arc::new(Liar { node, lie, has_lied: AtomicBool::new(false) })));
+    let front = Arc::new(Front(Arc::new(Liar { node, lie: Mutex::new(lie) })));
     let serving = tidemark_rpc::serve(Env::system(), front, listener);
     Env::system().spawn(async { serving.await.unwrap() })
 }
@@ -45,10 +43,7 @@ impl Session for Relay {
             let Relay(liar, peers) = &*self;
             match peers.call(&liar.node, Lane::Bulk, request, Duration::from_secs(60)).await {
                 Ok(reply::Body::Answers(mut answers)) => {
-                    if !liar.has_lied.load(Ordering::Relaxed) {
-                        let lied = answers.stores.iter_mut().any(liar.lie);
-                        liar.has_lied.store(lied, Ordering::Relaxed);
-                    }
+                    answers.stores.iter_mut().for_each(&mut *liar.lie.lock().unwrap());
                     Ok(reply::Body::Answers(answers))
                 }
                 Ok(reply) => Ok(reply),

@@ -1,5 +1,6 @@
 //! `tidemark bench`, small. These tests assert counts and never times.
 
+mod apart;
 mod faults;
 mod liar;
 
@@ -212,12 +213,17 @@ async fn run_with(lie: liar::Lie) -> Ended {
 
 #[tokio::test]
 async fn one_wrong_byte_in_a_read_fails_the_run() {
-    let ended = run_with(|answer| {
+    // One row, each time that it is read: a task may drop a slow answer unseen, and ask again.
+    let mut row = None;
+    let ended = run_with(Box::new(move |answer| {
         // The profile of a card with no payment, so that no write of the task hides it.
         let values = answer.lookups.iter_mut().filter_map(|lookup| lookup.value.as_mut());
-        let mut untouched = values.filter(|value| value.len() > 300 && value.ends_with(&[0; 4]));
-        untouched.next().map(|value| *value = [&[!value[0]], &value[1..]].concat().into()).is_some()
-    })
+        for value in values.filter(|value| value.len() > 300 && value.ends_with(&[0; 4])) {
+            if row.get_or_insert_with(|| value.clone()) == value {
+                *value = [&[!value[0]], &value[1..]].concat().into();
+            }
+        }
+    }))
     .await;
     let [wrong, lost] = ended.counts(["wrong_answers", "lost_updates"]);
     assert!(!ended.success && wrong > 0 && lost == 0);
@@ -225,10 +231,11 @@ async fn one_wrong_byte_in_a_read_fails_the_run() {
 
 #[tokio::test]
 async fn one_row_missing_from_the_final_state_fails_the_run() {
-    let ended = run_with(|answer| {
-        let scan = answer.pages.iter_mut().find(|page| page.rows.len() > 100);
-        scan.map(|page| page.rows.remove(0)).is_some()
-    })
+    let mut has_lied = false;
+    let ended = run_with(Box::new(move |answer| {
+        let scan = answer.pages.iter_mut().find(|page| page.rows.len() > 100 && !has_lied);
+        has_lied |= scan.map(|page| page.rows.remove(0)).is_some();
+    }))
     .await;
     assert!(!ended.success);
     assert_eq!(ended.counts(["wrong_answers", "lost_updates"]), [0, 1]);
