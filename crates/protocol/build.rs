@@ -3,6 +3,8 @@
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let schema = protox::compile(["tidemark/v1/tidemark.proto"], ["proto"])?;
+    let out = std::path::PathBuf::from(std::env::var("OUT_DIR")?);
+    std::fs::write(out.join("schema.bin"), prost::Message::encode_to_vec(&schema))?;
     tonic_prost_build::configure()
         .bytes(".")
         // It would make every reply several times as large.

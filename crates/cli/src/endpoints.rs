@@ -3,6 +3,8 @@
 use tidemark_client::{Client, Config};
 use tidemark_log::LogClient;
 
+use crate::access::CallerArgs;
+
 #[derive(clap::Args)]
 pub struct Endpoints {
     /// The addresses of any nodes
@@ -11,11 +13,14 @@ pub struct Endpoints {
     /// The addresses of all the log's processes, in order
     #[arg(long, required = true, value_delimiter = ',', value_name = "ADDR,...")]
     logs: Vec<String>,
+    #[command(flatten)]
+    caller: CallerArgs,
 }
 
 impl Endpoints {
     /// On the current Tokio runtime.
-    pub fn connect(self) -> (Client, LogClient) {
-        (Client::new(Config::new(self.nodes)), LogClient::new(self.logs))
+    pub fn connect(self) -> anyhow::Result<(Client, LogClient)> {
+        let config = Config { credentials: self.caller.credentials()?, ..Config::new(self.nodes) };
+        Ok((Client::new(config), LogClient::new(self.logs)))
     }
 }

@@ -1,5 +1,6 @@
 //! The one binary, `tidemark`: arguments and printing.
 
+mod access;
 mod bench;
 mod bench_checker;
 mod bench_restore;

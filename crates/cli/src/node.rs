@@ -15,12 +15,14 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidemark_disk::{DiskCache, OpenError};
 use tidemark_env::Env;
 use tidemark_node::{Config, Node};
-use tidemark_rpc::Grpc;
+use tidemark_rpc::{Grpc, Limits, Server};
 use tidemark_storage::{Bucket, Cloud, ProbeError, Storage, Striped};
 use tidemark_tree::{FileCache, Warmth};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::access::GateArgs;
 
 /// A node that starts during an outage waits this long for storage before it gives up.
 const STORAGE_PATIENCE: Duration = Duration::from_secs(120);
@@ -72,6 +74,14 @@ pub struct Args {
     /// Threads that answer requests [default: a quarter of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// The most connections. When there are so many, the token that has most gives way
+    #[arg(long, default_value = "4096", value_name = "N")]
+    max_connections: NonZeroUsize,
+    /// The most that callers can make the node hold in buffers and waiting requests, beside --memory
+    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
+    caller_memory: ByteSize,
+    #[command(flatten)]
+    gate: GateArgs,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -94,7 +104,18 @@ impl Args {
             "nobody can connect to {}: give --advertise too",
             self.listen
         );
-        Ok(())
+        ensure!(
+            self.caller_memory >= ByteSize::mib(128),
+            "--caller-memory must be at least 128MiB"
+        );
+        self.gate.check_exposure(self.listen)
+    }
+
+    fn limits(&self) -> Limits {
+        Limits {
+            connections: self.max_connections.get(),
+            memory_bytes: self.caller_memory.as_u64(),
+        }
     }
 
     fn config(&self, listening: SocketAddr) -> Config {
@@ -118,6 +139,9 @@ impl Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.check()?;
+    // For connections, and for the disk cache: the more files it keeps open, the fewer reads open one.
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let quarter = std::thread::available_parallelism()?.get().div_ceil(4);
     let serving = threads("serve", args.threads.map_or(quarter, NonZeroUsize::get))?;
     // Copying whole files would otherwise hold up reads.
@@ -135,9 +159,6 @@ fn threads(name: &str, count: usize) -> std::io::Result<Runtime> {
 /// A disk that fails is only a cache lost, so the node runs without it.
 async fn open_disk_cache(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache>>> {
     let Some(path) = &args.cache_dir else { return Ok(None) };
-    // The more files the cache may keep open, the fewer reads have to open one.
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let (folder, size_bytes) = (path.clone(), args.cache_size.as_u64());
     let opening = tokio::task::spawn_blocking(move || DiskCache::open(&folder, size_bytes));
     let opened = match tokio::time::timeout(DISK_PATIENCE, opening).await {
@@ -158,6 +179,9 @@ async fn open_disk_cache(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache
 
 async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let env = Env::system();
+    let (gate, credentials) = args.gate.load()?;
+    let _refresh = env.spawn(gate.clone().keep_fresh(env.clone()));
+    let (server, network) = (Server::new(env.clone(), gate, args.limits()), Grpc::new(credentials));
     let mut buckets = Vec::<Arc<dyn Bucket>>::new();
     for url in args.storage.split(',') {
         buckets.push(Arc::new(Cloud::open(url, storage_env.clone())?));
@@ -171,8 +195,14 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let start = async || {
         let bucket = Arc::new(Striped::join(&env, buckets.clone()).await?);
         let storage = Storage::new(env.clone(), bucket);
-        Node::start(env.clone(), storage, disk.clone(), Arc::new(Grpc), args.config(listening))
-            .await
+        Node::start(
+            env.clone(),
+            storage,
+            disk.clone(),
+            Arc::new(network.clone()),
+            args.config(listening),
+        )
+        .await
     };
     let give_up = env.now() + STORAGE_PATIENCE;
     let node = loop {
@@ -187,7 +217,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
 
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut server = env.spawn(tidemark_rpc::serve(env.clone(), node.clone(), listener));
+    let _serving = env.spawn(server.serve(node.clone(), listener));
     let mut life = pin!(async {
         node.joined().await;
         println!("listening on {listening}");
@@ -198,7 +228,6 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         tokio::select! {
             biased;
             () = &mut life => return Ok(()),
-            result = &mut server => return result.context("the server failed"),
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }

@@ -35,7 +35,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         None => None,
     };
-    let (client, log) = args.endpoints.connect();
+    let (client, log) = args.endpoints.connect()?;
     let offset = client.rebuild(&args.partition, &log, settings).await?;
     println!("{} is rebuilt, up to offset {offset}", args.partition);
     Ok(ExitCode::SUCCESS)

@@ -27,7 +27,7 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(Args { job, endpoints, memory, parallel }: Args) -> anyhow::Result<ExitCode> {
-    let (client, log) = endpoints.connect();
+    let (client, log) = endpoints.connect()?;
     let partitions = log.partitions(&job).await?;
     ensure!(!partitions.is_empty(), "the log knows no job named {job}");
     let memory_bytes = memory.as_u64() / parallel.get().min(partitions.len()) as u64;

@@ -71,7 +71,7 @@ impl Shared {
 impl Client {
     /// Over gRPC, on the current Tokio runtime. Connects on first use.
     pub fn new(config: Config) -> Self {
-        Self::on(Env::system(), Arc::new(Grpc), config)
+        Self::on(Env::system(), Arc::new(Grpc::new(config.credentials.clone())), config)
     }
 
     /// On any platform and network.

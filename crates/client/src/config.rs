@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use tidemark_access::Credentials;
 use tidemark_protocol::{Prefix, Settings};
 
 /// How a worker uses the store.
@@ -7,6 +8,8 @@ use tidemark_protocol::{Prefix, Settings};
 pub struct Config {
     /// The addresses of any nodes.
     pub seeds: Vec<String>,
+    /// The token and the TLS settings for all nodes.
+    pub credentials: Credentials,
     /// The cache that all tasks of this client share.
     pub cache_bytes: u64,
     /// A task blocks while its tails hold this much.
@@ -27,6 +30,7 @@ impl Config {
     pub fn new(seeds: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self {
             seeds: seeds.into_iter().map(Into::into).collect(),
+            credentials: Credentials::default(),
             cache_bytes: 64 << 20,
             tail_bytes: 128 << 20,
             send_bytes: 512 << 10,

@@ -18,6 +18,9 @@ pub enum Error {
     /// Nothing changed. Fix the input.
     #[error("{0}")]
     Invalid(String),
+    /// Nothing changed. The token is missing or unknown, or does not allow this. Get one that does.
+    #[error("denied: {0}")]
+    Denied(String),
     /// The store or the log is damaged, or they do not belong together. Call an operator.
     #[error("corrupt: {0}")]
     Corrupt(String),
@@ -48,8 +51,8 @@ pub(crate) fn reason(error: &CallError) -> Option<Reason> {
 
 /// Whether sending the same request again cannot help.
 pub(crate) fn is_final(error: &CallError) -> bool {
-    use Reason::{Damaged, Fenced, Invalid, Mismatch, UnknownStore};
-    matches!(reason(error), Some(Invalid | UnknownStore | Fenced | Damaged | Mismatch))
+    use Reason::{Damaged, Denied, Fenced, Invalid, Mismatch, UnknownStore};
+    matches!(reason(error), Some(Invalid | UnknownStore | Fenced | Damaged | Mismatch | Denied))
 }
 
 impl From<CallError> for Error {
@@ -59,6 +62,7 @@ impl From<CallError> for Error {
             Some(Reason::Invalid | Reason::UnknownStore) => Self::Invalid(message),
             Some(Reason::Fenced) => Self::Fenced(message),
             Some(Reason::Damaged | Reason::Mismatch) => Self::Corrupt(message),
+            Some(Reason::Denied) => Self::Denied(message),
             _ => Self::Retry(message),
         }
     }

@@ -93,8 +93,8 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
         let reply = self.router.nodes.call(node, self.lane, body, self.limit).await;
         let is_holder = route.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, node));
         reply.map_err(|error| match reason(&error) {
-            // Only the holder's word on the store's fate is final.
-            Some(Reason::UnknownStore | Reason::Damaged) if !is_holder => {
+            // Only the holder's word on the store's fate, or the token's, is final.
+            Some(Reason::UnknownStore | Reason::Damaged | Reason::Denied) if !is_holder => {
                 CallError::Refused(Refusal::new(Reason::Unavailable, error.to_string()).into())
             }
             _ => error,

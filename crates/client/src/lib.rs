@@ -40,6 +40,7 @@ mod trust;
 mod verify;
 mod version;
 
+pub use tidemark_access::{ClientTls, Credentials, Identity, Token};
 pub use tidemark_protocol::{
     Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, TaskId, Timestamp,
 };

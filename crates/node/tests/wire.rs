@@ -10,7 +10,7 @@ use tidemark_env::Env;
 use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Refusal, Timestamp};
-use tidemark_rpc::{Network, Service, Session};
+use tidemark_rpc::{Broken, Network, Service, Session};
 use tidemark_storage::{Cloud, Storage};
 
 struct NoNetwork;
@@ -20,7 +20,7 @@ impl Network for NoNetwork {
         &self,
         _: &str,
         _: BoxStream<'static, wire::Requests>,
-    ) -> BoxStream<'static, Result<wire::Replies, String>> {
+    ) -> BoxStream<'static, Result<wire::Replies, Broken>> {
         futures::stream::empty().boxed()
     }
 }

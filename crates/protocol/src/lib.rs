@@ -26,6 +26,9 @@ pub mod wire {
     tonic::include_proto!("tidemark.v1");
 }
 
+/// The same schema as an encoded `FileDescriptorSet`, for reflection.
+pub const SCHEMA: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/schema.bin"));
+
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 16 << 10;
 /// The longest value.

@@ -48,7 +48,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let address = listener.local_addr()?.to_string();
     env.detach(serve(env.clone(), Arc::new(Nothing), listener).map(drop));
     let unary = TidemarkClient::connect(format!("http://{address}")).await?;
-    let peers = Peers::new(env.clone(), Arc::new(Grpc));
+    let peers = Peers::new(env.clone(), Arc::new(Grpc::default()));
     let body = || request::Body::Status(wire::Status {});
     for at_once in [1, 4] {
         let call = || async {

@@ -12,8 +12,8 @@ use tidemark_protocol::TARGET_MESSAGE_BYTES;
 use tidemark_protocol::wire::{Replies, Request, Requests, reply};
 use tokio::sync::oneshot;
 
-use crate::Network;
 use crate::exchange::MAX_BATCH_LEN;
+use crate::{Broken, Network};
 
 pub(crate) struct Connection {
     calls: Arc<Mutex<Calls>>,
@@ -27,7 +27,7 @@ struct Calls {
     unsent: BTreeMap<u64, (Request, usize)>,
     waiting: BTreeMap<u64, oneshot::Sender<reply::Body>>,
     sender: Option<Waker>,
-    broken: Option<String>,
+    broken: Option<Broken>,
 }
 
 impl Connection {
@@ -47,7 +47,7 @@ impl Connection {
         &self,
         mut request: Request,
         size_bytes: usize,
-    ) -> Result<reply::Body, String> {
+    ) -> Result<reply::Body, Broken> {
         let (sender, reply) = oneshot::channel();
         let (id, waker) = {
             let mut calls = self.calls.lock();
@@ -63,13 +63,13 @@ impl Connection {
         };
         let _withdraw = Withdraw { calls: &self.calls, id };
         waker.into_iter().for_each(Waker::wake);
-        reply.await.map_err(|_| self.calls.lock().broken.clone().unwrap_or_default())
+        reply.await.map_err(|_| self.calls.lock().broken.clone().unwrap_or_else(closed))
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        close(&self.calls, "closed".into());
+        close(&self.calls, closed());
     }
 }
 
@@ -109,13 +109,13 @@ impl Calls {
 
 async fn receive(
     calls: Arc<Mutex<Calls>>,
-    mut replies: BoxStream<'static, Result<Replies, String>>,
+    mut replies: BoxStream<'static, Result<Replies, Broken>>,
 ) {
     let why = loop {
         let batch = match replies.next().await {
             Some(Ok(batch)) => batch,
             Some(Err(why)) => break why,
-            None => break "it closed the stream".into(),
+            None => break Broken::Lost("it closed the stream".into()),
         };
         for reply in batch.replies {
             let caller = calls.lock().waiting.remove(&reply.id);
@@ -127,7 +127,11 @@ async fn receive(
     close(&calls, why);
 }
 
-fn close(calls: &Mutex<Calls>, why: String) {
+fn closed() -> Broken {
+    Broken::Lost("closed".into())
+}
+
+fn close(calls: &Mutex<Calls>, why: Broken) {
     let ended =
         std::mem::replace(&mut *calls.lock(), Calls { broken: Some(why), ..Calls::default() });
     ended.sender.into_iter().for_each(Waker::wake);

@@ -1,7 +1,7 @@
 //! The node's side of one stream.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use futures::future::BoxFuture;
@@ -14,6 +14,8 @@ use tidemark_protocol::{Reason, Refusal, TARGET_MESSAGE_BYTES};
 use tokio::sync::mpsc;
 
 use crate::Session;
+use crate::caller::{Answer, Caller};
+use crate::share::Charge;
 
 /// The most requests or replies in one message.
 pub(crate) const MAX_BATCH_LEN: usize = 1024;
@@ -28,27 +30,41 @@ pub fn exchange(
     session: Arc<dyn Session>,
     requests: BoxStream<'static, Requests>,
 ) -> BoxStream<'static, Replies> {
+    exchange_with(env, session, None, requests)
+}
+
+/// As [`exchange`], held to the caller's rights and its share of memory.
+pub(crate) fn exchange_with(
+    env: Env,
+    session: Arc<dyn Session>,
+    caller: Option<Arc<Caller>>,
+    requests: BoxStream<'static, Requests>,
+) -> BoxStream<'static, Replies> {
     let (finish, finished) = mpsc::unbounded_channel();
-    let (requests, unread) = (Some(requests), Vec::new().into_iter());
-    Exchange { env, session, requests, unread, unanswered: 0, finish, finished }.boxed()
+    let (requests, unread, message) = (Some(requests), Vec::new().into_iter(), Weak::new());
+    Exchange { env, session, caller, requests, unread, message, unanswered: 0, finish, finished }
+        .boxed()
 }
 
 struct Exchange {
     env: Env,
     session: Arc<dyn Session>,
+    caller: Option<Arc<Caller>>,
     requests: Option<BoxStream<'static, Requests>>,
     /// What is left of the last message.
     unread: std::vec::IntoIter<Request>,
+    /// For that message, while any of its requests waits.
+    message: Weak<Charge>,
     /// Bounds the channel.
     unanswered: usize,
-    finish: mpsc::UnboundedSender<Reply>,
-    finished: mpsc::UnboundedReceiver<Reply>,
+    finish: mpsc::UnboundedSender<(Reply, Option<Charge>)>,
+    finished: mpsc::UnboundedReceiver<(Reply, Option<Charge>)>,
 }
 
 impl Exchange {
     fn next_reply(&mut self, cx: &mut Context<'_>) -> Option<Reply> {
         loop {
-            if let Poll::Ready(Some(reply)) = self.finished.poll_recv(cx) {
+            if let Poll::Ready(Some((reply, _))) = self.finished.poll_recv(cx) {
                 self.unanswered -= 1;
                 return Some(reply);
             }
@@ -68,7 +84,9 @@ impl Exchange {
                 return Some(request);
             }
             match self.requests.as_mut()?.poll_next_unpin(cx) {
-                Poll::Ready(Some(batch)) => self.unread = batch.requests.into_iter(),
+                Poll::Ready(Some(batch)) => {
+                    (self.unread, self.message) = (batch.requests.into_iter(), Weak::new());
+                }
                 Poll::Ready(None) => self.requests = None,
                 Poll::Pending => return None,
             }
@@ -77,15 +95,27 @@ impl Exchange {
 
     /// Most requests are answered from memory on the first poll, and never cost a task.
     fn start(&mut self, request: Request) -> Option<Reply> {
-        let id = request.id;
-        let mut answer = answer(self.session.clone(), request);
+        let (id, entries) = (request.id, request.entries());
+        let mut answer = answer(self.session.clone(), self.caller.as_deref(), request);
         if let Poll::Ready(answer) = answer.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             return Some(reply(id, answer));
         }
         self.unanswered += 1;
-        let finish = self.finish.clone();
-        self.env.detach(answer.map(move |answer| drop(finish.send(reply(id, answer)))));
+        let (finish, caller) = (self.finish.clone(), self.caller.clone());
+        let charges =
+            caller.as_ref().map(|it| (self.charge_message(it), it.charge_request(entries)));
+        self.env.detach(answer.map(move |mut answer| {
+            drop(charges);
+            let charge = caller.map(|caller| caller.keep(&mut answer));
+            drop(finish.send((reply(id, answer), charge)));
+        }));
         None
+    }
+
+    fn charge_message(&mut self, caller: &Caller) -> Arc<Charge> {
+        let charge = self.message.upgrade().unwrap_or_else(|| Arc::new(caller.charge_message()));
+        self.message = Arc::downgrade(&charge);
+        charge
     }
 }
 
@@ -113,10 +143,14 @@ impl Stream for Exchange {
 
 pub(crate) fn answer(
     session: Arc<dyn Session>,
+    caller: Option<&Caller>,
     request: Request,
-) -> BoxFuture<'static, Result<reply::Body, Refusal>> {
+) -> BoxFuture<'static, Answer> {
     match request.body {
-        Some(body) => session.answer(body),
+        Some(body) => match caller.map_or(Ok(()), |caller| caller.admit(&body)) {
+            Ok(()) => session.answer(body),
+            Err(refusal) => std::future::ready(Err(refusal)).boxed(),
+        },
         None => {
             let refusal = Refusal::new(
                 Reason::Invalid,
@@ -127,6 +161,6 @@ pub(crate) fn answer(
     }
 }
 
-pub(crate) fn reply(id: u64, answer: Result<reply::Body, Refusal>) -> Reply {
+pub(crate) fn reply(id: u64, answer: Answer) -> Reply {
     Reply { id, body: Some(answer.unwrap_or_else(reply::Body::Refusal)) }
 }

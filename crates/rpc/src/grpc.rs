@@ -1,64 +1,95 @@
-//! The real network.
+//! The real network, from the caller's side.
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future};
+use hyper_util::rt::TokioIo;
+use tidemark_access::{Credentials, Dialer, Socket, Token};
 use tidemark_env::Env;
 use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tidemark_protocol::wire::tidemark_client::TidemarkClient;
-use tidemark_protocol::wire::tidemark_server::{Tidemark, TidemarkServer};
-use tidemark_protocol::wire::{Replies, Reply, Request, Requests};
-use tokio::net::TcpListener;
-use tokio::sync::oneshot;
-use tonic::transport::server::TcpIncoming;
-use tonic::transport::{Endpoint, Server};
-use tonic::{Response, Status, Streaming};
+use tidemark_protocol::wire::{Replies, Requests};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Status};
 
-use crate::exchange::{answer, exchange, reply};
-use crate::{Network, Service};
+use crate::{Broken, Network};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 /// A silent peer is pinged after this long, and given up after [`PING_LIMIT`] more.
 const PING_AFTER: Duration = Duration::from_secs(2);
 const PING_LIMIT: Duration = Duration::from_secs(5);
-/// A node is patient with its callers, which may be pausing to collect garbage.
-const CALLER_PING: Duration = Duration::from_secs(30);
-const WINDOW_BYTES: u32 = 4 << 20;
-const FRAME_BYTES: u32 = 1 << 20;
+pub(crate) const WINDOW_BYTES: u32 = 4 << 20;
+pub(crate) const FRAME_BYTES: u32 = 1 << 20;
 
-/// gRPC over TCP. It needs a Tokio runtime.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Grpc;
+/// gRPC over TCP. It needs a Tokio runtime. The default has no token and no TLS.
+#[derive(Clone, Default)]
+pub struct Grpc(Arc<Dialer>);
+
+impl Grpc {
+    /// Shows `credentials` on each stream.
+    pub fn new(credentials: Credentials) -> Self {
+        Self(Arc::new(Dialer::new(credentials)))
+    }
+
+    async fn open(
+        self,
+        address: String,
+        requests: Outgoing,
+    ) -> Result<impl Stream<Item = Result<Replies, Broken>>, Broken> {
+        let endpoint = Endpoint::from_shared(format!("http://{address}"))
+            .map_err(|_| Broken::Lost("an address is written host:port".into()))?;
+        let dialled = Env::system().timeout(CONNECT_LIMIT, self.0.dial(&address)).await;
+        let dialled = dialled.map_err(|_| Broken::Lost("timed out while connecting".into()))?;
+        let (socket, token) = dialled.map_err(|error| lost(&error))?;
+        let mut client = TidemarkClient::new(channel(endpoint, socket).await?)
+            .max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let mut call = tonic::Request::new(requests);
+        if let Some(bearer) = token.as_ref().and_then(bearer) {
+            call.metadata_mut().insert("authorization", bearer);
+        }
+        let replies = client.exchange(call).await.map_err(|status| match status.code() {
+            Code::Unauthenticated => Broken::Denied(status.message().into()),
+            _ => failed(&status),
+        })?;
+        // A token that is revoked later leaves calls under way, and the next stream may have a new one.
+        Ok(replies.into_inner().map_err(|status| failed(&status)))
+    }
+}
 
 impl Network for Grpc {
     fn connect(
         &self,
         address: &str,
         requests: BoxStream<'static, Requests>,
-    ) -> BoxStream<'static, Result<Replies, String>> {
-        let uri = format!("http://{address}");
-        let open = async move {
-            let endpoint = Endpoint::from_shared(uri)
-                .map_err(|_| "an address is written host:port".to_owned())?
-                .connect_timeout(CONNECT_LIMIT)
-                .http2_keep_alive_interval(PING_AFTER)
-                .keep_alive_timeout(PING_LIMIT)
-                .initial_stream_window_size(WINDOW_BYTES)
-                .initial_connection_window_size(WINDOW_BYTES)
-                .max_frame_size(FRAME_BYTES);
-            let channel = endpoint.connect().await.map_err(|error| root_cause(&error))?;
-            let mut client =
-                TidemarkClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-            let replies =
-                client.exchange(Outgoing(requests)).await.map_err(|status| root_cause(&status))?;
-            Ok(replies.into_inner().map_err(|status| root_cause(&status)))
-        };
-        open.boxed().try_flatten_stream().boxed()
+    ) -> BoxStream<'static, Result<Replies, Broken>> {
+        self.clone().open(address.into(), Outgoing(requests)).boxed().try_flatten_stream().boxed()
     }
+}
+
+/// HTTP/2 over this one socket. A stream that breaks is followed by another, on a new one.
+async fn channel(endpoint: Endpoint, socket: Socket) -> Result<Channel, Broken> {
+    let mut socket = Some(TokioIo::new(socket));
+    let once = move |_| future::ready(socket.take().ok_or("the connection has ended"));
+    endpoint
+        .http2_keep_alive_interval(PING_AFTER)
+        .keep_alive_timeout(PING_LIMIT)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES)
+        .connect_with_connector(tower::service_fn(once))
+        .await
+        .map_err(|error| lost(&error))
+}
+
+fn bearer(token: &Token) -> Option<AsciiMetadataValue> {
+    let mut value = AsciiMetadataValue::try_from(format!("Bearer {}", token.reveal())).ok()?;
+    value.set_sensitive(true);
+    Some(value)
 }
 
 /// Hides the trait object, whose lifetime the compiler cannot follow through tonic's futures.
@@ -72,64 +103,13 @@ impl Stream for Outgoing {
     }
 }
 
-fn root_cause(mut error: &dyn std::error::Error) -> String {
+fn failed(status: &Status) -> Broken {
+    std::error::Error::source(status).map_or_else(|| Broken::Lost(status.message().into()), lost)
+}
+
+fn lost(mut error: &(dyn std::error::Error + 'static)) -> Broken {
     while let Some(source) = error.source() {
         error = source;
     }
-    error.to_string()
-}
-
-/// Serves `service` on `listener` until the future is dropped.
-pub async fn serve(
-    env: Env,
-    service: Arc<dyn Service>,
-    listener: TcpListener,
-) -> Result<(), tonic::transport::Error> {
-    Server::builder()
-        .http2_keepalive_interval(Some(CALLER_PING))
-        .http2_keepalive_timeout(Some(CALLER_PING))
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        .serve_with_incoming(
-            TidemarkServer::new(Adapter { env, service })
-                .max_decoding_message_size(MAX_MESSAGE_BYTES),
-            TcpIncoming::from(listener).with_nodelay(Some(true)),
-        )
-        .await
-}
-
-struct Adapter {
-    env: Env,
-    service: Arc<dyn Service>,
-}
-
-#[tonic::async_trait]
-impl Tidemark for Adapter {
-    type ExchangeStream = BoxStream<'static, Result<Replies, Status>>;
-
-    async fn exchange(
-        &self,
-        call: tonic::Request<Streaming<Requests>>,
-    ) -> Result<Response<Self::ExchangeStream>, Status> {
-        // A malformed frame ends the requests. Its error follows the replies to those before it.
-        let (fail, failure) = oneshot::channel();
-        let requests = call.into_inner().scan(Some(fail), |fail, batch| {
-            future::ready(batch.map_err(|status| fail.take().map(|fail| fail.send(status))).ok())
-        });
-        let replies = exchange(self.env.clone(), self.service.session(), requests.boxed());
-        let failure =
-            stream::once(failure).filter_map(|status| future::ready(status.ok().map(Err)));
-        Ok(Response::new(replies.map(Ok).chain(failure).boxed()))
-    }
-
-    async fn call(&self, call: tonic::Request<Request>) -> Result<Response<Reply>, Status> {
-        let request = call.into_inner();
-        let (id, (finish, finished)) = (request.id, oneshot::channel());
-        self.env.detach(
-            answer(self.service.session(), request).map(|answer| drop(finish.send(answer))),
-        );
-        let answer = finished.await.map_err(|_| Status::unavailable("the node is stopping"))?;
-        Ok(Response::new(reply(id, answer)))
-    }
+    Broken::Lost(error.to_string())
 }

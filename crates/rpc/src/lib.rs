@@ -2,12 +2,18 @@
 //!
 //! A caller's [`Peers`] keeps a few streams to each node and packs whatever calls are waiting into
 //! one message. The node's side of a stream is an [`exchange`]. Between the two lies a [`Network`]:
-//! [`Grpc`] in production, something crueller in the simulation.
+//! [`Grpc`] in production, something crueller in the simulation. A [`Server`] learns who is calling
+//! once for each stream, and keeps what its callers hold within [`Limits`].
 
+mod bodies;
+mod caller;
 mod connection;
 mod exchange;
 mod grpc;
 mod peers;
+mod server;
+mod services;
+mod share;
 
 use std::sync::Arc;
 
@@ -17,8 +23,18 @@ use tidemark_protocol::Refusal;
 use tidemark_protocol::wire::{Replies, Requests, reply, request};
 
 pub use crate::exchange::exchange;
-pub use crate::grpc::{Grpc, serve};
+pub use crate::grpc::Grpc;
 pub use crate::peers::{CallError, Lane, Peers};
+pub use crate::server::{Limits, Server, serve};
+
+/// Why a stream has ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Broken {
+    /// It broke, or could not be opened.
+    Lost(String),
+    /// The node refused the token, and carried out nothing.
+    Denied(String),
+}
 
 /// Carries ordered streams of messages to nodes and back.
 pub trait Network: Send + Sync + 'static {
@@ -28,13 +44,18 @@ pub trait Network: Send + Sync + 'static {
         &self,
         address: &str,
         requests: BoxStream<'static, Requests>,
-    ) -> BoxStream<'static, Result<Replies, String>>;
+    ) -> BoxStream<'static, Result<Replies, Broken>>;
 }
 
 /// What answers requests.
 pub trait Service: Send + Sync + 'static {
     /// The state of one new stream.
     fn session(&self) -> Arc<dyn Session>;
+
+    /// What a health check is told.
+    fn is_ready(&self) -> bool {
+        true
+    }
 }
 
 /// Answers the requests of one stream.

@@ -10,8 +10,8 @@ use tidemark_protocol::{
     MAX_ENTRIES_PER_MESSAGE, MAX_MESSAGE_BYTES, Reason, Refusal, TARGET_MESSAGE_BYTES,
 };
 
-use crate::Network;
 use crate::connection::Connection;
+use crate::{Broken, Network};
 
 /// A request must fit a message even behind a nearly full batch.
 const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - 2 * TARGET_MESSAGE_BYTES;
@@ -74,7 +74,11 @@ impl Peers {
         match self.env.timeout(limit, connection.call(request, size_bytes)).await {
             Ok(Ok(reply::Body::Refusal(refusal))) => Err(CallError::Refused(refusal.into())),
             Ok(Ok(body)) => Ok(body),
-            Ok(Err(why)) => {
+            Ok(Err(Broken::Denied(why))) => {
+                let message = format!("cannot call the node at {address}: {why}");
+                Err(CallError::Refused(Refusal::new(Reason::Denied, message).into()))
+            }
+            Ok(Err(Broken::Lost(why))) => {
                 Err(CallError::Unreachable(format!("cannot reach the node at {address}: {why}")))
             }
             Err(_) => Err(CallError::TimedOut),

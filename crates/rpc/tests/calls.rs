@@ -55,7 +55,7 @@ async fn start() -> (Peers, String) {
     let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let address = listener.local_addr().unwrap().to_string();
     env.detach(serve(env.clone(), Arc::new(Echo), listener).map(drop));
-    (Peers::new(env, Arc::new(Grpc)), address)
+    (Peers::new(env, Arc::new(Grpc::default())), address)
 }
 
 #[tokio::test]
@@ -91,7 +91,7 @@ async fn a_silent_refused_or_oversized_call_harms_no_other() {
 
 #[tokio::test]
 async fn a_bad_address_is_named_in_the_error() {
-    let peers = Peers::new(Env::system(), Arc::new(Grpc));
+    let peers = Peers::new(Env::system(), Arc::new(Grpc::default()));
     let error =
         peers.call("not an address", Lane::Bulk, locate(0, "".into()), PATIENCE).await.unwrap_err();
     assert!(matches!(error, CallError::Unreachable(why) if why.contains("not an address")));

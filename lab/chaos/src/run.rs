@@ -182,7 +182,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
         site,
         storage: (!remote.storage.is_empty()).then(|| Control::new(remote.storage)),
         client: Client::new(config),
-        peers: Peers::new(Env::system(), Arc::new(Grpc)),
+        peers: Peers::new(Env::system(), Arc::new(Grpc::default())),
         log,
         claims: Default::default(),
         tally: Default::default(),

@@ -25,12 +25,12 @@ struct Relay(Arc<Liar>, Peers);
 pub fn serve(listener: TcpListener, node: String, lie: Lie) -> Spawned<()> {
     let front = Arc::new(Front(Arc::new(Liar { node, lie: Mutex::new(lie) })));
     let serving = tidemark_rpc::serve(Env::system(), front, listener);
-    Env::system().spawn(async { serving.await.unwrap() })
+    Env::system().spawn(async { match serving.await {} })
 }
 
 impl Service for Front {
     fn session(&self) -> Arc<dyn Session> {
-        Arc::new(Relay(self.0.clone(), Peers::new(Env::system(), Arc::new(Grpc))))
+        Arc::new(Relay(self.0.clone(), Peers::new(Env::system(), Arc::new(Grpc::default()))))
     }
 }
 

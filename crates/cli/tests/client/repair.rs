@@ -129,7 +129,8 @@ async fn a_value_that_the_log_never_had_is_found() {
         records: records.bytes().clone(),
         ..Default::default()
     };
-    let (peers, node) = (Peers::new(Env::system(), Arc::new(Grpc)), world.config().seeds.remove(0));
+    let (peers, node) =
+        (Peers::new(Env::system(), Arc::new(Grpc::default())), world.config().seeds.remove(0));
     peers.call(&node, Lane::Bulk, request::Body::Append(append), PATIENCE).await.unwrap();
     world.expect("verify job", false, "the log has lost records").await;
     world.expect("rebuild job/cards/0", false, "the log has lost records").await;

@@ -13,7 +13,7 @@ use tidemark_env::Env;
 use tidemark_protocol::wire::open::Claim;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, Records, Refusal};
-use tidemark_rpc::{Network, Session, exchange};
+use tidemark_rpc::{Broken, Network, Session, exchange};
 
 pub const FIRST: &str = "first";
 pub const SECOND: &str = "second";
@@ -218,7 +218,7 @@ impl Network for Nodes {
         &self,
         address: &str,
         requests: BoxStream<'static, wire::Requests>,
-    ) -> BoxStream<'static, Result<wire::Replies, String>> {
+    ) -> BoxStream<'static, Result<wire::Replies, Broken>> {
         let session = Arc::new(Stream { nodes: self.clone(), address: address.into() });
         exchange(self.env.clone(), session, requests).map(Ok).boxed()
     }

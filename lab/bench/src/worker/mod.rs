@@ -106,7 +106,7 @@ impl Worker {
                 // Its last segments may still be on their way, and the final check waits for them.
                 std::future::pending().await
             }
-            Err(error @ (Error::Invalid(_) | Error::Corrupt(_))) => {
+            Err(error @ (Error::Invalid(_) | Error::Denied(_) | Error::Corrupt(_))) => {
                 News::Failed(format!("task {task}: {error}"))
             }
             Err(error) => {

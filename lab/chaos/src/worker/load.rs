@@ -55,7 +55,7 @@ pub(super) async fn attend(worker: Arc<Worker>, client: Client, log: LogClient, 
         };
         if let Err(error) = result {
             tracing::info!(task, %error, "the task is dropped");
-            if matches!(error, Error::Invalid(_) | Error::Corrupt(_)) {
+            if matches!(error, Error::Invalid(_) | Error::Denied(_) | Error::Corrupt(_)) {
                 worker.record(Event::Broken(Promise::Recovers, format!("task {task}: {error}")));
             }
         }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidemark_checker::{Digest, Event, Forgery, Micros, Observation, Reply, Sighting};
 use tidemark_protocol::wire::{self, Replies, Requests, reply, request};
 use tidemark_protocol::{Reason, Records};
-use tidemark_rpc::{CallError, Grpc, Lane, Network, Peers};
+use tidemark_rpc::{Broken, CallError, Grpc, Lane, Network, Peers};
 
 use super::Worker;
 use crate::message::{News, Trap};
@@ -69,7 +69,7 @@ impl Network for NetworkTap {
         &self,
         address: &str,
         requests: BoxStream<'static, Requests>,
-    ) -> BoxStream<'static, Result<Replies, String>> {
+    ) -> BoxStream<'static, Result<Replies, Broken>> {
         let (late, late_replies) = mpsc::unbounded();
         let (worker, calls) = (self.worker.clone(), Mutex::default());
         let outward = Arc::new(Stream { worker, address: address.into(), calls, late });
@@ -79,11 +79,11 @@ impl Network for NetworkTap {
             batch
         });
         let route = self.worker.briefing.nodes.get(address).map_or(address, String::as_str);
-        let replies = Grpc.connect(route, requests.boxed()).map(move |batch| {
+        let replies = Grpc::default().connect(route, requests.boxed()).map(move |batch| {
             let replies = batch?.replies.into_iter().filter_map(|reply| inward.let_in(reply));
             Ok(Replies { replies: replies.collect() })
         });
-        let ended = stream::iter([Err("the stream ended".to_owned())]);
+        let ended = stream::iter([Err(Broken::Lost("the stream ended".into()))]);
         stream::select(replies.chain(ended), late_replies.map(Ok)).boxed()
     }
 }

@@ -44,7 +44,8 @@ impl Victim {
         let mut config = Config::new("node:1".into());
         (config.cluster.slots, config.cluster.lease) = (4, Duration::from_secs(600));
         (config.flush_bytes, config.tree.block_bytes) = (1000, 128);
-        let node = Node::start(env.clone(), bucket.storage(&env), None, Arc::new(Grpc), config);
+        let node =
+            Node::start(env.clone(), bucket.storage(&env), None, Arc::new(Grpc::default()), config);
         let node = Arc::new(node.await.unwrap());
         node.joined().await;
         let victim = Self { env, bucket, session: node.session(), node, view: 0 };
@@ -249,7 +250,7 @@ pub async fn socket(round: &mut Round) {
     // A spoiled frame may have turned into a drain, which is no fault.
     let status = victim.call(Body::Status(wire::Status {})).await;
     if !matches!(status, Ok(reply::Body::Status(status)) if status.draining) {
-        let (peers, address) = (Peers::new(env, Arc::new(Grpc)), address.to_string());
+        let (peers, address) = (Peers::new(env, Arc::new(Grpc::default())), address.to_string());
         check_bystander(
             peers.call(&address, Lane::Quick, read_bystander(), PATIENCE).await.unwrap(),
         );

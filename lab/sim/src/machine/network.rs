@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tidemark_protocol::wire::{Replies, Requests};
-use tidemark_rpc::{Network, Service, exchange};
+use tidemark_rpc::{Broken, Network, Service, exchange};
 
 use crate::machine::{Host, Process, Trouble};
 use crate::oracle::Tap;
@@ -59,7 +59,7 @@ impl Network for Socket {
         &self,
         address: &str,
         requests: BoxStream<'static, Requests>,
-    ) -> BoxStream<'static, Result<Replies, String>> {
+    ) -> BoxStream<'static, Result<Replies, Broken>> {
         let (world, caller) = (self.world.clone(), self.caller.clone());
         open(world, caller, address.to_owned(), requests).flatten_stream().boxed()
     }
@@ -70,8 +70,8 @@ async fn open(
     caller: Process,
     address: String,
     requests: BoxStream<'static, Requests>,
-) -> BoxStream<'static, Result<Replies, String>> {
-    let failure = |why: &str| stream::once(future::ready(Err(why.to_owned()))).boxed();
+) -> BoxStream<'static, Result<Replies, Broken>> {
+    let failure = |why: &str| stream::once(future::ready(Err(Broken::Lost(why.into())))).boxed();
     world.sleep(world.dice.latency(world.plan.network_latency * 2)).await;
     let listener = world.listeners.0.lock().get(&address).cloned();
     let Some((node, listener)) = listener else { return failure("connection refused") };

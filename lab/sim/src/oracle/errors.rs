@@ -12,7 +12,9 @@ pub(crate) fn check(world: &World, partitions: impl IntoIterator<Item = Partitio
         Error::Fenced(_) => world.trace.count("owner fenced"),
         Error::Reopen(_) => world.trace.count("owner told to open again"),
         Error::Retry(_) => world.trace.count("caller told to try again"),
-        Error::Invalid(message) => world.violate("good input refused", message.clone()),
+        Error::Invalid(message) | Error::Denied(message) => {
+            world.violate("good input refused", message.clone())
+        }
         Error::Corrupt(message) => {
             let named = |partition| {
                 world.ledgers.of(partition).damaged.iter().any(|object| message.contains(object))

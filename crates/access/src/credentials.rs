@@ -1,0 +1,104 @@
+//! The caller's side.
+
+use std::io;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::ServerName;
+
+use crate::files::Files;
+use crate::{ClientTls, Error, Socket, Token};
+
+/// What a caller shows to nodes. The default is nothing, without TLS.
+///
+/// The files are read again for each new connection, so they can be replaced at any time.
+#[derive(Clone, Debug, Default)]
+pub struct Credentials {
+    /// A file that holds the token.
+    pub token_file: Option<PathBuf>,
+    /// The token, if there is no such file.
+    pub token: Option<Token>,
+    /// Whether and how to use TLS.
+    pub tls: Option<ClientTls>,
+}
+
+impl Credentials {
+    /// Reads the files once, to tell of a mistake before anything is sent.
+    pub fn check(&self) -> Result<(), Error> {
+        self.prepare(&Files::read(self.paths())).map(drop)
+    }
+
+    /// The token as it is now.
+    pub fn current_token(&self) -> Result<Option<Token>, Error> {
+        self.token_in(&Files::read(self.token_file.iter().cloned().collect()))
+    }
+
+    fn paths(&self) -> Vec<PathBuf> {
+        self.tls.iter().flat_map(ClientTls::paths).chain(self.token_file.clone()).collect()
+    }
+
+    fn token_in(&self, files: &Files) -> Result<Option<Token>, Error> {
+        let Some(path) = &self.token_file else { return Ok(self.token.clone()) };
+        files.parse(path, |bytes| String::from_utf8_lossy(bytes).parse::<Token>()).map(Some)
+    }
+
+    fn prepare(&self, files: &Files) -> Result<Prepared, Error> {
+        let connector = self.tls.as_ref().map(|tls| tls.connector(files)).transpose()?;
+        Ok(Prepared { token: self.token_in(files)?, connector })
+    }
+}
+
+#[derive(Clone)]
+struct Prepared {
+    token: Option<Token>,
+    connector: Option<TlsConnector>,
+}
+
+/// Connects to nodes with the latest credentials that were sound.
+#[derive(Default)]
+pub struct Dialer {
+    credentials: Credentials,
+    last: Mutex<Option<(Files, Prepared)>>,
+}
+
+impl Dialer {
+    /// Reads nothing yet.
+    pub fn new(credentials: Credentials) -> Self {
+        Self { credentials, last: Mutex::default() }
+    }
+
+    /// A connection to `address`, which is `host:port`, and the token to show on it.
+    pub async fn dial(&self, address: &str) -> io::Result<(Socket, Option<Token>)> {
+        let Prepared { token, connector } = self.prepared().await.map_err(io::Error::other)?;
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let (Some(connector), Some(tls)) = (connector, &self.credentials.tls) else {
+            return Ok((Box::new(socket), token));
+        };
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let name = tls.server_name.as_deref().unwrap_or(host.trim_matches(['[', ']']));
+        let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
+        let socket = connector.connect(name, socket).await;
+        let socket = socket.map_err(|error| io::Error::other(format!("TLS failed: {error}")))?;
+        Ok((Box::new(socket), token))
+    }
+
+    async fn prepared(&self) -> Result<Prepared, Error> {
+        let paths = self.credentials.paths();
+        let files = if paths.is_empty() { Files::read(paths) } else { Files::fetch(paths).await };
+        let mut last = self.last.lock();
+        let prepared = match (&*last, &files) {
+            (Some((before, prepared)), now) if before == now => return Ok(prepared.clone()),
+            (None, _) => self.credentials.prepare(&files)?,
+            // A certificate and its key are seldom replaced in the same instant.
+            (Some((_, old)), _) => self.credentials.prepare(&files).unwrap_or_else(|error| {
+                tracing::warn!("keeping the credentials as they were: {error}");
+                old.clone()
+            }),
+        };
+        *last = Some((files, prepared.clone()));
+        Ok(prepared)
+    }
+}

@@ -1,0 +1,128 @@
+//! TLS 1.3 and 1.2, from PEM files.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::Error;
+use crate::files::Files;
+
+/// A certificate and its private key.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// The certificate, followed by any intermediate ones.
+    pub cert: PathBuf,
+    /// The key.
+    pub key: PathBuf,
+}
+
+/// A caller's side of TLS.
+#[derive(Clone, Debug)]
+pub struct ClientTls {
+    /// The authorities whose certificates a node may show. No others are trusted.
+    pub ca: PathBuf,
+    /// For nodes that ask for a client certificate.
+    pub identity: Option<Identity>,
+    /// The name that every node's certificate must have, if not the host of its address.
+    pub server_name: Option<String>,
+}
+
+/// A node's side of TLS.
+#[derive(Clone, Debug)]
+pub struct ServerTls {
+    /// What the node shows.
+    pub identity: Identity,
+    /// If set, a caller must show a certificate of one of these authorities.
+    pub client_ca: Option<PathBuf>,
+}
+
+impl Identity {
+    fn paths(&self) -> [PathBuf; 2] {
+        [self.cert.clone(), self.key.clone()]
+    }
+
+    fn resolver(&self, files: &Files) -> Result<Arc<SingleCertAndKey>, Error> {
+        let chain = files.parse(&self.cert, certificates)?;
+        let certified = files.parse(&self.key, |bytes| {
+            let key =
+                PrivateKeyDer::from_pem_slice(bytes).map_err(|_| "it holds no PEM private key")?;
+            CertifiedKey::from_der(chain, key, &provider())
+                .map_err(|error| format!("it does not go with {}: {error}", self.cert.display()))
+        })?;
+        Ok(Arc::new(certified.into()))
+    }
+}
+
+impl ClientTls {
+    /// Trusts `ca`, and shows no certificate.
+    pub fn new(ca: impl Into<PathBuf>) -> Self {
+        Self { ca: ca.into(), identity: None, server_name: None }
+    }
+
+    pub(crate) fn paths(&self) -> impl Iterator<Item = PathBuf> {
+        self.identity.iter().flat_map(Identity::paths).chain([self.ca.clone()])
+    }
+
+    pub(crate) fn connector(&self, files: &Files) -> Result<TlsConnector, Error> {
+        let builder = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(|error| Error(error.to_string()))?
+            .with_root_certificates(authorities(files, &self.ca)?);
+        let mut config = match &self.identity {
+            Some(identity) => builder.with_client_cert_resolver(identity.resolver(files)?),
+            None => builder.with_no_client_auth(),
+        };
+        config.alpn_protocols = vec![b"h2".into()];
+        Ok(Arc::new(config).into())
+    }
+}
+
+impl ServerTls {
+    pub(crate) fn paths(&self) -> Vec<PathBuf> {
+        self.identity.paths().into_iter().chain(self.client_ca.clone()).collect()
+    }
+
+    pub(crate) fn acceptor(&self, files: &Files) -> Result<TlsAcceptor, Error> {
+        let verifier = match &self.client_ca {
+            Some(ca) => {
+                WebPkiClientVerifier::builder_with_provider(authorities(files, ca)?, provider())
+                    .build()
+                    .map_err(|error| Error(format!("cannot use {}: {error}", ca.display())))?
+            }
+            None => WebPkiClientVerifier::no_client_auth(),
+        };
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(|error| Error(error.to_string()))?
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(self.identity.resolver(files)?);
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Arc::new(config).into())
+    }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
+}
+
+fn certificates(bytes: &[u8]) -> Result<Vec<CertificateDer<'static>>, &'static str> {
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(bytes).collect();
+    all.ok().filter(|all| !all.is_empty()).ok_or("it holds no PEM certificate, or half of one")
+}
+
+fn authorities(files: &Files, path: &Path) -> Result<Arc<RootCertStore>, Error> {
+    files.parse(path, |bytes| {
+        let mut roots = RootCertStore::empty();
+        for certificate in certificates(bytes)? {
+            roots.add(certificate).map_err(|error| error.to_string())?;
+        }
+        Ok::<_, String>(Arc::new(roots))
+    })
+}

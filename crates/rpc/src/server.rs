@@ -1,0 +1,143 @@
+//! The real network, from the node's side.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::header::AUTHORIZATION;
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tidemark_access::{Capacity, Door, Gate, Socket, TurnedAway, Visit};
+use tidemark_env::Env;
+use tokio::net::TcpListener;
+use tonic::Status;
+use tonic::body::Body;
+use tonic::service::Routes;
+use tower::ServiceExt;
+
+use crate::Service;
+use crate::bodies::{Inbound, Outbound};
+use crate::caller::{Caller, Refusals};
+use crate::grpc::{FRAME_BYTES, WINDOW_BYTES};
+use crate::services::{HEALTH_PATH, routes};
+use crate::share::Pool;
+
+/// A node is patient with its callers, which may be pausing to collect garbage.
+const CALLER_PING: Duration = Duration::from_secs(30);
+/// A new connection's window is this, divided by the number that are open. A window is memory that
+/// the caller may fill at will, so the sum must grow slowly.
+const WINDOWS_BYTES: u32 = 64 << 20;
+const SMALLEST_WINDOW_BYTES: u32 = 128 << 10;
+const SEND_BUFFER_BYTES: u32 = 256 << 10;
+/// What a call counts for at least: its buffers when they are small.
+const CALL_BYTES: u64 = 64 << 10;
+const MAX_CALLS_PER_CONNECTION: u32 = 128;
+
+/// What all callers together may hold of a node.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Connections that have shown a token. A quarter as many again may have yet to.
+    pub connections: usize,
+    /// Half is for the buffers of connections, and half for requests and replies that wait.
+    pub memory_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { connections: 4096, memory_bytes: 1 << 30 }
+    }
+}
+
+/// A node's gRPC port. Clones share it.
+#[derive(Clone)]
+pub struct Server {
+    env: Env,
+    gate: Gate,
+    door: Door,
+    waiting: Arc<Pool>,
+    refusals: Arc<Refusals>,
+}
+
+impl Server {
+    /// Serves nothing yet.
+    pub fn new(env: Env, gate: Gate, Limits { connections, memory_bytes }: Limits) -> Self {
+        let strangers = connections.div_ceil(4);
+        let capacity = Capacity { connections, strangers, buffer_bytes: memory_bytes / 2 };
+        let (door, waiting) = (Door::new(gate.clone(), capacity), Pool::new(memory_bytes / 2));
+        Self { env, gate, door, waiting, refusals: Arc::default() }
+    }
+
+    /// Serves `service` on `listener`. Dropping the future stops new connections.
+    pub async fn serve(self, service: Arc<dyn Service>, listener: TcpListener) -> Infallible {
+        let (env, door, routes) = (self.env.clone(), self.door.clone(), routes(&self.env, service));
+        let connection =
+            move |socket, visit| self.clone().connection(routes.clone(), socket, visit);
+        door.run(env, listener, connection).await
+    }
+
+    /// Counters and gauges, the gate's too, each name ending in its unit.
+    pub fn metrics(&self) -> Vec<(&'static str, u64)> {
+        let own = vec![
+            ("denied_requests", self.refusals.denied.load(Relaxed)),
+            ("crowded_requests", self.refusals.crowded.load(Relaxed)),
+            ("waiting_request_bytes", self.waiting.used_bytes()),
+        ];
+        [own, self.door.metrics(), self.gate.metrics()].concat()
+    }
+
+    async fn connection(self, routes: Routes, socket: Socket, visit: Visit) {
+        let window_bytes = WINDOWS_BYTES / self.door.connections().max(1) as u32;
+        let window_bytes = window_bytes.clamp(SMALLEST_WINDOW_BYTES, WINDOW_BYTES);
+        let call = move |call| self.clone().call(routes.clone(), visit.clone(), call);
+        let served = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(CALLER_PING)
+            .keep_alive_timeout(CALLER_PING)
+            .initial_stream_window_size(window_bytes)
+            .initial_connection_window_size(window_bytes)
+            .max_frame_size(FRAME_BYTES.min(window_bytes / 4))
+            .max_send_buf_size(SEND_BUFFER_BYTES.min(window_bytes / 2) as usize)
+            .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+            .serve_connection(TokioIo::new(socket), service_fn(call));
+        if let Err(error) = served.await {
+            tracing::debug!("a connection has ended: {error}");
+        }
+    }
+
+    /// Every call of every service passes here, and only a health check passes without a token.
+    async fn call(
+        self,
+        routes: Routes,
+        visit: Visit,
+        mut call: Request<Incoming>,
+    ) -> Result<Response<Body>, Infallible> {
+        let authorization = call.headers_mut().remove(AUTHORIZATION);
+        if authorization.is_none() && call.uri().path().starts_with(HEALTH_PATH) {
+            return routes.oneshot(call).await;
+        }
+        let pass = match visit.admit(authorization.as_ref().map(|value| value.as_bytes())) {
+            Ok(pass) => pass,
+            Err(why @ TurnedAway::Crowded) => {
+                return Ok(Status::resource_exhausted(why.to_string()).into_http());
+            }
+            Err(why) => return Ok(Status::unauthenticated(why.to_string()).into_http()),
+        };
+        let (buffer, revoked) = (visit.buffer(CALL_BYTES), self.env.spawn(pass.clone().revoked()));
+        let (share, refusals) = (self.waiting.share(visit.party(&pass)), self.refusals);
+        let (message_bytes, was_denied) = Default::default();
+        let caller = Arc::new(Caller { pass, share, refusals, message_bytes, was_denied });
+        call.extensions_mut().insert(caller.clone());
+        let call = call.map(|body| Inbound::new(body, caller, visit.buffer(0)));
+        let response = routes.oneshot(call).await?;
+        Ok(response.map(|body| Body::new(Outbound::new(body, buffer, revoked))))
+    }
+}
+
+/// Serves `service` on `listener` to anyone, without TLS.
+pub async fn serve(env: Env, service: Arc<dyn Service>, listener: TcpListener) -> Infallible {
+    Server::new(env, Gate::default(), Limits::default()).serve(service, listener).await
+}
