@@ -9,7 +9,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 
 use crate::files::Files;
-use crate::{ClientTls, Error, Socket, Token};
+use crate::{ClientTls, Error, Identity, Socket, Token};
 
 /// What a caller shows to nodes. The default is nothing, without TLS.
 ///
@@ -25,6 +25,27 @@ pub struct Credentials {
 }
 
 impl Credentials {
+    /// From the variables that the `tidemark` command reads too: `TIDEMARK_TOKEN_FILE` or
+    /// `TIDEMARK_TOKEN`, `TIDEMARK_TLS_CA`, `TIDEMARK_TLS_CERT` with `TIDEMARK_TLS_KEY`, and
+    /// `TIDEMARK_TLS_SERVER_NAME`. Fails if a file cannot be used.
+    pub fn from_env() -> Result<Self, Error> {
+        let text =
+            |name| std::env::var(format!("TIDEMARK_{name}")).ok().filter(|it| !it.is_empty());
+        let path = |name| text(name).map(PathBuf::from);
+        let identity = match (path("TLS_CERT"), path("TLS_KEY"), path("TLS_CA")) {
+            (Some(cert), Some(key), Some(_)) => Some(Identity { cert, key }),
+            (None, None, _) => None,
+            _ => return Err(Error("give TIDEMARK_TLS_CERT, _KEY and _CA together".into())),
+        };
+        let server_name = text("TLS_SERVER_NAME");
+        let credentials = Self {
+            token_file: path("TOKEN_FILE"),
+            token: text("TOKEN").map(|text| text.parse()).transpose()?,
+            tls: path("TLS_CA").map(|ca| ClientTls { ca, identity, server_name }),
+        };
+        credentials.check().map(|()| credentials)
+    }
+
     /// Reads the files once, to tell of a mistake before anything is sent.
     pub fn check(&self) -> Result<(), Error> {
         self.prepare(&Files::read(self.paths())).map(drop)

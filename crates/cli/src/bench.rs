@@ -72,6 +72,9 @@ pub struct LocalArgs {
     /// Keep the disk caches in memory; the report says so
     #[arg(long)]
     cache_on_tmpfs: bool,
+    /// Use TLS and tokens, from workers to nodes and between nodes
+    #[arg(long)]
+    secure: bool,
     /// Copy the processes' logs here at the end
     #[arg(long, value_name = "DIR")]
     keep_logs: Option<PathBuf>,
@@ -116,6 +119,7 @@ impl LocalArgs {
             binary: std::env::current_exe().context("cannot find this program")?,
             dir: self.dir.unwrap_or_else(std::env::temp_dir),
             cache_on_tmpfs: self.cache_on_tmpfs,
+            secure: self.secure,
             keep_logs: self.keep_logs,
         }))
     }

@@ -39,6 +39,9 @@ pub struct Args {
     /// How long each step of convergence may take
     #[arg(long, default_value = "120s", value_parser = parse_duration, value_name = "TIME")]
     patience: Duration,
+    /// Use TLS and tokens, from workers to nodes and between nodes
+    #[arg(long, conflicts_with = "nodes")]
+    secure: bool,
     /// Use the cluster of these nodes instead of starting one; only the workers get faults from here
     #[arg(long, value_delimiter = ',', value_name = "ADDR,...", requires = "log")]
     nodes: Vec<String>,
@@ -70,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         operations_per_s: args.rate,
         faults: args.faults,
         patience: args.patience,
+        secure: args.secure,
         remote: (!remote.nodes.is_empty()).then_some(remote),
     };
     let kept = format!("the processes' logs and data are kept in {}", dir.display());

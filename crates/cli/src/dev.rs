@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tidemark_harness::{Cluster, ClusterSpec, Process};
+use tidemark_harness::{Cluster, ClusterSpec, Process, variables};
 use tidemark_s3::Latency;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -28,6 +28,9 @@ pub struct Args {
     /// How long each request to object storage takes, as in 20ms..200ms [default: no delay]
     #[arg(long, value_name = "MIN..MAX")]
     latency: Option<Latency>,
+    /// Use TLS and tokens, which are made in DIR/secrets
+    #[arg(long)]
+    secure: bool,
     /// More arguments for each node. In them, {dir} stands for a folder of the node's own
     #[arg(last = true)]
     node_args: Vec<String>,
@@ -43,6 +46,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         s3_args: args.latency.iter().map(|latency| format!("--latency={latency}")).collect(),
         ..ClusterSpec::new(std::env::current_exe()?, std::path::absolute(&args.dir)?)
     };
+    let spec = if args.secure { spec.secured()? } else { spec };
     let cluster = tokio::select! {
         biased;
         () = signals.next() => return Ok(ExitCode::SUCCESS),
@@ -70,6 +74,9 @@ fn print(cluster: &Cluster, description: &Path) {
         println!("{:<8} {address:<16} pid {pid:<8} {}", spec.name, spec.log.display());
     }
     println!("storage  {}", cluster.storage_url());
+    for (name, value) in variables(&cluster.spec.credentials()) {
+        println!("export {name}={value}");
+    }
     println!("ready: the addresses are in {}. Ctrl-C stops the cluster.", description.display());
 }
 

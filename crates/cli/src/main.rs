@@ -6,6 +6,7 @@ mod bench_checker;
 mod bench_restore;
 mod bench_worker;
 mod chaos;
+mod config;
 mod demo;
 mod dev;
 mod endpoints;
@@ -13,6 +14,7 @@ mod log;
 mod node;
 mod rebuild;
 mod s3;
+mod token;
 mod verify;
 
 use std::process::ExitCode;
@@ -47,6 +49,8 @@ enum Command {
     Dev(dev::Args),
     /// Run a store node
     Node(node::Args),
+    /// Make, list and revoke the tokens that nodes accept
+    Token(token::Args),
     /// Check a job's files against their checksums, and its rows against the log
     Verify(verify::Args),
     /// Make a damaged partition anew, from a log that still covers it
@@ -63,7 +67,7 @@ enum Command {
 
 fn main() -> ExitCode {
     tidemark_harness::die_with_parent();
-    let cli = Cli::parse();
+    let cli: Cli = config::parse();
     let filter =
         EnvFilter::try_from_env("TIDEMARK_LOG").unwrap_or_else(|_| "warn,tidemark=info".into());
     let ansi = std::io::IsTerminal::is_terminal(&std::io::stderr());
@@ -81,6 +85,7 @@ fn main() -> ExitCode {
         Command::BenchChecker(args) => bench_checker::run(args),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
+        Command::Token(args) => token::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Rebuild(args) => rebuild::run(args),
         Command::Chaos(args) => chaos::run(args),

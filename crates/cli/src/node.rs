@@ -35,7 +35,7 @@ pub struct Args {
     /// Where the cluster keeps everything: s3://bucket/prefix, gs://..., az://..., or
     /// http://host:port/bucket for another S3 server. Objects spread over several URLs with commas
     /// between; that list is fixed for the cluster's life
-    #[arg(long, env = "TIDEMARK_STORAGE", value_name = "URL")]
+    #[arg(long, value_name = "URL")]
     storage: String,
     /// The address to serve on; port 0 picks a free one
     #[arg(long, default_value = "127.0.0.1:7400", value_name = "ADDR")]

@@ -99,7 +99,8 @@ impl<'a> Run<'a> {
             let inputs = inputs.clone();
             || Arc::new(Models::new(inputs))
         });
-        let (client, log) = (Client::new(Config::new(&site.nodes)), LogClient::new(&site.logs));
+        let config = Config { credentials: site.credentials.clone(), ..Config::new(&site.nodes) };
+        let (client, log) = (Client::new(config), LogClient::new(&site.logs));
         let probe = Probe::new(client.clone());
         await_nodes(site, &probe).await?;
         let Callers { workers, checkers } = Callers::accept(site, scenario.workers.count).await?;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tidemark_client::{Client, Config, TaskId};
+use tidemark_client::{Client, Config, Credentials, TaskId};
 use tidemark_log::LogClient;
 use tidemark_payments::Findings;
 use tokio::net::TcpStream;
@@ -32,7 +32,8 @@ pub async fn check(address: &str, shard: u32) -> Result<()> {
             inputs.push(input);
         }
     }
-    let keeper = Keeper::Nodes(Client::new(Config::new(nodes)));
+    let config = Config { credentials: Credentials::from_env()?, ..Config::new(nodes) };
+    let keeper = Keeper::Nodes(Client::new(config));
     let followers = Followers::start(&keeper, &LogClient::new(logs), &tasks, &inputs);
     let tally = match follow(followers, inbox, &mut outbox).await {
         Ok((log, state)) => Tally::Found { log, state },

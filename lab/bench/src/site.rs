@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use tempfile::TempDir;
+use tidemark_client::Credentials;
 use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
 use tidemark_peers::Setup;
 use tidemark_s3::{Control, Faults, Outage};
@@ -39,6 +40,8 @@ pub struct Local {
     pub dir: PathBuf,
     /// Puts the nodes' disk caches in memory.
     pub cache_on_tmpfs: bool,
+    /// Uses TLS and tokens, from workers to nodes and between nodes.
+    pub secure: bool,
     /// Where to copy the processes' logs at the end.
     pub keep_logs: Option<PathBuf>,
 }
@@ -61,6 +64,7 @@ pub struct Existing {
 pub(crate) struct Site {
     pub listener: TcpListener,
     pub nodes: Vec<String>,
+    pub credentials: Credentials,
     /// The nodes that someone else has been seen to end.
     pub gone: Vec<String>,
     pub logs: Vec<String>,
@@ -97,6 +101,7 @@ impl Site {
                 Ok(Self {
                     listener,
                     nodes: text(cluster.node_addresses()),
+                    credentials: cluster.spec.credentials(),
                     gone: Vec::new(),
                     logs: text(cluster.log_addresses()),
                     checkers: 0,
@@ -112,6 +117,7 @@ impl Site {
                 Ok(Self {
                     listener: listener.with_context(|| format!("cannot listen on {listen}"))?,
                     nodes: nodes.clone(),
+                    credentials: Credentials::from_env()?,
                     gone: Vec::new(),
                     logs: logs.clone(),
                     checkers: if *checkers { logs.len() } else { 0 },
@@ -166,7 +172,7 @@ impl Processes {
             node_count: 0,
             ..ClusterSpec::new(&local.binary, folders.stand_ins.path())
         };
-        let mut cluster = Cluster::start(spec).await?;
+        let mut cluster = Cluster::start(if local.secure { spec.secured()? } else { spec }).await?;
         let nodes = (0..scenario.node_count() as usize)
             .map(|index| Process::start(node_spec(&cluster, &folders, scenario, index)));
         cluster.nodes = try_join_all(nodes).await?;

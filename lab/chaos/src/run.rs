@@ -11,9 +11,9 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, join5};
 use serde::Serialize;
 use tidemark_checker::{Checker, Entry, Promise, Verdict};
-use tidemark_client::{Client, Config};
+use tidemark_client::{Client, Config, Credentials};
 use tidemark_env::Env;
-use tidemark_harness::ClusterSpec;
+use tidemark_harness::{ClusterSpec, variables};
 use tidemark_log::LogClient;
 use tidemark_protocol::Name;
 use tidemark_rpc::{Grpc, Peers};
@@ -56,6 +56,8 @@ pub struct Options {
     pub faults: Vec<String>,
     /// How long each step of convergence may take.
     pub patience: Duration,
+    /// Gives the cluster that it starts TLS and tokens.
+    pub secure: bool,
     /// A cluster to use instead of starting one.
     pub remote: Option<Remote>,
 }
@@ -90,6 +92,18 @@ pub struct Report {
 }
 
 impl Options {
+    /// How to start processes, and what to show to nodes.
+    fn spec(&self) -> Result<(ClusterSpec, Credentials)> {
+        let spec = ClusterSpec::new(&self.binary, &self.dir);
+        if self.remote.is_some() {
+            let credentials = Credentials::from_env()?;
+            return Ok((ClusterSpec { env: variables(&credentials), ..spec }, credentials));
+        }
+        let spec = if self.secure { spec.secured()? } else { spec };
+        let credentials = spec.credentials();
+        Ok((spec, credentials))
+    }
+
     pub(crate) fn long_stop(&self) -> Duration {
         (self.duration / 4).min(Duration::from_secs(30))
     }
@@ -143,8 +157,7 @@ async fn play(stage: &Stage) {
 
 async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Stage> {
     let (job, clock) = (Name::new(&options.job)?, Clock::start());
-    let (spec, shim) =
-        (ClusterSpec::new(&options.binary, &options.dir), Shim::build(&options.dir)?);
+    let ((spec, credentials), shim) = (options.spec()?, Shim::build(&options.dir)?);
     let (site, remote) = match options.remote.clone() {
         Some(remote) => (None, remote),
         None => {
@@ -174,7 +187,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
     };
     let crew = Crew::start((0..WORKERS).map(worker).collect(), &shim, record.clone()).await?;
     let mut config = Config::new(&remote.nodes);
-    config.patience = Duration::from_secs(12);
+    (config.patience, config.credentials) = (Duration::from_secs(12), credentials.clone());
     Ok(Stage {
         options,
         clock,
@@ -182,7 +195,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
         site,
         storage: (!remote.storage.is_empty()).then(|| Control::new(remote.storage)),
         client: Client::new(config),
-        peers: Peers::new(Env::system(), Arc::new(Grpc::default())),
+        peers: Peers::new(Env::system(), Arc::new(Grpc::new(credentials))),
         log,
         claims: Default::default(),
         tally: Default::default(),

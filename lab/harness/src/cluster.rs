@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{join_all, try_join, try_join_all};
+use tidemark_access::Credentials;
 use tidemark_s3::Control;
 
-use crate::{Process, ProcessSpec};
+use crate::{Process, ProcessSpec, Secrets, variables};
 
 /// The bucket that a cluster keeps everything in.
 pub const BUCKET: &str = "tidemark";
@@ -38,6 +39,8 @@ pub struct ClusterSpec {
     pub node_args: Vec<String>,
     /// Environment variables for every process.
     pub env: Vec<(String, String)>,
+    /// With these, the nodes use TLS and tokens.
+    pub secrets: Option<Secrets>,
 }
 
 impl ClusterSpec {
@@ -53,7 +56,20 @@ impl ClusterSpec {
             log_args: Vec::new(),
             node_args: Vec::new(),
             env: Vec::new(),
+            secrets: None,
         }
+    }
+
+    /// With TLS and tokens, from the folder `dir/secrets`. Other processes are administrators.
+    pub fn secured(mut self) -> Result<Self> {
+        self.secrets = Some(Secrets::make(self.dir.join("secrets"))?);
+        self.env.extend(variables(&self.credentials()));
+        Ok(self)
+    }
+
+    /// What a caller needs, to do anything at all.
+    pub fn credentials(&self) -> Credentials {
+        self.secrets.as_ref().map(Secrets::credentials).unwrap_or_default()
     }
 
     /// A process that logs to the cluster's folder. It is neither a server nor piped.
@@ -71,7 +87,9 @@ impl ClusterSpec {
 
     /// The node numbered `index`, reaching its storage at `storage_url`.
     pub fn node(&self, index: usize, storage_url: &str) -> ProcessSpec {
-        self.server(index, ["node", "--storage", storage_url], &self.node_args)
+        let mut node = self.server(index, ["node", "--storage", storage_url], &self.node_args);
+        node.args.extend(self.secrets.iter().flat_map(Secrets::node_args));
+        node
     }
 
     fn server(&self, index: usize, command: [&str; 3], more: &[String]) -> ProcessSpec {

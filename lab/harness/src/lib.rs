@@ -6,9 +6,11 @@
 mod child;
 mod cluster;
 mod process;
+mod secrets;
 mod usage;
 
 pub use crate::child::die_with_parent;
 pub use crate::cluster::{BUCKET, Cluster, ClusterSpec};
 pub use crate::process::{Pipes, Process, ProcessSpec};
+pub use crate::secrets::{Secrets, variables};
 pub use crate::usage::Usage;

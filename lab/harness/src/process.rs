@@ -1,5 +1,6 @@
 //! One subcommand of a `tidemark` binary, through all its restarts.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -31,7 +32,7 @@ pub struct ProcessSpec {
     pub binary: PathBuf,
     /// The subcommand and its arguments, without `--listen`.
     pub args: Vec<String>,
-    /// Environment variables, besides ours.
+    /// Environment variables, besides those of ours that are not for some other cluster.
     pub env: Vec<(String, String)>,
     /// The file to which its stderr is appended.
     pub log: PathBuf,
@@ -171,6 +172,9 @@ impl ProcessSpec {
         self.log.parent().map(fs::create_dir_all).transpose()?;
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.binary);
+        for (name, _) in std::env::vars_os().filter(|(name, _)| is_setting(name)) {
+            command.env_remove(name);
+        }
         command.args(&self.args).envs(self.env.iter().cloned());
         if let Some(port) = port {
             command.args(["--listen", &port.address.to_string()]);
@@ -196,6 +200,12 @@ impl ProcessSpec {
             Err(error) => format!("(cannot read it: {error})"),
         }
     }
+}
+
+/// Whether a variable could point a process at another cluster's storage, tokens or settings.
+fn is_setting(name: &OsStr) -> bool {
+    let name = name.to_string_lossy();
+    name == "AWS_PROFILE" || (name.starts_with("TIDEMARK_") && !name.starts_with("TIDEMARK_LOG"))
 }
 
 impl Life {

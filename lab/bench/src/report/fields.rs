@@ -99,6 +99,7 @@ impl Fields {
         self.set("nodes", site.nodes.len());
         self.set("seconds", scenario.duration.as_secs());
         self.set("warm_up_s", scenario.warm_up.as_secs());
+        self.set("tls", site.credentials.tls.is_some());
         self.set("preload_s", preload.as_secs_f64());
         if let Some(local) = &site.local {
             self.set("stand_ins_on_tmpfs", local.folders.stand_ins_on_tmpfs());

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tidemark_client::{Changelog, Client, Config, Error, Offset, TaskId};
+use tidemark_client::{Changelog, Client, Config, Credentials, Error, Offset, TaskId};
 use tidemark_harness::Usage;
 use tidemark_log::LogClient;
 use tidemark_payments::{Input, Preload, State, Table};
@@ -44,6 +44,7 @@ pub async fn work(address: &str) -> Result<()> {
     let config = Config {
         cache_bytes: briefing.workers.cache.0 / u64::from(briefing.workers.count),
         tail_bytes: briefing.workers.tail.0,
+        credentials: Credentials::from_env()?,
         ..Config::new(&briefing.nodes)
     };
     let gate = Arc::new(Gate::default());

@@ -15,10 +15,10 @@ use anyhow::Context;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_checker::{Entry, Event};
-use tidemark_client::{Client, Config};
+use tidemark_client::{Client, Config, Credentials};
 use tidemark_env::Env;
 use tidemark_log::LogClient;
-use tidemark_rpc::Peers;
+use tidemark_rpc::{Grpc, Peers};
 
 use self::network_tap::{HeldAnswer, HeldRequest, NetworkTap};
 use crate::message::{self, Briefing, Duty, News, Order, Trap};
@@ -72,7 +72,7 @@ pub async fn work() -> anyhow::Result<()> {
         unsent: Mutex::default(),
         opens: Mutex::default(),
     });
-    let network = Arc::new(NetworkTap::new(worker.clone()));
+    let network = Arc::new(NetworkTap::new(worker.clone(), Grpc::new(Credentials::from_env()?)));
     let client = Client::on(Env::system(), network.clone(), config);
 
     let peers = Arc::new(Peers::new(Env::system(), network));

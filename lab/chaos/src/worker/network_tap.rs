@@ -20,6 +20,7 @@ const DELIVERY_LIMIT: Duration = Duration::from_secs(10);
 
 pub(super) struct NetworkTap {
     worker: Arc<Worker>,
+    grpc: Grpc,
 }
 
 /// A request that a trap has kept from leaving.
@@ -59,8 +60,8 @@ struct Stream {
 }
 
 impl NetworkTap {
-    pub fn new(worker: Arc<Worker>) -> Self {
-        Self { worker }
+    pub fn new(worker: Arc<Worker>, grpc: Grpc) -> Self {
+        Self { worker, grpc }
     }
 }
 
@@ -79,7 +80,7 @@ impl Network for NetworkTap {
             batch
         });
         let route = self.worker.briefing.nodes.get(address).map_or(address, String::as_str);
-        let replies = Grpc::default().connect(route, requests.boxed()).map(move |batch| {
+        let replies = self.grpc.connect(route, requests.boxed()).map(move |batch| {
             let replies = batch?.replies.into_iter().filter_map(|reply| inward.let_in(reply));
             Ok(Replies { replies: replies.collect() })
         });
