@@ -18,7 +18,7 @@ use crate::reader::{Reader, Way};
 use crate::writer::Writer;
 
 /// A [`FileCache`] in a local folder. Whatever happens to the disk, callers only see misses. They
-/// must be on a Tokio runtime that has timers.
+/// must be on a Tokio runtime that has timers and does I/O.
 pub struct DiskCache {
     shelf: Arc<Shelf>,
     reader: Reader,

@@ -75,8 +75,13 @@ impl Folder {
         Ok(names)
     }
 
+    /// The file, if it is open already. This never blocks.
+    pub fn opened(&self, entry: &Entry) -> Option<Arc<File>> {
+        self.open_files.get(&entry.name)
+    }
+
     pub fn open(&self, entry: &Entry) -> io::Result<Arc<File>> {
-        if let Some(file) = self.open_files.get(&entry.name) {
+        if let Some(file) = self.opened(entry) {
             return Ok(file);
         }
         let file = Arc::new(self.open_with(entry.name, OFlags::RDONLY)?);

@@ -1,13 +1,12 @@
 //! Reads, by the cheapest way that never blocks the caller's thread on a disk.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +23,8 @@ use crate::watchdog::Watchdog;
 const DEADLINE: Duration = Duration::from_millis(250);
 const MAX_QUEUED: usize = 16_384;
 const POOL_THREADS: usize = 32;
+#[cfg(target_os = "linux")]
+const MAX_RING_BYTES: u64 = 64 << 10;
 /// Most devices allow this. One that does not says so, and gets whole pages from then on.
 const SECTOR_BYTES: usize = 512;
 
@@ -31,16 +32,19 @@ const SECTOR_BYTES: usize = 512;
 pub(crate) enum Way {
     /// On the caller's thread. Only for a folder in memory.
     Inline,
-    /// Through io_uring, or the pool if the kernel refuses.
+    /// Through io_uring as far as possible, and else the pool.
     #[cfg(target_os = "linux")]
     Ring,
+    #[cfg(any(test, not(target_os = "linux")))]
     Pool,
 }
 
 pub(crate) struct Reader {
     source: Arc<Source>,
     /// `None` when reading inline.
-    queue: Option<SyncSender<Request>>,
+    pool: Option<SyncSender<Request>>,
+    #[cfg(target_os = "linux")]
+    rings: Option<crate::ring::Rings>,
 }
 
 pub(crate) struct Request {
@@ -68,34 +72,42 @@ impl Reader {
         let alignment = if shelf.folder.in_memory { 1 } else { SECTOR_BYTES }.into();
         let watchdog = Watchdog::new(DEADLINE);
         let source = Arc::new(Source { shelf: shelf.clone(), alignment, watchdog });
-        let (queue, requests) = sync_channel(MAX_QUEUED);
-        match way {
-            Way::Inline => return Ok(Self { source, queue: None }),
+        let pool = (way != Way::Inline).then(|| start_pool(&source)).transpose()?;
+        Ok(Self {
+            source,
+            pool,
             #[cfg(target_os = "linux")]
-            Way::Ring => match crate::ring::Ring::new(source.clone()) {
-                Ok(ring) => start_thread("disk-read", move || ring.run(&requests))?,
-                Err(error) => {
-                    tracing::warn!(%error, "no io_uring, so reads of the disk cache cost more CPU");
-                    return Self::start(shelf, Way::Pool);
-                }
-            },
-            Way::Pool => start_pool(&source, requests)?,
-        }
-        Ok(Self { source, queue: Some(queue) })
+            rings: (way == Way::Ring).then(Default::default),
+        })
     }
 
     pub async fn read(&self, entry: Arc<Entry>, range: Range<u64>) -> Option<Bytes> {
-        let Some(queue) = &self.queue else { return self.source.read(&entry, range) };
+        let Some(pool) = &self.pool else { return self.source.read(&entry, range) };
         if self.source.watchdog.is_hung() {
             return None;
         }
         let (size_bytes, (answer, answered)) = (range.end - range.start, oneshot::channel());
-        queue.try_send(Request { entry, range, answer }).ok()?;
+        self.try_ring(Request { entry, range, answer })
+            .or_else(|request| pool.try_send(request))
+            .ok()?;
         self.source.watchdog.wait(size_bytes, answered).await?
+    }
+
+    /// Opening a file may block, and a long read is slow to submit. Both are left to the pool.
+    fn try_ring(&self, request: Request) -> Result<(), Request> {
+        #[cfg(target_os = "linux")]
+        if let Some(rings) = &self.rings
+            && request.range.end - request.range.start <= MAX_RING_BYTES
+            && let Some(file) = self.source.shelf.folder.opened(&request.entry)
+        {
+            return rings.offer(&self.source, request, file);
+        }
+        Err(request)
     }
 }
 
-fn start_pool(source: &Arc<Source>, requests: Receiver<Request>) -> io::Result<()> {
+fn start_pool(source: &Arc<Source>) -> io::Result<SyncSender<Request>> {
+    let (queue, requests) = sync_channel::<Request>(MAX_QUEUED);
     let requests = Arc::new(Mutex::new(requests));
     (0..POOL_THREADS).try_for_each(|_| {
         let (source, requests) = (source.clone(), requests.clone());
@@ -107,20 +119,21 @@ fn start_pool(source: &Arc<Source>, requests: Receiver<Request>) -> io::Result<(
                 let _ = request.answer.send(bytes);
             }
         })
-    })
+    })?;
+    Ok(queue)
 }
 
 impl Source {
     fn read(&self, entry: &Entry, range: Range<u64>) -> Option<Bytes> {
-        let (file, mut buffer) = self.prepare(entry, range)?;
+        let file = self.shelf.folder.open(entry).map_err(|error| self.fail(entry, &error)).ok()?;
+        let mut buffer = self.buffer(range);
         let offset = buffer.offset;
         let filled = file.read_at(buffer.stretch(), offset);
         self.finish(entry, buffer, filled)
     }
 
-    pub fn prepare(&self, entry: &Entry, range: Range<u64>) -> Option<(Arc<File>, Buffer)> {
-        let file = self.shelf.folder.open(entry).map_err(|error| self.fail(entry, &error)).ok()?;
-        Some((file, Buffer::covering(range, self.alignment.load(Relaxed))))
+    pub fn buffer(&self, range: Range<u64>) -> Buffer {
+        Buffer::covering(range, self.alignment.load(Relaxed))
     }
 
     pub fn finish(
