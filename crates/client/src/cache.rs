@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use quick_cache::unsync::DefaultLifecycle;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use smallvec::SmallVec;
-use tidemark_protocol::{Direction, Settings, Timestamp, wire};
+use tidemark_protocol::{Direction, Page, Settings, Timestamp, wire};
 
 use crate::Range;
 use crate::admission::{Credit, Visitors};
@@ -241,7 +241,7 @@ impl StoreCache {
     }
 
     /// Offers the first page of `range`, read at the floor or above.
-    pub(crate) fn admit_page(&mut self, range: &Range, page: &wire::Page) {
+    pub(crate) fn admit_page(&mut self, range: &Range, page: &Page) {
         if let Some(key) = self.span_key(range) {
             let rows = page.rows.iter().map(Version::from);
             self.admit(key, || Span::new(range, rows, page.more).map(Entry::Span));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use prost::Message;
 use tidemark_protocol::wire::{self, reply};
-use tidemark_protocol::{MAX_READS_PER_REQUEST, Offset, TARGET_MESSAGE_BYTES};
+use tidemark_protocol::{MAX_READS_PER_REQUEST, Offset, Page, TARGET_MESSAGE_BYTES};
 use tidemark_rpc::Lane;
 
 use crate::hedge::Attempt;
@@ -28,14 +28,14 @@ pub(crate) struct Fetched {
 #[derive(Clone)]
 pub(crate) enum Found {
     Lookup(wire::Lookup),
-    Page(wire::Page),
+    Page(Page),
 }
 
 impl Fetched {
     pub(crate) fn size_bytes(&self) -> usize {
         match &self.found {
             Found::Lookup(lookup) => lookup.encoded_len(),
-            Found::Page(page) => page.encoded_len() + size_of_val(&page.rows[..]),
+            Found::Page(page) => page.rows.bytes().len(),
         }
     }
 }
@@ -92,7 +92,7 @@ fn request<'a>(
         }
     }
     let task = &owner.router.task;
-    wire::Read { job: task.job.as_str().into(), task: task.index, stores, wait_ms: 0 }
+    wire::Read { job: task.job.as_str().into(), task: task.index, stores, wait_ms: 0, packed: true }
 }
 
 /// Matches a reply with the queries of its request.
@@ -135,14 +135,21 @@ fn sort_out<'a>(
 }
 
 /// `page`, if it can be the start of `range`.
-pub(crate) fn checked(range: &Range, page: wire::Page) -> Result<wire::Page, Error> {
-    let rows = &page.rows;
-    let sorted =
-        rows.is_sorted_by(|left, right| order(range.direction, &left.key, &right.key).is_lt());
-    let within =
-        rows.first().into_iter().chain(rows.last()).all(|row| range.keys.contains(&row.key));
-    if !sorted || !within || rows.len() > range.limit || (page.more && rows.is_empty()) {
-        return Err(Error::malformed("a page does not fit its range"));
+pub(crate) fn checked(range: &Range, page: wire::Page) -> Result<Page, Error> {
+    let page = Page::from_wire(page).ok().filter(|page| fits(range, page));
+    page.ok_or_else(|| Error::malformed("a page does not fit its range"))
+}
+
+fn fits(range: &Range, Page { rows, more }: &Page) -> bool {
+    let mut last = None;
+    for row in rows.iter() {
+        let follows = match last.replace(row.key) {
+            Some(last) => order(range.direction, last, row.key).is_lt(),
+            None => range.keys.contains(row.key),
+        };
+        if !follows || row.value.is_none() {
+            return false;
+        }
     }
-    Ok(page)
+    rows.len() <= range.limit && last.map_or(!more, |last| range.keys.contains(last))
 }

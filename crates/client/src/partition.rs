@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_protocol::{Offset, Records, Settings, TARGET_MESSAGE_BYTES, Timestamp, wire};
+use tidemark_protocol::{Offset, Page, Records, Settings, TARGET_MESSAGE_BYTES, Timestamp, wire};
 
 use crate::cache::{Cache, StoreCache};
 use crate::overlay::Overlay;
@@ -107,7 +107,7 @@ impl Partition {
     pub(crate) fn read_page(
         &mut self,
         range: &Range,
-        page: &wire::Page,
+        page: &Page,
         rows: &mut Rows,
     ) -> Option<Range> {
         let len_before = rows.len();

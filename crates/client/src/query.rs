@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
-use tidemark_protocol::{Direction, Invalid, KeyRange, MAX_KEY_BYTES, wire};
+use tidemark_protocol::{Direction, Invalid, KeyRange, MAX_KEY_BYTES, Page, wire};
 
 use crate::Rows;
 
@@ -60,9 +60,9 @@ impl Range {
     }
 
     /// What is left to read after `page`, of which `rows` rows counted toward the limit.
-    pub(crate) fn after(&self, page: &wire::Page, rows: usize) -> Option<Self> {
-        let last = page.rows.last().filter(|_| page.more && rows < self.limit)?;
-        let keys = self.keys.after(&last.key, self.direction);
+    pub(crate) fn after(&self, page: &Page, rows: usize) -> Option<Self> {
+        let last = (page.more && rows < self.limit).then(|| page.rows.iter().last())??;
+        let keys = self.keys.after(last.key, self.direction);
         Some(Self { keys, direction: self.direction, limit: self.limit - rows })
             .filter(|rest| !rest.is_empty())
     }

@@ -99,7 +99,8 @@ impl Reader {
             };
             let page = checked(&range, only(answer.pages)?)?;
             let next = range.after(&page, page.rows.len()).map(|rest| (view, rest, None));
-            let rows = page.rows.into_iter().map(|row| Ok(Row { key: row.key, value: row.value }));
+            let row = |row: wire::Row| Ok(Row { key: row.key, value: row.value });
+            let rows: Vec<_> = page.unpacked().map(row).collect();
             Ok(Some((stream::iter(rows), next)))
         });
         Ok(At { offset, value: pages.try_flatten().boxed() })
@@ -108,6 +109,7 @@ impl Reader {
     fn request(&self, read: wire::StoreRead, wait: Duration) -> request::Body {
         let (task, store) = (&self.router.task, self.store.as_str().into());
         request::Body::Read(wire::Read {
+            packed: true,
             job: task.job.as_str().into(),
             task: task.index,
             stores: vec![wire::StoreRead { store, at_least: self.at_least.0, pin: true, ..read }],

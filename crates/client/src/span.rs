@@ -96,7 +96,7 @@ impl Span {
             if index == 1 {
                 warm(self.packed.bytes());
             }
-            Version::new(record, record.timestamp)
+            Version::from(record)
         });
         (Asked { start: asked.key, end: asked.value }, rows)
     }

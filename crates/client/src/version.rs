@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use tidemark_protocol::{Direction, Record, Timestamp, wire};
+use tidemark_protocol::{Direction, Record, Timestamp};
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -22,9 +22,10 @@ impl<'a> Version<'a> {
     }
 }
 
-impl<'a> From<&'a wire::Row> for Version<'a> {
-    fn from(row: &'a wire::Row) -> Self {
-        Self { key: &row.key, value: Some(&row.value), written: Timestamp(row.written_ms) }
+impl<'a> From<Record<'a>> for Version<'a> {
+    /// For a row of a page, whose timestamp is when it was written.
+    fn from(row: Record<'a>) -> Self {
+        Self::new(row, row.timestamp)
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tidemark_protocol::{
     Direction, Epoch, Incarnation, Invalid, KeyRange, MAX_KEY_BYTES, MAX_READS_PER_REQUEST, Offset,
-    PartitionId, Reason, Refusal, TARGET_MESSAGE_BYTES, wire,
+    Page, PartitionId, Reason, Refusal, TARGET_MESSAGE_BYTES, wire,
 };
 use tidemark_tree::{Error, Snapshot};
 
@@ -59,7 +59,7 @@ pub(crate) async fn read(
         loop {
             let sources = read.stores.iter().map(|store| source(context, views, read, store, wait));
             let sources = try_join_all(sources).await?;
-            match answer(context, &read.stores, &sources).await {
+            match answer(context, read, &sources).await {
                 Ok(answers) => return pin(context, views, read, sources, answers),
                 Err(Error::Outdated) if read.stores.iter().any(|store| store.view != 0) => {
                     return Err(Refusal::new(
@@ -121,13 +121,13 @@ enum Query<'a> {
 
 enum Found {
     Lookup(wire::Lookup),
-    Page(wire::Page),
+    Page(Page),
 }
 
 /// Reads in rounds, side by side within each, until all is read or the reply is full.
 async fn answer(
     context: &Context,
-    stores: &[wire::StoreRead],
+    wire::Read { stores, packed, .. }: &wire::Read,
     sources: &[Source],
 ) -> Result<Vec<wire::Answer>, Error> {
     let empty = |source: &Source| wire::Answer {
@@ -168,7 +168,7 @@ async fn answer(
             reply_bytes += found.size_bytes();
             match found {
                 Found::Lookup(lookup) => answers[index].lookups.push(lookup),
-                Found::Page(page) => answers[index].pages.push(page),
+                Found::Page(page) => answers[index].pages.push(page.into_wire(*packed)),
             }
             if reply_bytes >= TARGET_MESSAGE_BYTES {
                 return Ok(answers);
@@ -247,13 +247,7 @@ async fn find(snapshot: &Snapshot, query: Query<'_>, page_bytes: usize) -> Resul
             } else {
                 MAX_PAGE_ROWS.min(range.limit as usize)
             };
-            let page = snapshot.page(&keys, direction, max_rows, page_bytes).await?;
-            let rows = page.rows.into_iter().map(|row| wire::Row {
-                key: row.key,
-                value: row.value,
-                written_ms: row.written.0,
-            });
-            Ok(Found::Page(wire::Page { rows: rows.collect(), more: page.more }))
+            snapshot.page(&keys, direction, max_rows, page_bytes).await.map(Found::Page)
         }
     }
 }
@@ -263,11 +257,7 @@ impl Found {
         FRAMING_BYTES
             + match self {
                 Self::Lookup(lookup) => lookup.value.as_ref().map_or(0, Bytes::len),
-                Self::Page(page) => page
-                    .rows
-                    .iter()
-                    .map(|row| FRAMING_BYTES + row.key.len() + row.value.len())
-                    .sum(),
+                Self::Page(page) => page.rows.bytes().len() + page.rows.len() * FRAMING_BYTES,
             }
     }
 }
@@ -292,7 +282,8 @@ fn pin(
 
 fn is_complete(store: &wire::StoreRead, answer: &wire::Answer) -> bool {
     let whole = |(range, page): (&wire::Range, &wire::Page)| {
-        !page.more || page.rows.len() == range.limit as usize
+        let rows = || Page::from_wire(page.clone()).map_or(0, |page| page.rows.len());
+        !page.more || rows() == range.limit as usize
     };
     answer.lookups.len() == store.keys.len()
         && answer.pages.len() == store.ranges.len()

@@ -1,7 +1,6 @@
 //! Changelog records, packed once by the task and passed on as they are to the log and the holder.
 
 use bytes::Bytes;
-use prost::encoding::encode_varint;
 
 use crate::{Invalid, MAX_KEY_BYTES, MAX_VALUE_BYTES, Offset, Timestamp};
 
@@ -49,6 +48,15 @@ fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
         }
     }
     None
+}
+
+#[inline]
+fn put_varint(mut number: u64, bytes: &mut Vec<u8>) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
 }
 
 fn check_lengths(key_len: usize, value_len: usize) -> Result<(), Invalid> {
@@ -156,6 +164,12 @@ impl Records {
     }
 }
 
+impl From<Records> for Bytes {
+    fn from(records: Records) -> Self {
+        records.bytes
+    }
+}
+
 impl std::fmt::Debug for Records {
     /// Shows no key and no value.
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -182,9 +196,9 @@ impl RecordsBuilder {
         let value = record.value.unwrap_or_default();
         check_lengths(record.key.len(), value.len())?;
         let position = self.bytes.len();
-        encode_varint(record.key.len() as u64, &mut self.bytes);
-        encode_varint(record.value.map_or(0, |value| value.len() as u64 + 1), &mut self.bytes);
-        encode_varint(record.timestamp.0, &mut self.bytes);
+        put_varint(record.key.len() as u64, &mut self.bytes);
+        put_varint(record.value.map_or(0, |value| value.len() as u64 + 1), &mut self.bytes);
+        put_varint(record.timestamp.0, &mut self.bytes);
         self.bytes.extend_from_slice(record.key);
         self.bytes.extend_from_slice(value);
         self.count += 1;
@@ -208,6 +222,11 @@ impl RecordsBuilder {
     /// The packed size so far.
     pub fn len_bytes(&self) -> usize {
         self.bytes.len()
+    }
+
+    /// The records, for a short life: spare room stays with them.
+    pub fn finish_loosely(self) -> Records {
+        Records { bytes: self.bytes.into(), count: self.count, latest: self.latest }
     }
 
     /// The records, holding no spare room.

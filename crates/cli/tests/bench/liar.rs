@@ -37,8 +37,12 @@ impl Service for Front {
 impl Session for Relay {
     fn answer(
         self: Arc<Self>,
-        request: request::Body,
+        mut request: request::Body,
     ) -> BoxFuture<'static, Result<reply::Body, Refusal>> {
+        if let request::Body::Read(read) = &mut request {
+            // Rows that come apart are easier to lie about.
+            read.packed = false;
+        }
         Box::pin(async move {
             let Relay(liar, peers) = &*self;
             match peers.call(&liar.node, Lane::Bulk, request, Duration::from_secs(60)).await {

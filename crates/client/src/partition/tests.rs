@@ -26,7 +26,7 @@ impl Model {
         };
     }
 
-    fn page(&self, settings: Settings, range: &Range, max_rows: usize) -> wire::Page {
+    fn page(&self, settings: Settings, range: &Range, max_rows: usize) -> Page {
         let mut rows = directed(self.rows.iter(), range.direction)
             .filter(|(key, (_, at))| range.keys.contains(key) && !settings.expired(*at, self.time))
             .map(|(key, (value, at))| wire::Row {
@@ -35,7 +35,8 @@ impl Model {
                 written_ms: at.0,
             });
         let first = rows.by_ref().take(range.limit.min(max_rows)).collect();
-        wire::Page { rows: first, more: rows.next().is_some() }
+        let more = rows.next().is_some();
+        Page::from_wire(wire::Page { rows: first, more, ..Default::default() }).unwrap()
     }
 
     fn lookup(&self, settings: Settings, key: &[u8]) -> wire::Lookup {
@@ -156,8 +157,8 @@ impl Rig {
         let expected = match query {
             Query::Get(_, key) => Answer::Get(self.now.lookup(self.settings, key).value),
             Query::Range(_, range) => {
-                let rows = self.now.page(self.settings, range, usize::MAX).rows.into_iter();
-                let rows = rows.map(|row| Row { key: row.key, value: row.value });
+                let page = self.now.page(self.settings, range, usize::MAX);
+                let rows = page.unpacked().map(|row| Row { key: row.key, value: row.value });
                 Answer::Range(rows.collect::<Vec<_>>().into())
             }
         };

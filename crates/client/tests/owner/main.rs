@@ -395,7 +395,7 @@ async fn a_malformed_reply_is_an_error() {
     let mut task = world.open().await.unwrap();
     let page = |keys: &[&'static str], more| {
         let rows = keys.iter().map(|&key| wire::Row { key: key.into(), ..Default::default() });
-        let pages = vec![wire::Page { rows: rows.collect(), more }];
+        let pages = vec![wire::Page { rows: rows.collect(), more, ..Default::default() }];
         vec![wire::Answer { pages, ..Default::default() }]
     };
     let lookup = wire::Answer { lookups: vec![Default::default()], ..Default::default() };

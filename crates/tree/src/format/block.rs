@@ -48,7 +48,10 @@ impl Block {
         let mut end = table;
         for row in (0..count).rev() {
             let start = block.start(row);
-            if start + HEADER_BYTES > end || start + HEADER_BYTES + block.key_bytes(start) > end {
+            let row_bytes = end.checked_sub(start + HEADER_BYTES).ok_or(MALFORMED)?;
+            let key_bytes = block.key_bytes(start);
+            let value_bytes = row_bytes.checked_sub(key_bytes).ok_or(MALFORMED)?;
+            if key_bytes > MAX_KEY_BYTES || value_bytes > MAX_VALUE_BYTES {
                 return Err(MALFORMED);
             }
             end = start;

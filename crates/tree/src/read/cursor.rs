@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
 
 use crate::Error;
@@ -142,18 +141,18 @@ impl<'a> Cursor<'a> {
         Some(Self { rows: 0..0, source })
     }
 
-    /// The row that it is at, and what that is a slice of.
-    pub fn entry(&self, query: &Query<'_>) -> (Entry<'_>, &Bytes) {
+    /// The row that it is at.
+    pub fn entry(&self, query: &Query<'_>) -> Entry<'_> {
         let row = query.first(&self.rows);
         match &self.source {
-            Source::Memory(held) => (held.entry(held.slots()[row]), held.bytes()),
-            Source::Files(files) => (files.block().entry(row), files.block().bytes()),
+            Source::Memory(held) => held.entry(held.slots()[row]),
+            Source::Files(files) => files.block().entry(row),
         }
     }
 
     pub fn key(&self, query: &Query<'_>) -> &[u8] {
         match &self.source {
-            Source::Memory(_) => self.entry(query).0.key,
+            Source::Memory(_) => self.entry(query).key,
             Source::Files(files) => files.block().key(query.first(&self.rows)),
         }
     }

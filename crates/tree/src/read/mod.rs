@@ -5,7 +5,8 @@ mod scan;
 mod snapshot;
 
 use bytes::Bytes;
-use tidemark_protocol::Timestamp;
+pub use tidemark_protocol::Page;
+use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
 
 pub use self::snapshot::Snapshot;
 
@@ -20,11 +21,47 @@ pub struct Row {
     pub written: Timestamp,
 }
 
-/// The first rows of a range.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Page {
-    /// In the order asked for.
-    pub rows: Vec<Row>,
-    /// A limit ended the page, so the range may have more. Never set on an empty page.
-    pub more: bool,
+impl Row {
+    /// Each row of `page` apart.
+    pub fn all_of(page: &Page) -> Vec<Self> {
+        let rows = page.unpacked();
+        rows.map(|row| Self { key: row.key, value: row.value, written: Timestamp(row.written_ms) })
+            .collect()
+    }
+}
+
+/// Gathers a page, up to its limits.
+pub(crate) struct PageBuilder {
+    rows: RecordsBuilder,
+    rows_left: usize,
+    bytes_left: usize,
+}
+
+impl PageBuilder {
+    /// Room for this many rows like the first is made at once.
+    const USUAL_ROWS: usize = 16;
+    const HEADER_BYTES: usize = 12;
+
+    pub fn new(max_rows: usize, max_bytes: usize) -> Self {
+        Self { rows: RecordsBuilder::default(), rows_left: max_rows, bytes_left: max_bytes }
+    }
+
+    /// Says whether the page is full.
+    pub fn push(&mut self, key: &[u8], value: &[u8], written: Timestamp) -> bool {
+        let size_bytes = key.len() + value.len();
+        if self.rows.len_bytes() == 0 {
+            let rows = self.rows_left.min(Self::USUAL_ROWS).min(self.bytes_left / (size_bytes + 1));
+            self.rows =
+                RecordsBuilder::with_capacity((Self::HEADER_BYTES + size_bytes) * rows.max(1));
+        }
+        let row = Record { key, value: Some(value), timestamp: written };
+        self.rows.push(row).expect("a row's lengths were checked");
+        self.rows_left = self.rows_left.saturating_sub(1);
+        self.bytes_left = self.bytes_left.saturating_sub(size_bytes);
+        self.rows_left == 0 || self.bytes_left == 0
+    }
+
+    pub fn finish(self, more: bool) -> Page {
+        Page { rows: self.rows.finish_loosely(), more }
+    }
 }

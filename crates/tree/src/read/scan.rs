@@ -5,9 +5,10 @@ use smallvec::SmallVec;
 use tidemark_env::yield_now;
 use tidemark_protocol::Direction;
 
+use super::PageBuilder;
 use super::cursor::{Cursor, Query, Stand};
 use crate::waste::Waste;
-use crate::{Error, Page, Row};
+use crate::{Error, Page};
 
 /// A long page lets other reads run after this many rows, live or not.
 const ROWS_PER_TURN: usize = 1024;
@@ -39,25 +40,18 @@ impl<'a> Scan<'a> {
         max_bytes: usize,
         waste: &Waste,
     ) -> Result<Page, Error> {
-        let (mut page, mut size_bytes, mut dead_rows) = (Page::default(), 0, 0);
+        let (mut page, mut dead_rows) = (PageBuilder::new(max_rows, max_bytes), 0);
         for step in 1.. {
             while let Some(stalled) = self.open_contenders() {
                 self.load(stalled).await?;
             }
             let Some(next) = self.open.pop() else { break };
-            let (entry, bytes) = self.cursors[next].entry(self.query);
+            let entry = self.cursors[next].entry(self.query);
             let expired = self.query.settings.expired(entry.written, self.query.now);
             if let Some(value) = entry.value.filter(|_| !expired) {
                 dead_rows = 0;
-                size_bytes += entry.key.len() + value.len();
-                if page.rows.is_empty() {
-                    page.rows.reserve(max_rows.min(16));
-                }
-                let (key, value) = (bytes.slice_ref(entry.key), bytes.slice_ref(value));
-                page.rows.push(Row { key, value, written: entry.written });
-                if page.rows.len() >= max_rows || size_bytes >= max_bytes {
-                    page.more = true;
-                    break;
+                if page.push(entry.key, value, entry.written) {
+                    return Ok(page.finish(true));
                 }
             } else {
                 dead_rows += 1;
@@ -75,7 +69,7 @@ impl<'a> Scan<'a> {
                 yield_now().await;
             }
         }
-        Ok(page)
+        Ok(page.finish(false))
     }
 
     fn key(&self, cursor: usize) -> &[u8] {

@@ -9,7 +9,7 @@ use tidemark_protocol::{
 
 use crate::error::Problem;
 use crate::format::{Entry, StoredAnswer, key};
-use crate::{Page, Row};
+use crate::read::{Page, PageBuilder};
 
 /// A longer page is part of a scan, and is not kept.
 const MAX_PAGE_ROWS: usize = 128;
@@ -71,12 +71,7 @@ impl Answer {
         }
         let (key, value) = (&range.start[..], range.end.as_deref());
         let shape = Shape { direction, limit: max_rows.min(MAX_PAGE_ROWS) as u8, more: page.more };
-        let rows = page.rows.iter().map(|row| Record {
-            key: &row.key,
-            value: Some(&row.value),
-            timestamp: row.written,
-        });
-        Self::page_of(Record { key, value, timestamp: Timestamp::ZERO }, shape, rows)
+        Self::page_of(Record { key, value, timestamp: Timestamp::ZERO }, shape, page.rows.iter())
     }
 
     /// `None` if nothing would be known.
@@ -126,31 +121,27 @@ impl Answer {
         (settings, now): (Settings, Timestamp),
     ) -> Option<Page> {
         let shape = self.shape.filter(|shape| shape.direction == direction)?;
-        let (bytes, mut records) = (self.records.bytes(), self.records.iter());
+        let mut records = self.records.iter();
         let bounds = records.next()?;
         let ends_within = |far: &[u8]| range.end.as_ref().is_some_and(|end| **end <= *far);
         if *range.start < *bounds.key || !bounds.value.is_none_or(ends_within) {
             return None;
         }
-        let (mut rows, mut rows_bytes) = (Vec::with_capacity(records.size_hint().0), 0);
+        let mut page = PageBuilder::new(max_rows, max_bytes);
         for Record { key, value, timestamp: written } in records {
             let is_beyond = match direction {
                 Direction::Forward => range.end.as_ref().is_some_and(|end| *key >= **end),
                 Direction::Reverse => *key < *range.start,
             };
             if is_beyond {
-                return Some(Page { rows, more: false });
+                return Some(page.finish(false));
             }
-            if range.contains(key) && !settings.expired(written, now) {
-                let (key, value) = (bytes.slice_ref(key), bytes.slice_ref(value?));
-                rows_bytes += key.len() + value.len();
-                rows.push(Row { key, value, written });
-                if rows.len() >= max_rows || rows_bytes >= max_bytes {
-                    return Some(Page { rows, more: true });
-                }
+            let is_live = range.contains(key) && !settings.expired(written, now);
+            if is_live && page.push(key, value?, written) {
+                return Some(page.finish(true));
             }
         }
-        (!shape.more).then_some(Page { rows, more: false })
+        (!shape.more).then(|| page.finish(false))
     }
 
     /// A page after `changes`, which are in key order. `None` if nothing is known any more.

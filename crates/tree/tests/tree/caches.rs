@@ -82,7 +82,7 @@ async fn the_newest_rows_of_a_prefix_take_only_the_young_runs_or_one_wait() {
     world.settle().await;
     let before = node.metric("disk_hits");
     let page = snapshot.page(&range, Direction::Reverse, 10, usize::MAX).await.unwrap();
-    assert_eq!(page.rows[9].key[..], [1, 6, 2]);
+    assert_eq!(tidemark_tree::Row::all_of(&page)[9].key[..], [1, 6, 2]);
     assert_eq!(node.metric("disk_hits") - before, 2);
 
     let node = world.node(&Config::default(), None);

@@ -112,7 +112,7 @@ impl Dice {
                 index + 1 == max_rows || size_bytes >= max_bytes
             });
             expected.truncate(limit.map_or(usize::MAX, |last| last + 1));
-            assert_eq!((page.rows, page.more), (expected, limit.is_some()), "{range:?}");
+            assert_eq!((Row::all_of(&page), page.more), (expected, limit.is_some()), "{range:?}");
         }
         Ok(())
     }

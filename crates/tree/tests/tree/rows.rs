@@ -190,7 +190,7 @@ async fn check(random: &mut Rng, snapshot: &Snapshot, model: &Model) {
         }
         rows.truncate(limit);
         let page = snapshot.page(&range, direction, limit, usize::MAX).await.unwrap();
-        assert_eq!((page.more, page.rows), (rows.len() == limit, rows));
+        assert_eq!((page.more, Row::all_of(&page)), (rows.len() == limit, rows));
     }
 }
 

@@ -230,5 +230,6 @@ pub async fn put(
 }
 
 pub async fn all_rows(snapshot: &Snapshot) -> Result<Vec<Row>, tidemark_tree::Error> {
-    Ok(snapshot.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?.rows)
+    let page = snapshot.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?;
+    Ok(Row::all_of(&page))
 }

@@ -176,7 +176,13 @@ fn append(store: &str, state: &wire::Description, records: &Records) -> wire::Ap
 }
 
 fn read(store: wire::StoreRead) -> Body {
-    Body::Read(wire::Read { job: "job".into(), task: 1, stores: vec![store], wait_ms: 1 })
+    Body::Read(wire::Read {
+        job: "job".into(),
+        task: 1,
+        stores: vec![store],
+        wait_ms: 1,
+        packed: false,
+    })
 }
 
 fn read_bystander() -> Body {

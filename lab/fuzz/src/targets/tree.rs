@@ -134,7 +134,10 @@ async fn read(random: &mut Rng, snapshot: &Snapshot, rows: Option<&Rows>) -> Vec
                 }
                 right.truncate(if page.more { page.rows.len() } else { usize::MAX });
                 assert!(
-                    page.rows.iter().map(|row| (&row.key, &row.value)).eq(right),
+                    tidemark_tree::Row::all_of(&page)
+                        .iter()
+                        .map(|row| (&row.key, &row.value))
+                        .eq(right),
                     "a wrong page"
                 );
             }

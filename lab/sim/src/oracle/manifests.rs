@@ -161,7 +161,7 @@ pub(crate) fn audit(world: &World, partition: Partition) {
     let read = inspect(world, partition, async |snapshot| {
         let page =
             snapshot.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?;
-        Ok((snapshot.head().clone(), page.rows))
+        Ok((snapshot.head().clone(), tidemark_tree::Row::all_of(&page)))
     });
     let (head, rows) = match read {
         Ok(Some((head, rows))) if head.offset >= head.ready_at => (head, rows),
