@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use smallvec::SmallVec;
 use tidemark_protocol::{
     Direction, Epoch, Incarnation, Invalid, KeyRange, MAX_KEY_BYTES, MAX_READS_PER_REQUEST, Offset,
     Page, PartitionId, Reason, Refusal, TARGET_MESSAGE_BYTES, wire,
@@ -119,6 +120,12 @@ enum Query<'a> {
     Range(&'a wire::Range),
 }
 
+impl<'a> Query<'a> {
+    fn key(self) -> Option<&'a Bytes> {
+        if let Self::Key(key) = self { Some(key) } else { None }
+    }
+}
+
 enum Found {
     Lookup(wire::Lookup),
     Page(Page),
@@ -136,7 +143,8 @@ async fn answer(
         ..Default::default()
     };
     let mut answers: Vec<_> = sources.iter().map(empty).collect();
-    let mut queries = Vec::new();
+    let count = stores.iter().map(|store| store.keys.len() + store.ranges.len()).sum();
+    let mut queries = Vec::with_capacity(count);
     for (index, store) in stores.iter().enumerate() {
         queries.extend(store.keys.iter().map(|key| (index, Query::Key(key))));
         queries.extend(store.ranges.iter().map(|range| (index, Query::Range(range))));
@@ -149,10 +157,7 @@ async fn answer(
         let round = &queries[done..queries.len().min(done + round_len)];
         let results = async {
             if queries.len() < SPREAD_QUERIES {
-                let find = |&(index, query): &(usize, _)| {
-                    find(&sources[index].snapshot, query, page_bytes)
-                };
-                side_by_side(round.iter().map(find)).await.collect()
+                find_all(|index| &sources[index].snapshot, round, page_bytes).await
             } else {
                 Box::pin(spread(context, sources, round, page_bytes)).await
             }
@@ -183,24 +188,39 @@ async fn answer(
     }
 }
 
-/// As `join_all`, for futures that are large and mostly ready at once: each is done, and its memory
-/// free for the next, before that is made.
-async fn side_by_side<F: Future>(
-    futures: impl ExactSizeIterator<Item = F>,
-) -> impl Iterator<Item = F::Output> {
-    let (mut outputs, mut waiting) = (Vec::with_capacity(futures.len()), Vec::new());
-    for future in futures {
-        let mut future = Box::pin(future);
-        match futures::poll!(&mut future) {
-            Poll::Ready(output) => outputs.push(Some(output)),
-            Poll::Pending => {
-                outputs.push(None);
-                waiting.push(future);
+/// Runs `queries` side by side. Their futures are large and mostly ready at once, so each is done,
+/// and its memory free for the next, before that is made. A key that the filters rule out needs none.
+async fn find_all<'a>(
+    snapshot: impl Fn(usize) -> &'a Snapshot,
+    queries: &[(usize, Query<'_>)],
+    page_bytes: usize,
+) -> Vec<Result<Found, Error>> {
+    let absent = || Ok(Found::Lookup(wire::Lookup::default()));
+    let (mut results, mut waiting) = (Vec::with_capacity(queries.len()), Vec::new());
+    for queries in queries.chunk_by(|left, right| left.0 == right.0) {
+        let snapshot = snapshot(queries[0].0);
+        let keys = queries.iter().map_while(|(_, query)| query.key());
+        let may_hold = snapshot.may_hold(&keys.collect::<SmallVec<[_; 32]>>());
+        for (index, &(_, query)) in queries.iter().enumerate() {
+            if may_hold.get(index) == Some(&false) {
+                results.push(absent());
+                continue;
+            }
+            let mut future = Box::pin(find(snapshot, query, page_bytes));
+            match futures::poll!(&mut future) {
+                Poll::Ready(result) => results.push(result),
+                Poll::Pending => {
+                    waiting.push((results.len(), future));
+                    results.push(absent());
+                }
             }
         }
     }
-    let mut late = join_all(waiting).await.into_iter();
-    outputs.into_iter().filter_map(move |output| output.or_else(|| late.next()))
+    let (places, waiting): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
+    for (place, result) in places.into_iter().zip(join_all(waiting).await) {
+        results[place] = result;
+    }
+    results
 }
 
 /// Shares a round out among the node's threads, or one thread's speed would bound a busy task's.
@@ -222,8 +242,8 @@ async fn spread(
         context.env.spawn(async move {
             let queries =
                 store.keys.iter().map(Query::Key).chain(store.ranges.iter().map(Query::Range));
-            let finds: Vec<_> = queries.map(|query| find(&snapshot, query, page_bytes)).collect();
-            join_all(finds).await
+            let queries: Vec<_> = queries.map(|query| (0, query)).collect();
+            find_all(|_| &snapshot, &queries, page_bytes).await
         })
     };
     let shares = round.chunk_by(|a, b| a.0 == b.0).flat_map(|store| store.chunks(SHARE_QUERIES));

@@ -9,8 +9,9 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use prost::encoding::{decode_varint, encode_varint};
+use smallvec::SmallVec;
 
-use super::key::shared_bytes;
+use super::key::{shared_bytes, suffix};
 use crate::error::Problem;
 
 const GROUP_BLOCKS: u32 = 16;
@@ -36,6 +37,7 @@ struct Separator<'a> {
 }
 
 impl<'a> Separator<'a> {
+    #[inline(always)]
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         let (shared_bytes, rest_bytes) = (number(bytes)? as usize, number(bytes)? as usize);
         let rest = bytes.split_off(..rest_bytes)?;
@@ -44,26 +46,46 @@ impl<'a> Separator<'a> {
 }
 
 /// Takes a varint. Nearly all are of one or two bytes, and a search reads dozens.
-#[inline]
+#[inline(always)]
 fn number(bytes: &mut &[u8]) -> Option<u32> {
     let (number, rest) = match **bytes {
         [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
         [low, high @ ..0x80, ref rest @ ..] => (u32::from(low & 0x7f) | u32::from(high) << 7, rest),
-        _ => return decode_varint(bytes).ok()?.try_into().ok(),
+        _ => return long_number(bytes),
     };
     *bytes = rest;
     Some(number)
 }
 
+#[cold]
+fn long_number(bytes: &mut &[u8]) -> Option<u32> {
+    decode_varint(bytes).ok()?.try_into().ok()
+}
+
 struct Group {
+    /// Four bytes of its first separator, after those that all groups share. They spare a search
+    /// most visits to the entries, each of which is a cache miss.
+    lead: u32,
     entry: u32,
     block_start: u32,
+}
+
+impl Group {
+    fn first<'a>(&self, entries: &'a [u8]) -> &'a [u8] {
+        Separator::take(&mut &entries[self.entry as usize..]).expect("the index was checked").rest
+    }
+}
+
+fn lead(key: &[u8], stem_bytes: usize) -> u32 {
+    (suffix(key, stem_bytes) >> u32::BITS) as u32
 }
 
 /// A well-formed index of at least one block.
 pub struct Index {
     entries: Box<[u8]>,
     groups: Box<[Group]>,
+    /// What the first separators of all groups but the first begin with.
+    stem: SmallVec<[u8; 16]>,
     blocks: u32,
 }
 
@@ -74,7 +96,8 @@ impl Index {
         let (mut rest, mut groups, mut blocks, mut block_start) = (entries, Vec::new(), 0, 0u32);
         while !rest.is_empty() {
             if blocks % GROUP_BLOCKS == 0 {
-                groups.push(Group { entry: (entries.len() - rest.len()) as u32, block_start });
+                let entry = (entries.len() - rest.len()) as u32;
+                groups.push(Group { lead: 0, entry, block_start });
             }
             let separator = Separator::take(&mut rest).ok_or(MALFORMED)?;
             block_start = block_start.checked_add(separator.block_bytes).ok_or(MALFORMED)?;
@@ -83,11 +106,17 @@ impl Index {
         if blocks == 0 || block_start != blocks_bytes {
             return Err(MALFORMED);
         }
-        Ok(Self { entries: entries.into(), groups: groups.into(), blocks })
+        let first = |group: &Group| group.first(entries);
+        let stem = groups[1..].iter().map(first).reduce(|a, b| &a[..shared_bytes(a, b)]);
+        let stem = SmallVec::from_slice(stem.unwrap_or_default());
+        for group in &mut groups[1..] {
+            group.lead = lead(first(group), stem.len());
+        }
+        Ok(Self { entries: entries.into(), groups: groups.into(), stem, blocks })
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.entries.len() + size_of_val(&*self.groups)
+        self.entries.len() + size_of_val(&*self.groups) + self.stem.len()
     }
 
     pub fn blocks(&self) -> u32 {
@@ -116,9 +145,11 @@ impl Index {
 
     /// The last block whose separator compares with `key` as `fits` wants, or else the first.
     fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> Place {
+        let has_stem = shared_bytes(key, &self.stem) == self.stem.len();
+        let lead = has_stem.then(|| lead(key, self.stem.len()));
         let group = self.groups[1..].partition_point(|group| {
-            let first = Separator::take(&mut &self.entries[group.entry as usize..]);
-            first.is_some_and(|separator| fits(separator.rest.cmp(key)))
+            let order = lead.map_or(Ordering::Equal, |lead| group.lead.cmp(&lead));
+            fits(order.then_with(|| group.first(&self.entries).cmp(key)))
         });
         let mut entries = self.walk(group).take(GROUP_BLOCKS as usize);
         let (first, mut found) = entries.next().expect("no group is empty");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, TryFutureExt};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tidemark_env::Pool;
 use tidemark_protocol::{Direction, Generation, KeyRange, Timestamp};
 
@@ -18,6 +18,7 @@ use crate::rows::{Answer, Question};
 use crate::version::{Run, Version};
 use crate::{Batch, Error, Head, Page, Row, Tree};
 
+const USUAL_KEYS: usize = 32;
 const FILES_VERIFIED_AT_ONCE: usize = 4;
 
 /// A partition's state at one offset. While it lives, this node deletes none of its files.
@@ -83,6 +84,32 @@ impl Snapshot {
             Err(error) => Err(Box::pin(self.explain(error)).await),
             found => found,
         }
+    }
+
+    /// For each of `keys`, false if the filters at hand show that it has no row. A probe is three
+    /// cache misses, and here those of many keys overlap.
+    pub fn may_hold(&self, keys: &[&Bytes]) -> SmallVec<[bool; USUAL_KEYS]> {
+        let mut verdicts = smallvec![!self.batches().is_empty(); keys.len()];
+        if keys.is_empty() || !self.batches().is_empty() {
+            return verdicts;
+        }
+        self.version.home.rows.note_get();
+        let hashes: SmallVec<[u64; USUAL_KEYS]> = keys.iter().map(|key| key::hash(key)).collect();
+        for run in &self.version.runs {
+            if let [file] = &run.files[..] {
+                let Some(metadata) = &*file.metadata() else { return smallvec![true; keys.len()] };
+                for (verdict, &hash) in verdicts.iter_mut().zip(&hashes) {
+                    *verdict |= metadata.may_hold_key(hash);
+                }
+                continue;
+            }
+            for ((verdict, &hash), key) in verdicts.iter_mut().zip(&hashes).zip(keys) {
+                for file in run.files_for(key) {
+                    *verdict |= file.metadata().as_ref().is_none_or(|it| it.may_hold_key(hash));
+                }
+            }
+        }
+        verdicts
     }
 
     /// The first live rows of `range`. It stops at `max_rows`, or once it has `max_bytes`.
