@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use crate::files::Files;
+use crate::roaming::Roaming;
 use crate::token::Digest;
 use crate::{Error, Grant, Keyring, Right, ServerTls, Socket};
 
@@ -78,6 +79,7 @@ impl Gate {
     /// Shakes hands, if there is TLS. The caller must bound how long that may take.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Socket> {
         socket.set_nodelay(true)?;
+        let socket = Roaming::new(socket);
         let Some(acceptor) = &self.0.acceptor else { return Ok(Box::new(socket)) };
         let handshake = acceptor.value.borrow().accept(socket);
         let socket = handshake.await;

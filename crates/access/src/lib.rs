@@ -11,6 +11,7 @@ mod files;
 mod gate;
 mod grant;
 mod keyring;
+mod roaming;
 mod tls;
 mod token;
 

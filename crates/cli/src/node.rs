@@ -71,7 +71,7 @@ pub struct Args {
     /// The most GETs a second for files and manifests, shared fairly among jobs
     #[arg(long, default_value = "1000", value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
     get_budget: u32,
-    /// Threads that answer requests [default: a quarter of the cores]
+    /// The most threads that answer requests [default: three quarters of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// The most connections. When there are so many, the token that has most gives way
@@ -115,6 +115,7 @@ impl Args {
         Limits {
             connections: self.max_connections.get(),
             memory_bytes: self.caller_memory.as_u64(),
+            threads: self.threads.or(NonZeroUsize::new(cores() - cores() / 4)).expect("above 0"),
         }
     }
 
@@ -142,14 +143,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // For connections, and for the disk cache: the more files it keeps open, the fewer reads open one.
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let quarter = std::thread::available_parallelism()?.get().div_ceil(4);
-    let serving = threads("serve", args.threads.map_or(quarter, NonZeroUsize::get))?;
+    let quarter = cores().div_ceil(4);
+    let upkeep = threads("upkeep", quarter)?;
     // Copying whole files would otherwise hold up reads.
     let storage = threads("storage", quarter.div_ceil(2))?;
-    let result = serving.block_on(serve(args, storage.block_on(async { Env::system() })));
-    serving.shutdown_background();
+    let result = upkeep.block_on(serve(args, storage.block_on(async { Env::system() })));
+    upkeep.shutdown_background();
     storage.shutdown_background();
     result.map(|()| ExitCode::SUCCESS)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn threads(name: &str, count: usize) -> std::io::Result<Runtime> {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use prost::Message;
 use tidemark_access::Pass;
+use tidemark_env::Env;
 use tidemark_protocol::wire::{reply, request};
 use tidemark_protocol::{Reason, Refusal};
 
@@ -23,6 +24,8 @@ pub(crate) struct Refusals {
 }
 
 pub(crate) struct Caller {
+    /// What is started by way of this runs on the connection's thread.
+    pub env: Env,
     pub pass: Pass,
     pub share: Arc<Share>,
     pub refusals: Arc<Refusals>,

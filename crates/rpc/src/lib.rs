@@ -10,10 +10,12 @@ mod caller;
 mod connection;
 mod exchange;
 mod grpc;
+mod packing;
 mod peers;
 mod server;
 mod services;
 mod share;
+mod threads;
 
 use std::sync::Arc;
 

@@ -1,16 +1,18 @@
 //! The real network, from the node's side.
 
 use std::convert::Infallible;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
+use hyper::rt::Executor;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use tidemark_access::{Capacity, Door, Gate, Socket, TurnedAway, Visit};
 use tidemark_env::Env;
 use tokio::net::TcpListener;
@@ -25,6 +27,7 @@ use crate::caller::{Caller, Refusals};
 use crate::grpc::{FRAME_BYTES, WINDOW_BYTES};
 use crate::services::{HEALTH_PATH, routes};
 use crate::share::Pool;
+use crate::threads::Threads;
 
 /// A node is patient with its callers, which may be pausing to collect garbage.
 const CALLER_PING: Duration = Duration::from_secs(30);
@@ -44,11 +47,13 @@ pub struct Limits {
     pub connections: usize,
     /// Half is for the buffers of connections, and half for requests and replies that wait.
     pub memory_bytes: u64,
+    /// Threads that serve them. No more are used than the load needs.
+    pub threads: NonZeroUsize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 4096, memory_bytes: 1 << 30 }
+        Self { connections: 4096, memory_bytes: 1 << 30, threads: NonZeroUsize::MIN }
     }
 }
 
@@ -60,22 +65,40 @@ pub struct Server {
     door: Door,
     waiting: Arc<Pool>,
     refusals: Arc<Refusals>,
+    threads: Arc<Threads>,
+}
+
+/// Keeps a connection's streams on its thread.
+#[derive(Clone)]
+struct Beside(Env);
+
+impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Beside {
+    fn execute(&self, stream: F) {
+        self.0.detach(stream);
+    }
 }
 
 impl Server {
     /// Serves nothing yet.
-    pub fn new(env: Env, gate: Gate, Limits { connections, memory_bytes }: Limits) -> Self {
+    ///
+    /// # Panics
+    /// If the system refuses to start threads.
+    pub fn new(env: Env, gate: Gate, limits: Limits) -> Self {
+        let Limits { connections, memory_bytes, threads } = limits;
+        let threads = Threads::start(&env, threads).expect("the system refused to start threads");
         let strangers = connections.div_ceil(4);
         let capacity = Capacity { connections, strangers, buffer_bytes: memory_bytes / 2 };
         let (door, waiting) = (Door::new(gate.clone(), capacity), Pool::new(memory_bytes / 2));
-        Self { env, gate, door, waiting, refusals: Arc::default() }
+        Self { env, gate, door, waiting, refusals: Arc::default(), threads: threads.into() }
     }
 
     /// Serves `service` on `listener`. Dropping the future stops new connections.
     pub async fn serve(self, service: Arc<dyn Service>, listener: TcpListener) -> Infallible {
         let (env, door, routes) = (self.env.clone(), self.door.clone(), routes(&self.env, service));
-        let connection =
-            move |socket, visit| self.clone().connection(routes.clone(), socket, visit);
+        let connection = move |socket, visit| {
+            let (server, routes) = (self.clone(), routes.clone());
+            self.threads.run(|env| Self { env, ..server }.connection(routes, socket, visit))
+        };
         door.run(env, listener, connection).await
     }
 
@@ -84,6 +107,7 @@ impl Server {
         let own = vec![
             ("denied_requests", self.refusals.denied.load(Relaxed)),
             ("crowded_requests", self.refusals.crowded.load(Relaxed)),
+            ("busy_threads", self.threads.in_use()),
             ("waiting_request_bytes", self.waiting.used_bytes()),
         ];
         [own, self.door.metrics(), self.gate.metrics()].concat()
@@ -92,8 +116,9 @@ impl Server {
     async fn connection(self, routes: Routes, socket: Socket, visit: Visit) {
         let window_bytes = WINDOWS_BYTES / self.door.connections().max(1) as u32;
         let window_bytes = window_bytes.clamp(SMALLEST_WINDOW_BYTES, WINDOW_BYTES);
+        let beside = Beside(self.env.clone());
         let call = move |call| self.clone().call(routes.clone(), visit.clone(), call);
-        let served = http2::Builder::new(TokioExecutor::new())
+        let served = http2::Builder::new(beside)
             .timer(TokioTimer::new())
             .keep_alive_interval(CALLER_PING)
             .keep_alive_timeout(CALLER_PING)
@@ -128,8 +153,8 @@ impl Server {
         };
         let (buffer, revoked) = (visit.buffer(CALL_BYTES), self.env.spawn(pass.clone().revoked()));
         let (share, refusals) = (self.waiting.share(visit.party(&pass)), self.refusals);
-        let (message_bytes, was_denied) = Default::default();
-        let caller = Arc::new(Caller { pass, share, refusals, message_bytes, was_denied });
+        let (env, (message_bytes, was_denied)) = (self.env, Default::default());
+        let caller = Arc::new(Caller { env, pass, share, refusals, message_bytes, was_denied });
         call.extensions_mut().insert(caller.clone());
         let call = call.map(|body| Inbound::new(body, caller, visit.buffer(0)));
         let response = routes.oneshot(call).await?;

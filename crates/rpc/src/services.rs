@@ -59,14 +59,18 @@ impl Tidemark for Adapter {
         &self,
         call: tonic::Request<Streaming<Requests>>,
     ) -> Result<Response<Self::ExchangeStream>, Status> {
-        let caller = Some(caller(&call)?);
+        let caller = caller(&call)?;
         // A malformed frame ends the requests. Its error follows the replies to those before it.
         let (fail, failure) = oneshot::channel();
         let requests = call.into_inner().scan(Some(fail), |fail, batch| {
             future::ready(batch.map_err(|status| fail.take().map(|fail| fail.send(status))).ok())
         });
-        let replies =
-            exchange_with(self.env.clone(), self.service.session(), caller, requests.boxed());
+        let replies = exchange_with(
+            caller.env.clone(),
+            self.service.session(),
+            Some(caller),
+            requests.boxed(),
+        );
         let failure =
             stream::once(failure).filter_map(|status| future::ready(status.ok().map(Err)));
         Ok(Response::new(replies.map(Ok).chain(failure).boxed()))
@@ -81,7 +85,7 @@ impl Tidemark for Adapter {
         let (id, entries, (finish, finished)) = (request.id, request.entries(), oneshot::channel());
         let answer = answer(self.service.session(), Some(&caller), request);
         let charges = (caller.charge_message(), caller.charge_request(entries));
-        self.env.detach(answer.map(|answer| drop((finish.send(answer), charges))));
+        caller.env.detach(answer.map(|answer| drop((finish.send(answer), charges))));
         let answer = finished.await.map_err(|_| Status::unavailable("the node is stopping"))?;
         Ok(Response::new(reply(id, answer)))
     }
