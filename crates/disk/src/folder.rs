@@ -14,7 +14,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::buffer::{Buffer, PAGE_BYTES};
 use crate::index::Entry;
 use crate::name::Name;
-use crate::system::{bypass_page_cache, is_in_memory};
+use crate::system::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
 
 /// Larger writes cost less CPU, but reads wait behind them.
 const WRITE_BYTES: usize = 1 << 20;
@@ -84,7 +84,7 @@ impl Folder {
         if let Some(file) = self.opened(entry) {
             return Ok(file);
         }
-        let file = Arc::new(self.open_with(entry.name, OFlags::RDONLY)?);
+        let file = Arc::new(self.open_with(entry.name, OFlags::RDONLY | NO_ACCESS_TIME)?);
         self.open_files.insert(entry.name, file.clone());
         // It may have been deleted meanwhile, and would keep its space for as long as it is open.
         if entry.removed.load(SeqCst) {

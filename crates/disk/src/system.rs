@@ -1,6 +1,6 @@
 //! What only Linux offers. Elsewhere the cache goes through the page cache.
 
-pub(crate) use self::this::{bypass_page_cache, is_in_memory};
+pub(crate) use self::this::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
 
 #[cfg(target_os = "linux")]
 mod this {
@@ -8,6 +8,8 @@ mod this {
 
     use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, fstatfs};
 
+    /// Noting the time of a read can wait for the file system's journal, even under io_uring.
+    pub const NO_ACCESS_TIME: OFlags = OFlags::NOATIME;
     const TMPFS_MAGIC: u32 = 0x0102_1994;
 
     pub fn is_in_memory(folder: &File) -> bool {
@@ -25,6 +27,10 @@ mod this {
 #[cfg(not(target_os = "linux"))]
 mod this {
     use std::fs::File;
+
+    use rustix::fs::OFlags;
+
+    pub const NO_ACCESS_TIME: OFlags = OFlags::empty();
 
     pub fn is_in_memory(_: &File) -> bool {
         false
