@@ -115,7 +115,7 @@ impl Args {
         Limits {
             connections: self.max_connections.get(),
             memory_bytes: self.caller_memory.as_u64(),
-            threads: self.threads.or(NonZeroUsize::new(cores() - cores() / 4)).expect("above 0"),
+            threads: self.threads.or(NonZeroUsize::new(cores() - cores() / 4)),
         }
     }
 

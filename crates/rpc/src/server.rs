@@ -47,13 +47,14 @@ pub struct Limits {
     pub connections: usize,
     /// Half is for the buffers of connections, and half for requests and replies that wait.
     pub memory_bytes: u64,
-    /// Threads that serve them. No more are used than the load needs.
-    pub threads: NonZeroUsize,
+    /// Threads that serve them. No more are used than the load needs. Without any, they are served on
+    /// the present runtime.
+    pub threads: Option<NonZeroUsize>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 4096, memory_bytes: 1 << 30, threads: NonZeroUsize::MIN }
+        Self { connections: 4096, memory_bytes: 1 << 30, threads: None }
     }
 }
 
@@ -65,7 +66,7 @@ pub struct Server {
     door: Door,
     waiting: Arc<Pool>,
     refusals: Arc<Refusals>,
-    threads: Arc<Threads>,
+    threads: Option<Arc<Threads>>,
 }
 
 /// Keeps a connection's streams on its thread.
@@ -85,11 +86,12 @@ impl Server {
     /// If the system refuses to start threads.
     pub fn new(env: Env, gate: Gate, limits: Limits) -> Self {
         let Limits { connections, memory_bytes, threads } = limits;
-        let threads = Threads::start(&env, threads).expect("the system refused to start threads");
+        let threads = threads.map(|count| Threads::start(&env, count).map(Arc::new));
+        let threads = threads.transpose().expect("the system refused to start threads");
         let strangers = connections.div_ceil(4);
         let capacity = Capacity { connections, strangers, buffer_bytes: memory_bytes / 2 };
         let (door, waiting) = (Door::new(gate.clone(), capacity), Pool::new(memory_bytes / 2));
-        Self { env, gate, door, waiting, refusals: Arc::default(), threads: threads.into() }
+        Self { env, gate, door, waiting, refusals: Arc::default(), threads }
     }
 
     /// Serves `service` on `listener`. Dropping the future stops new connections.
@@ -97,7 +99,11 @@ impl Server {
         let (env, door, routes) = (self.env.clone(), self.door.clone(), routes(&self.env, service));
         let connection = move |socket, visit| {
             let (server, routes) = (self.clone(), routes.clone());
-            self.threads.run(|env| Self { env, ..server }.connection(routes, socket, visit))
+            let connection = |env| Self { env, ..server }.connection(routes, socket, visit);
+            match &self.threads {
+                Some(threads) => threads.run(connection),
+                None => self.env.spawn(connection(self.env.clone())),
+            }
         };
         door.run(env, listener, connection).await
     }
@@ -107,7 +113,7 @@ impl Server {
         let own = vec![
             ("denied_requests", self.refusals.denied.load(Relaxed)),
             ("crowded_requests", self.refusals.crowded.load(Relaxed)),
-            ("busy_threads", self.threads.in_use()),
+            ("busy_threads", self.threads.as_ref().map_or(0, |threads| threads.in_use())),
             ("waiting_request_bytes", self.waiting.used_bytes()),
         ];
         [own, self.door.metrics(), self.gate.metrics()].concat()
