@@ -1,0 +1,77 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.Failure.Kind;
+import dev.tidemark.client.Wire.Refusal;
+import dev.tidemark.client.Wire.Refusal.Reason;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** One request got a refusal, or no answer. */
+final class CallError extends Exception {
+  private static final long serialVersionUID = 1;
+
+  /** Null if there was no answer. */
+  final Refusal refusal;
+
+  CallError(Refusal refusal) {
+    super(refusal.getMessage(), null, false, false);
+    this.refusal = refusal;
+  }
+
+  CallError(String why) {
+    super(why, null, false, false);
+    this.refusal = null;
+  }
+
+  static CallError of(Throwable thrown) {
+    var cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    return cause instanceof CallError error ? error : new CallError("no node answered in time");
+  }
+
+  /** Waits for at most {@code nanos}, and says whether {@code future} is done. */
+  static boolean await(CompletableFuture<?> future, long nanos) {
+    try {
+      future.get(nanos, TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException | CancellationException e) {
+      // Its outcome is for the caller to read.
+    } catch (InterruptedException e) {
+      throw Failure.interrupted();
+    }
+    return future.isDone();
+  }
+
+  static <T> T outcome(CompletableFuture<T> done) throws CallError {
+    try {
+      return done.join();
+    } catch (CompletionException | CancellationException e) {
+      throw of(e);
+    }
+  }
+
+  Reason reason() {
+    return refusal == null ? Reason.REASON_UNSPECIFIED : refusal.getReason();
+  }
+
+  /** Whether sending the same request again cannot help. */
+  boolean isFinal() {
+    return kind() != Kind.RETRY;
+  }
+
+  Failure failure() {
+    return new Failure(kind(), getMessage());
+  }
+
+  private Kind kind() {
+    return switch (reason()) {
+      case INVALID -> Kind.INVALID;
+      // A store that this owner opened is unknown only if it has been dropped.
+      case FENCED, UNKNOWN_STORE -> Kind.FENCED;
+      case DAMAGED, MISMATCH -> Kind.CORRUPT;
+      default -> Kind.RETRY;
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.Wire.Describe;
+import dev.tidemark.client.Wire.Description;
+import dev.tidemark.client.Wire.DropStore;
+import dev.tidemark.client.Wire.Locate;
+import dev.tidemark.client.Wire.Open;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** One worker's connections and memory. Calls wait for their answers, and throw {@link Failure}. */
+public final class Client implements AutoCloseable {
+  final Config config;
+  final Memory memory;
+  private final Nodes nodes;
+  private final Map<Locate, Router> routers = new ConcurrentHashMap<>();
+
+  /** Connects to nothing yet. */
+  public Client(Config config) {
+    this.config = config;
+    memory = new Memory(config.memoryBytes());
+    nodes = new Nodes(config);
+  }
+
+  public Config config() {
+    return config;
+  }
+
+  public Memory memory() {
+    return memory;
+  }
+
+  /** A partition that does not exist is described too. */
+  public Description describe(Wire.Partition id) {
+    return description(id, Request.newBuilder().setDescribe(Describe.newBuilder().setPartition(id)));
+  }
+
+  /** Makes the caller the owner. It must then replay the log from the partition's offset. */
+  public Partition open(Open open, Counters counters) {
+    var opened = description(open.getPartition(), Request.newBuilder().setOpen(open));
+    if (opened.getApplied() != opened.getDurable() || opened.getIncarnation() == 0) {
+      throw Failure.malformed("it does not describe a store that has just been opened");
+    }
+    var partition = new Partition(this, open.getPartition(), opened, counters);
+    partition.start();
+    return partition;
+  }
+
+  /** Deletes the partition's rows, unless it has been made anew since {@code incarnation}. */
+  public void drop(Wire.Partition id, long incarnation) {
+    var drop = DropStore.newBuilder().setPartition(id).setIncarnation(incarnation);
+    request(id, Request.newBuilder().setDropStore(drop));
+  }
+
+  /** As {@code job/store/number}. */
+  public static String show(Wire.Partition id) {
+    return id.getJob() + "/" + id.getStore() + "/" + id.getTask();
+  }
+
+  Router router(Wire.Partition id) {
+    var task = Locate.newBuilder().setJob(id.getJob()).setTask(id.getTask()).build();
+    return routers.computeIfAbsent(task, key -> new Router(nodes, key));
+  }
+
+  private Description description(Wire.Partition id, Request.Builder request) {
+    var reply = request(id, request);
+    if (!reply.hasDescription()) {
+      throw Failure.malformed("it is not a description");
+    }
+    return reply.getDescription();
+  }
+
+  private Reply request(Wire.Partition id, Request.Builder request) {
+    var router = router(id);
+    return router.persist(config.patience(), left -> router.call(request, left));
+  }
+
+  @Override
+  public void close() {
+    memory.partitions().forEach(Partition::close);
+    nodes.close();
+  }
+}

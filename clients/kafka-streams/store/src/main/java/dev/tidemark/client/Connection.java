@@ -1,0 +1,104 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.Wire.Replies;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.Wire.Requests;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.protobuf.lite.ProtoLiteUtils;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** The caller's side of one stream. Once broken it stays so, and is replaced. */
+final class Connection extends ClientCall.Listener<Replies> {
+  private static final int MAX_MESSAGE_BYTES = 16 << 20;
+  private static final int WINDOW_BYTES = 4 << 20;
+  private static final int CONNECT_LIMIT_MS = 2000;
+
+  private static final MethodDescriptor<Requests, Replies> EXCHANGE =
+      MethodDescriptor.newBuilder(
+              ProtoLiteUtils.marshaller(Requests.getDefaultInstance()),
+              ProtoLiteUtils.marshaller(Replies.getDefaultInstance()))
+          .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+          .setFullMethodName("tidemark.v1.Tidemark/Exchange")
+          .build();
+
+  private final String address;
+  private final ManagedChannel channel;
+  private final ClientCall<Requests, Replies> stream;
+  private final Map<Long, CompletableFuture<Reply>> waiting = new ConcurrentHashMap<>();
+  private volatile CallError broken;
+  private long lastId;
+
+  Connection(String address, Credentials credentials) throws IOException {
+    this.address = address;
+    var headers = credentials.headers();
+    channel =
+        NettyChannelBuilder.forTarget("dns:///" + address, credentials.channel())
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MS)
+            // The shortest that gRPC for Java allows.
+            .keepAliveTime(10, TimeUnit.SECONDS)
+            .keepAliveTimeout(5, TimeUnit.SECONDS)
+            .flowControlWindow(WINDOW_BYTES)
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .disableRetry()
+            .directExecutor()
+            .build();
+    stream = channel.newCall(EXCHANGE, CallOptions.DEFAULT);
+    stream.start(this, headers);
+    stream.request(Integer.MAX_VALUE);
+  }
+
+  boolean isOpen() {
+    return broken == null;
+  }
+
+  /** The reply fails with a {@link CallError}. Cancelling it withdraws the call. */
+  CompletableFuture<Reply> call(Request.Builder request) {
+    var reply = new CompletableFuture<Reply>();
+    synchronized (this) {
+      long id = ++lastId;
+      waiting.put(id, reply);
+      reply.whenComplete((body, error) -> waiting.remove(id));
+      stream.sendMessage(Requests.newBuilder().addRequests(request.setId(id)).build());
+    }
+    if (broken != null) {
+      reply.completeExceptionally(broken);
+    }
+    return reply;
+  }
+
+  void close() {
+    channel.shutdownNow();
+  }
+
+  @Override
+  public void onMessage(Replies replies) {
+    for (var reply : replies.getRepliesList()) {
+      var caller = waiting.get(reply.getId());
+      if (caller != null && reply.hasRefusal()) {
+        caller.completeExceptionally(new CallError(reply.getRefusal()));
+      } else if (caller != null) {
+        caller.complete(reply);
+      }
+    }
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    var why = status.getCause() == null ? status.getDescription() : status.getCause().getMessage();
+    broken = new CallError(address + ": " + (why == null ? "it closed the stream" : why));
+    waiting.values().forEach(caller -> caller.completeExceptionally(broken));
+    close();
+  }
+}

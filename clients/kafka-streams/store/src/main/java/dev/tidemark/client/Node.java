@@ -1,0 +1,83 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One node: the connections to it, and whether it seems alive. */
+final class Node {
+  /** Each has its own connection, so that a small read never queues behind a segment. */
+  enum Lane {
+    QUICK,
+    BULK
+  }
+
+  final String address;
+  final Trust trust = new Trust();
+
+  /** A request is out only to see whether it answers. */
+  final AtomicBoolean probed = new AtomicBoolean();
+
+  /** It was silent or unreachable, and has answered nothing since. */
+  volatile boolean suspect;
+
+  private final Credentials credentials;
+  private final AtomicLong replies = new AtomicLong();
+  private final Map<Lane, Connection> connections = new EnumMap<>(Lane.class);
+  private boolean closed;
+
+  Node(String address, Credentials credentials) {
+    this.address = address;
+    this.credentials = credentials;
+  }
+
+  /** How many replies have come over the quick lane. */
+  long replies() {
+    return replies.get();
+  }
+
+  /** Sends one request once. */
+  CompletableFuture<Reply> call(Lane lane, Request.Builder request, long limitNanos) {
+    CompletableFuture<Reply> reply;
+    try {
+      reply = connection(lane).call(request);
+    } catch (IOException | IllegalArgumentException e) {
+      reply = CompletableFuture.failedFuture(new CallError("cannot reach " + address + ": " + e));
+    }
+    reply.whenComplete((body, thrown) -> note(lane, thrown));
+    return reply.orTimeout(limitNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void note(Lane lane, Throwable thrown) {
+    boolean refused = thrown instanceof CallError error && error.refusal != null;
+    if (lane == Lane.QUICK && (thrown == null || refused)) {
+      replies.incrementAndGet();
+      suspect = false;
+    } else if (thrown instanceof CallError && !refused) {
+      suspect = true;
+    }
+  }
+
+  private synchronized Connection connection(Lane lane) throws IOException {
+    if (closed) {
+      throw new IOException("the client is closed");
+    }
+    var connection = connections.get(lane);
+    if (connection == null || !connection.isOpen()) {
+      connection = new Connection(address, credentials);
+      connections.put(lane, connection);
+    }
+    return connection;
+  }
+
+  synchronized void close() {
+    closed = true;
+    connections.values().forEach(Connection::close);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tidemark.client;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** The first bytes of a key, by which rows are cached together. */
+class Prefix implements Comparable<Prefix> {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+  final byte[] key;
+  final int length;
+  private final int hash;
+
+  Prefix(byte[] key, int length) {
+    this.key = key;
+    this.length = length;
+    // Arrays.hashCode gives big-endian numbers few distinct values.
+    long mixed = length;
+    int at = 0;
+    for (; at + Long.BYTES <= length; at += Long.BYTES) {
+      mixed = (mixed ^ (long) WORDS.get(key, at)) * GOLDEN_RATIO;
+      mixed ^= mixed >>> 32;
+    }
+    for (; at < length; at++) {
+      mixed = (mixed ^ (key[at] & 0xff)) * GOLDEN_RATIO;
+    }
+    hash = (int) (mixed * GOLDEN_RATIO >>> 32);
+  }
+
+  Prefix(Prefix prefix) {
+    key = prefix.key;
+    length = prefix.length;
+    hash = prefix.hash;
+  }
+
+  /** Up to and with the first bytes 00 01, or else the whole key. */
+  static Prefix escaped(byte[] key) {
+    for (int at = 1; at < key.length; at++) {
+      if (key[at] == 1 && key[at - 1] == 0) {
+        return new Prefix(key, at + 1);
+      }
+    }
+    return new Prefix(key, key.length);
+  }
+
+  /** Whether longer keys can have this prefix, if it was made by {@link #escaped}. */
+  final boolean isClosed() {
+    return length >= 2 && key[length - 2] == 0 && key[length - 1] == 1;
+  }
+
+  @Override
+  public final int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public final boolean equals(Object other) {
+    return other instanceof Prefix that && Arrays.equals(key, 0, length, that.key, 0, that.length);
+  }
+
+  @Override
+  public final int compareTo(Prefix that) {
+    return Arrays.compareUnsigned(key, 0, length, that.key, 0, that.length);
+  }
+}

@@ -1,0 +1,241 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.Node.Lane;
+import dev.tidemark.client.Wire.Answer;
+import dev.tidemark.client.Wire.Read;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.Wire.StoreRead;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** The reads of one partition: from its memory if they can be, and otherwise from a node. */
+final class Reader {
+  /** After this long a request is sent afresh, wherever the task lives by then. */
+  private static final long ATTEMPT_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A prefetch goes in pieces that grow, so that the first record need not wait for the last. */
+  private static final int FIRST_PIECE = 32;
+
+  private static final int LAST_PIECE = 256;
+
+  /** A span is not read further back once it takes this share of the worker's memory. */
+  private static final int SPAN_SHARE = 32;
+
+  private final Partition owner;
+  private final Overlay overlay;
+  private final Tail tail;
+  private final Counters counters;
+
+  Reader(Partition owner, Overlay overlay, Tail tail) {
+    this.owner = owner;
+    this.overlay = overlay;
+    this.tail = tail;
+    counters = owner.counters();
+  }
+
+  byte[] get(byte[] key) {
+    if (!Records.fits(key)) {
+      return null;
+    }
+    var prefix = overlay.prefix(key);
+    synchronized (owner) {
+      owner.check();
+      var span = overlay.find(prefix);
+      if (span != null && span.knows(key)) {
+        counters.hits.increment();
+        return value(use(span).get(key));
+      }
+    }
+    var rows = load(prefix, new Range(key, Range.after(key)));
+    if (rows != null) {
+      return rows.isEmpty() ? null : rows.get(0).value;
+    }
+    try (var cursor = new Cursor(owner, new Range(key, Range.after(key)), false)) {
+      return cursor.hasNext() ? cursor.next().value : null;
+    }
+  }
+
+  Rows range(Range range, boolean reverse) {
+    if (range.isEmpty()) {
+      return Rows.of(List.of());
+    }
+    var prefix = overlay.prefix(range.start());
+    var beyond = overlay.isSingle(prefix) ? null : Range.beyond(prefix.key, prefix.length);
+    if (beyond != null && range.end() != null && Range.compare(range.end(), beyond) <= 0) {
+      var rows = load(prefix, range);
+      if (rows != null) {
+        if (reverse) {
+          Collections.reverse(rows);
+        }
+        return Rows.of(rows);
+      }
+    }
+    return new Cursor(owner, range, reverse);
+  }
+
+  /** The rows of a range within one span, which is filled first. Null if it would be too large. */
+  private List<Row> load(Prefix prefix, Range range) {
+    for (boolean waited = false; ; waited = true) {
+      Fetch underWay;
+      var fetch = new Fetch();
+      synchronized (owner) {
+        owner.check();
+        var span = use(overlay.span(prefix));
+        if (span.covers(range.start())) {
+          counters.hits.increment();
+          return rows(span, range);
+        }
+        if (span.sizeBytes > owner.client.config.memoryBytes() / SPAN_SHARE) {
+          return null;
+        }
+        underWay = waited ? null : span.fetch;
+        fetch.add(span, range.start());
+      }
+      if (underWay != null) {
+        long started = System.nanoTime();
+        underWay.await();
+        counters.waitNanos.add(System.nanoTime() - started);
+        continue;
+      }
+      Function<Answer, List<Row>> learn =
+          answer -> {
+            fetch.learn(overlay, answer);
+            var span = overlay.span(prefix);
+            return span.covers(range.start()) ? rows(span, range) : null;
+          };
+      var rows = ask(Lane.QUICK, fetch.toWire(), learn);
+      owner.settle();
+      if (rows != null) {
+        return rows;
+      }
+    }
+  }
+
+  private Span use(Span span) {
+    if (span.prefetched) {
+      span.prefetched = false;
+      counters.usedPrefetches.increment();
+    } else {
+      span.referenced = true;
+    }
+    return span;
+  }
+
+  private byte[] value(Row row) {
+    return row == null || row.written <= overlay.expired() ? null : row.value;
+  }
+
+  private List<Row> rows(Span span, Range range) {
+    int from = span.position(range.start());
+    int to = span.position(range.end());
+    var rows = new ArrayList<Row>(to - from);
+    for (int at = from; at < to; at++) {
+      if (value(span.rows[at]) != null) {
+        rows.add(span.rows[at]);
+      }
+    }
+    return rows;
+  }
+
+  /** Asks until an answer is at or above the floor, and uses it under the same lock. */
+  <T> T ask(Lane lane, StoreRead.Builder read, Function<Answer, T> use) {
+    long started = System.nanoTime();
+    counters.misses.increment();
+    try {
+      while (true) {
+        var reply =
+            owner.router.persist(
+                owner.client.config.patience(),
+                left -> hedge(lane, read, Math.min(left, ATTEMPT_LIMIT_NANOS)).answer());
+        synchronized (owner) {
+          var answer = current(reply);
+          if (answer != null) {
+            return use.apply(answer);
+          }
+        }
+      }
+    } catch (Failure failure) {
+      throw failure.kind() == Failure.Kind.FENCED ? owner.fail(failure) : failure;
+    } finally {
+      counters.waitNanos.add(System.nanoTime() - started);
+    }
+  }
+
+  private Hedge hedge(Lane lane, StoreRead.Builder read, long limitNanos) throws CallError {
+    return new Hedge(owner, lane, () -> request(read), limitNanos);
+  }
+
+  private Request.Builder request(StoreRead.Builder read) {
+    synchronized (owner) {
+      owner.check();
+      read.setAtLeast(tail.floor);
+    }
+    read.setStore(owner.id.getStore()).setIncarnation(owner.incarnation);
+    var task = Read.newBuilder().setJob(owner.id.getJob()).setTask(owner.id.getTask());
+    return Request.newBuilder().setRead(task.addStores(read));
+  }
+
+  /** The reply's answer, or null if the floor has passed it. */
+  private Answer current(Reply reply) {
+    owner.check();
+    if (reply.getAnswers().getStoresCount() != 1) {
+      throw Failure.malformed("it does not answer a read");
+    }
+    var answer = reply.getAnswers().getStores(0);
+    if (answer.getEpoch() > owner.epoch || answer.getOffset() > tail.committed) {
+      throw new Failure(Failure.Kind.FENCED, "a newer owner has opened " + owner);
+    }
+    return answer.getOffset() < tail.floor ? null : answer;
+  }
+
+  void prefetch(List<byte[]> starts) {
+    for (int next = 0, piece = FIRST_PIECE; next < starts.size(); ) {
+      var fetch = new Fetch();
+      synchronized (owner) {
+        for (; next < starts.size() && fetch.size() < piece; next++) {
+          var start = starts.get(next);
+          var span = Records.fits(start) ? overlay.span(overlay.prefix(start)) : null;
+          if (span != null && span.fetch == null && !span.covers(start)) {
+            span.fetch = fetch;
+            span.prefetched = true;
+            fetch.add(span, start);
+          }
+        }
+      }
+      if (fetch.size() > 0) {
+        counters.prefetches.add(fetch.size());
+        send(fetch);
+      }
+      piece = Math.min(2 * piece, LAST_PIECE);
+    }
+  }
+
+  /** A prefetch is tried once. If it fails, the reads ask for themselves. */
+  private void send(Fetch fetch) {
+    try {
+      fetch.hedge = hedge(Lane.QUICK, fetch.toWire(), ATTEMPT_LIMIT_NANOS);
+      fetch.hedge.reply.whenComplete((reply, thrown) -> finish(fetch, reply));
+    } catch (CallError | Failure e) {
+      finish(fetch, null);
+    }
+  }
+
+  private void finish(Fetch fetch, Reply reply) {
+    synchronized (owner) {
+      try {
+        var answer = reply == null ? null : current(reply);
+        if (answer != null) {
+          fetch.learn(overlay, answer);
+        }
+      } catch (Failure failure) {
+        owner.fail(failure);
+      } finally {
+        fetch.finish();
+      }
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.Node.Lane;
+import dev.tidemark.client.Wire.Locate;
+import dev.tidemark.client.Wire.Refusal.Reason;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Finds one task's holder, and follows it when it moves. */
+final class Router {
+  /** While a holder leaves a request unanswered, others are asked this often if it still is one. */
+  static final long DOUBT_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** How long a node that failed a probe is left alone. */
+  private static final long PROBE_PAUSE_MS = 200;
+
+  /** Either node may be null. */
+  record Route(Node holder, Node standby, long version) {}
+
+  /** One try at a call, which may take the time given. */
+  interface Attempt {
+    Reply run(long limitNanos) throws CallError;
+  }
+
+  private final Nodes nodes;
+  private final Locate task;
+  private volatile Route route = new Route(null, null, 0);
+  private CompletableFuture<?> locating = CompletableFuture.completedFuture(null);
+  private long nextBackgroundRefresh = System.nanoTime();
+
+  Router(Nodes nodes, Locate task) {
+    this.nodes = nodes;
+    this.task = task;
+  }
+
+  Route route() {
+    return route;
+  }
+
+  /** Believes {@code told} if it is newer, and says whether it was. */
+  private synchronized boolean learn(Wire.Route told) {
+    boolean newer = told.getVersion() > route.version;
+    if (newer || (told.getVersion() == route.version && route.holder == null)) {
+      route = new Route(node(told.getHolder()), node(told.getStandby()), told.getVersion());
+    }
+    return newer;
+  }
+
+  private Node node(String address) {
+    return address.isEmpty() ? null : nodes.node(address);
+  }
+
+  private synchronized CompletableFuture<?> refresh() {
+    if (locating.isDone()) {
+      locating = nodes.locate(task, route.holder).thenAccept(this::learn);
+    }
+    return locating;
+  }
+
+  /** Locates the task again without holding up the caller, unless that was done a moment ago. */
+  synchronized void refreshInBackground() {
+    if (System.nanoTime() - nextBackgroundRefresh >= 0) {
+      nextBackgroundRefresh = System.nanoTime() + DOUBT_AFTER_NANOS / 2;
+      refresh();
+    }
+  }
+
+  /** A node has answered under placement {@code version}. */
+  void noteVersion(long version) {
+    if (version > route.version) {
+      refreshInBackground();
+    }
+  }
+
+  /** Asks {@code node} something that it answers from memory, unless that is under way. */
+  void probe(Node node) {
+    if (!node.probed.getAndSet(true)) {
+      var later = CompletableFuture.delayedExecutor(PROBE_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run);
+      Runnable end = () -> node.probed.set(false);
+      var answered = nodes.ask(node, task).thenAccept(this::learn).thenRun(end);
+      answered.exceptionallyCompose(thrown -> CompletableFuture.runAsync(end, later));
+    }
+  }
+
+  /** The holder, located first if none is known. */
+  Node holder(long limitNanos) throws CallError {
+    if (route.holder == null) {
+      var located = refresh();
+      if (CallError.await(located, limitNanos)) {
+        CallError.outcome(located);
+      }
+    }
+    var holder = route.holder;
+    if (holder == null) {
+      throw new CallError("no node holds task " + task.getJob() + "/" + task.getTask() + " yet");
+    }
+    return holder;
+  }
+
+  /** Sends a request to the holder, once. Gives up after the limit, or sooner if the task moves. */
+  Reply call(Request.Builder request, long limitNanos) throws CallError {
+    var holder = holder(limitNanos);
+    return await(holder, holder.call(Lane.BULK, request, limitNanos));
+  }
+
+  private Reply await(Node holder, CompletableFuture<Reply> reply) throws CallError {
+    try {
+      while (!CallError.await(reply, DOUBT_AFTER_NANOS) && route.holder == holder) {
+        refreshInBackground();
+      }
+    } finally {
+      reply.cancel(false);
+    }
+    return CallError.outcome(reply);
+  }
+
+  /** Gets ready for another try after {@code error}: finds the holder if it may have moved. */
+  void recover(CallError error, Backoff backoff) {
+    var reason = error.reason();
+    if (reason == Reason.NOT_HOLDER && error.refusal.hasRoute() && learn(error.refusal.getRoute())) {
+      return;
+    }
+    backoff.pause();
+    if (reason != Reason.BUSY && reason != Reason.WRONG_OFFSET) {
+      CallError.await(refresh(), Nodes.LOCATE_LIMIT_NANOS);
+    }
+  }
+
+  /** Repeats {@code attempt} until it succeeds, is refused for good, or patience runs out. */
+  Reply persist(Duration patience, Attempt attempt) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    var backoff = new Backoff();
+    while (true) {
+      try {
+        return attempt.run(Math.max(1, deadline - System.nanoTime()));
+      } catch (CallError error) {
+        if (error.isFinal()) {
+          throw error.failure();
+        }
+        if (System.nanoTime() - deadline >= 0) {
+          forgetVersion();
+          throw error.failure();
+        }
+        recover(error, backoff);
+      }
+    }
+  }
+
+  /** A cluster that was made anew counts its versions from the start. */
+  private synchronized void forgetVersion() {
+    route = new Route(route.holder, route.standby, 0);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.tidemark.client;
+
+import com.google.protobuf.ByteString;
+import dev.tidemark.client.Node.Lane;
+import dev.tidemark.client.Tail.Outgoing;
+import dev.tidemark.client.Wire.Append;
+import dev.tidemark.client.Wire.Part;
+import dev.tidemark.client.Wire.Refusal.Reason;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.Wire.Watch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out what one partition's tail asks for, until the partition fails or is closed. */
+final class Sender implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
+
+  /** A task that keeps committing hears of the floor in the replies to its segments. */
+  private static final long WATCH_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final int WATCH_WAIT_MS = 3000;
+  private static final long CALL_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private final Partition owner;
+  private final Tail tail;
+  private final Router router;
+  private final Backoff backoff = new Backoff();
+
+  /** Completes when there may be more to do than at the last look at the tail. */
+  private volatile CompletableFuture<Void> work = new CompletableFuture<>();
+
+  private boolean justAppended;
+
+  Sender(Partition owner, Tail tail) {
+    this.owner = owner;
+    this.tail = tail;
+    router = owner.router;
+  }
+
+  void wake() {
+    work.complete(null);
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        try {
+          step();
+        } catch (CallError error) {
+          recover(error);
+        }
+      }
+    } catch (Failure failure) {
+      owner.fail(failure);
+    } catch (RuntimeException | Error e) {
+      owner.fail(new Failure(Failure.Kind.REOPEN, "the sender stopped: " + e));
+      throw e;
+    }
+  }
+
+  private void step() throws CallError {
+    work = new CompletableFuture<>();
+    Outgoing segment;
+    Watch.Builder watch = null;
+    synchronized (owner) {
+      owner.check();
+      segment = tail.next();
+      if (segment == null && tail.floor < tail.applied) {
+        watch = Watch.newBuilder().setApplied(tail.applied).setFloor(tail.floor);
+        watch.setFlush(tail.wantsFlush());
+      }
+    }
+    if (segment == null && watch == null) {
+      work.join();
+      return;
+    }
+    var reply = segment != null ? append(segment) : watch(watch);
+    justAppended = segment != null;
+    if (reply == null) {
+      return;
+    }
+    if (!reply.hasProgress()) {
+      throw Failure.malformed("it is not a report of progress");
+    }
+    backoff.reset();
+    router.noteVersion(reply.getProgress().getPlacementVersion());
+    owner.progress(reply.getProgress());
+  }
+
+  private void recover(CallError error) {
+    if (error.isFinal()) {
+      throw error.failure();
+    }
+    if (error.reason() == Reason.WRONG_OFFSET) {
+      synchronized (owner) {
+        tail.resumeFrom(error.refusal.getApplied());
+      }
+      backoff.reset();
+    }
+    LOG.debug("The tail of {} will try again: {}", owner, error.getMessage());
+    router.recover(error, backoff);
+  }
+
+  /** Gives null if there is something else to do first. */
+  private Reply watch(Watch.Builder watch) throws CallError {
+    if (justAppended && !watch.getFlush() && CallError.await(work, WATCH_AFTER_NANOS)) {
+      return null;
+    }
+    watch.setPartition(owner.id).setEpoch(owner.epoch).setWaitMs(WATCH_WAIT_MS);
+    var holder = router.holder(CALL_LIMIT_NANOS);
+    var reply = holder.call(Lane.BULK, Request.newBuilder().setWatch(watch), CALL_LIMIT_NANOS);
+    var either = CompletableFuture.anyOf(reply, work);
+    long quietNanos = TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS) + Router.DOUBT_AFTER_NANOS;
+    while (!CallError.await(either, quietNanos) && router.route().holder() == holder) {
+      router.refreshInBackground();
+      quietNanos = Router.DOUBT_AFTER_NANOS;
+    }
+    return reply.cancel(false) ? null : CallError.outcome(reply);
+  }
+
+  private Reply append(Outgoing segment) throws CallError {
+    if (segment.again()) {
+      owner.counters().resentSegments.increment();
+    }
+    var batches = segment.batches();
+    var part = Part.newBuilder().setUpload(ThreadLocalRandom.current().nextLong());
+    for (int taken = 0, index = 0; ; index++) {
+      var records = ByteString.EMPTY;
+      while (taken < batches.size()
+          && (records.isEmpty()
+              || records.size() + batches.get(taken).size() <= Records.TARGET_MESSAGE_BYTES)) {
+        records = records.concat(batches.get(taken++));
+      }
+      boolean last = taken == batches.size();
+      var append = Append.newBuilder().setPartition(owner.id).setEpoch(owner.epoch);
+      append.setStart(segment.start()).setEnd(segment.end()).setFlush(segment.flush() && last);
+      append.setRecords(records).setChecksum(Records.checksum(records));
+      if (index > 0 || !last) {
+        append.setPart(part.setIndex(index).setLast(last));
+      }
+      var reply = router.call(Request.newBuilder().setAppend(append), CALL_LIMIT_NANOS);
+      if (last) {
+        return reply;
+      }
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.tidemark.client;
+
+import com.google.protobuf.ByteString;
+import dev.tidemark.client.Failure.Kind;
+import dev.tidemark.client.Wire.Progress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** What the owner has committed above its floor, and what to tell the holder next. No I/O. */
+final class Tail {
+  /** What a segment takes beside its records. It makes even empty ones fill a tail in the end. */
+  private static final long SEGMENT_BYTES = 192;
+
+  /** The records of one transaction, or of one read from the log. It starts where the last ends. */
+  record Held(long end, List<ByteString> batches, Overlay.Sealed rows) {
+    long packedBytes() {
+      return SEGMENT_BYTES + batches.stream().mapToLong(ByteString::size).sum();
+    }
+  }
+
+  /** One or more segments, joined. {@code again} says that some of it has left before. */
+  record Outgoing(long start, long end, List<ByteString> batches, boolean flush, boolean again) {}
+
+  /** By their ends. */
+  private final TreeMap<Long, Held> segments = new TreeMap<>();
+
+  long committed;
+  long applied;
+  long durable;
+  long floor;
+
+  /** Nothing above this may leave yet. */
+  private long held = Long.MAX_VALUE;
+
+  /** Nothing at or above this has left yet. */
+  private long sent;
+
+  /** The holder is asked to flush until this is durable. */
+  private long flushTo;
+
+  /** For a store that was opened at {@code offset}. */
+  Tail(long offset) {
+    committed = applied = durable = floor = sent = flushTo = offset;
+  }
+
+  void add(Held segment) {
+    if (segment.end <= committed) {
+      throw new Failure(
+          Kind.CORRUPT, "the log went back from offset " + committed + " to " + segment.end);
+    }
+    segments.put(segment.end, segment);
+    committed = segment.end;
+  }
+
+  /** Keeps back the segments that end above {@code offset}. */
+  void hold(long offset) {
+    held = offset;
+  }
+
+  /** Asks for all that is committed to be made durable. */
+  void flush() {
+    flushTo = committed;
+  }
+
+  /** As {@link #flush}, unless the floor has yet to reach the last one. Says whether it asked. */
+  boolean relieve() {
+    boolean due = flushTo <= floor && !segments.isEmpty();
+    if (due) {
+      flush();
+    }
+    return due;
+  }
+
+  boolean wantsFlush() {
+    return durable < flushTo && durable < applied;
+  }
+
+  boolean hasUnsent() {
+    var next = segments.higherKey(applied);
+    return next != null && next <= held;
+  }
+
+  /** What to send now, or null. */
+  Outgoing next() {
+    var batches = new ArrayList<ByteString>();
+    long end = applied;
+    long sizeBytes = 0;
+    for (var segment : segments.tailMap(applied, false).values()) {
+      sizeBytes += segment.packedBytes();
+      if (segment.end > held || (sizeBytes > Records.TARGET_MESSAGE_BYTES && end > applied)) {
+        break;
+      }
+      batches.addAll(segment.batches);
+      end = segment.end;
+    }
+    if (end == applied) {
+      return null;
+    }
+    var outgoing =
+        new Outgoing(applied, end, batches, durable < flushTo && flushTo <= end, applied < sent);
+    sent = Math.max(sent, end);
+    return outgoing;
+  }
+
+  /** The holder is at {@code offset}, which may be lower than before if it is a new one. */
+  void resumeFrom(long offset) {
+    checkBoundary(offset);
+    applied = offset;
+  }
+
+  /** Takes in the holder's report, and gives the segments that have left the tail. */
+  List<Held> progress(Progress progress) {
+    if (progress.getFloor() > progress.getDurable()
+        || progress.getDurable() > progress.getApplied()) {
+      throw Failure.malformed("its offsets are out of order");
+    }
+    resumeFrom(progress.getApplied());
+    long risen = Math.max(floor, progress.getFloor());
+    checkBoundary(risen);
+    durable = Math.max(durable, progress.getDurable());
+    floor = risen;
+    var below = segments.headMap(floor, true);
+    var left = List.copyOf(below.values());
+    below.clear();
+    return left;
+  }
+
+  /** Only this owner's segments move a store, so a holder can only be between two of them. */
+  private void checkBoundary(long offset) {
+    if (offset < floor) {
+      throw new Failure(
+          Kind.CORRUPT,
+          "the store is back at offset " + offset + ", after it reported " + floor + " as durable");
+    }
+    if (offset > sent || (offset != floor && !segments.containsKey(offset))) {
+      throw new Failure(Kind.FENCED, "another writer took the store to offset " + offset);
+    }
+  }
+}
