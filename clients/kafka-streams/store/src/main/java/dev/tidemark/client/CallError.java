@@ -67,7 +67,7 @@ final class CallError extends Exception {
 
   private Kind kind() {
     return switch (reason()) {
-      case INVALID -> Kind.INVALID;
+      case INVALID, DENIED -> Kind.INVALID;
       // A store that this owner opened is unknown only if it has been dropped.
       case FENCED, UNKNOWN_STORE -> Kind.FENCED;
       case DAMAGED, MISMATCH -> Kind.CORRUPT;

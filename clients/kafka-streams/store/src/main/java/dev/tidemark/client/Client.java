@@ -34,7 +34,8 @@ public final class Client implements AutoCloseable {
 
   /** A partition that does not exist is described too. */
   public Description describe(Wire.Partition id) {
-    return description(id, Request.newBuilder().setDescribe(Describe.newBuilder().setPartition(id)));
+    return description(
+        id, Request.newBuilder().setDescribe(Describe.newBuilder().setPartition(id)));
   }
 
   /** Makes the caller the owner. It must then replay the log from the partition's offset. */

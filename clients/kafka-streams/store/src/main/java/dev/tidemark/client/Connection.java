@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import dev.tidemark.client.Wire.Refusal;
 import dev.tidemark.client.Wire.Replies;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
@@ -39,6 +40,7 @@ final class Connection extends ClientCall.Listener<Replies> {
   private final Map<Long, CompletableFuture<Reply>> waiting = new ConcurrentHashMap<>();
   private volatile CallError broken;
   private long lastId;
+  private boolean admitted;
 
   Connection(String address, Credentials credentials) throws IOException {
     this.address = address;
@@ -83,6 +85,11 @@ final class Connection extends ClientCall.Listener<Replies> {
   }
 
   @Override
+  public void onHeaders(Metadata headers) {
+    admitted = true;
+  }
+
+  @Override
   public void onMessage(Replies replies) {
     for (var reply : replies.getRepliesList()) {
       var caller = waiting.get(reply.getId());
@@ -97,7 +104,11 @@ final class Connection extends ClientCall.Listener<Replies> {
   @Override
   public void onClose(Status status, Metadata trailers) {
     var why = status.getCause() == null ? status.getDescription() : status.getCause().getMessage();
-    broken = new CallError(address + ": " + (why == null ? "it closed the stream" : why));
+    var message = address + ": " + (why == null ? "it closed the stream" : why);
+    // A token that is revoked later leaves calls under way, and the next stream may have a new one.
+    boolean denied = status.getCode() == Status.Code.UNAUTHENTICATED && !admitted;
+    var refusal = Refusal.newBuilder().setReason(Refusal.Reason.DENIED).setMessage(message);
+    broken = denied ? new CallError(refusal.build()) : new CallError(message);
     waiting.values().forEach(caller -> caller.completeExceptionally(broken));
     close();
   }

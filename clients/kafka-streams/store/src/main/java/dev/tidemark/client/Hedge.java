@@ -107,7 +107,8 @@ final class Hedge {
           return true;
         }
       }
-      // The standby may be a new one that is still cold, so a holder that is back is not kept waiting.
+      // The standby may be a new one that is still cold, so a holder that is back is not kept
+      // waiting.
       boolean holderIsBack = second != null && second == route.holder() && !second.suspect;
       if (holderIsBack || System.nanoTime() - started > SLOW_WAITS * afterNanos) {
         return true;

@@ -80,7 +80,8 @@ final class Overlay {
     span.put(row);
     sizeBytes += span.sizeBytes - before;
     boolean wasDurable = span.transaction <= durable;
-    openBytes += wasDurable && span.single ? span.sizeBytes : Math.max(0, span.sizeBytes - before);
+    openBytes +=
+        wasDurable ? Span.OVERHEAD_BYTES + row.sizeBytes() : Math.max(0, span.sizeBytes - before);
     if (wasDurable && written != null) {
       written.add(span);
     }
@@ -108,11 +109,14 @@ final class Overlay {
   void release(Sealed sealed, long last) {
     durable = last;
     for (var span : sealed.spans) {
+      if (span.evicted) {
+        continue;
+      }
       if (span.transaction <= durable && written != null) {
         written.remove(span);
       }
       // A busy span is in many transactions, and is pruned once for all that leave together.
-      if (!span.single && span.pruned < durable && spans.get(span) == span) {
+      if (!span.single && span.pruned < durable) {
         prune(span);
       }
     }
@@ -132,6 +136,7 @@ final class Overlay {
       span.referenced = false;
       if (!stays && span.transaction <= durable) {
         spans.remove(span);
+        span.evicted = true;
         sizeBytes -= span.sizeBytes;
         if (written != null) {
           written.remove(span);
@@ -168,7 +173,8 @@ final class Overlay {
     for (var prefix : written.tailSet(prefix(range.start()))) {
       var span = (Span) prefix;
       var end = range.end();
-      if (end != null && Arrays.compareUnsigned(span.key, 0, span.length, end, 0, end.length) >= 0) {
+      if (end != null
+          && Arrays.compareUnsigned(span.key, 0, span.length, end, 0, end.length) >= 0) {
         break;
       }
       int to = end == null ? span.count : span.position(end);

@@ -19,6 +19,8 @@ import java.util.function.BooleanSupplier;
 public final class Partition implements AutoCloseable {
   private static final Overlay.Sealed NO_ROWS = new Overlay.Sealed(0, List.of(), 0);
 
+  private static final int SAMPLED_ROWS = 4096;
+
   /** How far the partition has come. */
   public record Offsets(long committed, long applied, long durable, long floor) {}
 
@@ -80,6 +82,22 @@ public final class Partition implements AutoCloseable {
   public void prefetch(List<byte[]> keys) {
     reader.prefetch(keys);
     settle();
+  }
+
+  /** Exact for a small partition. For a large one, from its stored size and its first rows. */
+  public long estimateRows() {
+    long count = 0;
+    long sizeBytes = 0;
+    try (var rows = range(Range.ALL, false)) {
+      for (; rows.hasNext(); count++) {
+        if (count == SAMPLED_ROWS) {
+          return Math.max(count, (client.describe(id).getStoredBytes() * count) / sizeBytes);
+        }
+        var row = rows.next();
+        sizeBytes += row.key.length + row.value.length;
+      }
+    }
+    return count;
   }
 
   /** Lets reads see a write of the open transaction. No value makes it a delete. */
@@ -207,6 +225,10 @@ public final class Partition implements AutoCloseable {
   /** The highest timestamp so far, with the open transaction's. */
   public long streamTime() {
     return time;
+  }
+
+  public Client client() {
+    return client;
   }
 
   public long incarnation() {

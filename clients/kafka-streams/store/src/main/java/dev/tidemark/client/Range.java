@@ -58,7 +58,9 @@ public record Range(byte[] start, byte[] end) {
         throw Failure.malformed("a page is out of order");
       }
     }
-    if (rows.length == 0 ? page.getMore() : !contains(rows[0].key) || !contains(rows[rows.length - 1].key)) {
+    if (rows.length == 0
+        ? page.getMore()
+        : !contains(rows[0].key) || !contains(rows[rows.length - 1].key)) {
       throw Failure.malformed("a page does not fit its range");
     }
     return rows;

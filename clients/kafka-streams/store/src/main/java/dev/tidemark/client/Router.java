@@ -78,7 +78,8 @@ final class Router {
   /** Asks {@code node} something that it answers from memory, unless that is under way. */
   void probe(Node node) {
     if (!node.probed.getAndSet(true)) {
-      var later = CompletableFuture.delayedExecutor(PROBE_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run);
+      var later =
+          CompletableFuture.delayedExecutor(PROBE_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run);
       Runnable end = () -> node.probed.set(false);
       var answered = nodes.ask(node, task).thenAccept(this::learn).thenRun(end);
       answered.exceptionallyCompose(thrown -> CompletableFuture.runAsync(end, later));
@@ -120,7 +121,9 @@ final class Router {
   /** Gets ready for another try after {@code error}: finds the holder if it may have moved. */
   void recover(CallError error, Backoff backoff) {
     var reason = error.reason();
-    if (reason == Reason.NOT_HOLDER && error.refusal.hasRoute() && learn(error.refusal.getRoute())) {
+    if (reason == Reason.NOT_HOLDER
+        && error.refusal.hasRoute()
+        && learn(error.refusal.getRoute())) {
       return;
     }
     backoff.pause();

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Tail.Outgoing;
 import dev.tidemark.client.Wire.Append;
+import dev.tidemark.client.Wire.Backlog;
 import dev.tidemark.client.Wire.Part;
 import dev.tidemark.client.Wire.Refusal.Reason;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.Watch;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -112,6 +114,7 @@ final class Sender implements Runnable {
       return null;
     }
     watch.setPartition(owner.id).setEpoch(owner.epoch).setWaitMs(WATCH_WAIT_MS);
+    backlog(watch.getApplied()).ifPresent(watch::setBacklog);
     var holder = router.holder(CALL_LIMIT_NANOS);
     var reply = holder.call(Lane.BULK, Request.newBuilder().setWatch(watch), CALL_LIMIT_NANOS);
     var either = CompletableFuture.anyOf(reply, work);
@@ -121,6 +124,15 @@ final class Sender implements Runnable {
       quietNanos = Router.DOUBT_AFTER_NANOS;
     }
     return reply.cancel(false) ? null : CallError.outcome(reply);
+  }
+
+  /** What operators are told beside a request that reaches up to {@code end}. */
+  private Optional<Backlog> backlog(long end) {
+    var backlog = Backlog.newBuilder().setCommitted(owner.offsets().committed());
+    backlog.setBlocked(owner.client.memory.isFull());
+    return backlog.getCommitted() > end || backlog.getBlocked()
+        ? Optional.of(backlog.build())
+        : Optional.empty();
   }
 
   private Reply append(Outgoing segment) throws CallError {
@@ -140,6 +152,7 @@ final class Sender implements Runnable {
       var append = Append.newBuilder().setPartition(owner.id).setEpoch(owner.epoch);
       append.setStart(segment.start()).setEnd(segment.end()).setFlush(segment.flush() && last);
       append.setRecords(records).setChecksum(Records.checksum(records));
+      backlog(segment.end()).ifPresent(append::setBacklog);
       if (index > 0 || !last) {
         append.setPart(part.setIndex(index).setLast(last));
       }

@@ -13,7 +13,7 @@ final class Span extends Prefix {
   private static final Row[] NO_ROWS = {};
 
   /** The span, its array, and its places in the map, the clock and a transaction's list. */
-  private static final int OVERHEAD_BYTES = 176;
+  static final int OVERHEAD_BYTES = 176;
 
   /** Whether its prefix is a whole key. */
   final boolean single;
@@ -28,7 +28,9 @@ final class Span extends Prefix {
   /** The last transaction that wrote here. */
   long transaction;
 
-  /** The last one that left no trace of a delete. Until that is durable, nodes still have the row. */
+  /**
+   * The last one that left no trace of a delete. Until that is durable, nodes still have the row.
+   */
   long erased;
 
   /** Memory is short, so deletes leave their trace, and in time all this can be forgotten. */
@@ -39,6 +41,7 @@ final class Span extends Prefix {
 
   boolean referenced;
   boolean prefetched;
+  boolean evicted;
 
   /** The prefetch that is under way. */
   Fetch fetch;

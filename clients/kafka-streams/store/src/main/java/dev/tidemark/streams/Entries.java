@@ -1,0 +1,74 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.Rows;
+import java.util.NoSuchElementException;
+import java.util.function.Function;
+import org.apache.kafka.streams.KeyValue;
+import org.apache.kafka.streams.errors.InvalidStateStoreException;
+import org.apache.kafka.streams.state.KeyValueIterator;
+import org.apache.kafka.streams.state.WindowStoreIterator;
+
+/** Rows as one of Streams' iterators. */
+class Entries<K> implements KeyValueIterator<K, byte[]> {
+  private final Store store;
+  private final Binding binding;
+  private final Rows rows;
+  private final Function<byte[], K> key;
+  private KeyValue<K, byte[]> next;
+  private boolean closed;
+
+  /** {@code key} turns a row's key into an entry's. */
+  Entries(Store store, Rows rows, Function<byte[], K> key) {
+    this.store = store;
+    this.rows = rows;
+    this.key = key;
+    binding = store.binding();
+  }
+
+  @Override
+  public boolean hasNext() {
+    if (closed || store.binding() != binding) {
+      throw new InvalidStateStoreException("This iterator of " + store.name() + " is closed");
+    }
+    try {
+      if (next == null && rows.hasNext()) {
+        Row row = rows.next();
+        next = KeyValue.pair(key.apply(row.key), store.value(row.value));
+      }
+    } catch (Failure failure) {
+      throw binding.readFailed(failure);
+    }
+    return next != null;
+  }
+
+  @Override
+  public K peekNextKey() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    return next.key;
+  }
+
+  @Override
+  public KeyValue<K, byte[]> next() {
+    peekNextKey();
+    var entry = next;
+    next = null;
+    return entry;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    rows.close();
+  }
+
+  /** One key's windows, by their starts. */
+  static final class OfWindows extends Entries<Long> implements WindowStoreIterator<byte[]> {
+    OfWindows(Store store, Rows rows) {
+      super(store, rows, Layout.WINDOW::time);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.serialization.Serializer;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.KeyValue;
+import org.apache.kafka.streams.state.KeyValueIterator;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.TimestampedBytesStore;
+
+/** A key-value store. */
+class KeyValues extends Store implements KeyValueStore<Bytes, byte[]> {
+  KeyValues(Spec spec) {
+    super(spec);
+  }
+
+  @Override
+  public byte[] get(Bytes key) {
+    var copy = copy(key);
+    return value(read(copy, 0, partition -> partition.get(copy)));
+  }
+
+  @Override
+  public void put(Bytes key, byte[] value) {
+    write(copy(key), value);
+  }
+
+  /** The cache keeps the key, and a serializer may use its array again. */
+  private static byte[] copy(Bytes key) {
+    return Objects.requireNonNull(key, "key cannot be null").get().clone();
+  }
+
+  @Override
+  public byte[] putIfAbsent(Bytes key, byte[] value) {
+    var old = get(key);
+    if (old == null) {
+      put(key, value);
+    }
+    return old;
+  }
+
+  @Override
+  public void putAll(List<KeyValue<Bytes, byte[]>> entries) {
+    entries.forEach(entry -> put(entry.key, entry.value));
+  }
+
+  @Override
+  public byte[] delete(Bytes key) {
+    var old = get(key);
+    put(key, null);
+    return old;
+  }
+
+  @Override
+  public KeyValueIterator<Bytes, byte[]> range(Bytes from, Bytes to) {
+    return entries(between(from, to), false);
+  }
+
+  @Override
+  public KeyValueIterator<Bytes, byte[]> reverseRange(Bytes from, Bytes to) {
+    return entries(between(from, to), true);
+  }
+
+  @Override
+  public KeyValueIterator<Bytes, byte[]> all() {
+    return entries(Range.ALL, false);
+  }
+
+  @Override
+  public KeyValueIterator<Bytes, byte[]> reverseAll() {
+    return entries(Range.ALL, true);
+  }
+
+  @Override
+  public <S extends Serializer<P>, P> KeyValueIterator<Bytes, byte[]> prefixScan(
+      P prefix, S serializer) {
+    return entries(Range.prefix(serializer.serialize(null, prefix).clone()), false);
+  }
+
+  @Override
+  public long approximateNumEntries() {
+    return read(Partition::estimateRows);
+  }
+
+  private static Range between(Bytes from, Bytes to) {
+    return new Range(
+        from == null ? new byte[0] : copy(from), to == null ? null : Range.after(to.get()));
+  }
+
+  private KeyValueIterator<Bytes, byte[]> entries(Range range, boolean reverse) {
+    return new Entries<>(this, scan(range, reverse), key -> Bytes.wrap(key.clone()));
+  }
+
+  /** Without this mark Streams strips the timestamps. */
+  static final class Timestamped extends KeyValues implements TimestampedBytesStore {
+    Timestamped(Spec spec) {
+      super(spec);
+    }
+  }
+}

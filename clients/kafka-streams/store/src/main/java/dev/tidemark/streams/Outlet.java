@@ -1,0 +1,56 @@
+package dev.tidemark.streams;
+
+import java.lang.reflect.Method;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * A stream thread's producer. Streams calls a store's {@code commit} even after some commits that
+ * failed, so only this can tell what the log holds.
+ */
+final class Outlet extends Wrapper<Producer<byte[], byte[]>> {
+  private Outlet(Producer<byte[], byte[]> inner) {
+    super(inner);
+  }
+
+  static Producer<byte[], byte[]> around(Producer<byte[], byte[]> producer) {
+    return new Outlet(producer).as(Producer.class);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+    var seat = Seat.current();
+    if (seat == null) {
+      return forward(method, args);
+    }
+    switch (method.getName()) {
+      case "send" -> {
+        var record = (ProducerRecord<byte[], byte[]>) args[0];
+        return inner.send(
+            record, seat.sending(record, args.length > 1 ? (Callback) args[1] : null));
+      }
+      case "commitTransaction" -> commit(seat);
+      case "abortTransaction", "close" -> {
+        seat.lose("its transaction was aborted");
+        forward(method, args);
+      }
+      default -> {
+        return forward(method, args);
+      }
+    }
+    return null;
+  }
+
+  private void commit(Seat seat) {
+    try {
+      seat.checkReads();
+      inner.commitTransaction();
+    } catch (RuntimeException | Error e) {
+      seat.lose("its commit failed, or its outcome is unknown");
+      throw e;
+    }
+    seat.committed();
+  }
+}

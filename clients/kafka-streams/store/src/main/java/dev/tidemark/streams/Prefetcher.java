@@ -1,0 +1,132 @@
+package dev.tidemark.streams;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.streams.processor.StateStoreContext;
+
+/**
+ * Learns how one store's keys follow from its task's input, and fetches them as that is polled. It
+ * learns only from reads that had to wait, and only on the stream thread.
+ */
+final class Prefetcher {
+  /** A rule other than the record's key is believed once it would have spared this many waits. */
+  private static final int VOTES = 8;
+
+  private static final int MAX_CANDIDATES = 256;
+  private static final int MAX_RULES = 4;
+
+  /** A wait costs as much as dozens of keys in a batch, so few prefetches need to be of use. */
+  private static final int WORTHWHILE_ONE_IN = 32;
+
+  private static final int JUDGE_AFTER = 16_384;
+  private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final Binding binding;
+  private final Layout layout;
+  private final StateStoreContext context;
+  private final Map<TopicPartition, List<KeyRule>> rules = new HashMap<>();
+  private final Map<KeyRule, Integer> votes = new HashMap<>();
+
+  /** The earliest time that windows or sessions were read from, since the last poll and before. */
+  private long earliest = Long.MAX_VALUE;
+
+  private long earliestBefore = Long.MAX_VALUE;
+  private long judgedPrefetches;
+  private long judgedUses;
+  private long restUntil = System.nanoTime();
+
+  Prefetcher(Binding binding, Layout layout, StateStoreContext context) {
+    this.binding = binding;
+    this.layout = layout;
+    this.context = context;
+  }
+
+  /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
+  void read(byte[] key, long time, boolean waited) {
+    earliest = Math.min(earliest, time);
+    if (waited && System.nanoTime() - restUntil >= 0) {
+      var input = context.recordMetadata().orElse(null);
+      if (input != null && input.topic() != null) {
+        var source = new TopicPartition(input.topic(), input.partition());
+        var records = binding.seat.polledFrom(source, input.offset());
+        if (!records.isEmpty()) {
+          learn(source, records, key);
+        }
+      }
+    }
+  }
+
+  /** The first of {@code records} has needed {@code key}. */
+  private void learn(
+      TopicPartition source, List<ConsumerRecord<byte[], byte[]>> records, byte[] key) {
+    var record = records.get(0);
+    var known = rules.computeIfAbsent(source, none -> new ArrayList<>());
+    if (known.stream().anyMatch(rule -> Arrays.equals(rule.apply(record), key))) {
+      // The prefetch failed or was cut short, or the record was polled before the rule was known.
+      prefetch(records, known);
+      return;
+    }
+    if (votes.size() > MAX_CANDIDATES) {
+      votes.clear();
+    }
+    for (var rule : KeyRule.explaining(record, key)) {
+      if (rule instanceof KeyRule.WholeKey || votes.merge(rule, 1, Integer::sum) >= VOTES) {
+        votes.clear();
+        if (known.size() == MAX_RULES) {
+          known.remove(0);
+        }
+        known.add(rule);
+        prefetch(records, List.of(rule));
+        return;
+      }
+    }
+  }
+
+  void polled(ConsumerRecords<byte[], byte[]> records) {
+    judge();
+    rules.forEach((source, known) -> prefetch(records.records(source), known));
+    if (earliest != Long.MAX_VALUE) {
+      earliestBefore = earliest;
+      earliest = Long.MAX_VALUE;
+    }
+  }
+
+  /** Forgets the rules if little that they fetch is read, as behind a strict filter. */
+  private void judge() {
+    long prefetches = binding.counters.prefetches.sum() - judgedPrefetches;
+    if (prefetches >= JUDGE_AFTER) {
+      long uses = binding.counters.usedPrefetches.sum() - judgedUses;
+      judgedPrefetches += prefetches;
+      judgedUses += uses;
+      if (uses * WORTHWHILE_ONE_IN < prefetches) {
+        rules.clear();
+        restUntil = System.nanoTime() + REST_NANOS;
+      }
+    }
+  }
+
+  private void prefetch(List<ConsumerRecord<byte[], byte[]>> records, List<KeyRule> known) {
+    var feed = binding.openFeed();
+    if (feed == null || records.isEmpty() || known.isEmpty()) {
+      return;
+    }
+    long from = Math.min(earliest, earliestBefore);
+    var starts = new ArrayList<byte[]>(records.size());
+    for (var record : records) {
+      for (var rule : known) {
+        var key = rule.apply(record);
+        if (key != null) {
+          starts.add(layout == Layout.KEY_VALUE ? key.clone() : Layout.bound(key, from));
+        }
+      }
+    }
+    feed.partition.prefetch(starts);
+  }
+}

@@ -1,0 +1,190 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Rows;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.streams.errors.InvalidStateStoreException;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.StateStoreContext;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
+import org.apache.kafka.streams.processor.internals.RecordBatchingStateRestoreCallback;
+import org.apache.kafka.streams.processor.internals.Task.TaskType;
+import org.apache.kafka.streams.query.FailureReason;
+import org.apache.kafka.streams.query.Position;
+import org.apache.kafka.streams.query.PositionBound;
+import org.apache.kafka.streams.query.Query;
+import org.apache.kafka.streams.query.QueryConfig;
+import org.apache.kafka.streams.query.QueryResult;
+import org.apache.kafka.streams.state.internals.StoreQueryUtils;
+
+/** What all kinds of store have in common: their life in a task, and reading and writing rows. */
+abstract class Store implements StateStore {
+  private static final String KEEP_LOCAL =
+      "keep it local, with a supplier from Stores or with"
+          + " Materialized.withStoreType(BuiltInDslStoreSuppliers.ROCKS_DB)";
+
+  final Spec spec;
+  private final Position position = Position.emptyPosition();
+  private InternalProcessorContext<?, ?> context;
+
+  /** Null when closed, and while Streams only looks the store over at its start. */
+  private volatile Binding binding;
+
+  Store(Spec spec) {
+    this.spec = spec;
+  }
+
+  @Override
+  public void init(StateStoreContext storeContext, StateStore root) {
+    context = (InternalProcessorContext<?, ?>) storeContext;
+    if (context.taskType() == TaskType.GLOBAL) {
+      throw unsupported("it is global. Instead, " + KEEP_LOCAL);
+    }
+    var seat = Seat.current();
+    if (seat == null && context instanceof ProcessorContextImpl) {
+      throw unsupported(
+          "Tidemark cannot see the job's producer. Call Tidemark.configure on the job's properties,"
+              + " and pass no KafkaClientSupplier to KafkaStreams");
+    }
+    if (seat != null) {
+      var changelog = new TopicPartition(changelogTopic(), context.taskId().partition());
+      binding = new Binding(seat, spec, context, changelog);
+      Gauges.add(context.metrics(), context.taskId(), name(), binding);
+    }
+    var bound = binding;
+    context.register(root, (RecordBatchingStateRestoreCallback) records -> bound.restore(records));
+  }
+
+  private String changelogTopic() {
+    var topic = context.changelogFor(name());
+    if (topic == null) {
+      throw unsupported(
+          "its logging is off, and the changelog is Tidemark's write-ahead log. Turn logging on, or "
+              + KEEP_LOCAL);
+    }
+    if (!topic.endsWith("-" + name() + "-changelog")) {
+      throw unsupported(
+          "it uses its source topic as its changelog. Take reuse.ktable.source.topics out of"
+              + " topology.optimization, or "
+              + KEEP_LOCAL);
+    }
+    return topic;
+  }
+
+  private StreamsException unsupported(String why) {
+    return new StreamsException("The store " + name() + " cannot live in Tidemark: " + why);
+  }
+
+  @Override
+  public final String name() {
+    return spec.name();
+  }
+
+  @Override
+  public final boolean persistent() {
+    return true;
+  }
+
+  @Override
+  public final boolean managesOffsets() {
+    return true;
+  }
+
+  @Override
+  public final Long committedOffset(TopicPartition changelog) {
+    return binding == null ? -1 : binding.restoredOffset();
+  }
+
+  /** Does nothing: this is also called after commits that failed. {@link Outlet} knows better. */
+  @Override
+  public final void commit(Map<TopicPartition, Long> offsets) {}
+
+  @Override
+  public final void close() {
+    var closing = binding;
+    binding = null;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+
+  @Override
+  public final boolean isOpen() {
+    return binding != null;
+  }
+
+  @Override
+  public final Position getPosition() {
+    return position;
+  }
+
+  @Override
+  public final <R> QueryResult<R> query(Query<R> query, PositionBound bound, QueryConfig config) {
+    if (config.getIsolationLevel() == IsolationLevel.READ_COMMITTED) {
+      var why = "Queries of Tidemark's stores see the open transaction: use READ_UNCOMMITTED";
+      return QueryResult.forFailure(FailureReason.STORE_EXCEPTION, why);
+    }
+    // The query holds its position's lock, and the task must not wait for a node with it.
+    return StoreQueryUtils.handleBasicQueries(query, bound, config, this, position.copy(), context);
+  }
+
+  final Binding binding() {
+    var bound = binding;
+    if (bound == null) {
+      throw new InvalidStateStoreException("The store " + name() + " is closed");
+    }
+    return bound;
+  }
+
+  final <T> T read(Function<Partition, T> read) {
+    var bound = binding();
+    try {
+      return read.apply(bound.feed().partition);
+    } catch (Failure failure) {
+      throw bound.readFailed(failure);
+    }
+  }
+
+  /**
+   * Reads rows of the user's {@code key} from {@code time} on, which the prefetcher learns from.
+   */
+  final <T> T read(byte[] key, long time, Function<Partition, T> read) {
+    var bound = binding();
+    long misses = bound.counters.misses.sum();
+    var result = read(read);
+    if (bound.seat.isCurrent()) {
+      bound.prefetcher.read(key, time, bound.counters.misses.sum() != misses);
+    }
+    return result;
+  }
+
+  final Rows scan(Range range, boolean reverse) {
+    return read(partition -> partition.range(range, reverse));
+  }
+
+  /** Streams logs the write next, and only that gives it its timestamp and takes it to Tidemark. */
+  final void write(byte[] rowKey, byte[] value) {
+    var bound = binding();
+    var stamped = spec.timestamped() ? value : Layout.stamp(0, value);
+    try {
+      bound.feed().put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
+    } catch (Failure failure) {
+      throw failure.kind() == Failure.Kind.INVALID
+          ? Binding.forStreams(failure, bound)
+          : bound.readFailed(failure);
+    }
+    StoreQueryUtils.updatePosition(position, context);
+  }
+
+  /** A row's value as Streams expects it. */
+  final byte[] value(byte[] stamped) {
+    return spec.timestamped() ? stamped : Layout.unstamp(stamped);
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tidemark.streams;
+
+import java.util.Properties;
+import org.apache.kafka.streams.StreamsConfig;
+
+/** Moves a Kafka Streams job's state to Tidemark. docs/kafka-streams.md is the guide. */
+public final class Tidemark {
+  private Tidemark() {}
+
+  /**
+   * Sets all that a job needs. Call it last, since it wraps any {@code default.client.supplier}
+   * that is set already. The DSL's stores then live in Tidemark. Give other stores a supplier from
+   * {@link TidemarkStores}.
+   *
+   * @param nodes the addresses of any nodes, as in {@code a:7400,b:7400}
+   * @return {@code props}
+   */
+  public static Properties configure(Properties props, String nodes) {
+    props.put(TidemarkConfig.NODES, nodes);
+    props.put(StreamsConfig.DSL_STORE_SUPPLIERS_CLASS_CONFIG, TidemarkDslStores.class.getName());
+    var ours = TidemarkClientSupplier.class.getName();
+    var theirs = props.put(StreamsConfig.DEFAULT_CLIENT_SUPPLIER_CONFIG, ours);
+    if (theirs != null && !theirs.equals(ours) && theirs != TidemarkClientSupplier.class) {
+      props.put(TidemarkConfig.CLIENT_SUPPLIER, theirs);
+    }
+    props.putIfAbsent(StreamsConfig.PROCESSING_GUARANTEE_CONFIG, StreamsConfig.EXACTLY_ONCE_V2);
+    // Any instance can take any task at once, so none needs warming up.
+    props.putIfAbsent(StreamsConfig.ACCEPTABLE_RECOVERY_LAG_CONFIG, Long.toString(Long.MAX_VALUE));
+    return props;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.tidemark.streams;
+
+import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
+import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
+import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
+
+import dev.tidemark.client.Config;
+import dev.tidemark.client.Credentials;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Type;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+
+/** The properties that Tidemark reads, and its checks on those of Streams. */
+public final class TidemarkConfig extends AbstractConfig {
+  public static final String NODES = "tidemark.nodes";
+  public static final String MEMORY_BYTES = "tidemark.memory.bytes";
+  public static final String PREFETCH = "tidemark.prefetch";
+  public static final String HEDGE_AFTER_MS = "tidemark.hedge.after.ms";
+  public static final String PATIENCE_MS = "tidemark.patience.ms";
+  public static final String CLIENT_SUPPLIER = "tidemark.client.supplier";
+  public static final String TLS_CA_FILE = "tidemark.tls.ca.file";
+  public static final String TLS_CERTIFICATE_FILE = "tidemark.tls.certificate.file";
+  public static final String TLS_KEY_FILE = "tidemark.tls.key.file";
+  public static final String TOKEN_FILE = "tidemark.token.file";
+
+  private static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private static final ConfigDef DEFINITIONS =
+      new ConfigDef()
+          .define(NODES, Type.LIST, HIGH, "The addresses of any nodes.")
+          .define(
+              MEMORY_BYTES,
+              Type.LONG,
+              HEAP_SHARE_BYTES,
+              atLeast(1 << 16),
+              HIGH,
+              "Heap for all caches and tails.")
+          .define(PREFETCH, Type.BOOLEAN, true, LOW, "Fetch rows for polled records ahead.")
+          .define(
+              HEDGE_AFTER_MS, Type.INT, 10, atLeast(1), LOW, "When a silent node is passed over.")
+          .define(PATIENCE_MS, Type.INT, 30_000, atLeast(1), LOW, "When a read gives its task up.")
+          .define(
+              CLIENT_SUPPLIER,
+              Type.CLASS,
+              DefaultKafkaClientSupplier.class,
+              LOW,
+              "Makes Kafka's clients.")
+          .define(TLS_CA_FILE, Type.STRING, null, HIGH, "PEM certificates to trust. Turns TLS on.")
+          .define(TLS_CERTIFICATE_FILE, Type.STRING, null, LOW, "The worker's own PEM chain.")
+          .define(TLS_KEY_FILE, Type.STRING, null, LOW, "Its PEM key.")
+          .define(TOKEN_FILE, Type.STRING, null, HIGH, "Holds the job's token.");
+
+  final Config client;
+
+  TidemarkConfig(Map<String, ?> props) {
+    super(DEFINITIONS, props, false);
+    for (var name : props.keySet()) {
+      if (name.startsWith("tidemark.") && !DEFINITIONS.names().contains(name)) {
+        throw new ConfigException(name + " is not one of " + DEFINITIONS.names());
+      }
+    }
+    var nodes = getList(NODES);
+    if (nodes.isEmpty() || !nodes.stream().allMatch(node -> node.matches("[^/\\s]+:\\d{1,5}"))) {
+      throw new ConfigException(NODES, nodes, "write one address or more as host:port");
+    }
+    var hedgeAfter = Duration.ofMillis(getInt(HEDGE_AFTER_MS));
+    var patience = Duration.ofMillis(getInt(PATIENCE_MS));
+    client = new Config(nodes, getLong(MEMORY_BYTES), hedgeAfter, patience, credentials());
+  }
+
+  private Credentials credentials() {
+    var files =
+        new Credentials(
+            file(TLS_CA_FILE), file(TLS_CERTIFICATE_FILE), file(TLS_KEY_FILE), file(TOKEN_FILE));
+    if ((files.certificate() == null) != (files.key() == null)
+        || (files.key() != null && files.authority() == null)) {
+      throw new ConfigException(
+          "Set %s and %s together, and %s with them"
+              .formatted(TLS_CERTIFICATE_FILE, TLS_KEY_FILE, TLS_CA_FILE));
+    }
+    return files;
+  }
+
+  private Path file(String name) {
+    var path = getString(name) == null ? null : Path.of(getString(name));
+    if (path != null && !Files.isReadable(path)) {
+      throw new ConfigException(name, path, "the file cannot be read");
+    }
+    return path;
+  }
+
+  /** Refuses the settings of Streams with which a promise would not hold. */
+  void checkStreams() {
+    var guarantee = StreamsConfig.PROCESSING_GUARANTEE_CONFIG;
+    if (!StreamsConfig.EXACTLY_ONCE_V2.equals(streams(guarantee))) {
+      refuse(guarantee, "Tidemark takes only committed records: set it to exactly_once_v2");
+    }
+    if ("streams".equalsIgnoreCase(streams(StreamsConfig.GROUP_PROTOCOL_CONFIG))) {
+      refuse(
+          StreamsConfig.GROUP_PROTOCOL_CONFIG,
+          "that protocol's consumer cannot be wrapped, as Tidemark needs: set it to classic");
+    }
+    if (streams(StreamsConfig.UPGRADE_FROM_CONFIG) != null) {
+      refuse(
+          StreamsConfig.UPGRADE_FROM_CONFIG,
+          "Streams could write Tidemark's offsets into RocksDB's checkpoint files:"
+              + " finish the upgrade and remove it");
+    }
+    var isolation = StreamsConfig.DEFAULT_INTERACTIVE_QUERY_ISOLATION_LEVEL_CONFIG;
+    if ("read_committed".equalsIgnoreCase(streams(isolation))) {
+      refuse(isolation, "queries of Tidemark's stores see the open transaction: remove it");
+    }
+    if ("headers".equalsIgnoreCase(streams(StreamsConfig.DSL_STORE_FORMAT_CONFIG))) {
+      refuse(StreamsConfig.DSL_STORE_FORMAT_CONFIG, "Tidemark stores no headers: remove it");
+    }
+  }
+
+  private String streams(String name) {
+    var value = originals().get(name);
+    return value == null ? null : value.toString().strip();
+  }
+
+  private void refuse(String name, String why) {
+    throw new ConfigException(name, streams(name), why);
+  }
+}

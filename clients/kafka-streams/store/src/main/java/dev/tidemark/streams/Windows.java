@@ -1,0 +1,119 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Row;
+import java.util.Comparator;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.kstream.Windowed;
+import org.apache.kafka.streams.kstream.internals.TimeWindow;
+import org.apache.kafka.streams.state.KeyValueIterator;
+import org.apache.kafka.streams.state.TimestampedBytesStore;
+import org.apache.kafka.streams.state.WindowStore;
+import org.apache.kafka.streams.state.WindowStoreIterator;
+
+/** A window store. */
+class Windows extends TimedStore implements WindowStore<Bytes, byte[]> {
+  private static final Comparator<Row> BY_START =
+      Comparator.comparingLong(row -> Layout.WINDOW.time(row.key));
+
+  private final long sizeMs;
+  private final boolean duplicates;
+
+  /**
+   * Windows are emitted as they close. Kafka then keeps them 1 ms longer, and scans them by time.
+   */
+  private final boolean emitsFinal;
+
+  /** Counts as the layer above does for the changelog, which it does not tell. */
+  private int sequence;
+
+  Windows(Spec spec, long sizeMs, boolean duplicates, boolean emitsFinal) {
+    super(spec);
+    this.sizeMs = sizeMs;
+    this.duplicates = duplicates;
+    this.emitsFinal = emitsFinal;
+  }
+
+  @Override
+  public void put(Bytes key, byte[] value, long start) {
+    int next = duplicates ? (sequence + 1) & Integer.MAX_VALUE : 0;
+    write(Layout.windowKey(key.get(), start, next), value, start);
+    sequence = next;
+  }
+
+  @Override
+  public byte[] fetch(Bytes key, long start) {
+    if (start < earliest()) {
+      return null;
+    }
+    var rowKey = Layout.windowKey(key.get(), start, sequence);
+    return value(read(key.get(), start, partition -> partition.get(rowKey)));
+  }
+
+  @Override
+  public WindowStoreIterator<byte[]> fetch(Bytes key, long from, long to) {
+    return new Entries.OfWindows(this, rows(key, Math.max(from, expired() + 1), to, false));
+  }
+
+  @Override
+  public WindowStoreIterator<byte[]> backwardFetch(Bytes key, long from, long to) {
+    return new Entries.OfWindows(this, rows(key, Math.max(from, expired() + 1), to, true));
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> fetch(
+      Bytes keyFrom, Bytes keyTo, long from, long to) {
+    return entries(keyFrom, keyTo, from, to, false);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFetch(
+      Bytes keyFrom, Bytes keyTo, long from, long to) {
+    return entries(keyFrom, keyTo, from, to, true);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> fetchAll(long from, long to) {
+    return entries(null, null, from, to, false);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFetchAll(long from, long to) {
+    return entries(null, null, from, to, true);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> all() {
+    return fetchAll(0, Long.MAX_VALUE);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> backwardAll() {
+    return backwardFetchAll(0, Long.MAX_VALUE);
+  }
+
+  private long earliest() {
+    return Math.max(0, expired() + (emitsFinal ? 0 : 1));
+  }
+
+  private KeyValueIterator<Windowed<Bytes>, byte[]> entries(
+      Bytes keyFrom, Bytes keyTo, long from, long to, boolean reverse) {
+    var rows = rows(keyFrom, keyTo, Math.max(from, earliest()), to, reverse);
+    if (emitsFinal && !cached) {
+      rows = sorted(rows, reverse ? BY_START.reversed() : BY_START);
+    }
+    return new Entries<>(this, rows, this::windowed);
+  }
+
+  private Windowed<Bytes> windowed(byte[] rowKey) {
+    long start = Layout.WINDOW.time(rowKey);
+    long end = start + sizeMs < 0 ? Long.MAX_VALUE : start + sizeMs;
+    return new Windowed<>(Bytes.wrap(Layout.WINDOW.userKey(rowKey)), new TimeWindow(start, end));
+  }
+
+  /** Without this mark Streams strips the timestamps. */
+  static final class Timestamped extends Windows implements TimestampedBytesStore {
+    Timestamped(Spec spec, long sizeMs, boolean duplicates, boolean emitsFinal) {
+      super(spec, sizeMs, duplicates, emitsFinal);
+    }
+  }
+}

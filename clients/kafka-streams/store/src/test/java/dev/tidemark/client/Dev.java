@@ -1,0 +1,121 @@
+package dev.tidemark.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.apache.kafka.common.utils.Utils;
+
+/** A real {@code tidemark dev}. */
+public final class Dev implements AutoCloseable {
+  /** Only a test that has hung waits this long. */
+  public static final Duration LIMIT = Duration.ofMinutes(3);
+
+  private static Dev shared;
+
+  private final Path folder;
+  private final Process process;
+  private final JsonNode cluster;
+
+  public Dev(int nodes, String... nodeArgs) {
+    try {
+      folder = Files.createTempDirectory("tidemark-dev");
+      var command = new ArrayList<>(List.of(binary(), "dev", "--dir=" + folder));
+      command.addAll(List.of("--nodes=" + nodes, "--", "--threads=2"));
+      command.addAll(List.of(nodeArgs));
+      var output = folder.resolve("output").toFile();
+      process =
+          new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output).start();
+      Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+      var description = folder.resolve("cluster.json");
+      await("the cluster", () -> Files.exists(description) || !process.isAlive());
+      if (!process.isAlive()) {
+        throw new IOException(Files.readString(output.toPath()));
+      }
+      cluster = new ObjectMapper().readTree(description.toFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** One node, for all the tests that leave it alone. */
+  public static synchronized Dev shared() {
+    if (shared == null) {
+      shared = new Dev(1);
+    }
+    return shared;
+  }
+
+  public static String binary() {
+    return System.getProperty("tidemark.binary");
+  }
+
+  public static String newJob() {
+    return "job-" + UUID.randomUUID();
+  }
+
+  public List<String> nodes() {
+    return cluster.get("nodes").findValuesAsText("address");
+  }
+
+  public Config config(long memoryBytes) {
+    return new Config(nodes(), memoryBytes, Duration.ofMillis(10), LIMIT, Credentials.NONE);
+  }
+
+  /** Sends a signal, such as STOP, to the node at {@code address}. */
+  public void signalNode(String signal, String address) {
+    signal(signal, cluster.get("nodes").get(nodes().indexOf(address)));
+  }
+
+  public void signalStorage(String signal) {
+    signal(signal, cluster.get("s3"));
+  }
+
+  private static void signal(String signal, JsonNode entry) {
+    var kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + entry.get("pid"));
+    await("a signal", () -> kill.start().waitFor() == 0);
+  }
+
+  public static void await(String what, Callable<Boolean> ready) {
+    long deadline = System.nanoTime() + LIMIT.toNanos();
+    try {
+      while (!ready.call()) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new AssertionError("Waited in vain for " + what);
+        }
+        Thread.sleep(10);
+      }
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Makes all that is committed durable and empties the cache, so that a node must answer. */
+  public static void chill(Partition partition) {
+    if (!partition.flush(LIMIT)) {
+      throw new AssertionError("No flush", partition.failure());
+    }
+    partition.evict(1);
+    partition.evict(1);
+  }
+
+  @Override
+  public void close() {
+    var all = new ArrayList<>(process.descendants().toList());
+    all.add(0, process.toHandle());
+    all.forEach(ProcessHandle::destroyForcibly);
+    await("the cluster's end", () -> !process.isAlive());
+    try {
+      Utils.delete(folder.toFile());
+    } catch (IOException e) {
+      // A process that was still dying has written there. It is in the temporary folder.
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Dev;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.test.KafkaClusterTestKit;
+import org.apache.kafka.common.test.TestKitNodes;
+
+/** A real broker in this process, for all tests. */
+final class Broker {
+  static final String ADDRESS = start();
+  static final Admin ADMIN = Admin.create(config());
+  static final KafkaProducer<String, String> PRODUCER = producer(Map.of());
+
+  private Broker() {}
+
+  private static String start() {
+    try {
+      var nodes = new TestKitNodes.Builder().setCombined(true);
+      var builder =
+          new KafkaClusterTestKit.Builder(
+              nodes.setNumBrokerNodes(1).setNumControllerNodes(1).build());
+      for (var one :
+          List.of(
+              "offsets.topic.replication.factor",
+              "offsets.topic.num.partitions",
+              "transaction.state.log.replication.factor",
+              "transaction.state.log.min.isr",
+              "transaction.state.log.num.partitions")) {
+        builder.setConfigProp(one, "1");
+      }
+      builder.setConfigProp("group.initial.rebalance.delay.ms", "0");
+      builder.setConfigProp("log.retention.ms", "-1");
+      // The tests' records are of 1970, and window changelogs must not lose them.
+      builder.setConfigProp("log.initial.task.delay.ms", "86400000");
+      var cluster = builder.build();
+      cluster.format();
+      cluster.startup();
+      cluster.waitForReadyBrokers();
+      return cluster.bootstrapServers();
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static Map<String, Object> config() {
+    return new HashMap<>(Map.of("bootstrap.servers", ADDRESS));
+  }
+
+  static KafkaProducer<String, String> producer(Map<String, Object> more) {
+    var config = config();
+    config.putAll(more);
+    return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+  }
+
+  static void create(int partitions, String... topics) {
+    var wanted = Arrays.stream(topics).map(topic -> new NewTopic(topic, partitions, (short) 1));
+    var created = ADMIN.createTopics(wanted.toList()).all();
+    Dev.await("the topics", () -> created.get() == null);
+  }
+
+  /** What is committed to a topic's first partition so far. */
+  static List<ConsumerRecord<String, String>> committed(String topic) {
+    var config = config();
+    config.putAll(Map.of("isolation.level", "read_committed", "fetch.max.wait.ms", 10));
+    try (var consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      var partition = new TopicPartition(topic, 0);
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      var records = new ArrayList<ConsumerRecord<String, String>>();
+      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      while (consumer.position(partition) < end) {
+        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+      }
+      return records;
+    }
+  }
+}

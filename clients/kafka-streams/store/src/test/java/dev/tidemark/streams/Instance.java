@@ -1,0 +1,74 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Dev;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
+import org.apache.kafka.test.TestUtils;
+
+/** One running instance of a job, with a state folder of its own. */
+final class Instance implements AutoCloseable {
+  final KafkaStreams streams;
+  volatile Throwable death;
+
+  Instance(Topology topology, Properties props) {
+    streams = new KafkaStreams(topology, props);
+    streams.setUncaughtExceptionHandler(
+        thrown -> {
+          death = thrown;
+          return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
+        });
+    streams.start();
+  }
+
+  static Properties onRocksDb(String job, Map<String, Object> more) {
+    var props = new Properties();
+    props.putAll(Broker.config());
+    props.put("application.id", job);
+    props.put("processing.guarantee", "exactly_once_v2");
+    props.put("state.dir", TestUtils.tempDirectory().getPath());
+    props.put("default.key.serde", Serdes.StringSerde.class);
+    props.put("default.value.serde", Serdes.StringSerde.class);
+    props.put("transaction.timeout.ms", (int) Dev.LIMIT.toMillis());
+    props.put("heartbeat.interval.ms", 100);
+    props.put("fetch.max.wait.ms", 20);
+    props.put("poll.ms", 20);
+    props.putAll(more);
+    return props;
+  }
+
+  static Properties onTidemark(String job, Map<String, Object> more) {
+    return Tidemark.configure(onRocksDb(job, more), String.join(",", Dev.shared().nodes()));
+  }
+
+  /** The sum of a metric over all stores. */
+  long total(String name) {
+    return streams.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals(name))
+        .filter(metric -> metric.metricName().tags().containsKey("tidemark-state-id"))
+        .mapToLong(metric -> ((Number) metric.metricValue()).longValue())
+        .sum();
+  }
+
+  /** Fails at once if the instance dies. */
+  void await(String what, Callable<Boolean> ready) {
+    Dev.await(
+        what,
+        () -> {
+          if (death != null) {
+            throw new AssertionError(death);
+          }
+          return ready.call();
+        });
+  }
+
+  @Override
+  public void close() {
+    var leave = org.apache.kafka.streams.CloseOptions.GroupMembershipOperation.LEAVE_GROUP;
+    streams.close(org.apache.kafka.streams.CloseOptions.groupMembershipOperation(leave));
+  }
+}
