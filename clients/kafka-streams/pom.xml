@@ -9,6 +9,7 @@
 
   <modules>
     <module>store</module>
+    <module>example</module>
   </modules>
 
   <properties>

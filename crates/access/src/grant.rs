@@ -75,6 +75,8 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Open(open) => over(Write, &open.partition),
         Body::Append(append) => over(Write, &append.partition),
         Body::Watch(watch) => over(Write, &watch.partition),
+        // Whoever may fill a partition may start that over.
+        Body::DropStore(drop) if drop.unless_owned => over(Write, &drop.partition),
         Body::DropStore(drop) => over(Admin, &drop.partition),
         Body::Verify(verify) => over(Admin, &verify.partition),
         // It reaches only the views of the caller's own stream.

@@ -10,6 +10,8 @@ mod config;
 mod demo;
 mod dev;
 mod endpoints;
+mod import;
+mod kafka;
 mod log;
 mod node;
 mod rebuild;
@@ -51,6 +53,8 @@ enum Command {
     Node(node::Args),
     /// Make, list and revoke the tokens that nodes accept
     Token(token::Args),
+    /// Fill the store from a Kafka Streams job's changelogs, before the job is switched to it
+    Import(import::Args),
     /// Check a job's files against their checksums, and its rows against the log
     Verify(verify::Args),
     /// Make a damaged partition anew, from a log that still covers it
@@ -86,6 +90,7 @@ fn main() -> ExitCode {
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
         Command::Token(args) => token::run(args),
+        Command::Import(args) => import::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Rebuild(args) => rebuild::run(args),
         Command::Chaos(args) => chaos::run(args),

@@ -1,12 +1,14 @@
 //! `tidemark rebuild`.
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use humantime::parse_duration;
 use tidemark_client::{PartitionId, Prefix, Settings};
+use tidemark_kafka::{Importer, Outcome};
 
-use crate::endpoints::Endpoints;
+use crate::endpoints::{Endpoints, Log};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +38,17 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         None => None,
     };
     let (client, log) = args.endpoints.connect()?;
-    let offset = client.rebuild(&args.partition, &log, settings).await?;
-    println!("{} is rebuilt, up to offset {offset}", args.partition);
+    let partition = &args.partition;
+    let outcome = match log {
+        Log::StandIn(log) => Outcome::Filled(client.rebuild(partition, &log, settings).await?),
+        Log::Kafka(log) => {
+            let importer = Importer::new(client, log, &partition.task.job, NonZeroUsize::MIN)?;
+            importer.rebuild(partition, settings).await?
+        }
+    };
+    match outcome {
+        Outcome::Filled(offset) => println!("{partition} is rebuilt, up to offset {offset}"),
+        Outcome::Yielded => println!("{partition} was dropped, and its owner is filling it anew"),
+    }
     Ok(ExitCode::SUCCESS)
 }

@@ -6,10 +6,10 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
-use tidemark_client::Verified;
+use tidemark_client::{Client, Error, PartitionId, Verified};
 use tidemark_protocol::Name;
 
-use crate::endpoints::Endpoints;
+use crate::endpoints::{Endpoints, Log};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,11 +28,11 @@ pub struct Args {
 #[tokio::main]
 pub async fn run(Args { job, endpoints, memory, parallel }: Args) -> anyhow::Result<ExitCode> {
     let (client, log) = endpoints.connect()?;
-    let partitions = log.partitions(&job).await?;
-    ensure!(!partitions.is_empty(), "the log knows no job named {job}");
+    let partitions = partitions(&client, &log, &job).await?;
+    let log = log.changelog();
     let memory_bytes = memory.as_u64() / parallel.get().min(partitions.len()) as u64;
     let mut outcomes = stream::iter(&partitions)
-        .map(async |(partition, _)| (partition, client.verify(partition, &log, memory_bytes).await))
+        .map(async |partition| (partition, client.verify(partition, log, memory_bytes).await))
         .buffered(parallel.get());
     let (mut agreed, mut uncompared, mut failed) = (0, 0, 0);
     while let Some((partition, outcome)) = outcomes.next().await {
@@ -51,6 +51,28 @@ pub async fn run(Args { job, endpoints, memory, parallel }: Args) -> anyhow::Res
     }
     println!("{agreed} agree with the log, {uncompared} not compared, {failed} failed");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Vec<PartitionId>> {
+    let mut found = Vec::new();
+    match log {
+        Log::StandIn(log) => {
+            found.extend(log.partitions(job).await?.into_iter().map(|(partition, _)| partition));
+            ensure!(!found.is_empty(), "the log knows no job named {job}");
+        }
+        Log::Kafka(log) => {
+            for partition in log.candidates(job).await? {
+                // One that is too damaged to describe is checked too, and so its error is shown.
+                match client.describe(&partition).await {
+                    Ok(store) if !store.exists => {}
+                    Ok(_) | Err(Error::Corrupt(_)) => found.push(partition),
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            ensure!(!found.is_empty(), "no changelog of a job named {job} is in the store");
+        }
+    }
+    Ok(found)
 }
 
 fn summary(Verified { files, stored_bytes, offset, rows, .. }: Verified) -> String {

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use tidemark_protocol::{
-    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, TaskId,
+    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, TaskId, Timestamp,
 };
 
 /// A transactional log with Kafka's meaning. It is the store's write-ahead log.
@@ -15,6 +15,19 @@ pub trait Changelog: Send + Sync + 'static {
     /// What the log holds of a partition now. Fences nobody.
     async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError>;
 
+    /// As [`Changelog::extent`], where a store says that commits up to `end` were confirmed. A log
+    /// that confirms a commit before it shows it waits a little for them.
+    async fn extent_with(&self, partition: &PartitionId, _end: Offset) -> Result<Extent, LogError> {
+        self.extent(partition).await
+    }
+
+    /// For a partition with retention whose log is compacted all the same, since its keys hold their
+    /// rows' timestamps. A replay then gives rows other ages, so that only those are sure to be
+    /// there whose own timestamps have not expired.
+    async fn key_time(&self, _partition: &PartitionId) -> Result<Option<KeyTime>, LogError> {
+        Ok(None)
+    }
+
     /// The committed records from `from` on, up to about `max_bytes`. The segment starts at `from`,
     /// and ends no later than `until` or the oldest open transaction. It may end inside a committed
     /// transaction. If it could not go beyond `from`, there is nothing more to read yet.
@@ -26,6 +39,9 @@ pub trait Changelog: Send + Sync + 'static {
         max_bytes: usize,
     ) -> Result<Segment, LogError>;
 }
+
+/// Reads a row's timestamp from its key.
+pub type KeyTime = fn(&[u8]) -> Timestamp;
 
 /// A task's right to write, and the log as it stood when the earlier owner was fenced.
 pub struct Ownership {

@@ -116,7 +116,11 @@ impl Client {
             Err(Error::Corrupt(_)) => 0,
             Err(error) => return Err(error),
         };
-        let drop = wire::DropStore { partition: Some(partition.to_wire()), incarnation };
+        let drop = wire::DropStore {
+            partition: Some(partition.to_wire()),
+            incarnation,
+            unless_owned: false,
+        };
         let router = self.0.router(&partition.task);
         router.request(request::Body::DropStore(drop), self.0.config.patience).await?;
         Ok(())

@@ -18,6 +18,7 @@ mod config;
 mod error;
 mod fetch;
 mod hedge;
+mod import;
 mod index;
 mod metrics;
 mod nodes;
@@ -45,10 +46,11 @@ pub use tidemark_protocol::{
     Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, TaskId, Timestamp,
 };
 
-pub use crate::changelog::{Changelog, Extent, LogError, Ownership, Producer};
+pub use crate::changelog::{Changelog, Extent, KeyTime, LogError, Ownership, Producer};
 pub use crate::client::Client;
 pub use crate::config::{Config, StoreSpec};
 pub use crate::error::Error;
+pub use crate::import::Import;
 pub use crate::query::{Answer, Query, Range, Store};
 pub use crate::reader::{At, Reader};
 pub use crate::rows::{Row, Rows};

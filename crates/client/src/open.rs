@@ -127,7 +127,7 @@ impl Target {
         let description = client.description(&self.id.task, request::Body::Open(open)).await?;
         // Imports share an epoch, so only they can find a store moving under their open.
         if matches!(claim, Claim::Import(_)) && description.applied > description.durable {
-            return Err(Error::Fenced(format!("another rebuild is filling {}", self.id)));
+            return Err(Error::Fenced(format!("another import is filling {}", self.id)));
         }
         if description.applied != description.durable || description.incarnation == 0 {
             return Err(Error::malformed("it does not describe a store that has just been opened"));
@@ -194,6 +194,9 @@ pub(crate) async fn replay(
         // replay, a row that was read earlier could outlive its delete. With no rows yet, it is
         // enough to read again.
         let now = log.extent(&opened.id).await?;
+        if now.id != extent.id {
+            return Err(Error::Corrupt(format!("the log of {} was made anew", opened.id)));
+        }
         if now.intact_from > from.max(intact_from) {
             intact_from = now.intact_from;
             if is_empty

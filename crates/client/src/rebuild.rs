@@ -1,14 +1,9 @@
 //! Makes a partition anew from its log.
 
-use std::sync::Arc;
-
-use tidemark_protocol::wire::{self, open::Claim};
 use tidemark_protocol::{Offset, PartitionId, Settings};
 
-use crate::open::{Target, replay};
-use crate::owner::Owner;
 use crate::verify::check_log;
-use crate::{Changelog, Client, Error, sender};
+use crate::{Changelog, Client, Error};
 
 impl Client {
     /// Drops a partition and fills it again from `log`, and gives the offset that is then durable.
@@ -22,14 +17,40 @@ impl Client {
         log: &dyn Changelog,
         settings: Option<Settings>,
     ) -> Result<Offset, Error> {
+        let settings = self.drop_for_rebuild(partition, log, settings).await?;
+        // Until the drop, the log was free to forget whatever the old partition had made durable.
+        let extent = log.extent(partition).await?;
+        let import = self.import(partition, settings, &extent).await?;
+        let replayed = import.replay(log, &extent).await;
+        // The log may forget what an owner has made durable meanwhile.
+        if let Err(Error::Corrupt(_)) = replayed
+            && self.describe(partition).await?.epoch != import.epoch().0
+        {
+            return Err(Error::Fenced(format!(
+                "an owner has taken over the replay of {partition}"
+            )));
+        }
+        replayed?;
+        import.flush().await?;
+        Ok(extent.end)
+    }
+
+    /// The first half of [`Client::rebuild`]. Gives the settings to fill the partition with.
+    pub async fn drop_for_rebuild(
+        &self,
+        partition: &PartitionId,
+        log: &dyn Changelog,
+        settings: Option<Settings>,
+    ) -> Result<Settings, Error> {
         let description = match self.describe(partition).await {
             Ok(description) => description.exists.then_some(description),
             Err(Error::Corrupt(_)) => None,
             Err(error) => return Err(error),
         };
-        let extent = log.extent(partition).await?;
+        let applied = Offset(description.as_ref().map_or(0, |description| description.applied));
+        let extent = log.extent_with(partition, applied).await?;
         if let Some(description) = &description {
-            check_log(partition, description, Offset(description.applied), &extent)?;
+            check_log(partition, description, applied, &extent)?;
         }
         if extent.replay_from.is_none() {
             return Err(Error::Invalid(format!(
@@ -42,25 +63,6 @@ impl Client {
             Error::Invalid(format!("{partition} cannot tell its settings, so they must be given"))
         })?;
         self.drop_store(partition).await?;
-        // Until the drop, the log was free to forget whatever the old partition had made durable.
-        let extent = log.extent(partition).await?;
-        let target = Target { id: partition.clone(), settings, extent };
-        let store = target.open(&self.0, Claim::Import(wire::Done {})).await?;
-        let router = self.0.router(&partition.task);
-        let owner = Arc::new(Owner::new(self.0.clone(), router, vec![store], None));
-        let _senders = sender::start(&owner);
-        let replayed = replay(&owner, 0, log, &target.extent).await;
-        // The log may forget what an owner has made durable meanwhile.
-        if let Err(Error::Corrupt(_)) = replayed
-            && self.describe(partition).await?.epoch != owner.stores[0].epoch.0
-        {
-            return Err(Error::Fenced(format!(
-                "an owner has taken over the replay of {partition}"
-            )));
-        }
-        replayed?;
-        let stuck = |_| Error::Retry(format!("{partition} is filled, but not durable yet"));
-        self.0.env.timeout(self.0.config.patience, owner.flush()).await.map_err(stuck)??;
-        Ok(target.extent.end)
+        Ok(settings)
     }
 }

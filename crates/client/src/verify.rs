@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use crate::client::Shared;
 use crate::open::read_log;
-use crate::{Changelog, Client, Error, Extent, Range};
+use crate::{Changelog, Client, Error, Extent, KeyTime, Range};
 
 /// The holder reads every file before it answers.
 const FILES_LIMIT: Duration = Duration::from_secs(3600);
@@ -49,6 +49,20 @@ impl Digest {
     }
 }
 
+/// The rows that are compared.
+#[derive(Clone, Copy)]
+struct Scope {
+    settings: Settings,
+    /// See [`Changelog::key_time`]. The stream time is that of the scan, or later.
+    horizon: Option<(KeyTime, Timestamp)>,
+}
+
+impl Scope {
+    fn has(&self, key: &[u8]) -> bool {
+        self.horizon.is_none_or(|(time, now)| !self.settings.expired(time(key), now))
+    }
+}
+
 fn row_hash(key_hash: u128, value: &[u8]) -> u64 {
     xxh3_64_with_seed(value, key_hash as u64)
 }
@@ -76,18 +90,24 @@ impl Client {
         };
         let reader = self.reader(partition.clone(), Offset::ZERO, self.0.config.patience);
         let scan = reader.scan(Range::all()).await?;
+        let settings = description.settings.unwrap_or_default().into();
+        let horizon = match log.key_time(partition).await? {
+            Some(time) => Some((time, Timestamp(self.describe(partition).await?.stream_time_ms))),
+            None => None,
+        };
+        let scope = Scope { settings, horizon };
         let add = async |digest: Digest, row: crate::Row| {
-            Ok(digest.add(row_hash(xxh3_128(&row.key), &row.value)))
+            let hash = scope.has(&row.key).then(|| row_hash(xxh3_128(&row.key), &row.value));
+            Ok(hash.map_or(digest, |hash| digest.add(hash)))
         };
         let (offset, stored) = (scan.offset, scan.value.try_fold(Digest::default(), add).await?);
-        let extent = log.extent(partition).await?;
+        let extent = log.extent_with(partition, offset).await?;
         check_log(partition, &description, offset, &extent)?;
-        let settings = description.settings.unwrap_or_default().into();
         let from = extent.replay_from.filter(|&from| offset >= from.max(extent.intact_from));
         let compared = match from {
             Some(from) => {
                 let history =
-                    History { client: &self.0, log, partition, from, until: offset, settings };
+                    History { client: &self.0, log, partition, from, until: offset, scope };
                 history.compare(stored, &extent, memory_bytes).await?
             }
             None => false,
@@ -123,7 +143,7 @@ struct History<'a> {
     partition: &'a PartitionId,
     from: Offset,
     until: Offset,
-    settings: Settings,
+    scope: Scope,
 }
 
 impl History<'_> {
@@ -157,11 +177,18 @@ impl History<'_> {
             while from < self.until {
                 let segment =
                     read_log(self.client, self.log, self.partition, from, self.until).await?;
-                segment.records.iter().for_each(|record| pass.apply(record));
+                for record in segment.records.iter() {
+                    pass.time = pass.time.max(record.timestamp);
+                    if self.scope.has(record.key) {
+                        pass.apply(record);
+                    }
+                }
                 from = segment.end;
             }
-            let live =
-                pass.rows.values().filter(|row| !self.settings.expired(row.written, pass.time));
+            let live = pass
+                .rows
+                .values()
+                .filter(|row| !self.scope.settings.expired(row.written, pass.time));
             digest = live.map(|row| row.hash).fold(digest, Digest::add);
             let (low, high) = pass.hashes.into_inner();
             let Some(next) = high.checked_add(1) else { return Ok(digest) };
@@ -185,7 +212,6 @@ struct HashedRow {
 
 impl Pass {
     fn apply(&mut self, record: Record<'_>) {
-        self.time = self.time.max(record.timestamp);
         let key = xxh3_128(record.key);
         if !self.hashes.contains(&key) {
             return;

@@ -44,5 +44,6 @@ pub(crate) async fn peek(
         generation: outline.generation.0,
         runs: outline.runs.len() as u32,
         stored_bytes: outline.files().map(|file| file.size_bytes).sum(),
+        owned: exists(&head) && head.owned,
     })
 }

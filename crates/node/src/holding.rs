@@ -169,11 +169,18 @@ impl Holding {
         self.wait_for(SETTLE_LIMIT, opened).await
     }
 
-    pub async fn drop_store(&self, incarnation: Incarnation) -> Result<(), Refusal> {
+    pub async fn drop_store(
+        &self,
+        incarnation: Incarnation,
+        unless_owned: bool,
+    ) -> Result<(), Refusal> {
         {
             let mut state = self.leased_state()?;
             let head = state.ledger.applied().clone();
             if exists(&head) && head.incarnation == incarnation {
+                if unless_owned && head.owned {
+                    return Err(Refusal::new(Reason::Fenced, "an owner has opened the partition"));
+                }
                 self.begin(&mut state, tombstone(&head));
             }
         }
@@ -226,6 +233,7 @@ impl Holding {
             generation: self.writer.generation().0,
             runs: snapshot.as_ref().map_or(0, |snapshot| snapshot.runs() as u32),
             stored_bytes: snapshot.as_ref().map_or(0, Snapshot::stored_bytes),
+            owned: exists(durable) && durable.owned,
         }
     }
 

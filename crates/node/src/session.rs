@@ -170,8 +170,10 @@ async fn describe(
 
 async fn drop_store(context: Arc<Context>, drop: wire::DropStore) -> Result<(), Refusal> {
     let partition = context.partitions.named(&context.forest, drop.partition.as_ref())?;
-    let holding = partition.hold(&context, IfDamaged::Drop).await?;
-    holding.drop_store(Incarnation(drop.incarnation)).await?;
+    // A damaged manifest cannot tell that it has no owner.
+    let if_damaged = if drop.unless_owned { IfDamaged::Refuse } else { IfDamaged::Drop };
+    let holding = partition.hold(&context, if_damaged).await?;
+    holding.drop_store(Incarnation(drop.incarnation), drop.unless_owned).await?;
     context.damage.forget(&partition.id);
     Ok(())
 }

@@ -119,6 +119,7 @@ impl Rig {
         self.call(request::Body::DropStore(wire::DropStore {
             partition: partition(),
             incarnation,
+            unless_owned: false,
         }))
         .await
         .unwrap();

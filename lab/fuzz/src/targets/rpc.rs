@@ -108,7 +108,7 @@ impl Victim {
                     backlog,
                 })
             }
-            30 => Body::DropStore(wire::DropStore { partition, incarnation }),
+            30 => Body::DropStore(wire::DropStore { partition, incarnation, unless_owned: false }),
             31 => Body::Verify(wire::Verify { partition }),
             32 => Body::Describe(wire::Describe { partition }),
             33 => Body::Locate(wire::Locate { job: "job".into(), task: 1 }),

@@ -1,0 +1,154 @@
+//! `tidemark import`.
+
+use std::io::IsTerminal;
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tidemark_client::{Client, Config};
+use tidemark_kafka::{Importer, Outcome, Progress, Source, Wanted};
+use tidemark_protocol::Name;
+use tokio::task::JoinSet;
+
+use crate::access::CallerArgs;
+use crate::kafka::Kafka;
+
+/// Twice the nodes' usual flush, so that a flush does not hold up the reading.
+const TAIL_BYTES: u64 = 64 << 20;
+
+#[derive(clap::Args)]
+#[command(mut_arg("kafka", |kafka| kafka.required(true)))]
+pub struct Args {
+    /// The job's application.id. It can keep running on RocksDB
+    job: Name,
+    /// The addresses of any nodes
+    #[arg(long, required = true, value_delimiter = ',', value_name = "ADDR,...")]
+    nodes: Vec<String>,
+    #[command(flatten)]
+    kafka: Kafka,
+    /// A store to import, as in cards or seen.window=2h. The ending and the retention are for stores
+    /// of windows and sessions, and are otherwise taken from the topic [default: all]
+    #[arg(long = "store", value_parser = parse_store, value_name = "NAME[=RETENTION]")]
+    stores: Vec<Wanted>,
+    /// Keep up with the changelogs until the job has opened every partition
+    #[arg(long)]
+    follow: bool,
+    /// How many partitions to fill at once
+    #[arg(long, default_value = "8", value_name = "N")]
+    parallel: NonZeroUsize,
+    #[command(flatten)]
+    caller: CallerArgs,
+}
+
+fn parse_store(text: &str) -> Result<Wanted> {
+    let (name, retention) = text.split_once('=').map_or((text, None), |(a, b)| (a, Some(b)));
+    let mut wanted: Wanted = name.parse()?;
+    wanted.retention = retention.map(humantime::parse_duration).transpose()?;
+    Ok(wanted)
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let (job, follows) = (&args.job, args.follow);
+    let log = args.kafka.connect()?.context("--kafka is needed")?;
+    let sources = log.sources(job, &args.stores).await?;
+    ensure!(!sources.is_empty(), "Kafka has no changelogs of a job named {job}");
+    let credentials = args.caller.credentials()?;
+    let client =
+        Client::new(Config { credentials, tail_bytes: TAIL_BYTES, ..Config::new(args.nodes) });
+    let importer = Arc::new(Importer::new(client, log, job, args.parallel)?);
+    let (mut imports, mut meter) = (JoinSet::new(), Meter::new());
+    for source in sources {
+        println!("{}", summary(&source));
+        for partition in source.partitions {
+            let (importer, progress) = (importer.clone(), Arc::new(Progress::default()));
+            meter.running.push(progress.clone());
+            imports.spawn(async move {
+                let outcome =
+                    importer.import(&partition, source.settings, follows, &progress).await;
+                (partition, progress, outcome)
+            });
+        }
+    }
+    let pause = Duration::from_secs(if std::io::stdout().is_terminal() { 2 } else { 10 });
+    let (mut looks, mut shown) = (tokio::time::interval(pause / 20), Instant::now());
+    let (mut filled, mut owned, mut failed, mut is_in_step) = (0, 0, 0, false);
+    while !imports.is_empty() {
+        tokio::select! {
+            Some(ended) = imports.join_next() => {
+                let (partition, progress, outcome) = ended?;
+                meter.end(&progress);
+                let (count, line) = match outcome {
+                    Ok(Outcome::Filled(end)) => (&mut filled, format!("is filled, up to offset {end}")),
+                    Ok(Outcome::Yielded) => (&mut owned, "is the job's now".into()),
+                    Err(error) => (&mut failed, format!("FAILED: {error}")),
+                };
+                *count += 1;
+                println!("{partition} {line}");
+            }
+            _ = looks.tick() => {
+                if follows && !is_in_step && failed == 0 && meter.running.iter().all(|it| it.is_in_step()) {
+                    is_in_step = true;
+                    println!("in step with the changelogs: the job can be switched now");
+                } else if shown.elapsed() >= pause {
+                    shown = Instant::now();
+                    println!("{}", meter.line());
+                }
+            }
+        }
+    }
+    println!("{filled} filled, {owned} opened by the job, {failed} failed");
+    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn summary(Source { kind, partitions, settings }: &Source) -> String {
+    let store = partitions.first().map_or("", |partition| partition.store.as_str());
+    let kept = match Duration::from_millis(settings.retention_ms) {
+        Duration::ZERO => "for ever".into(),
+        retention => format!("for {}", humantime::format_duration(retention)),
+    };
+    format!(
+        "{store}: {} partitions of a {kind} store, whose rows are kept {kept}",
+        partitions.len()
+    )
+}
+
+/// Adds up the partitions' progress.
+struct Meter {
+    running: Vec<Arc<Progress>>,
+    /// The offsets of those that have ended.
+    ended: u64,
+    last: (Instant, u64),
+}
+
+impl Meter {
+    fn new() -> Self {
+        Self { running: Vec::new(), ended: 0, last: (Instant::now(), 0) }
+    }
+
+    fn end(&mut self, progress: &Arc<Progress>) {
+        self.running.retain(|running| !Arc::ptr_eq(running, progress));
+        self.ended += progress.offsets().0;
+    }
+
+    fn line(&mut self) -> String {
+        let add = |(done, all), (more_done, more)| (done + more_done, all + more);
+        let offsets = self.running.iter().map(|progress| progress.offsets());
+        let (done, all) = offsets.fold((self.ended, self.ended), add);
+        let (then, before) = std::mem::replace(&mut self.last, (Instant::now(), done));
+        let rate = done.saturating_sub(before) as f64 / then.elapsed().as_secs_f64();
+        let percent = (100 * done).checked_div(all).unwrap_or(0);
+        let behind = self.running.iter().filter(|progress| !progress.is_in_step()).count();
+        let mut line = format!("{percent}%: {done} of {all} offsets, {rate:.0} a second");
+        if behind > 0 && rate > 0.0 {
+            let left = Duration::from_secs(((all - done) as f64 / rate) as u64);
+            line += &format!(
+                ", {behind} partitions and about {} to go",
+                humantime::format_duration(left)
+            );
+        }
+        line
+    }
+}

@@ -1,0 +1,160 @@
+//! `tidemark import`, and `verify` and `rebuild` after it.
+
+use std::num::NonZeroUsize;
+
+use tidemark_client::{Changelog, Error, Offset, PartitionId, Prefix, Settings};
+use tidemark_harness::Process;
+use tidemark_kafka::{Importer, Progress};
+use tidemark_protocol::wire::{self, open::Claim, request};
+use tidemark_rpc::{Grpc, Lane, Peers};
+
+use crate::world::{CLEANED_SOON, PATIENCE, World, eventually, now_ms};
+
+const COMPACTED: [(&str, &str); 1] = [("cleanup.policy", "compact")];
+
+fn partition(job: &str, store: &str) -> PartitionId {
+    PartitionId::new(job, store, 0).unwrap()
+}
+
+async fn incarnation(world: &World, partition: &PartitionId) -> u64 {
+    world.client.describe(partition).await.unwrap().incarnation
+}
+
+pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
+    let expiring = [("cleanup.policy", "compact,delete"), ("retention.ms", "3600000")];
+    let (now, mut writers) = (now_ms(), Vec::new());
+    let window = |ms: i64| [&b"a\0"[..], &ms.to_be_bytes(), &[0; 4]].concat();
+    let session = |ms: i64| [&b"a"[..], &ms.to_be_bytes(), &(ms - 5).to_be_bytes()].concat();
+    for (store, settings, keys) in [
+        ("cards", &COMPACTED[..], [b"a".to_vec(), b"b".to_vec(), b"c".to_vec()]),
+        ("seen", &expiring, [now - 7_200_000, now, now - 1].map(window)),
+        ("visits", &expiring, [now - 9, now, now - 1].map(session)),
+    ] {
+        let topic = format!("kinds-{store}-changelog");
+        world.create(&topic, settings).await;
+        let mut writer = world.writer(&topic);
+        writer.commit(&keys.map(|key| (key, Some("1"))));
+        // By this name its records are not made into windows or sessions.
+        world.end(&partition("kinds", store), &writer).await;
+        writers.push(writer);
+    }
+    world.create("kinds-idle-changelog", &expiring).await;
+    world.succeed("import kinds", "3 filled").await;
+    for (store, retention_ms, rows) in
+        [("seen.window", 3_600_001, 2), ("visits.session", 5_400_000, 3)]
+    {
+        let settings = world.client.describe(&partition("kinds", store)).await.unwrap().settings;
+        assert_eq!(settings, Some(Settings { retention_ms, prefix: Prefix::Escaped }.into()));
+        world.succeed("verify kinds", &format!("kinds/{store}/0 ok: {rows} rows")).await;
+    }
+    assert_eq!(world.stored(&partition("kinds", "cards")).await, writers[0].rows);
+    world.succeed("import kinds --store seen=3h --store idle.session", "2 filled").await;
+    world.succeed("rebuild kinds/seen.window/0", "is rebuilt").await;
+    assert_eq!(incarnation(world, &partition("kinds", "seen.window")).await, 3);
+    world.succeed("verify kinds", "kinds/seen.window/0 ok: 3 rows").await;
+
+    // A store that has skipped a commit.
+    let (cards, log) = (&partition("kinds", "cards"), &world.log);
+    let from = log.extent(cards).await.unwrap().end;
+    writers[0].commit(&[("b", None)]);
+    let end = world.end(cards, &writers[0]).await;
+    let append = wire::Append {
+        partition: Some(cards.to_wire()),
+        start: from.0,
+        end: end.0,
+        ..Default::default()
+    };
+    call(world, request::Body::Append(append)).await;
+    let (agrees, said) = world.run("verify kinds").await;
+    assert!(!agrees && said.contains("3 rows of kinds/cards/0 differ from the 2"), "{said}");
+    world.succeed("rebuild kinds/cards/0", "is rebuilt").await;
+    world.succeed("verify kinds", "4 agree with the log, 0 not compared, 0 failed").await;
+}
+
+async fn call(world: &World, body: request::Body) {
+    let peers = Peers::new(tidemark_env::Env::system(), std::sync::Arc::new(Grpc::default()));
+    let address = world.cluster.nodes[0].address().to_string();
+    peers.call(&address, Lane::Bulk, body, PATIENCE).await.unwrap();
+}
+
+pub async fn it_takes_up_a_recent_import_and_starts_over_after_an_old_one(world: &World) {
+    for (job, kept_ms, is_forgotten) in [("recent", "86400000", false), ("old", "8000", true)] {
+        let (cards, topic) = (&partition(job, "cards"), format!("{job}-cards-changelog"));
+        world
+            .create(&topic, &[&CLEANED_SOON[..], &[("delete.retention.ms", kept_ms)]].concat())
+            .await;
+        let mut writer = world.writer(&topic);
+        writer.commit(&[("kept", Some("1")), ("deleted", Some("1"))]);
+        world.end(cards, &writer).await;
+        let import = async || world.run(&format!("import {job}")).await.0;
+        // On a busy machine, 4 s may not be enough.
+        eventually(import).await;
+        let first = incarnation(world, cards).await;
+        writer.commit(&[("deleted", None)]);
+        if is_forgotten {
+            writer.until_forgotten(world, cards, "deleted").await;
+        }
+        world.end(cards, &writer).await;
+        eventually(import).await;
+        assert_eq!(world.stored(cards).await, writer.rows);
+        assert_eq!(incarnation(world, cards).await > first, is_forgotten);
+    }
+}
+
+pub async fn it_stops_before_it_reads_a_log_that_may_have_forgotten_deletes(world: &World) {
+    let cards = &partition("hasty", "cards");
+    world.create("hasty-cards-changelog", &[COMPACTED[0], ("delete.retention.ms", "0")]).await;
+    let mut writer = world.writer("hasty-cards-changelog");
+    writer.commit(&[("a", Some("1"))]);
+    world.end(cards, &writer).await;
+    let (client, log) = (world.client.clone(), world.log.clone());
+    let importer = Importer::new(client, log, &cards.task.job, NonZeroUsize::MIN).unwrap();
+    let outcome = importer.import(cards, Settings::default(), false, &Progress::default()).await;
+    assert!(
+        matches!(&outcome, Err(Error::Corrupt(why)) if why.contains("delete.retention.ms")),
+        "{outcome:?}"
+    );
+    assert_eq!(world.client.describe(cards).await.unwrap().applied, 0);
+}
+
+pub async fn it_follows_through_the_death_of_the_broker_and_yields_to_the_first_owner(
+    world: &World,
+) {
+    let cards = &partition("live", "cards");
+    world.create("live-cards-changelog", &COMPACTED).await;
+    let mut writer = world.writer("live-cards-changelog");
+    let import = Process::start(world.spec("import", "import live --follow")).await.unwrap();
+    for round in 0..4 {
+        match round {
+            1 => import.restart().await.unwrap(),
+            2 => world.broker.restart().await.unwrap(),
+            3 => world.cluster.nodes[0].restart().await.unwrap(),
+            _ => {}
+        }
+        writer.abort(&[("a", Some("aborted"))]);
+        writer.commit(&[(format!("{round}"), Some("1")), (format!("{}", round - 2), None)]);
+        let end = world.end(cards, &writer).await;
+        eventually(|| async { Offset(world.client.describe(cards).await.unwrap().applied) >= end })
+            .await;
+        assert_eq!(world.stored(cards).await, writer.rows);
+    }
+    assert_eq!((import.exit_status(), incarnation(world, cards).await), (None, 1));
+
+    let extent = world.log.extent(cards).await.unwrap();
+    let open = wire::Open {
+        partition: Some(cards.to_wire()),
+        changelog_id: extent.id.bytes().clone(),
+        claim: Some(Claim::AfterEpoch(0)),
+        ..Default::default()
+    };
+    call(world, request::Body::Open(open)).await;
+    let status = tokio::time::timeout(PATIENCE, import.wait()).await.unwrap();
+    assert!(
+        status.success() && import.log_end().contains("1 opened by the job"),
+        "{}",
+        import.log_end()
+    );
+    assert!(matches!(world.client.drop_import(cards).await, Err(Error::Fenced(_))));
+    world.succeed("import live", "1 opened by the job").await;
+    assert_eq!(world.stored(cards).await, writer.rows);
+}

@@ -1,0 +1,39 @@
+//! Changelogs in a real Kafka broker. One test runs all the cases, so that they share the broker.
+
+mod import;
+mod jobs;
+mod reading;
+mod world;
+
+use std::sync::Arc;
+
+use tokio::task::JoinSet;
+
+use crate::world::World;
+
+macro_rules! run {
+    ($world:ident: $($case:path),* $(,)?) => {{
+        let mut cases = JoinSet::new();
+        $(cases.spawn({
+            let world = $world.clone();
+            async move { $case(&world).await; println!("{} ... ok", stringify!($case)) }
+        });)*
+        cases.join_all().await;
+    }};
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+async fn kafka_topics_serve_as_changelogs() {
+    let world = Arc::new(World::start().await);
+    run!(world:
+        reading::markers_aborts_and_open_transactions_never_show,
+        reading::the_gaps_of_a_compacted_topic_are_passed,
+        reading::lost_records_and_a_new_topic_are_noticed,
+        reading::properties_for_tls_and_sasl_pass_through,
+        jobs::a_task_commits_aborts_is_fenced_and_replays,
+        import::each_kind_is_found_filled_verified_and_rebuilt,
+        import::it_takes_up_a_recent_import_and_starts_over_after_an_old_one,
+        import::it_stops_before_it_reads_a_log_that_may_have_forgotten_deletes,
+    );
+    run!(world: import::it_follows_through_the_death_of_the_broker_and_yields_to_the_first_owner);
+}

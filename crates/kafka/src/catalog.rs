@@ -1,0 +1,179 @@
+//! Finds a job's changelogs, and what kind of store wrote each.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use rdkafka::admin::{AdminOptions, ResourceSpecifier};
+use tidemark_client::LogError;
+use tidemark_protocol::{Invalid, Name, PartitionId, Settings};
+
+use crate::config::{coded_error, log_error};
+use crate::log::{Shared, Topic, invalid};
+use crate::{KafkaLog, Kind};
+
+/// How many keys tell windows from sessions.
+const SAMPLE_KEYS: usize = 200;
+
+/// A store to import, as in `cards`, `seen.window` or `visits.session`. Without an ending, its kind
+/// is found out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    name: Name,
+    /// A window or session store's, or more. By default, that of its topic.
+    pub retention: Option<Duration>,
+}
+
+impl FromStr for Wanted {
+    type Err = Invalid;
+
+    fn from_str(name: &str) -> Result<Self, Invalid> {
+        Ok(Self { name: Name::new(name)?, retention: None })
+    }
+}
+
+/// A changelog that can be imported.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Source {
+    /// What wrote it.
+    pub kind: Kind,
+    /// One for each of the topic's.
+    pub partitions: Vec<PartitionId>,
+    /// For those that are new.
+    pub settings: Settings,
+}
+
+/// When Kafka removes a topic's records.
+pub(crate) struct Policy {
+    /// How long deletes are kept, if it is compacted.
+    pub(crate) deletes_kept: Option<Duration>,
+    /// Whether old records are removed, as those of windows and sessions are.
+    expires: bool,
+    retention: Option<Duration>,
+}
+
+impl KafkaLog {
+    pub(crate) async fn policy(&self, topic: &str) -> Result<Policy, LogError> {
+        let options = AdminOptions::new().request_timeout(Some(self.shared.config.patience));
+        let resources = [ResourceSpecifier::Topic(topic)];
+        let asked = self.shared.admin.describe_configs(&resources, &options);
+        let silent = |what| LogError::Unavailable(format!("Kafka did not tell {what} of {topic}"));
+        let config = asked.await.map_err(log_error)?.pop().ok_or_else(|| silent("the settings"))?;
+        let config = config.map_err(|code| coded_error(code, format!("{topic}: {code}")))?;
+        let text = |name| {
+            config.get(name).and_then(|entry| entry.value.as_ref()).ok_or_else(|| silent(name))
+        };
+        // Below zero is for ever.
+        let time = |name| text(name).map(|ms| ms.parse().ok().map(Duration::from_millis));
+        let cleanup = text("cleanup.policy")?;
+        Ok(Policy {
+            deletes_kept: time("delete.retention.ms")?.filter(|_| cleanup.contains("compact")),
+            expires: cleanup.contains("delete"),
+            retention: time("retention.ms")?,
+        })
+    }
+
+    /// The names in the job of the stores whose topics are named as `kind`'s are.
+    async fn stores(&self, job: &Name, kind: Kind) -> Result<Vec<(String, u32)>, LogError> {
+        let start = format!("{job}-");
+        self.call(move |shared| {
+            let metadata = shared.admin.inner().fetch_metadata(None, shared.config.patience);
+            let metadata = metadata.map_err(log_error)?;
+            let stores = metadata.topics().iter().filter_map(|topic| {
+                let store = topic.name().strip_prefix(&start)?.strip_suffix(kind.topic_ending())?;
+                Some((store.to_owned(), topic.partitions().len() as u32))
+            });
+            let mut stores: Vec<_> = stores.collect();
+            stores.sort();
+            Ok(stores)
+        })
+        .await
+    }
+
+    /// Every partition that the job's topics could be the changelogs of. Few of them exist.
+    pub async fn candidates(&self, job: &Name) -> Result<Vec<PartitionId>, LogError> {
+        let mut partitions = Vec::new();
+        for kind in [Kind::Plain, Kind::KeyValue, Kind::Window, Kind::Session] {
+            for (store, count) in self.stores(job, kind).await? {
+                partitions.extend(numbered(job, &store, kind, count).unwrap_or_default());
+            }
+        }
+        partitions.sort();
+        partitions.dedup();
+        Ok(partitions)
+    }
+
+    /// The changelogs of a Kafka Streams job: those that are `wanted`, or else all. One of windows
+    /// or sessions that is empty, and so cannot tell which, is left out.
+    pub async fn sources(&self, job: &Name, wanted: &[Wanted]) -> Result<Vec<Source>, LogError> {
+        let stores = self.stores(job, Kind::KeyValue).await?;
+        let all = stores.iter().map(|(store, _)| store.parse().map_err(invalid));
+        let wanted =
+            if wanted.is_empty() { all.collect::<Result<_, _>>()? } else { wanted.to_vec() };
+        let mut sources = Vec::new();
+        for Wanted { name, retention } in wanted {
+            let find = |kind: Kind| {
+                let store = name.as_str().strip_suffix(kind.store_ending())?;
+                Some((stores.iter().find(|(known, _)| known == store)?, kind))
+            };
+            let found = [Kind::KeyValue, Kind::Window, Kind::Session].into_iter().find_map(find);
+            let ((store, count), mut kind) =
+                found.ok_or_else(|| invalid(format!("{job} has no changelog for {name}")))?;
+            let topic = format!("{job}-{store}{}", kind.topic_ending());
+            let policy = self.policy(&topic).await?;
+            if kind == Kind::KeyValue && policy.expires {
+                let Some(guessed) = self.call(move |shared| guess(shared, topic)).await? else {
+                    continue;
+                };
+                kind = guessed;
+            }
+            let settings = kind.settings(retention.or(policy.retention.filter(|_| policy.expires)));
+            let partitions = numbered(job, store, kind, *count).map_err(invalid)?;
+            sources.push(Source { kind, partitions, settings });
+        }
+        Ok(sources)
+    }
+}
+
+fn numbered(job: &Name, store: &str, kind: Kind, count: u32) -> Result<Vec<PartitionId>, Invalid> {
+    let store = format!("{store}{}", kind.store_ending());
+    (0..count).map(|index| PartitionId::new(job.as_str(), &store, index)).collect()
+}
+
+/// The kind of a topic whose records expire, or `None` if it has none. Keys that fit neither windows
+/// nor sessions are a key-value store's. A wrong guess only fills a store that the job never opens.
+fn guess(shared: &Shared, name: String) -> Result<Option<Kind>, LogError> {
+    let Some(topic) = shared.describe(name, Kind::KeyValue)? else { return Ok(None) };
+    let keys = sample(shared, &topic)?;
+    if keys.is_empty() {
+        return Ok(None);
+    }
+    let unclear = || {
+        invalid(format!(
+            "the keys of {} do not tell what wrote it: name the stores, this one with .window or .session",
+            topic.name
+        ))
+    };
+    match Kind::fitting(&keys)[..] {
+        [] => Ok(Some(Kind::KeyValue)),
+        [kind] => Ok(Some(kind)),
+        _ => Err(unclear()),
+    }
+}
+
+fn sample(shared: &Shared, topic: &Topic) -> Result<Vec<Vec<u8>>, LogError> {
+    let (mut keys, since) = (Vec::new(), std::time::Instant::now());
+    for index in 0..topic.partitions {
+        let (mut from, end) = shared.bounds(topic, index)?;
+        while from < end && keys.len() < SAMPLE_KEYS {
+            if since.elapsed() >= shared.config.patience {
+                return Err(LogError::Unavailable(format!("{} gives no records", topic.name)));
+            }
+            from =
+                shared.cursors.read(&shared.config, topic.place(index, from), end, |polled| {
+                    keys.extend(polled.key().map(Vec::from));
+                    Ok(keys.len() < SAMPLE_KEYS)
+                })?;
+        }
+    }
+    Ok(keys)
+}

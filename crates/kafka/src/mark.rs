@@ -1,0 +1,119 @@
+//! When an imported store was last in step with its log.
+//!
+//! Kafka keeps a delete for `delete.retention.ms` after it has removed the record that was deleted.
+//! So for that long after a store was empty, or held all that was decided, no delete that it needs
+//! can be gone. Half of that time is left as slack, for clocks and for a cleaner's long pass.
+//!
+//! Marks are the committed offsets of the group `JOB-tidemark-import`, where any machine finds them.
+
+use std::time::{Duration, SystemTime};
+
+use rdkafka::TopicPartitionList;
+use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
+use rdkafka::error::KafkaError;
+use tidemark_client::LogError;
+use tidemark_protocol::Offset;
+
+use crate::config::{log_error, persist};
+
+/// At `time` the log was decided up to `offset`, or the store was empty and `offset` is 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Mark {
+    pub(crate) incarnation: u64,
+    pub(crate) offset: Offset,
+    pub(crate) time: SystemTime,
+}
+
+impl Mark {
+    /// Until when the log may be read on, if it keeps deletes only for `kept`.
+    pub(crate) fn deadline(&self, kept: Option<Duration>) -> Option<SystemTime> {
+        self.time.checked_add(kept? / 2)
+    }
+
+    /// Whether a store of `incarnation` at `offset` may go on. A mark from the future
+    /// tells only that some clock is wrong.
+    pub(crate) fn vouches_for(
+        &self,
+        (incarnation, offset): (u64, Offset),
+        kept: Duration,
+        now: SystemTime,
+    ) -> bool {
+        let age = now.duration_since(self.time).unwrap_or_else(|ahead| ahead.duration());
+        self.incarnation == incarnation && self.offset <= offset && age < kept / 2
+    }
+
+    pub(crate) fn load(
+        group: &BaseConsumer,
+        (topic, partition): (&str, i32),
+        patience: Duration,
+    ) -> Result<Option<Self>, LogError> {
+        let parse = |(offset, text): (u64, String)| {
+            let (incarnation, ms) = text.split_once(' ')?;
+            let time =
+                SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(ms.parse().ok()?))?;
+            Some(Self { incarnation: incarnation.parse().ok()?, offset: Offset(offset), time })
+        };
+        Ok(committed(group, &[topic.into()], partition, patience)?.pop().and_then(parse))
+    }
+
+    pub(crate) fn save(
+        &self,
+        group: &BaseConsumer,
+        partition: (&str, i32),
+        patience: Duration,
+    ) -> Result<(), LogError> {
+        let ms = self.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+        let mut list = TopicPartitionList::new();
+        let text = format!("{} {ms}", self.incarnation);
+        entry(&mut list, partition, self.offset.0, &text).map_err(log_error)?;
+        persist(patience, || group.commit(&list, CommitMode::Sync))
+    }
+}
+
+pub(crate) fn entry(
+    list: &mut TopicPartitionList,
+    (topic, partition): (&str, i32),
+    offset: u64,
+    metadata: &str,
+) -> Result<(), KafkaError> {
+    let mut entry = list.add_partition(topic, partition);
+    entry.set_metadata(metadata);
+    entry.set_offset(rdkafka::Offset::Offset(offset.cast_signed()))
+}
+
+/// The group's offsets and their metadata, for those of `topics` that have one in `partition`.
+pub(crate) fn committed(
+    group: &BaseConsumer,
+    topics: &[String],
+    partition: i32,
+    patience: Duration,
+) -> Result<Vec<(u64, String)>, LogError> {
+    persist(patience, || {
+        let (mut list, mut found) = (TopicPartitionList::new(), Vec::new());
+        topics.iter().for_each(|topic| _ = list.add_partition(topic, partition));
+        for entry in group.committed_offsets(list, patience)?.elements() {
+            entry.error()?;
+            if let rdkafka::Offset::Offset(offset) = entry.offset() {
+                found.push((offset.cast_unsigned(), entry.metadata().into()));
+            }
+        }
+        Ok(found)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_vouches_for_its_own_store_from_its_offset_on_for_half_the_retention() {
+        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let mark = Mark { incarnation: 2, offset: Offset(10), time: at(1000) };
+        let vouches = |incarnation, offset, now| {
+            mark.vouches_for((incarnation, Offset(offset)), Duration::from_secs(100), at(now))
+        };
+        assert!(vouches(2, 10, 1049) && vouches(2, 11, 999));
+        assert!(!vouches(2, 10, 1050) && !vouches(2, 10, 900));
+        assert!(!vouches(3, 10, 1000) && !vouches(2, 9, 1000));
+    }
+}
