@@ -147,6 +147,15 @@ impl Client {
         }
     }
 
+    /// What the node at `address` knows of a job, or of all.
+    pub async fn report(&self, address: &str, of: wire::Report) -> Result<wire::NodeReport, Error> {
+        let (node, body) = (self.0.nodes.node(address), request::Body::Report(of));
+        match self.0.nodes.call(&node, Lane::Bulk, body, self.0.config.patience).await? {
+            reply::Body::Report(report) => Ok(*report),
+            _ => Err(Error::malformed("it is not a report")),
+        }
+    }
+
     /// Holds the merges of the node at `address` to a rate, until it restarts. `None` lifts the limit.
     pub async fn limit_merges(&self, address: &str, bytes_per_s: Option<u64>) -> Result<(), Error> {
         let node = self.0.nodes.node(address);
@@ -158,6 +167,7 @@ impl Client {
     /// Counters and gauges over all tasks, each name ending in its unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         let mut metrics = self.0.metrics.list();
+        metrics.push(("requests", self.0.nodes.requests.get()));
         metrics.push(("cache_bytes", self.0.cache.size_bytes()));
         metrics
     }

@@ -14,6 +14,7 @@ use tidemark_protocol::TaskId;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_rpc::{CallError, Lane, Network, Peers};
 
+use crate::metrics::Metric;
 use crate::trust::Trust;
 
 /// A node that has not said where a task lives by then is joined by the next one.
@@ -51,6 +52,7 @@ pub(crate) struct Nodes {
     peers: Peers,
     seeds: Vec<String>,
     known: Mutex<Known>,
+    pub(crate) requests: Metric,
 }
 
 #[derive(Default)]
@@ -62,7 +64,13 @@ struct Known {
 
 impl Nodes {
     pub(crate) fn new(env: Env, network: Arc<dyn Network>, seeds: Vec<String>) -> Self {
-        Self { peers: Peers::new(env.clone(), network), env, seeds, known: Mutex::default() }
+        Self {
+            peers: Peers::new(env.clone(), network),
+            env,
+            seeds,
+            known: Mutex::default(),
+            requests: Metric::default(),
+        }
     }
 
     pub(crate) fn node(&self, address: &str) -> Arc<Node> {
@@ -91,6 +99,7 @@ impl Nodes {
         body: request::Body,
         limit: Duration,
     ) -> Result<reply::Body, CallError> {
+        self.requests.add(1);
         let reply = self.peers.call(&node.address, lane, body, limit).await;
         match reply {
             Ok(_) | Err(CallError::Refused(_)) if lane == Lane::Quick => {

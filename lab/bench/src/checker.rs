@@ -112,6 +112,7 @@ impl Followers {
                 task: task.clone(),
                 ledger: Ledger::new(input.clone()),
                 offsets: Default::default(),
+                trimmed: Default::default(),
                 latest_ms: [0; 3],
                 followed_bytes: followed_bytes.clone(),
             };
@@ -158,6 +159,7 @@ struct Follower {
     task: TaskId,
     ledger: Ledger,
     offsets: [Offset; 3],
+    trimmed: [Offset; 3],
     /// Each table's stream time, by the log.
     latest_ms: [u64; 3],
     followed_bytes: Arc<AtomicU64>,
@@ -219,13 +221,18 @@ impl Follower {
         Ok(())
     }
 
-    async fn trim(&self, table: Table) -> Result<()> {
+    async fn trim(&mut self, table: Table) -> Result<()> {
         let partition = stores::partition(&self.task, table);
         let mut below = self.offsets[table as usize];
+        if below == self.trimmed[table as usize] {
+            return Ok(());
+        }
         if let Keeper::Nodes(client) = &self.keeper {
             below = below.min(Offset(client.describe(&partition).await?.durable));
         }
-        Ok(self.log.trim(&partition, below).await?)
+        self.log.trim(&partition, below).await?;
+        self.trimmed[table as usize] = below;
+        Ok(())
     }
 
     async fn audit_peer(&self, host: &dyn Host, retention: Duration) -> Result<Findings> {

@@ -92,8 +92,6 @@ impl<'a> Run<'a> {
     ) -> Result<Self> {
         // Not the seed: a cluster that is not ours may hold what is left of a run with the same.
         let job = format!("payments-{:08x}", fastrand::u32(..));
-        let tasks = (0..scenario.workload.tasks).map(|index| TaskId::new(&job, index));
-        let tasks: Vec<_> = tasks.collect::<Result<_, _>>()?;
         let inputs = scenario.workload.inputs(seed);
         let models = tokio::task::spawn_blocking({
             let inputs = inputs.clone();
@@ -116,6 +114,8 @@ impl<'a> Run<'a> {
             logs: site.logs.clone(),
             peer: site.peer(scenario),
         };
+        let tasks = (0..scenario.workload.tasks).map(|index| briefing.task_id(index));
+        let tasks: Vec<_> = tasks.collect::<Result<_, _>>()?;
         let models = models.await?;
         let keeper = match site.peer(scenario) {
             Some(setup) => Keeper::Peer(setup.start()?, scenario.workload.retention),
@@ -203,9 +203,13 @@ impl<'a> Run<'a> {
         let origin = Instant::now();
         self.crew.tell_all(Order::Start).await?;
         let warm_up = Duration::from_secs(self.timeline.warm_up_s as u64);
+        let mut idle_before = None;
         let mut events = self.scenario.events.iter().peekable();
         for index in 0..self.timeline.seconds.len() {
             let end = Duration::from_secs(index as u64 + 1);
+            if index == self.timeline.warm_up_s {
+                idle_before = self.idle_storage_requests().await;
+            }
             while let Some(event) = events.next_if(|event| warm_up + event.at < end) {
                 self.attend(origin + warm_up + event.at).await?;
                 self.carry_out(event, origin).await?;
@@ -217,7 +221,14 @@ impl<'a> Run<'a> {
             second.end = reading.clone();
             self.show_second(index);
         }
+        let idle = idle_before.zip(self.idle_storage_requests().await);
+        self.timeline.idle_storage_requests = idle.and_then(|(from, to)| to.checked_sub(from));
         Ok(())
+    }
+
+    async fn idle_storage_requests(&self) -> Option<u64> {
+        let first_idle = self.tasks.get(self.scenario.workload.busy_tasks() as usize)?;
+        self.probe.storage_requests(self.site, &first_idle.job).await
     }
 
     async fn carry_out(&mut self, event: &Event, origin: Instant) -> Result<()> {
@@ -311,5 +322,8 @@ async fn delete_job(client: &Client, log: &LogClient, tasks: &[TaskId]) -> Resul
         tasks.iter().flat_map(|id| Table::ALL.map(|table| stores::partition(id, table)));
     let drop_store = |partition| async move { client.drop_store(&partition).await };
     stream::iter(partitions).map(drop_store).buffer_unordered(256).try_collect::<()>().await?;
-    Ok(log.delete(&tasks[0].job).await?)
+    for job in tasks.chunk_by(|one, next| one.job == next.job) {
+        log.delete(&job[0].job).await?;
+    }
+    Ok(())
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tidemark_client::{Client, Config, Credentials, TaskId};
+use tidemark_client::{Client, Config, Credentials};
 use tidemark_log::LogClient;
 use tidemark_payments::Findings;
 use tokio::net::TcpStream;
@@ -23,12 +23,13 @@ const TELL_EVERY: Duration = Duration::from_millis(250);
 /// Checks the tasks of the log's process number `shard`, for the coordinator at `address`.
 pub async fn check(address: &str, shard: u32) -> Result<()> {
     let mut stream = link::call(address, Caller::Checker(shard)).await?;
-    let Briefing { job, seed, workload, nodes, logs, .. } = link::receive(&mut stream).await?;
+    let briefing: Briefing = link::receive(&mut stream).await?;
+    let Briefing { seed, workload, nodes, logs, .. } = &briefing;
     let (mut outbox, inbox) = link::split(stream)?;
     let (mut tasks, mut inputs) = (Vec::new(), Vec::new());
-    for (index, input) in (0..).zip(workload.inputs(seed)) {
+    for (index, input) in (0..).zip(workload.inputs(*seed)) {
         if index % logs.len() as u32 == shard {
-            tasks.push(TaskId::new(&job, index)?);
+            tasks.push(briefing.task_id(index)?);
             inputs.push(input);
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_payments::{Findings, Receipt, Workload};
 use tidemark_peers::Setup;
+use tidemark_protocol::{Invalid, TaskId};
 
 use crate::scenario::Workers;
 use crate::timeline::Work;
@@ -39,6 +40,20 @@ pub(crate) struct Briefing {
     pub logs: Vec<String>,
     /// If the state is in a peer, and not in the nodes.
     pub peer: Option<Setup>,
+}
+
+impl Briefing {
+    pub fn is_idle(&self, task: u32) -> bool {
+        task >= self.workload.busy_tasks()
+    }
+
+    /// The idle tasks are a job of their own, so that the nodes count their requests apart.
+    pub fn task_id(&self, task: u32) -> Result<TaskId, Invalid> {
+        match self.is_idle(task) {
+            true => TaskId::new(&format!("{}-idle", self.job), task),
+            false => TaskId::new(&self.job, task),
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
 use tidemark_client::Client;
-use tidemark_protocol::wire::NodeStatus;
+use tidemark_protocol::Name;
+use tidemark_protocol::wire::{NodeStatus, Report};
 use tokio::time::timeout;
 
 use crate::site::Site;
@@ -31,6 +32,16 @@ impl Probe {
     pub async fn statuses(&self, site: &Site) -> Vec<Option<NodeStatus>> {
         let ask = async |node| timeout(ANSWER_LIMIT, self.client.status(node)).await.ok()?.ok();
         join_all(site.nodes.iter().map(|node| ask(node.as_str()))).await
+    }
+
+    /// The GETs and PUTs that the nodes have made for `job`, if all of them say.
+    pub async fn storage_requests(&self, site: &Site, job: &Name) -> Option<u64> {
+        let ask = async |node: &String| {
+            let report = Report { job: job.as_str().into(), ..Report::default() };
+            let total = self.client.report(node, report).await.ok()?.usage?.total?;
+            Some(total.gets + total.puts)
+        };
+        join_all(site.live_nodes().iter().map(ask)).await.into_iter().sum()
     }
 
     pub async fn read(&mut self, site: &Site) -> Reading {

@@ -21,6 +21,8 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("compaction-debt", include_str!("../scenarios/compaction-debt.toml")),
     ("deep", include_str!("../scenarios/deep.toml")),
     ("cold-cache", include_str!("../scenarios/cold-cache.toml")),
+    ("many", include_str!("../scenarios/many.toml")),
+    ("scale-out", include_str!("../scenarios/scale-out.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
 

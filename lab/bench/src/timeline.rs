@@ -156,6 +156,8 @@ pub(crate) struct Timeline {
     pub stale: Option<(u64, u64)>,
     /// Tasks that had to be opened again, though nobody had moved them.
     pub reopens: u64,
+    /// What the nodes asked of object storage for idle tasks, after the warm-up.
+    pub idle_storage_requests: Option<u64>,
 }
 
 impl Timeline {

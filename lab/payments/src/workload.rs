@@ -28,6 +28,9 @@ pub struct Workload {
     pub drift_every: Duration,
     /// The busiest task's load over the mean. No task gets more than a third of all the load.
     pub busiest: f64,
+    /// This share of the tasks, the last ones, get no input after the preload.
+    #[serde(default)]
+    pub idle_share: f64,
     /// Keeps nearly all reads to a small part of the state.
     #[serde(default)]
     pub working_set: Option<WorkingSet>,
@@ -61,6 +64,7 @@ impl Workload {
             ((0.0..=0.5).contains(&self.repeat_share), "repeat_share must be 0 to 0.5"),
             ((0.0..=4.0).contains(&self.zipf), "zipf must be 0 to 4"),
             (self.drift_every >= Duration::from_millis(1), "drift_every must be 1ms or more"),
+            ((0.0..1.0).contains(&self.idle_share), "idle_share must be from 0 to below 1"),
             (self.busiest >= 1.0, "busiest must be 1 or more"),
             (
                 self.working_set.is_none_or(|set| (0.0..=1.0).contains(&set.stray_share)),
@@ -84,15 +88,22 @@ impl Workload {
         (0..).zip(self.rates()).map(input).collect()
     }
 
+    /// How many tasks are not idle. They come first.
+    pub fn busy_tasks(&self) -> u32 {
+        let idle = (f64::from(self.tasks) * self.idle_share).round() as u32;
+        self.tasks.saturating_sub(idle).max(1)
+    }
+
     pub(crate) fn cards_per_task(&self) -> u64 {
         self.cards.div_ceil(self.tasks.into())
     }
 
-    /// Load falls by a power law, just steep enough to give the first task its share.
+    /// Load falls by a power law, just steep enough to give the first task its share. An idle
+    /// task's past had one payment a second.
     fn rates(&self) -> impl Iterator<Item = u64> {
-        let tasks = f64::from(self.tasks);
-        let first_share = (self.busiest / tasks).min(1.0 / 3.0);
-        let weights = |slope: f64| (1..=self.tasks).map(move |rank| f64::from(rank).powf(-slope));
+        let busy = self.busy_tasks();
+        let first_share = (self.busiest / f64::from(busy)).min(1.0 / 3.0);
+        let weights = |slope: f64| (1..=busy).map(move |rank| f64::from(rank).powf(-slope));
         let (mut flatter, mut steeper) = (0.0, 4.0);
         for _ in 0..40 {
             let slope = f64::midpoint(flatter, steeper);
@@ -103,7 +114,8 @@ impl Workload {
             }
         }
         let unit = self.payments_per_s as f64 / weights(flatter).sum::<f64>();
-        weights(flatter).map(move |weight| (weight * unit).round().max(1.0) as u64)
+        let rates = weights(flatter).map(move |weight| (weight * unit).round().max(1.0) as u64);
+        rates.chain((busy..self.tasks).map(|_| 1))
     }
 }
 
@@ -119,6 +131,7 @@ impl Workload {
             zipf: 0.99,
             drift_every: Duration::from_secs(10),
             busiest: 10.0,
+            idle_share: 0.0,
             working_set: None,
         }
     }

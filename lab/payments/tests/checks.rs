@@ -115,6 +115,7 @@ impl Rig {
             zipf: 0.99,
             drift_every: Duration::from_millis(50),
             busiest: 1.0,
+            idle_share: 0.0,
             working_set: None,
         };
         let input = workload.inputs(11).remove(0);

@@ -66,6 +66,7 @@ impl Fields {
         fields.set("move_p99_s", timeline.moves.ms(0.99).map(|ms| ms / 1000.0));
         fields.set("stale_tried", timeline.stale.map(|(tried, _)| tried));
         fields.set("stale_applied", timeline.stale.map(|(_, applied)| applied));
+        fields.idleness(outcome, &span);
         fields.set("reopens", timeline.reopens);
         fields
     }
@@ -110,7 +111,8 @@ impl Fields {
 
     fn speed(&mut self, Outcome { scenario, seed, .. }: &Outcome<'_>, span: &Span<'_>) {
         let inputs = scenario.workload.inputs(*seed);
-        let nominal: u64 = inputs.iter().map(|input| input.payments_per_s()).sum();
+        let busy = &inputs[..scenario.workload.busy_tasks() as usize];
+        let nominal: u64 = busy.iter().map(|input| input.payments_per_s()).sum();
         let (offered, work) = (nominal as f64 * scenario.load, &span.work);
         let committed = work.commits.count() as f64 / span.len_s;
         self.set("offered_payments_per_s", offered);
@@ -209,6 +211,16 @@ impl Fields {
         for name in ["hot_sets_saved", "hot_sets_loaded"] {
             self.set(name, span.rise(name) as u64);
         }
+    }
+
+    /// Workers count at the end of each second.
+    fn idleness(&mut self, Outcome { scenario, timeline, .. }: &Outcome<'_>, span: &Span<'_>) {
+        let Some(to_storage) = timeline.idle_storage_requests else { return };
+        let calls = |second: &Second| second.work.client.get("idle_requests");
+        let before = calls(&timeline.seconds[timeline.warm_up_s.saturating_sub(1)]);
+        let to_nodes = span.peak(calls).unwrap_or(before).saturating_sub(before);
+        self.set("idle_tasks", scenario.workload.tasks - scenario.workload.busy_tasks());
+        self.set("idle_requests", to_nodes + to_storage);
     }
 
     /// A peer counts in the workers, at the end of each second.

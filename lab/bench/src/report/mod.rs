@@ -134,7 +134,7 @@ fn notes(outcome: &Outcome<'_>, fields: &Fields) -> Vec<String> {
     if let Some(ratio) = fields.number("state_to_memory").filter(|&ratio| ratio < 8.0) {
         notes.push(format!("State was only {ratio:.1} times the memory that held rows, not 8."));
     }
-    let third = f64::from(scenario.workload.tasks) / 3.0;
+    let third = f64::from(scenario.workload.busy_tasks()) / 3.0;
     if third < scenario.workload.busiest {
         notes.push(format!("The busiest task had only {:.1} times the mean load.", third.max(1.0)));
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tidemark_client::{Changelog, Client, Config, Credentials, Error, Offset, TaskId};
+use tidemark_client::{Changelog, Client, Config, Credentials, Error, Offset};
 use tidemark_harness::Usage;
 use tidemark_log::LogClient;
 use tidemark_payments::{Input, Preload, State, Table};
@@ -33,6 +33,9 @@ use crate::{probe, stores};
 /// A fenced task is kept this long, so that what it has sent gets its answer.
 const LINGER: Duration = Duration::from_millis(500);
 
+/// An idle task's preload flushes this often in all.
+const IDLE_FLUSHES: u32 = 4;
+
 type Applied = [Offset; 3];
 type Tasks = BTreeMap<u32, JoinHandle<Option<Applied>>>;
 
@@ -52,6 +55,7 @@ pub async fn work(address: &str) -> Result<()> {
     let peer = briefing.peer.as_ref().map(|setup| Engine::start(setup, &briefing, &inputs));
     let worker = Rc::new(Worker {
         peer: peer.transpose()?,
+        idle_client: Client::new(Config { cache_bytes: 0, ..config.clone() }),
         client: Client::new(config),
         log: Arc::new(GatedLog { log: LogClient::new(&briefing.logs), gate: gate.clone() }),
         gate,
@@ -68,6 +72,8 @@ pub async fn work(address: &str) -> Result<()> {
 struct Worker {
     desk: Rc<Desk>,
     client: Client,
+    /// So that the requests of idle tasks are counted apart.
+    idle_client: Client,
     peer: Option<Engine>,
     log: Arc<dyn Changelog>,
     gate: Arc<Gate>,
@@ -121,17 +127,20 @@ impl Worker {
 
     async fn open_and_run(&self, task: u32, slot: &mut Option<Remote>) -> Result<u64, Error> {
         let (briefing, input) = (&self.desk.briefing, &self.inputs[task as usize]);
-        let id = TaskId::new(&briefing.job, task).map_err(|e| Error::Invalid(e.to_string()))?;
+        let id = briefing.task_id(task).map_err(|e| Error::Invalid(e.to_string()))?;
         if let Some(peer) = &self.peer {
             return peer.run(&self.desk, &*self.log, &id, input).await;
         }
         let specs = stores::specs(briefing.workload.retention);
-        let opened = self.client.open(id, self.log.clone(), &specs).await?;
+        let is_idle = briefing.is_idle(task);
+        let client = if is_idle { &self.idle_client } else { &self.client };
+        let opened = client.open(id, self.log.clone(), &specs).await?;
         self.desk.send(News::Opened(task)).await;
         let position = opened.position();
         let state = slot.insert(Remote(opened));
         if position.is_none() {
-            Preload::run(input, state, briefing.flush_age).await?;
+            let idle_age = briefing.workload.retention / IDLE_FLUSHES;
+            Preload::run(input, state, if is_idle { idle_age } else { briefing.flush_age }).await?;
             self.desk.send(News::Ready(task)).await;
             if briefing.workload.working_set.is_some() {
                 _ = self.warm.subscribe().wait_for(|&warm| warm).await;
@@ -144,6 +153,9 @@ impl Worker {
             return Err(Error::Invalid("its preload was cut short".into()));
         }
         self.desk.started().await;
+        if is_idle {
+            return Ok(position);
+        }
         Runner::new(self.desk.clone(), task, input, state, position).run().await
     }
 
@@ -182,7 +194,11 @@ impl Worker {
     fn metrics(&self) -> Metrics {
         match &self.peer {
             Some(peer) => peer.host.metrics().into_iter().collect(),
-            None => self.client.metrics().into_iter().collect(),
+            None => {
+                let idle: Metrics = self.idle_client.metrics().into_iter().collect();
+                let idle = ("idle_requests", idle.get("requests"));
+                self.client.metrics().into_iter().chain([idle]).collect()
+            }
         }
     }
 }
