@@ -62,6 +62,10 @@ pub struct Args {
     /// How long a silent node keeps what it holds
     #[arg(long, default_value = "4s", value_parser = parse_duration, value_name = "TIME")]
     lease: Duration,
+    /// How many slots tasks are hashed into: 16 or more for each node that the cluster may ever
+    /// have. Only the node that creates the cluster decides
+    #[arg(long, default_value = "5040", value_parser = clap::value_parser!(u32).range(1..=32_768), value_name = "N")]
+    slots: u32,
     /// How long a dead file stays in storage
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     delete_grace: Duration,
@@ -125,6 +129,8 @@ impl Args {
         config.flush_bytes = self.flush_size.as_u64();
         config.flush_age = self.flush_age;
         config.cluster.lease = self.lease;
+        config.cluster.slots = self.slots;
+        config.disk_bytes = self.cache_dir.as_ref().map(|_| self.cache_size.as_u64());
         config.tree.memory_bytes = self.memory.as_u64();
         config.tree.delete_grace = self.delete_grace;
         config.tree.gets_per_s = self.get_budget;

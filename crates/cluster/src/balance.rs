@@ -1,19 +1,27 @@
-//! Choosing moves for slots that are in use: off draining members, and from heavy ones to light.
+//! Choosing moves for slots that are in use: off draining members, off crowded ones, and from heavy
+//! ones to light.
+//!
+//! A move for the sake of load or of size must gain more in the one than it costs in the other, so
+//! the two cannot undo each other's moves.
 
 use std::collections::BTreeSet;
 
 use crate::meter::TASK_LOAD;
 use crate::placement::{Move, Phase, Slot};
 use crate::plan::Step;
+use crate::room::Room;
 
 /// The cost of a move falls on its target, which has to warm up.
 const MAX_MOVES_TO_A_SEAT: usize = 16;
 /// Two seats are even while their loads differ by less than this share of the mean.
 const TOLERANCE_PERCENT: u64 = 15;
+/// How many of the lightest seats are tried, when the very lightest has no room.
+const TAKERS_TRIED: usize = 4;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Usage {
     pub load: u64,
+    pub size: u64,
     /// Only a steady slot is moved for the sake of balance.
     pub steady: bool,
     /// Its standby was named in this very step, so another would do as well.
@@ -38,7 +46,7 @@ impl Side {
     }
 
     /// Who will be on this side of `slot` once its move is over.
-    fn seat(self, slot: &Slot) -> Option<u32> {
+    pub fn seat(self, slot: &Slot) -> Option<u32> {
         let Some(moving) = slot.moving else {
             return if self == Self::Holder { Some(slot.holder) } else { slot.standby };
         };
@@ -63,14 +71,19 @@ pub(crate) fn balance(side: Side, step: &Step, slots: &mut [Slot], usage: &[Usag
             account.movable.extend(slot.moving.is_none().then_some(number));
         }
     }
-    let mut scales = Scales { side, step, slots, usage, accounts, takers: BTreeSet::new() };
-    step.stripe.open.iter().for_each(|&seat| scales.offer(seat));
+    let open = &step.stripe.open;
+    let room = Room::new(step.seats.len(), open, slots, usage);
+    let takers = BTreeSet::new();
+    let mut scales = Scales { side, step, slots, usage, accounts, room, takers };
+    open.iter().for_each(|&seat| scales.offer(seat));
     if side == Side::Standby {
         scales.choose_new_standbys();
     }
     scales.empty_draining();
     if step.calm {
-        scales.even_out();
+        let mean = open.iter().map(|&seat| scales.load(seat)).sum::<u64>() / open.len().max(1) as u64;
+        scales.make_room(mean);
+        scales.even_out(mean);
     }
 }
 
@@ -88,6 +101,7 @@ struct Scales<'a> {
     slots: &'a mut [Slot],
     usage: &'a [Usage],
     accounts: Vec<Account>,
+    room: Room,
     /// The seats that can take another move, lightest first.
     takers: BTreeSet<(u64, u32)>,
 }
@@ -104,8 +118,8 @@ impl Scales<'_> {
                 && let Some(to) = self.lightest_for(number)
                 && self.load(to) + usage.load < self.load(from)
             {
-                self.slots[number].standby = Some(to);
                 self.transfer(number, from, to);
+                self.slots[number].standby = Some(to);
             }
         }
     }
@@ -121,35 +135,71 @@ impl Scales<'_> {
         }
     }
 
-    fn even_out(&mut self) {
+    fn make_room(&mut self, mean_load: u64) {
+        let open = self.step.stripe.open.iter();
+        let mut by_size: BTreeSet<_> = open.map(|&seat| (self.room.size(seat), seat)).collect();
+        while let Some((_, from)) = by_size.pop_last().filter(|it| self.room.is_crowded(it.1)) {
+            let takes = |&to: &u32| self.takers.contains(&(self.load(to), to));
+            let roomiest = by_size.iter().map(|&(_, seat)| seat).filter(takes).take(TAKERS_TRIED);
+            let movable = &self.accounts[from as usize].movable;
+            let moves = roomiest.flat_map(|to| movable.iter().map(move |&number| (number, to)));
+            let helps = |&(number, to): &(usize, u32)| {
+                let gap = self.room.size(from) - self.room.size(to);
+                (1..=gap / 2).contains(&self.size_moved(number, to))
+            };
+            let gains = moves
+                .filter(helps)
+                .filter_map(|(number, to)| Some((self.gain(number, from, to, mean_load)?, number, to)));
+            if let Some((_, number, to)) = gains.max_by(|one, other| one.0.total_cmp(&other.0)) {
+                by_size.remove(&(self.room.size(to), to));
+                self.start(number, from, to);
+                by_size.extend([from, to].map(|seat| (self.room.size(seat), seat)));
+            }
+        }
+    }
+
+    fn even_out(&mut self, mean: u64) {
         let open = self.step.stripe.open.iter();
         let mut givers: BTreeSet<_> = open.map(|&seat| (self.load(seat), seat)).collect();
-        let mean = givers.iter().map(|(load, _)| load).sum::<u64>() / givers.len().max(1) as u64;
         let tolerance = (mean * TOLERANCE_PERCENT / 100).max(TASK_LOAD);
-        while let (Some((heavy, from)), Some(&(light, to))) =
-            (givers.pop_last(), self.takers.first())
-        {
-            let gap = heavy.saturating_sub(light);
-            if gap <= tolerance || light >= mean {
-                return;
-            }
-            let fits = |&number: &usize| {
-                let Usage { load, steady, .. } = self.usage[number];
-                steady
-                    && load <= gap * self.side.max_step_percent() / 100
-                    && self.may_go(number, to)
-            };
-            // A standby is warm already, so a move to it is worth a somewhat smaller gain.
-            let worth = |&number: &usize| {
-                self.usage[number].load * if self.slots[number].standby == Some(to) { 2 } else { 1 }
-            };
-            let movable = self.accounts[from as usize].movable.iter().copied();
-            if let Some(number) = movable.filter(fits).max_by_key(worth) {
-                givers.remove(&(light, to));
+        while let Some((heavy, from)) = givers.pop_last() {
+            let is_light = |&&(light, _): &&(u64, u32)| light < mean && light + tolerance < heavy;
+            let mut lightest = self.takers.iter().take(TAKERS_TRIED).take_while(is_light);
+            let found = lightest.find_map(|&(_, to)| Some((self.lighten(from, to, mean)?, to)));
+            if let Some((number, to)) = found {
+                givers.remove(&(self.load(to), to));
                 self.start(number, from, to);
                 givers.insert((self.load(from), from));
             }
         }
+    }
+
+    /// The slot whose move would best even out the loads of the two.
+    fn lighten(&self, from: u32, to: u32, mean_load: u64) -> Option<usize> {
+        let most = (self.load(from) - self.load(to)) * self.side.max_step_percent() / 100;
+        let fits = |&number: &usize| {
+            self.usage[number].load <= most && self.gain(number, from, to, mean_load).is_some()
+        };
+        // A standby is warm already, so a move to it is worth a somewhat smaller gain.
+        let worth = |&number: &usize| {
+            self.usage[number].load * if self.slots[number].standby == Some(to) { 2 } else { 1 }
+        };
+        self.accounts[from as usize].movable.iter().copied().filter(fits).max_by_key(worth)
+    }
+
+    /// How much a move lowers the squares of the loads and the sizes, if it does and may be made.
+    fn gain(&self, number: usize, from: u32, to: u32, mean_load: u64) -> Option<f64> {
+        let Usage { load, steady, .. } = self.usage[number];
+        let [load, heavy, light] =
+            [load, self.load(from), self.load(to)].map(|it| it as f64 / mean_load.max(1) as f64);
+        let gain = 2.0 * load * (heavy - light - load)
+            + self.room.gain(self.size_moved(number, to), from, to);
+        (steady && gain > 0.0 && self.may_go(number, to)).then_some(gain)
+    }
+
+    /// A holder and its standby that change places keep their copies.
+    fn size_moved(&self, number: usize, to: u32) -> u64 {
+        if self.slots[number].standby == Some(to) { 0 } else { self.usage[number].size }
     }
 
     fn lightest_for(&self, number: usize) -> Option<u32> {
@@ -171,6 +221,7 @@ impl Scales<'_> {
     }
 
     fn transfer(&mut self, number: usize, from: u32, to: u32) {
+        self.room.transfer(self.size_moved(number, to), from, to);
         let giver_takes = self.takers.remove(&(self.load(from), from));
         self.takers.remove(&(self.load(to), to));
         let giver = &mut self.accounts[from as usize];

@@ -65,6 +65,9 @@ pub(crate) struct Lease {
     /// The slots whose load is new or still climbing, in order.
     #[prost(uint32, repeated, tag = "9")]
     pub unsteady: Vec<u32>,
+    /// The size of each slot of `loads` that has any.
+    #[prost(btree_map = "uint32, uint64", tag = "11")]
+    pub sizes: BTreeMap<u32, u64>,
 }
 
 impl Lease {

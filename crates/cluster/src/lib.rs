@@ -3,7 +3,7 @@
 //! Tasks hash into slots. One object, the placement, names each slot's holder and standby. Each
 //! [`Member`] polls it, and renews a lease object of its own (`renewal`), in which it also reports
 //! its load (`meter`). The senior members watch the leases (`census`), and the most senior that is
-//! alive (`planner`) revokes the silent ones and writes the next placement (`plan`, `balance`).
+//! alive (`planner`) revokes the silent ones and writes the next placement (`plan`, `balance`, `room`).
 //!
 //! A slot changes hands only once its holder has released it or its lease is revoked. Neither can
 //! be undone, and the placement changes only by compare-and-swap, so two planners do no harm.
@@ -19,9 +19,10 @@ mod placement;
 mod plan;
 mod planner;
 mod renewal;
+mod room;
 mod stripe;
 mod tenant;
 mod view;
 
 pub use crate::member::{Config, Member};
-pub use crate::tenant::{Role, TaskReport, Tenant, Tenure};
+pub use crate::tenant::{NODE_ROOM, Role, TaskReport, Tenant, Tenure};

@@ -36,6 +36,7 @@ pub(crate) struct Meter {
 struct Gauge {
     tenure: u64,
     load: f64,
+    size: u64,
     /// How long a past `load` stands for. Were it always [`SMOOTHING`], a new slot's constant work
     /// would look like a climb for twice that long.
     past: Duration,
@@ -67,6 +68,7 @@ impl Meter {
             let tasks = by_slot.get(&Some(number)).map_or(&[][..], Vec::as_slice);
             let work = tasks.iter().map(|report| self.new_work(report) as f64).sum();
             gauge.weigh(now, elapsed, tasks.len(), work);
+            gauge.measure_size(elapsed, tasks.iter().map(|report| report.size).sum());
             gauge.watch_move(now, slot.moving, |target| {
                 let address = placement.address(target);
                 tasks.iter().all(|report| report.warm_on.iter().any(|warm| warm == address))
@@ -85,6 +87,11 @@ impl Meter {
     pub fn loads(&self) -> BTreeMap<u32, u64> {
         let in_use = self.gauges.iter().filter(|(_, gauge)| gauge.load > 0.0);
         in_use.map(|(&number, gauge)| (number, gauge.load.ceil() as u64)).collect()
+    }
+
+    pub fn sizes(&self) -> BTreeMap<u32, u64> {
+        let in_use = self.gauges.iter().filter(|(_, gauge)| gauge.load > 0.0 && gauge.size > 0);
+        in_use.map(|(&number, gauge)| (number, gauge.size)).collect()
     }
 
     pub fn warm(&self) -> Vec<u32> {
@@ -106,6 +113,7 @@ impl Gauge {
         Self {
             tenure: slot.since,
             load,
+            size: slot.size,
             past: if slot.load > 0 { SMOOTHING } else { Duration::ZERO },
             last_loaded: now,
             last_climbed: now,
@@ -132,6 +140,12 @@ impl Gauge {
         if self.load > self.lowest * CLIMB {
             (self.last_climbed, self.lowest) = (now, self.load);
         }
+    }
+
+    /// It falls slowly, since a new holder loads its tasks one by one.
+    fn measure_size(&mut self, elapsed: Duration, size: u64) {
+        let kept = 1.0 - elapsed.div_duration_f64(LINGER);
+        self.size = size.max((self.size as f64 * kept) as u64);
     }
 
     fn watch_move(&mut self, now: Instant, moving: Option<Move>, is_warm: impl Fn(u32) -> bool) {

@@ -59,6 +59,9 @@ pub(crate) struct Slot {
     pub load: u64,
     #[prost(message, optional, tag = "5")]
     pub moving: Option<Move>,
+    /// As `load`, for its size.
+    #[prost(uint64, tag = "6")]
+    pub size: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

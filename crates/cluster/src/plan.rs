@@ -7,7 +7,7 @@ use crate::lease::{Lease, MemberId};
 use crate::placement::{Move, Phase, Placement, Seat, Slot};
 use crate::stripe::Stripe;
 
-/// Far above any real load, and low enough that sums cannot overflow.
+/// Far above any real load or size, and low enough that sums cannot overflow.
 const MAX_LOAD: u64 = 1 << 32;
 
 /// What a planner knows of one member. It may be out of date.
@@ -94,8 +94,10 @@ impl Step<'_> {
     /// The slot's next state, and how it is used. `lease` is its holder's.
     fn advance(&self, number: usize, slot: &Slot, lease: Option<&Lease>) -> (Slot, Usage) {
         let since = |version| lease.filter(|lease| lease.acted_on >= version);
-        let measured = |lease: &Lease| lease.loads.get(&(number as u32)).copied().unwrap_or(0);
-        let load = since(slot.since).map_or(slot.load, measured).min(MAX_LOAD);
+        let among = |all: &BTreeMap<u32, u64>| all.get(&(number as u32)).copied().unwrap_or(0);
+        let measured = |lease: &Lease| (among(&lease.loads), among(&lease.sizes));
+        let (load, size) = since(slot.since).map_or((slot.load, slot.size), measured);
+        let (load, size) = (load.min(MAX_LOAD), size.min(MAX_LOAD));
         let answer = slot.moving.and_then(|moving| since(moving.since));
         let is_among = |numbers: &[u32]| numbers.binary_search(&(number as u32)).is_ok();
         let warm = answer.is_some_and(|lease| is_among(&lease.warm));
@@ -116,10 +118,11 @@ impl Step<'_> {
         };
         let kept = next.standby.filter(is_kept);
         next.standby = kept.or(dealt);
-        (
-            next,
-            Usage { load, steady: steady && next.since == slot.since, new_standby: kept.is_none() },
-        )
+        if next.since == self.version {
+            next.size = size;
+        }
+        let steady = steady && next.since == slot.since;
+        (next, Usage { load, size, steady, new_standby: kept.is_none() })
     }
 
     /// The slot without the members that have left. Only here does a holder lose it unasked.
@@ -184,7 +187,7 @@ impl Step<'_> {
 
     fn tenure(&self, holder: u32, standby: Option<u32>, load: u64) -> Slot {
         let standby = standby.filter(|&standby| standby != holder);
-        Slot { holder, since: self.version, standby, load, moving: None }
+        Slot { holder, since: self.version, standby, load, size: 0, moving: None }
     }
 }
 

@@ -82,6 +82,7 @@ impl Life<'_> {
             draining,
             revoked: false,
             loads: self.meter.loads(),
+            sizes: self.meter.sizes(),
             warm: self.meter.warm(),
             unsteady: self.meter.unsteady(),
         }

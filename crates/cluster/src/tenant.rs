@@ -2,6 +2,9 @@
 
 use tidemark_protocol::TaskId;
 
+/// All that one node has room for, in the units of [`TaskReport::size`].
+pub const NODE_ROOM: u64 = 1_000_000;
+
 /// One unbroken spell of holding a task. If the task leaves and comes back, the tenure is another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tenure(pub(crate) u64);
@@ -24,6 +27,8 @@ pub struct TaskReport {
     pub task: TaskId,
     /// Work done for it since the node started holding it, in units of about one row read or written.
     pub work: u64,
+    /// How much of [`NODE_ROOM`] a copy of it needs: of memory or of disk, whichever is more.
+    pub size: u64,
     /// Those of [`Member::followers`](crate::Member::followers) that have caught up with all its
     /// partitions.
     pub warm_on: Vec<String>,

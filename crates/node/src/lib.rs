@@ -47,6 +47,8 @@ pub struct Config {
     pub cluster: tidemark_cluster::Config,
     /// Its trees and their memory.
     pub tree: tidemark_tree::Config,
+    /// The size of its disk cache, for the planner.
+    pub disk_bytes: Option<u64>,
     /// A partition is flushed once this much is unflushed.
     pub flush_bytes: u64,
     /// A partition is flushed, at the latest, once a segment has been unflushed for this long.
@@ -63,6 +65,7 @@ impl Config {
         Self {
             cluster: tidemark_cluster::Config::new(address),
             tree: tidemark_tree::Config::default(),
+            disk_bytes: None,
             flush_bytes: 16 << 20,
             flush_age: Duration::from_secs(60),
             standby_patience: Duration::from_secs(2),
@@ -88,7 +91,7 @@ impl Node {
     ) -> Result<Self, ProbeError> {
         storage.probe().await?;
         let (storage, meter) = storage.metered(tidemark_tree::job_of);
-        let partitions = Arc::new(Partitions::default());
+        let partitions = Arc::new(Partitions::new(&config));
         let context = Arc::new(Context {
             forest: Forest::new(env.clone(), storage.clone(), disk, config.tree.clone()),
             member: Member::join(env.clone(), storage, config.cluster.clone(), partitions.clone()),

@@ -4,18 +4,29 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tidemark_cluster::{TaskReport, Tenant};
+use tidemark_cluster::{NODE_ROOM, TaskReport, Tenant};
 use tidemark_protocol::{Invalid, Name, PartitionId, wire};
-use tidemark_tree::Forest;
+use tidemark_tree::{Forest, Snapshot};
 
+use crate::Config;
 use crate::partition::Partition;
 
 type Tasks = BTreeMap<u32, Vec<Arc<Partition>>>;
 
-#[derive(Default)]
-pub(crate) struct Partitions(RwLock<BTreeMap<Name, Tasks>>);
+pub(crate) struct Partitions {
+    jobs: RwLock<BTreeMap<Name, Tasks>>,
+    /// The room for metadata.
+    memory_bytes: u64,
+    disk_bytes: Option<u64>,
+}
 
 impl Partitions {
+    pub fn new(config: &Config) -> Self {
+        // Beyond half, metadata squeezes out the caches and the unflushed segments.
+        let memory_bytes = config.tree.memory_bytes / 2;
+        Self { jobs: RwLock::default(), memory_bytes, disk_bytes: config.disk_bytes }
+    }
+
     /// The node's copy, which may be a new one with nothing loaded.
     pub fn find(
         &self,
@@ -27,12 +38,12 @@ impl Partitions {
         let among = |stores: &Vec<Arc<Partition>>| {
             stores.iter().find(|partition| partition.id.store.as_str() == store).cloned()
         };
-        let known = self.0.read().get(job).and_then(|tasks| among(tasks.get(&task)?));
+        let known = self.jobs.read().get(job).and_then(|tasks| among(tasks.get(&task)?));
         let partition = match known {
             Some(partition) => partition,
             None => {
                 let id = PartitionId::new(job, store, task)?;
-                let mut jobs = self.0.write();
+                let mut jobs = self.jobs.write();
                 let stores = jobs.entry(id.task.job.clone()).or_default().entry(task).or_default();
                 among(stores).unwrap_or_else(|| {
                     stores.push_mut(Arc::new(Partition::new(id.clone(), forest.tree(id)))).clone()
@@ -53,12 +64,12 @@ impl Partitions {
     }
 
     pub fn all(&self) -> Vec<Arc<Partition>> {
-        self.0.read().values().flat_map(Tasks::values).flatten().cloned().collect()
+        self.jobs.read().values().flat_map(Tasks::values).flatten().cloned().collect()
     }
 
     /// Forgets the copy unless a request is using it, so that there are never two of one partition.
     pub fn forget(&self, partition: Arc<Partition>) {
-        let (task, mut jobs) = (&partition.id.task, self.0.write());
+        let (task, mut jobs) = (&partition.id.task, self.jobs.write());
         if Arc::strong_count(&partition) > 2 {
             return;
         }
@@ -74,34 +85,41 @@ impl Partitions {
         drop(jobs);
         partition.holding().inspect(|holding| holding.end());
     }
+
+    /// The parts of [`NODE_ROOM`] that a copy needs, of memory and of disk.
+    fn needs(&self, snapshot: &Snapshot) -> [u64; 2] {
+        let part = |bytes: u64, room: u64| bytes.saturating_mul(NODE_ROOM) / room.max(1);
+        let of_disk = self.disk_bytes.map_or(0, |room| part(snapshot.stored_bytes(), room));
+        [part(snapshot.metadata_bytes(), self.memory_bytes), of_disk]
+    }
 }
 
 impl Tenant for Partitions {
     fn report(&self) -> Vec<TaskReport> {
         let mut reports: Vec<TaskReport> = Vec::new();
+        let mut task_needs = [0; 2];
         for partition in self.all() {
-            let Some(holding) =
-                partition.holding().filter(|holding| holding.writer.snapshot().is_some())
-            else {
-                continue;
-            };
+            let Some(holding) = partition.holding() else { continue };
+            let Some(snapshot) = holding.writer.snapshot() else { continue };
+            let needs = self.needs(&snapshot);
             let state = holding.state();
             let is_warm = |address: &String| state.followers.get(address) == Some(&true);
             match reports.last_mut().filter(|report| report.task == partition.id.task) {
                 Some(report) => {
                     report.work += partition.work.get();
+                    task_needs = [task_needs[0] + needs[0], task_needs[1] + needs[1]];
+                    report.size = task_needs[0].max(task_needs[1]);
                     report.warm_on.retain(is_warm);
                 }
-                None => reports.push(TaskReport {
-                    task: partition.id.task.clone(),
-                    work: partition.work.get(),
-                    warm_on: state
-                        .followers
-                        .keys()
-                        .filter(|address| is_warm(address))
-                        .cloned()
-                        .collect(),
-                }),
+                None => {
+                    task_needs = needs;
+                    reports.push(TaskReport {
+                        task: partition.id.task.clone(),
+                        work: partition.work.get(),
+                        size: needs[0].max(needs[1]),
+                        warm_on: state.followers.keys().filter(|it| is_warm(it)).cloned().collect(),
+                    });
+                }
             }
         }
         reports

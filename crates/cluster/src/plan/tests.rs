@@ -1,12 +1,14 @@
 //! The plan alone, against members that do at once whatever it asks.
 
 use super::*;
+use crate::NODE_ROOM;
 use crate::format::seal;
 
 struct Model {
     placement: Placement,
     leases: BTreeMap<MemberId, Lease>,
     loads: Vec<u64>,
+    sizes: Vec<u64>,
     random: fastrand::Rng,
     /// Changes of holder among the slots in use.
     moves: usize,
@@ -16,7 +18,8 @@ impl Model {
     fn new(nodes: usize, slots: usize) -> Self {
         let (placement, leases) = Default::default();
         let random = fastrand::Rng::with_seed(1);
-        let mut model = Self { placement, leases, loads: vec![0; slots], random, moves: 0 };
+        let (loads, sizes) = (vec![0; slots], vec![0; slots]);
+ let mut model = Self { placement, leases, loads, sizes, random, moves: 0 };
         model.add(nodes);
         model.settle();
         model
@@ -45,10 +48,13 @@ impl Model {
     fn report(&mut self) {
         for lease in self.leases.values_mut() {
             (lease.acted_on, lease.loads, lease.warm) = (self.placement.version, [].into(), vec![]);
+            lease.sizes.clear();
         }
         for number in 0..self.placement.slots.len() {
             let (slot, load) = (self.placement.slots[number], self.loads[number]);
+            let size = self.sizes[number];
             let lease = self.lease(slot.holder as usize);
+            lease.sizes.insert(number as u32, size);
             lease.loads.insert(number as u32, load);
             lease.warm.extend(slot.moving.map(|_| number as u32));
         }
@@ -81,6 +87,22 @@ impl Model {
             totals[side(slot) as usize] += load;
         }
         totals.iter().max().unwrap() * 100 * totals.len() as u64 / totals.iter().sum::<u64>()
+    }
+
+    /// Scales the sizes so that the copies need this much of all nodes' room.
+    fn fill(&mut self, percent: u64) {
+        let room = NODE_ROOM * self.placement.seats.len() as u64 * percent / 100;
+        let copies = 2 * self.sizes.iter().sum::<u64>();
+        self.sizes.iter_mut().for_each(|size| *size = *size * room / copies);
+    }
+
+    fn fullest_percent(&self) -> u64 {
+        let mut totals = vec![0; self.placement.seats.len()];
+        for (slot, size) in self.placement.slots.iter().zip(&self.sizes) {
+            totals[slot.holder as usize] += size;
+            totals[slot.standby.unwrap() as usize] += size;
+        }
+        totals.iter().max().unwrap() * 100 / NODE_ROOM
     }
 
     fn assert_even(&self, percent: u64) {
@@ -117,6 +139,60 @@ fn noise_in_the_load_does_not_keep_slots_moving() {
         moves += model.moves;
     }
     assert!(moves <= 8, "{moves} moves");
+}
+
+#[test]
+fn a_node_with_the_busy_tasks_ends_up_with_fewer() {
+    let mut model = Model::new(4, 4096);
+    (0..600).for_each(|task| model.loads[task] = if task % 4 == 0 { 8000 } else { 1000 });
+    assert!(model.heaviest_percent(|slot| slot.holder) > 250);
+    model.settle();
+    model.assert_even(115);
+    let held = model.placement.held_by(0).filter(|&(number, _)| number < 600).count();
+    assert!(held < 100, "{held} tasks");
+}
+
+/// Sizes have nothing to do with loads, and a tenth of the tasks are idle and thirty times as large.
+fn with_large_idle_tasks(nodes: usize, percent_full: u64) -> Model {
+    let mut model = Model::new(nodes, 4096);
+    model.load(600);
+    for task in 0..600 {
+        model.sizes[task] = model.random.u64(500..1500);
+        if model.random.u8(..10) == 0 {
+            (model.loads[task], model.sizes[task]) = (100, 30 * model.sizes[task]);
+        }
+    }
+    model.fill(percent_full);
+    model
+}
+
+#[test]
+fn large_idle_tasks_are_spread_so_that_every_node_has_room_and_then_stay() {
+    for nodes in [4, 8, 16] {
+        let mut model = with_large_idle_tasks(nodes, 85);
+        let before = model.fullest_percent();
+        let placements = model.settle();
+        let (after, moves) = (model.fullest_percent(), model.moves);
+        println!("{nodes}: from {before}% to {after}%, in {placements} placements, {moves} moves");
+        assert!(before > 100 && after < 100);
+        model.assert_even(120);
+        let (steady, mut moves) = (model.loads.clone(), 0);
+        for _ in 0..100 {
+            let noisy = steady.iter().map(|load| load * model.random.u64(90..=110) / 100);
+            model.loads = noisy.collect();
+            model.settle();
+            moves += model.moves;
+        }
+        assert!(moves <= 2 * nodes, "{moves} moves");
+    }
+}
+
+#[test]
+fn while_all_nodes_have_room_to_spare_size_moves_nothing() {
+    let [mut sized, mut weightless] = [20, 0].map(|percent| with_large_idle_tasks(8, percent));
+    assert_eq!(sized.settle(), weightless.settle());
+    let seats = |slot: &Slot| (slot.holder, slot.standby);
+    assert!(sized.placement.slots.iter().map(seats).eq(weightless.placement.slots.iter().map(seats)));
 }
 
 #[test]
@@ -168,10 +244,13 @@ fn a_member_that_has_left_is_never_admitted_again() {
 fn a_thousand_nodes_with_a_hundred_thousand_partitions_settle_in_few_placements() {
     let mut model = Model::new(1000, 16384);
     model.load(33_334);
+    model.sizes = model.loads.iter().map(|_| model.random.u64(100..2000)).collect();
+    model.fill(85);
     let placements = model.settle();
     let size_bytes = seal(&model.placement).len();
     println!("{placements} placements, {} moves, {size_bytes} bytes", model.moves);
     model.assert_even(120);
+    assert!(model.fullest_percent() <= 100);
     assert!(placements <= 20 && model.moves <= 3000 && size_bytes < 300_000);
 
     (0..10).for_each(|seat| model.lease(seat * 100).revoked = true);

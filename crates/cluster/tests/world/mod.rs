@@ -224,6 +224,6 @@ impl Task {
         let copies = followers.iter().chain([&node.address]);
         self.warming = copies.map(|address| (address.clone(), since(address))).collect();
         self.work += 10;
-        node.reports.0.lock().push(TaskReport { task: self.id.clone(), work: self.work, warm_on });
+        node.reports.0.lock().push(TaskReport { task: self.id.clone(), work: self.work, size: 0, warm_on });
     }
 }

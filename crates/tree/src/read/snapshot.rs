@@ -70,6 +70,11 @@ impl Snapshot {
         self.version.objects().map(|file| file.info.size_bytes()).sum()
     }
 
+    /// The size of its indexes and filters, loaded or not.
+    pub fn metadata_bytes(&self) -> u64 {
+        self.version.objects().map(|file| u64::from(file.info.metadata_bytes)).sum()
+    }
+
     /// The state with `batches` on top, oldest first, and rows expiring as of `stream_time`.
     #[must_use]
     pub fn with_unflushed(&self, batches: Vec<Batch>, stream_time: Timestamp) -> Self {

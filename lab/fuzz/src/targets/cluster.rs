@@ -24,6 +24,7 @@ impl Tenant for Busy {
         let elapsed_ms = (self.0.now() - Default::default()).as_millis() as u64;
         let report = |task: TaskId| TaskReport {
             work: elapsed_ms << task.index,
+            size: elapsed_ms << task.index,
             warm_on: ADDRESSES.map(String::from).into(),
             task,
         };
