@@ -81,7 +81,8 @@ pub(crate) fn balance(side: Side, step: &Step, slots: &mut [Slot], usage: &[Usag
     }
     scales.empty_draining();
     if step.calm {
-        let mean = open.iter().map(|&seat| scales.load(seat)).sum::<u64>() / open.len().max(1) as u64;
+        let mean =
+            open.iter().map(|&seat| scales.load(seat)).sum::<u64>() / open.len().max(1) as u64;
         scales.make_room(mean);
         scales.even_out(mean);
     }
@@ -147,9 +148,9 @@ impl Scales<'_> {
                 let gap = self.room.size(from) - self.room.size(to);
                 (1..=gap / 2).contains(&self.size_moved(number, to))
             };
-            let gains = moves
-                .filter(helps)
-                .filter_map(|(number, to)| Some((self.gain(number, from, to, mean_load)?, number, to)));
+            let gains = moves.filter(helps).filter_map(|(number, to)| {
+                Some((self.gain(number, from, to, mean_load)?, number, to))
+            });
             if let Some((_, number, to)) = gains.max_by(|one, other| one.0.total_cmp(&other.0)) {
                 by_size.remove(&(self.room.size(to), to));
                 self.start(number, from, to);

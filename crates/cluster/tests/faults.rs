@@ -265,3 +265,30 @@ async fn a_thousand_nodes_make_a_few_requests_a_second_each() {
         world.assert_settled();
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "it takes minutes, and gigabytes"]
+async fn a_thousand_nodes_even_out_a_hundred_thousand_partitions_within_one_prefixs_rate() {
+    let mut world = World::new(1);
+    world.slots = 16_384;
+    world.start(1000);
+    world.run(8).await;
+    // Three partitions to a task, and one task in a hundred is ten times as busy as the rest.
+    let rate = |task| (1000 + world.env.random() % 3000) * if task % 100 == 0 { 10 } else { 1 };
+    let rates: Vec<u64> = (0..33_334).map(rate).collect();
+    let (mut heaviest_percent, mut most_gets) = (0, 0);
+    for second in 0..80 {
+        if second == 40 {
+            world.nodes.drain(..10);
+        }
+        world.store.lock().requests.clear();
+        let loads = world.run_unchecked(&rates).await;
+        heaviest_percent =
+            loads.iter().max().unwrap() * 100 * loads.len() as u64 / rates.iter().sum::<u64>();
+        let requests = world.store.lock().requests.clone();
+        println!("{second} s: the heaviest has {heaviest_percent}% of the mean; {requests:?}");
+        most_gets = most_gets.max(requests["GET"]);
+    }
+    assert!(heaviest_percent <= 120 && most_gets <= 11_000);
+    world.assert_settled();
+}

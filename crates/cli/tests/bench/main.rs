@@ -143,6 +143,15 @@ async fn moves_a_stale_owner_and_a_dead_node_cost_no_answer() {
 }
 
 #[tokio::test]
+async fn idle_tasks_keep_their_state_and_make_no_request() {
+    // On one node, so that no slot moves.
+    let scenario = TINY.replace("tasks = 4", "tasks = 40\nidle_share = 0.9");
+    let ended = Bench::start(&scenario, &["--node-count=1", "--warm-up=4"]).end().await;
+    assert!(ended.success);
+    assert_eq!(ended.counts(["idle_tasks", "idle_requests", "lost_updates"]), [36, 0, 0]);
+}
+
+#[tokio::test]
 async fn cold_nodes_take_over_from_saved_hot_sets() {
     let ended = Bench::start(include_str!("cold.toml"), &[]).end().await;
     assert!(ended.success);

@@ -19,7 +19,7 @@ impl Model {
         let (placement, leases) = Default::default();
         let random = fastrand::Rng::with_seed(1);
         let (loads, sizes) = (vec![0; slots], vec![0; slots]);
- let mut model = Self { placement, leases, loads, sizes, random, moves: 0 };
+        let mut model = Self { placement, leases, loads, sizes, random, moves: 0 };
         model.add(nodes);
         model.settle();
         model
@@ -168,7 +168,7 @@ fn with_large_idle_tasks(nodes: usize, percent_full: u64) -> Model {
 
 #[test]
 fn large_idle_tasks_are_spread_so_that_every_node_has_room_and_then_stay() {
-    for nodes in [4, 8, 16] {
+    for nodes in [8, 16, 32] {
         let mut model = with_large_idle_tasks(nodes, 85);
         let before = model.fullest_percent();
         let placements = model.settle();
@@ -192,7 +192,9 @@ fn while_all_nodes_have_room_to_spare_size_moves_nothing() {
     let [mut sized, mut weightless] = [20, 0].map(|percent| with_large_idle_tasks(8, percent));
     assert_eq!(sized.settle(), weightless.settle());
     let seats = |slot: &Slot| (slot.holder, slot.standby);
-    assert!(sized.placement.slots.iter().map(seats).eq(weightless.placement.slots.iter().map(seats)));
+    assert!(
+        sized.placement.slots.iter().map(seats).eq(weightless.placement.slots.iter().map(seats))
+    );
 }
 
 #[test]

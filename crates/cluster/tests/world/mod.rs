@@ -159,6 +159,29 @@ impl World {
         }
     }
 
+    /// For clusters too large to check each task against each node: one second in which task `i`
+    /// does `rates[i]` of work and warms at once. Gives each node's load.
+    pub async fn run_unchecked(&mut self, rates: &[u64]) -> Vec<u64> {
+        let elapsed_s = (self.env.now() - Instant::default()).as_secs();
+        let witness = &self.nodes.last().unwrap().member;
+        let mut held = BTreeMap::<_, (Vec<_>, u64)>::new();
+        for (index, rate) in (0..).zip(rates) {
+            let task = TaskId::new("job", index).unwrap();
+            let (reports, load) = held.entry(witness.route(&task).holder).or_default();
+            let (work, warm_on) = (rate * elapsed_s, witness.followers(&task));
+            reports.push(TaskReport { task, work, size: 0, warm_on });
+            *load += rate;
+        }
+        let hand_out = |node: &Node| {
+            let (reports, load) = held.remove(&node.address).unwrap_or_default();
+            *node.reports.0.lock() = reports;
+            load
+        };
+        let loads = self.nodes.iter().map(hand_out).collect();
+        self.env.sleep(Duration::from_secs(1)).await;
+        loads
+    }
+
     pub fn held(&self) -> Vec<usize> {
         let held =
             |node: &Node| self.tasks.iter().filter(|task| task.tenure(node).is_some()).count();
@@ -224,6 +247,11 @@ impl Task {
         let copies = followers.iter().chain([&node.address]);
         self.warming = copies.map(|address| (address.clone(), since(address))).collect();
         self.work += 10;
-        node.reports.0.lock().push(TaskReport { task: self.id.clone(), work: self.work, size: 0, warm_on });
+        node.reports.0.lock().push(TaskReport {
+            task: self.id.clone(),
+            work: self.work,
+            size: 0,
+            warm_on,
+        });
     }
 }
