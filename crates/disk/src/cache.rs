@@ -88,6 +88,10 @@ impl FileCache for DiskCache {
         self.shelf.index.read().get(Key::of(path)).is_some()
     }
 
+    fn capacity_bytes(&self) -> u64 {
+        self.writer.limit_bytes()
+    }
+
     fn free_bytes(&self) -> u64 {
         self.writer.free_bytes()
     }

@@ -70,6 +70,10 @@ impl Writer {
         }
     }
 
+    pub fn limit_bytes(&self) -> u64 {
+        self.desk.limit_bytes.load(Relaxed)
+    }
+
     /// Zero while offers are declined, so that nobody downloads a file for nothing.
     pub fn free_bytes(&self) -> u64 {
         let Desk { shelf, limit_bytes, queued_bytes, watchdog, .. } = &*self.desk;

@@ -1,21 +1,24 @@
 //! A file as a node sees it: read from memory, then the disk cache, then object storage.
 
-use std::ops::{Deref, Range};
+mod metadata;
+
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use arc_swap::{ArcSwapOption, Guard};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 
+use self::metadata::Residence;
+pub use self::metadata::{Resident, keep_metadata_room};
 use crate::Error;
 use crate::error::Problem;
 use crate::flight::Flight;
-use crate::forest::{Charge, Counter, Purpose, Urgency};
+use crate::forest::{Counter, Part, Purpose, Urgency};
 use crate::format::{Block, FileInfo, Metadata, Packed, Place};
 use crate::home::Home;
 use crate::misses::Misses;
@@ -29,22 +32,8 @@ const SPANS_PART: u64 = 16;
 /// Keeping a block costs about as much as reading it from disk again, and most are not read again.
 /// So few are kept, and a hot one soon has its turn.
 const DISK_READS_PER_KEPT_BLOCK: u64 = 8;
-/// Eviction goes on until metadata is down to this share of its allowance.
-pub const ROOMY_METADATA_SHARE: f64 = 0.9;
-
-/// Metadata, and the memory that it takes.
-pub struct Resident {
-    metadata: Metadata,
-    _charge: Charge,
-}
-
-impl Deref for Resident {
-    type Target = Metadata;
-
-    fn deref(&self) -> &Metadata {
-        &self.metadata
-    }
-}
+/// A file takes a whole number of these on a disk.
+const PAGE_BYTES: u64 = 4 << 10;
 
 /// One object. Dropping the last handle removes it from wherever it is no longer needed.
 pub struct File {
@@ -52,9 +41,8 @@ pub struct File {
     pub path: String,
     pub home: Arc<Home>,
     serial: u64,
-    metadata: ArcSwapOption<Resident>,
-    /// Its metadata was used since eviction last came by.
-    used: AtomicBool,
+    _footprint: [Part; 2],
+    residence: Residence,
     /// A bit for each block that has been in the memory cache.
     cached: OnceLock<Box<[AtomicU64]>>,
     misses: AtomicU64,
@@ -68,27 +56,23 @@ pub struct File {
     /// A PUT of it has had no answer, and may yet land.
     in_doubt: AtomicBool,
     block_loads: Mutex<Misses>,
-    /// Of the reads that want its metadata, the one that is in line for a GET.
-    metadata_line: tokio::sync::Mutex<()>,
-    /// Its metadata has come, or is on its way.
-    metadata_coming: Notify,
-    metadata_load: Flight<Arc<Resident>>,
     download: Flight<()>,
 }
 
 impl File {
     pub fn open(home: &Arc<Home>, info: FileInfo) -> Arc<Self> {
+        let (forest, size_bytes) = (&home.forest, info.size_bytes().next_multiple_of(PAGE_BYTES));
         let wanted = |path: String| {
-            home.forest.disk.iter().for_each(|disk| disk.set_wanted(&path, true));
+            forest.disk.iter().for_each(|disk| disk.set_wanted(&path, home.standing.has_place()));
             path
         };
-        home.forest.files.get_or_insert((home.hash, info.id()), || Self {
+        forest.files.get_or_insert((home.hash, info.id()), || Self {
             path: wanted(home.file_path(info.id())),
+            _footprint: forest.disk_room.add(&home.standing, size_bytes),
             info,
             home: home.clone(),
             serial: home.forest.memory.serial(),
-            metadata: ArcSwapOption::empty(),
-            used: AtomicBool::default(),
+            residence: Residence::default(),
             cached: OnceLock::new(),
             misses: AtomicU64::default(),
             disk_reads: AtomicU64::default(),
@@ -97,9 +81,6 @@ impl File {
             doomed: AtomicBool::default(),
             in_doubt: AtomicBool::default(),
             block_loads: Mutex::default(),
-            metadata_line: tokio::sync::Mutex::default(),
-            metadata_coming: Notify::new(),
-            metadata_load: Flight::default(),
             download: Flight::default(),
         })
     }
@@ -132,92 +113,12 @@ impl File {
         self.home.forest.disk.as_ref().is_some_and(|disk| disk.contains(&self.path))
     }
 
-    pub fn has_metadata(&self) -> bool {
-        self.metadata.load().is_some()
-    }
-
-    /// Its metadata, if that is in memory.
-    pub fn metadata(&self) -> Guard<Option<Arc<Resident>>> {
-        if !self.used.load(Relaxed) {
-            self.used.store(true, Relaxed);
-        }
-        self.metadata.load()
-    }
-
-    pub async fn load_metadata(self: &Arc<Self>, urgency: Urgency) -> Result<Arc<Resident>, Error> {
-        // The turn is awaited out here, so that nobody who joins the load waits in another's line.
-        let has_turn = !self.is_on_disk() && self.metadata_turn(urgency).await?;
-        if let Some(metadata) = self.metadata.load_full() {
-            return Ok(metadata);
-        }
-        let file = self.clone();
-        let load = async move {
-            file.metadata_coming.notify_waiters();
-            if let Some(metadata) = file.metadata.load_full() {
-                return Ok(metadata);
-            }
-            let (range, parse) =
-                (file.info.metadata_range(), |bytes| Metadata::parse(&file.info, &bytes));
-            let metadata = match has_turn {
-                true => file.read_storage(range, urgency, parse).await?,
-                false => file.read(range, urgency, parse).await?,
-            };
-            Ok(file.keep_metadata(metadata))
-        };
-        self.metadata_load.join(&self.home.forest.env, load).await
-    }
-
-    /// Waits for a turn, and says so, unless somebody else gets the metadata first.
-    async fn metadata_turn(&self, urgency: Urgency) -> Result<bool, Error> {
-        let _first = if urgency.is_read() { Some(self.metadata_line.lock().await) } else { None };
-        let coming = self.metadata_coming.notified();
-        if self.has_metadata() || self.metadata_load.is_under_way() {
-            return Ok(false);
-        }
-        tokio::select! {
-            biased;
-            () = coming => Ok(false),
-            turn = self.home.turn(urgency) => turn.map(|()| true),
-        }
-    }
-
-    /// Keeps metadata that came along with the rest of the file, if there is room.
-    pub fn offer_metadata(&self, metadata: Metadata) {
-        if !self.has_metadata() && self.home.forest.memory.metadata_share() < ROOMY_METADATA_SHARE {
-            self.keep_metadata(metadata);
-        }
-    }
-
-    pub fn keep_metadata(&self, metadata: Metadata) -> Arc<Resident> {
-        let memory = &self.home.forest.memory;
-        let charge = memory.charge(Purpose::Metadata, metadata.size_bytes());
-        if memory.metadata_share() > 1.0 {
-            self.evict_metadata();
-        }
-        let words = metadata.index.blocks().div_ceil(u64::BITS);
-        self.cached.get_or_init(|| (0..words).map(|_| AtomicU64::default()).collect());
-        let resident = Arc::new(Resident { metadata, _charge: charge });
-        self.metadata.store(Some(resident.clone()));
-        self.metadata_coming.notify_waiters();
-        resident
-    }
-
-    /// Drops the metadata of the node's files, first of those that have not been read lately.
-    fn evict_metadata(&self) {
-        let forest = &self.home.forest;
-        if self.home.counters.total(Counter::MetadataEvictions) == 0 {
-            tracing::warn!("indexes and filters do not fit in memory, so reads will be slow");
-        }
-        let mut files = forest.files.all();
-        let start = forest.env.random() as usize % files.len();
-        files.rotate_left(start);
-        for file in files.iter().chain(&files) {
-            if forest.memory.metadata_share() <= ROOMY_METADATA_SHARE {
-                break;
-            }
-            if !file.used.swap(false, Relaxed) && file.metadata.swap(None).is_some() {
-                self.home.count(Counter::MetadataEvictions, 1);
-            }
+    /// Offers the file to the disk cache.
+    pub async fn keep_on_disk(&self, bytes: Bytes) {
+        let Some(disk) = &self.home.forest.disk else { return };
+        disk.insert(&self.path, bytes).await;
+        if !self.home.standing.has_place() {
+            disk.set_wanted(&self.path, false);
         }
     }
 
@@ -244,10 +145,12 @@ impl File {
         let parse = |bytes| self.unpack(place, bytes);
         if let Some(block) = self.read_disk(place.range(), parse).await {
             if self.disk_reads.fetch_add(1, Relaxed).is_multiple_of(DISK_READS_PER_KEPT_BLOCK) {
+                self.home.standing.note_reads(DISK_READS_PER_KEPT_BLOCK);
                 self.keep_block(place.number, block.clone());
             }
             return Ok(block);
         }
+        self.home.standing.note_reads(1);
         let (waiter, block) = oneshot::channel();
         if self.block_loads.lock().want(place, waiter) {
             self.home.forest.env.detach(self.clone().stand_in_line());
@@ -335,20 +238,20 @@ impl File {
         let file = self.clone();
         let load = async move {
             let (forest, info, _room) = (&file.home.forest, &file.info, room);
-            let Some(disk) = forest.disk.as_ref().filter(|_| !file.is_on_disk()) else {
+            if forest.disk.is_none() || file.is_on_disk() {
                 return Ok(());
-            };
+            }
             let _buffer = forest.memory.charge(Purpose::Buffers, info.size_bytes());
             file.home.turn(urgency).await?;
             let bytes = file.get(0..info.size_bytes(), urgency).await?;
             if bytes.len() as u64 != info.size_bytes() {
                 return Err(file.damaged("it is cut short"));
             }
-            if !file.has_metadata() {
+            if !file.has_filters() {
                 let metadata = Metadata::parse(info, &bytes.slice(info.blocks_bytes as usize..));
                 file.offer_metadata(metadata.map_err(|problem| file.damaged(problem))?);
             }
-            disk.insert(&file.path, bytes).await;
+            file.keep_on_disk(bytes).await;
             Ok(())
         };
         self.download.join(&self.home.forest.env, load).await

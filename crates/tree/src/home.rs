@@ -6,7 +6,7 @@ use tidemark_protocol::PartitionId;
 use tidemark_storage::{Error as StorageError, Object};
 
 use crate::Error;
-use crate::forest::{Counter, Counters, Shared, Urgency};
+use crate::forest::{Counter, Counters, Shared, Standing, Urgency};
 use crate::format::{FileId, Manifest, key};
 use crate::rows::RowCache;
 use crate::waste::Waste;
@@ -39,6 +39,7 @@ pub struct Home {
     pub partition: PartitionId,
     pub hash: u64,
     pub manifest_path: String,
+    pub standing: Standing,
     pub waste: Waste,
     /// Its job's.
     pub counters: Arc<Counters>,
@@ -53,8 +54,9 @@ impl Home {
         let manifest_path = format!("{MANIFESTS}/{partition}");
         let folder = format!("files/{:03x}/{partition}", hash >> 52);
         let rows = RowCache::new(&forest.rows);
-        let (waste, counters) = (Waste::default(), forest.counters.of(&partition.task.job));
-        Self { forest, partition, hash, manifest_path, waste, counters, rows, folder }
+        let ((standing, waste), counters) =
+            (Default::default(), forest.counters.of(&partition.task.job));
+        Self { forest, partition, hash, manifest_path, standing, waste, counters, rows, folder }
     }
 
     pub fn file_path(&self, id: FileId) -> String {

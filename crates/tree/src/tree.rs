@@ -13,7 +13,7 @@ use tidemark_env::{Instant, Pool, Spawned};
 use tidemark_storage::Object;
 
 use crate::file::File;
-use crate::forest::Urgency;
+use crate::forest::{Urgency, review_places};
 use crate::format::Bulletin;
 use crate::home::Home;
 use crate::rows::keep_rows;
@@ -22,7 +22,7 @@ use crate::warmer::CATCH_UP_LIMIT;
 use crate::{Error, Hits, Snapshot, Warmth, Writer, warmer, write};
 
 /// A full disk cache is given this long to be rid of the copies that have moved away.
-const ROOM_WAIT: Duration = Duration::from_secs(10);
+const ROOM_WAIT: Duration = Duration::from_secs(4);
 
 /// One node's copy of one partition. It only ever moves to newer manifests.
 #[derive(Clone)]
@@ -114,6 +114,7 @@ impl Tree {
     /// a holder is heard from.
     pub fn wake(&self) {
         if !self.0.is_awake.swap(true, Relaxed) {
+            self.0.set_served(true);
             self.0.version().inspect(|version| self.0.warm_for_reads(version));
         }
     }
@@ -126,9 +127,16 @@ impl Tree {
         let bulletin = Bulletin::parse(&news)
             .map_err(|problem| Error::damaged(&format!("news of {}", home.partition), problem))?;
         let version = Arc::new(Version::load(local, home.parse_manifest(&bulletin.manifest)?));
-        let current = local.version();
-        if current.as_ref().is_some_and(|current| current.is_newer_than(&version)) {
+        // The copy may also become the holder while it loads.
+        let is_overtaken = || local.version().is_some_and(|it| it.is_newer_than(&version));
+        if is_overtaken() {
             return Ok(());
+        }
+        let current = local.version();
+        home.standing.set_heat(bulletin.heat, home.forest.env.now());
+        local.set_served(inherits);
+        if current.is_none() {
+            review_places(&home.forest);
         }
         let warmth = if inherits { Warmth::Everything } else { home.forest.config.warmth };
         let is_warm = current.filter(|_| !inherits || self.is_awake());
@@ -154,6 +162,9 @@ impl Tree {
                 None => warmer::recruit(home, &warmer::handles(version.files())).await?,
             }
         }
+        if is_overtaken() {
+            return Ok(());
+        }
         local.switch(version.clone());
         if local.needs_rows(&version, warmth) {
             local.keep_rows(Urgency::Background);
@@ -168,7 +179,10 @@ impl Tree {
                 None => home.rows.filled().await,
             }
         }
-        local.is_awake.store(inherits, Relaxed);
+        if !is_overtaken() {
+            local.is_awake.store(inherits, Relaxed);
+            local.set_served(inherits);
+        }
         Ok(())
     }
 
@@ -271,7 +285,8 @@ impl Local {
             (Warmth::None, _) => false,
             (Warmth::Everything, Some(disk)) => {
                 let missing = version.files().filter(|file| !file.is_on_disk());
-                missing.map(|file| file.info.size_bytes()).sum::<u64>() > disk.free_bytes()
+                !self.home.standing.has_place()
+                    || missing.map(|file| file.info.size_bytes()).sum::<u64>() > disk.free_bytes()
             }
             _ => true,
         }
@@ -280,7 +295,21 @@ impl Local {
     /// For the holder.
     pub fn wake(self: &Arc<Self>, version: &Version) {
         self.is_awake.store(true, Relaxed);
+        self.set_served(true);
         self.warm_for_reads(version);
+    }
+
+    pub fn set_served(&self, is_served: bool) {
+        if self.home.standing.set_served(is_served) && !self.home.standing.has_place() {
+            review_places(&self.home.forest);
+        }
+    }
+
+    /// Those of its manifest, and those that it expects.
+    pub fn files(&self) -> Vec<Arc<File>> {
+        let mut files = self.warming.lock().expected.clone();
+        files.extend(self.version().iter().flat_map(|version| version.objects()).cloned());
+        files
     }
 
     fn warm_for_reads(self: &Arc<Self>, version: &Version) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
-use crate::file::{File, ROOMY_METADATA_SHARE};
+use crate::file::File;
 use crate::forest::{Lane, Urgency};
 use crate::home::Home;
 use crate::{Config, Error, Warmth};
@@ -28,7 +28,7 @@ const RECRUIT_PART: u32 = 4;
 
 /// Bounds the buffers of a node's warming.
 pub struct WarmingLanes {
-    metadata: Lane,
+    pub metadata: Lane,
     /// Downloads that a standby or reads are waiting for.
     pub wanted: Lane,
     /// Downloads that only fill the disk cache.
@@ -160,19 +160,25 @@ where
 }
 
 async fn load_metadata(file: &Weak<File>, urgency: Urgency) -> Result<(), Error> {
-    let Some(file) = file.upgrade().filter(|file| !file.has_metadata()) else { return Ok(()) };
-    let forest = &file.home.forest;
-    let _room = forest.warming.metadata.enter(file.info.metadata_bytes.into()).await;
-    if forest.memory.metadata_share() < ROOMY_METADATA_SHARE {
-        Box::pin(file.load_metadata(urgency)).await?;
+    let Some(file) = file.upgrade().filter(|file| lacks_metadata(file)) else { return Ok(()) };
+    let _room = file.home.forest.warming.metadata.enter(file.info.metadata_bytes.into()).await;
+    if lacks_metadata(&file) {
+        Box::pin(file.load_filters(urgency)).await?;
     }
     Ok(())
+}
+
+/// Whether there is room for more of its metadata than it has. An index alone is not worth a GET.
+fn lacks_metadata(file: &File) -> bool {
+    !file.has_filters() && file.has_room_for_filters()
+        || !file.has_metadata() && file.has_room_for_index() && file.is_on_disk()
 }
 
 /// Whether the file should be in the disk cache, and is not.
 pub fn is_due(file: &Arc<File>) -> bool {
     let (disk, size_bytes) = (file.home.forest.disk.as_ref(), file.info.size_bytes());
     disk.is_some_and(|disk| !disk.contains(&file.path) && disk.free_bytes() >= size_bytes)
+        && file.home.standing.has_place()
         && !file.unsound.load(Relaxed)
 }
 

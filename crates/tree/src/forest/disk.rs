@@ -13,10 +13,12 @@ pub trait FileCache: Send + Sync + 'static {
     async fn insert(&self, path: &str, bytes: Bytes);
     /// Whether the file is cached.
     fn contains(&self, path: &str) -> bool;
+    /// How much fits in all.
+    fn capacity_bytes(&self) -> u64;
     /// How much more fits without evicting a file that is wanted.
     fn free_bytes(&self) -> u64;
-    /// A hint. A file that no tree has open may be of use again, but its room is better spent on
-    /// one that is open now. New files are wanted; those left by an earlier run are not.
+    /// A hint. A file that no tree has open, or whose tree has no place, may be of use again, but
+    /// its room is better spent on another. New files are wanted; those left by an earlier run are not.
     fn set_wanted(&self, _path: &str, _wanted: bool) {}
     /// Forgets a file that is dead or damaged.
     fn remove(&self, path: &str);

@@ -14,7 +14,10 @@ use tokio::sync::Notify;
 use crate::format::Block;
 
 const UNFLUSHED_SHARE: f64 = 0.375;
-const METADATA_SHARE: f64 = 0.5;
+/// What all metadata may take before a standby's goes, and before any other does. Without a disk
+/// cache, a row that it displaced would cost a GET just as a missing filter does.
+const METADATA_SHARES: [f64; 2] = [0.4, 0.5];
+const METADATA_SHARES_WITH_DISK: [f64; 2] = [0.5, 0.75];
 /// The cache is resized in steps of this part of the budget, and never shrinks below one.
 const STEPS: u64 = 32;
 /// How many eighths of the caches' room rows may take. Beside a disk cache they save far less.
@@ -52,6 +55,9 @@ pub struct Memory {
     pub blocks: Cache<BlockKey, Block, BySize, FixedState>,
     /// Cached rows may have less room than they take.
     pub rows_crowded: Notify,
+    /// Some metadata may have to go.
+    pub metadata_crowded: Notify,
+    metadata_shares: [f64; 2],
     row_eighths: u64,
     budget_bytes: u64,
     held_bytes: [AtomicU64; 5],
@@ -73,6 +79,8 @@ impl Memory {
         Self {
             blocks: Cache::with_options(options, BySize, hasher, lifecycle),
             rows_crowded: Notify::new(),
+            metadata_crowded: Notify::new(),
+            metadata_shares: if has_disk { METADATA_SHARES_WITH_DISK } else { METADATA_SHARES },
             row_eighths: if has_disk { ROW_EIGHTHS_WITH_DISK } else { ROW_EIGHTHS },
             budget_bytes,
             held_bytes: Default::default(),
@@ -94,6 +102,11 @@ impl Memory {
         let row_bytes = self.held_bytes(Purpose::NewRows) + self.held_bytes(Purpose::ProvenRows);
         if row_bytes > self.row_room_bytes() {
             self.rows_crowded.notify_one();
+        }
+        if matches!(purpose, Purpose::Metadata)
+            && self.held_bytes(purpose) > self.metadata_room_bytes(false)
+        {
+            self.metadata_crowded.notify_one();
         }
         Charge { memory: self.clone(), purpose, bytes }
     }
@@ -118,13 +131,17 @@ impl Memory {
         self.held_bytes[purpose as usize].load(Relaxed)
     }
 
+    /// Metadata past half of the budget takes from the share of unflushed batches.
     pub fn unflushed_share(&self) -> f64 {
-        self.held_bytes(Purpose::Unflushed) as f64 / (self.budget_bytes as f64 * UNFLUSHED_SHARE)
+        let metadata_share = self.held_bytes(Purpose::Metadata) as f64 / self.budget_bytes as f64;
+        let taken = metadata_share.clamp(0.5, self.metadata_shares[1]) - 0.5;
+        let room_bytes = self.budget_bytes as f64 * (UNFLUSHED_SHARE - taken);
+        self.held_bytes(Purpose::Unflushed) as f64 / room_bytes
     }
 
-    /// Memory held by metadata, as a share of what the budget allows it.
-    pub fn metadata_share(&self) -> f64 {
-        self.held_bytes(Purpose::Metadata) as f64 / (self.budget_bytes as f64 * METADATA_SHARE)
+    /// The most that all metadata may take, before that of standbys goes, or that which `is_needed`.
+    pub fn metadata_room_bytes(&self, is_needed: bool) -> u64 {
+        (self.budget_bytes as f64 * self.metadata_shares[usize::from(is_needed)]) as u64
     }
 
     fn resize_cache(&self) {

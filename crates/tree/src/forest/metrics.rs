@@ -139,6 +139,9 @@ pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
     let versions: Vec<_> = forest.trees.all().iter().filter_map(|tree| tree.version()).collect();
     let runs = || versions.iter().flat_map(|version| &version.runs);
     let max_runs = versions.iter().map(|version| version.runs.len()).max().unwrap_or(0);
+    let served = versions.iter().filter(|version| version.home.standing.is_served());
+    let files = served.flat_map(|version| version.files());
+    let unfiltered = files.filter(|file| file.has_metadata() && !file.has_filters());
     let gauges = [
         ("max_runs", max_runs as u64),
         ("runs", runs().count() as u64),
@@ -147,6 +150,8 @@ pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
         ("merge_debt_bytes", forest.merges.debt_bytes.value()),
         ("running_merges", forest.merges.running.value()),
         ("metadata_bytes", forest.memory.held_bytes(Purpose::Metadata)),
+        ("evicted_filter_bytes", unfiltered.map(|file| u64::from(file.info.metadata_bytes)).sum()),
+        ("unplaced_standbys", forest.disk_room.shut_out()),
         ("unflushed_bytes", forest.memory.held_bytes(Purpose::Unflushed)),
         ("buffer_bytes", forest.memory.held_bytes(Purpose::Buffers)),
         ("cache_bytes", forest.memory.blocks.weight() + forest.rows.size_bytes()),

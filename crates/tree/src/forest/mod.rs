@@ -5,6 +5,7 @@ mod gets;
 mod lanes;
 mod memory;
 mod metrics;
+mod places;
 mod reaper;
 mod registry;
 
@@ -22,10 +23,12 @@ pub(crate) use self::memory::{Charge, Memory, Purpose};
 pub use self::metrics::Hits;
 pub(crate) use self::metrics::{Counter, Counters, Part};
 use self::metrics::{Gauge, JobCounters};
+use self::places::DiskRoom;
+pub(crate) use self::places::{Standing, review_places};
 pub(crate) use self::reaper::LANDING;
 use self::reaper::Reaper;
 pub(crate) use self::registry::Registry;
-use crate::file::File;
+use crate::file::{File, keep_metadata_room};
 use crate::format::FileId;
 use crate::home::Home;
 use crate::rows::{RowCaches, keep_room};
@@ -44,7 +47,8 @@ pub(crate) struct Shared {
     pub config: Config,
     pub memory: Arc<Memory>,
     pub rows: Arc<RowCaches>,
-    _eviction: Spawned<()>,
+    pub disk_room: DiskRoom,
+    _eviction: [Spawned<()>; 3],
     pub gets: GetBudget,
     /// What the GETs for missing blocks that are under way will bring.
     pub span_bytes: Gauge,
@@ -73,8 +77,14 @@ impl Forest {
         let storage = storage.gated();
         let memory = Arc::new(Memory::new(config.memory_bytes, disk.is_some()));
         let rows = Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));
-        Self(Arc::new(Shared {
-            _eviction: env.spawn_on(Pool::Flush, keep_room(rows.clone())),
+        let disk_room = DiskRoom::default();
+        Self(Arc::new_cyclic(|forest| Shared {
+            _eviction: [
+                env.spawn_on(Pool::Flush, keep_room(rows.clone())),
+                env.spawn_on(Pool::Flush, keep_metadata_room(forest.clone(), memory.clone())),
+                env.spawn_on(Pool::Flush, disk_room.keep(forest.clone())),
+            ],
+            disk_room,
             memory,
             rows,
             gets: GetBudget::new(env.clone(), config.gets_per_s),

@@ -62,6 +62,7 @@ fn long_number(bytes: &mut &[u8]) -> Option<u32> {
     decode_varint(bytes).ok()?.try_into().ok()
 }
 
+#[derive(Clone)]
 struct Group {
     /// Four bytes of its first separator, after those that all groups share. They spare a search
     /// most visits to the entries, each of which is a cache miss.
@@ -81,6 +82,7 @@ fn lead(key: &[u8], stem_bytes: usize) -> u32 {
 }
 
 /// A well-formed index of at least one block.
+#[derive(Clone)]
 pub struct Index {
     entries: Box<[u8]>,
     groups: Box<[Group]>,

@@ -226,6 +226,9 @@ pub struct Bulletin {
     /// What its running merges have uploaded so far.
     #[prost(message, repeated, tag = 2)]
     pub upcoming: Vec<FileInfo>,
+    /// How many blocks its reads have lately needed that were not in memory, in a minute.
+    #[prost(uint64, tag = 3)]
+    pub heat: u64,
 }
 
 impl Bulletin {

@@ -64,6 +64,17 @@ impl Metadata {
         })
     }
 
+    /// The same, but its filters let everything pass.
+    pub fn without_filters(&self) -> Self {
+        Self {
+            index: self.index.clone(),
+            keys: Filter::Open,
+            prefixes: Filter::Open,
+            first_key: self.first_key.clone(),
+            last_key: self.last_key.clone(),
+        }
+    }
+
     pub fn size_bytes(&self) -> u64 {
         let filters = self.keys.size_bytes() + self.prefixes.size_bytes();
         let bounds = self.first_key.len() + self.last_key.len();

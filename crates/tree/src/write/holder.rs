@@ -153,6 +153,7 @@ impl Holder {
         let offset = version.head.as_ref().map(|head| head.offset);
         self.current.store(version.clone());
         self.tree.switch(version);
+        self.tree.set_served(true);
         if let Some(offset) = offset {
             *self.announced.lock() = (offset, bytes);
             self.announce();
@@ -163,7 +164,8 @@ impl Holder {
     pub fn announce(&self) {
         let announced = self.announced.lock();
         let upcoming = self.upkeep.lock().upcoming();
-        let bytes = Bulletin { manifest: announced.1.clone(), upcoming }.to_bytes();
+        let heat = self.home.standing.measure_heat(self.home.forest.env.now());
+        let bytes = Bulletin { manifest: announced.1.clone(), upcoming, heat }.to_bytes();
         self.news.send_replace(News { offset: announced.0, bytes });
     }
 }

@@ -188,15 +188,9 @@ impl<'a> Output<'a> {
         let is_flush = matches!(self.cause, Cause::Flush);
         let counter = if is_flush { Counter::FlushedBytes } else { Counter::MergedBytes };
         self.uploads.push_back(home.forest.env.spawn_on(self.cause.pool(), async move {
-            let (home, forest) = (&file.home, &file.home.forest);
-            let put = file.upload(bytes.clone());
-            let cache = async {
-                if let Some(disk) = &forest.disk {
-                    disk.insert(&file.path, bytes.clone()).await;
-                }
-            };
+            let (put, cache) = (file.upload(bytes.clone()), file.keep_on_disk(bytes.clone()));
             futures::future::join(put, cache).await.0?;
-            home.count(counter, bytes.len() as u64);
+            file.home.count(counter, bytes.len() as u64);
             Ok(file)
         }));
         Ok(())

@@ -176,6 +176,10 @@ impl FileCache for Disk {
         self.files.lock().contains_key(path)
     }
 
+    fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
     fn free_bytes(&self) -> u64 {
         self.capacity_bytes - self.files.lock().values().map(|file| file.len() as u64).sum::<u64>()
     }

@@ -215,6 +215,10 @@ impl FileCache for Rotten {
         self.0.contains_key(path)
     }
 
+    fn capacity_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     fn free_bytes(&self) -> u64 {
         0
     }

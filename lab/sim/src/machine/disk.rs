@@ -82,6 +82,10 @@ impl FileCache for DiskCache {
         self.disk().files.contains_key(path)
     }
 
+    fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
     fn free_bytes(&self) -> u64 {
         let disk = self.disk();
         if disk.full { 0 } else { self.capacity_bytes.saturating_sub(disk.used_bytes()) }
