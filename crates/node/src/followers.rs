@@ -73,6 +73,9 @@ impl Holding {
 
     async fn feed(self: Arc<Self>, address: String, inherits: bool) {
         let context = &self.context;
+        if inherits {
+            self.writer.save_hot_set().await;
+        }
         let mut news = self.writer.news();
         let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
         loop {

@@ -1,5 +1,6 @@
 //! A file as a node sees it: read from memory, then the disk cache, then object storage.
 
+mod get;
 mod metadata;
 
 use std::ops::Range;
@@ -310,15 +311,6 @@ impl File {
             self.note_miss();
         }
         Ok(parsed)
-    }
-
-    /// The caller has waited for its turn. Any further attempt waits for one of its own.
-    async fn get(&self, range: Range<u64>, urgency: Urgency) -> Result<Bytes, Error> {
-        let counter = if urgency.is_read() { Counter::MissGets } else { Counter::BackgroundGets };
-        self.home.count(counter, 1);
-        let turn = || async { self.home.turn(urgency).await.is_ok() };
-        let bytes = self.home.forest.storage.get_range(&self.path, range, turn).await;
-        bytes.map_err(|error| Error::from_storage(&self.path, error))
     }
 
     /// A file that misses often enters the disk cache, even at the cost of another.

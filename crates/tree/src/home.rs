@@ -12,6 +12,9 @@ use crate::rows::RowCache;
 use crate::waste::Waste;
 
 pub const MANIFESTS: &str = "manifests";
+/// A read gives rows that are on their way this long, before it asks storage itself. Their few GETs
+/// began earlier, and answer nearly all reads.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// What follows the folders in the path of a manifest, a file or a folder of either: `JOB/...`.
 fn owned_part(path: &str) -> Option<&str> {
@@ -70,6 +73,11 @@ impl Home {
     /// Waits until the node's budget allows for one GET.
     pub async fn turn(&self, urgency: Urgency) -> Result<(), Error> {
         let is_cold = urgency == Urgency::Read && self.rows.is_filling();
+        if is_cold && self.forest.env.timeout(HEAD_START, self.rows.filled()).await.is_ok() {
+            // The reads that it has answered leave the line first.
+            self.forest.env.sleep(Duration::from_millis(1)).await;
+        }
+        let is_cold = is_cold && self.rows.is_filling();
         let urgency = if is_cold { Urgency::ColdRead } else { urgency };
         self.forest.gets.turn(&self.partition.task.job, urgency).await
     }

@@ -300,7 +300,7 @@ impl Local {
     }
 
     pub fn set_served(&self, is_served: bool) {
-        if self.home.standing.set_served(is_served) && !self.home.standing.has_place() {
+        if self.home.standing.set_served(is_served) && is_served {
             review_places(&self.home.forest);
         }
     }

@@ -156,9 +156,9 @@ async fn cold_nodes_take_over_from_saved_hot_sets() {
     let ended = Bench::start(include_str!("cold.toml"), &[]).end().await;
     assert!(ended.success);
     assert_eq!(ended.counts(["wrong_answers", "lost_updates"]), [0; 2]);
-    // Those of a task's profiles and of its history. How many reads race them to storage is a
-    // matter of timing, so the tree's own tests count those, in virtual time.
-    assert!(ended.counts(["hot_sets_loaded"]) >= [2]);
+    let [loaded, miss_gets] = ended.counts(["hot_sets_loaded", "miss_gets"]);
+    // The busiest task alone has 200 hot rows and pages, nearly each in a block of its own.
+    assert!(loaded >= 2 && miss_gets < 150, "{loaded} hot sets, {miss_gets} GETs");
 }
 
 #[tokio::test]

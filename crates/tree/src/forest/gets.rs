@@ -98,9 +98,10 @@ impl GetBudget {
         turn.await.map_err(|_| Error::Unavailable("the node is stopping".into()))
     }
 
-    /// Whether anybody is waiting, so that a needless GET would be at their cost.
+    /// Whether reads or their warm-up are waiting, so that a needless GET would be at their cost.
     pub fn is_scarce(&self) -> bool {
-        self.state.lock().is_serving
+        let state = self.state.lock();
+        state.lines[..Urgency::Background as usize].iter().any(|line| !line.jobs.is_empty())
     }
 
     /// Waits, though not for ever, until no background work is in line. More of it would only hold

@@ -20,6 +20,8 @@ pub enum Counter {
     DamagedDiskReads,
     /// GETs that a read waited for.
     MissGets,
+    /// Those that were sent beside them.
+    HedgedGets,
     BackgroundGets,
     MetadataEvictions,
     FailedMerges,
@@ -30,7 +32,7 @@ pub enum Counter {
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 14] = [
+const NAMES: [&str; 15] = [
     "flushed_bytes",
     "merged_bytes",
     "cache_hits",
@@ -38,6 +40,7 @@ const NAMES: [&str; 14] = [
     "disk_hits",
     "damaged_disk_reads",
     "miss_gets",
+    "hedged_gets",
     "background_gets",
     "metadata_evictions",
     "failed_merges",

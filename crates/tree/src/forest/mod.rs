@@ -2,6 +2,7 @@
 
 mod disk;
 mod gets;
+mod hedges;
 mod lanes;
 mod memory;
 mod metrics;
@@ -18,6 +19,8 @@ use tidemark_storage::Storage;
 pub use self::disk::FileCache;
 use self::gets::GetBudget;
 pub(crate) use self::gets::Urgency;
+use self::hedges::Hedges;
+pub(crate) use self::hedges::{MAX_HEDGED_BYTES, MAX_HEDGES};
 pub(crate) use self::lanes::{BUFFERED_FILES, Lane, MergeQueue};
 pub(crate) use self::memory::{Charge, Memory, Purpose};
 pub use self::metrics::Hits;
@@ -50,6 +53,7 @@ pub(crate) struct Shared {
     pub disk_room: DiskRoom,
     _eviction: [Spawned<()>; 3],
     pub gets: GetBudget,
+    pub hedges: Hedges,
     /// What the GETs for missing blocks that are under way will bring.
     pub span_bytes: Gauge,
     pub merges: MergeQueue,
@@ -88,6 +92,7 @@ impl Forest {
             memory,
             rows,
             gets: GetBudget::new(env.clone(), config.gets_per_s),
+            hedges: Hedges::new(config.gets_per_s),
             span_bytes: Gauge::default(),
             merges: MergeQueue::new(env.clone(), &config),
             flushes: Lane::new(config.memory_bytes / 4),

@@ -17,6 +17,10 @@ const CACHED_BLOCKS: u32 = 2;
 /// A scan reads this many times as many blocks as it has passed, up to a size.
 const AHEAD_RATIO: u32 = 3;
 const MAX_AHEAD_BYTES: u32 = 1 << 20;
+/// A page of this many rows or more asks storage at once for its part of each run, and for this
+/// much more, since keys are not spread quite evenly.
+const LONG_PAGE_ROWS: usize = 256;
+const LONG_PAGE_MARGIN: f64 = 1.25;
 
 /// What a page asks of every cursor.
 pub struct Query<'a> {
@@ -26,6 +30,8 @@ pub struct Query<'a> {
     pub now: Timestamp,
     /// The hash of the prefix that the whole range shares, if it does.
     prefix_hash: Option<u64>,
+    /// The share of the tree that a long page is likely to cover.
+    share: f64,
     prefix_bytes: usize,
 }
 
@@ -38,7 +44,18 @@ impl<'a> Query<'a> {
     ) -> Self {
         let prefix = settings.prefix.of_range(range);
         let (prefix_hash, prefix_bytes) = (prefix.map(key::hash), prefix.map_or(0, <[u8]>::len));
-        Self { range, direction, settings, now, prefix_hash, prefix_bytes }
+        Self { range, direction, settings, now, prefix_hash, prefix_bytes, share: 0.0 }
+    }
+
+    /// For a page of `runs` that ends at these limits.
+    pub fn limited(self, runs: &[Arc<Run>], max_rows: usize, max_bytes: usize) -> Self {
+        if max_rows < LONG_PAGE_ROWS {
+            return self;
+        }
+        let total = |of: fn(&Run) -> u64| runs.iter().map(|run| of(run)).sum::<u64>() as f64;
+        let by_rows = max_rows as f64 / total(|run| run.shape.rows);
+        let by_bytes = max_bytes as f64 / total(|run| run.shape.bytes);
+        Self { share: by_rows.min(by_bytes) * LONG_PAGE_MARGIN, ..self }
     }
 
     /// The hash of the range's prefix, if the file knows prefixes of that kind.
@@ -118,6 +135,8 @@ struct Files<'a> {
     /// Blocks that were read ahead, the next one last.
     ahead: Vec<(u32, Packed)>,
     blocks_passed: u32,
+    /// How much more of the run a long page is likely to need.
+    likely_bytes: u32,
 }
 
 impl<'a> Cursor<'a> {
@@ -137,6 +156,7 @@ impl<'a> Cursor<'a> {
             loaded: None,
             ahead: Vec::new(),
             blocks_passed: 0,
+            likely_bytes: (query.share * run.shape.bytes as f64) as u32,
         });
         Some(Self { rows: 0..0, source })
     }
@@ -200,7 +220,10 @@ impl<'a> Cursor<'a> {
         let file = files.file(query).expect("a stalled cursor has a file");
         match files.next {
             None => files.metadata = Some(Box::pin(file.load_metadata(Urgency::Read)).await?),
-            Some(place) if files.blocks_passed < CACHED_BLOCKS => {
+            Some(place)
+                if files.blocks_passed < CACHED_BLOCKS
+                    && files.likely_blocks(file, place, query) == 0 =>
+            {
                 files.loaded = Some(file.load_block(place).await?);
             }
             Some(place) => Box::pin(files.read_ahead(file, place, query)).await?,
@@ -306,6 +329,17 @@ impl<'a> Files<'a> {
         next.map(|number| self.metadata().index.place(number))
     }
 
+    /// How many blocks after `next` a long page should ask storage for. Each GET is a long wait, and
+    /// a page that began with single blocks would take several for each run.
+    fn likely_blocks(&self, file: &File, next: Place, query: &Query<'_>) -> u32 {
+        if self.likely_bytes == 0 || file.is_on_disk() {
+            return 0;
+        }
+        let left = next.number.abs_diff(self.final_block(query));
+        let block_bytes = (file.info.blocks_bytes / self.metadata().index.blocks()).max(1);
+        if left < CACHED_BLOCKS { 0 } else { left.min(self.likely_bytes / block_bytes + 1) }
+    }
+
     async fn read_ahead(
         &mut self,
         file: &Arc<File>,
@@ -314,6 +348,8 @@ impl<'a> Files<'a> {
     ) -> Result<(), Error> {
         let left = next.number.abs_diff(self.final_block(query));
         let more = left.min(self.blocks_passed.saturating_mul(AHEAD_RATIO));
+        let likely = self.likely_blocks(file, next, query);
+        let more = if likely > 0 { likely } else { more };
         let forward = query.direction == Direction::Forward;
         let first = if forward { next.number } else { next.number.saturating_sub(more) };
         let is_near = |place: &Place| {
@@ -323,6 +359,8 @@ impl<'a> Files<'a> {
         let places = self.metadata().index.places(first).take(more as usize + 1);
         let places: Vec<_> = places.filter(is_near).collect();
         self.ahead = file.read_blocks(&places, Urgency::Read).await?;
+        let read_bytes = places[places.len() - 1].end - places[0].start;
+        self.likely_bytes = self.likely_bytes.saturating_sub(read_bytes);
         if forward {
             self.ahead.reverse();
         }

@@ -152,7 +152,11 @@ impl Snapshot {
         max_rows: usize,
         max_bytes: usize,
     ) -> Result<Page, Error> {
-        let query = Query::new(range, direction, self.head().settings, self.now);
+        let query = Query::new(range, direction, self.head().settings, self.now).limited(
+            &self.version.runs,
+            max_rows,
+            max_bytes,
+        );
         let runs = sift(
             &self.version.runs,
             |run| run.files_in(range).iter(),

@@ -67,7 +67,7 @@ impl HotSet {
     }
 
     /// What to save in place of the hot set of `version`, if that is worth its PUTs.
-    pub fn draft(version: &Version) -> Option<Draft> {
+    pub fn draft(version: &Version, is_for_heir: bool) -> Option<Draft> {
         let (rows, config) = (&version.home.rows, &version.home.forest.config);
         let _keeping = rows.keeping.try_lock().ok().filter(|_| !rows.is_filling())?;
         let is_recent =
@@ -77,7 +77,8 @@ impl HotSet {
             let proven_bytes = table.shelf_bytes[Shelf::Proven as usize];
             // A node that is still cold must not replace what a warm one has saved.
             let is_better = |recent_bytes| {
-                table.newly_proven_bytes >= proven_bytes / NEW_PART && proven_bytes >= recent_bytes
+                let least_new_bytes = if is_for_heir { 1 } else { proven_bytes / NEW_PART };
+                table.newly_proven_bytes >= least_new_bytes && proven_bytes >= recent_bytes
             };
             // Anything under a block is no dearer to miss than to load.
             let is_tiny = proven_bytes < config.block_bytes as u64;

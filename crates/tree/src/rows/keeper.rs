@@ -165,6 +165,10 @@ async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
             let sealed = bytes.slice(place.start as usize..place.end as usize);
             let block = file.unpack(place, sealed).map_err(|problem| file.damaged(problem))?;
             moving.apply(&(0..block.rows()).map(|row| block.entry(row)).collect::<Vec<_>>(), false);
+            // They hold what has become hot since the answers were saved.
+            if home.forest.disk.is_none() && home.standing.is_served() && file.has_metadata() {
+                file.keep_block(place.number, block);
+            }
             yield_now().await;
         }
     }

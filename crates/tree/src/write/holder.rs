@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_protocol::{Generation, Offset};
 use tidemark_storage::{Object, Swap, Tag};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::proposal::Proposal;
 use super::upkeep::Upkeep;
@@ -35,6 +35,9 @@ pub struct Holder {
     announced: Mutex<(Offset, Bytes)>,
     pub news: watch::Sender<News>,
     pub superseded: watch::Sender<bool>,
+    /// Asks the saver for a new hot set, and tells that it is done.
+    pub heir_waits: Notify,
+    pub saved_for_heir: Notify,
 }
 
 /// What is known of the manifest in storage.
@@ -61,6 +64,8 @@ impl Holder {
             announced: Mutex::default(),
             news: watch::Sender::default(),
             superseded: watch::Sender::default(),
+            heir_waits: Notify::new(),
+            saved_for_heir: Notify::new(),
         });
         if let Some(object) = object {
             holder.adopt(version.clone(), object.bytes);

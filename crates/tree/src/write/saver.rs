@@ -1,6 +1,7 @@
 //! Saves the hot set now and then, while it changes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_env::Pool;
 
@@ -11,28 +12,53 @@ use crate::forest::Purpose;
 use crate::rows::{Draft, HotSet};
 use crate::version::Version;
 
+/// A move waits no longer for a new hot set.
+const HEIR_WAIT: Duration = Duration::from_secs(5);
+
 impl Holder {
     /// An idle tree has no timer.
     pub async fn keep_hot_set(self: Arc<Self>) {
         let (home, forest) = (&self.home, &self.home.forest);
         loop {
-            home.rows.changed.notified().await;
-            forest.env.sleep(forest.env.jitter(forest.config.hot_set_age)).await;
+            let is_time = async {
+                home.rows.changed.notified().await;
+                forest.env.sleep(forest.env.jitter(forest.config.hot_set_age)).await;
+            };
+            let is_for_heir = tokio::select! {
+                biased;
+                () = self.heir_waits.notified() => true,
+                () = is_time => false,
+            };
             // Not at the priority of merges, since it takes a lock that reads need.
-            if forest.env.spawn_on(Pool::Flush, self.clone().save_hot_set()).await.is_err() {
+            let save = forest.env.spawn_on(Pool::Flush, self.clone().save_hot_set(is_for_heir));
+            if save.await.is_err() {
                 return;
+            }
+            if is_for_heir {
+                self.saved_for_heir.notify_waiters();
+                // The change that it may have been waiting on can be one that is still unsaved.
+                home.rows.changed.notify_one();
             }
         }
     }
 
-    async fn save_hot_set(self: Arc<Self>) -> Result<(), Error> {
+    /// The saver does it, since a swap that is given up with its caller would end the holder.
+    pub async fn save_for_heir(&self) {
+        let (forest, saved) = (&self.home.forest, self.saved_for_heir.notified());
+        if forest.disk.is_none() {
+            self.heir_waits.notify_one();
+            let _ = forest.env.timeout(HEIR_WAIT, saved).await;
+        }
+    }
+
+    async fn save_hot_set(self: Arc<Self>, is_for_heir: bool) -> Result<(), Error> {
         let (home, forest) = (&self.home, &self.home.forest);
         let incarnation = |version: &Version| {
             version.head.as_ref().filter(|head| !head.dropped).map(|head| head.incarnation)
         };
         let version = self.version();
         let Some(drafted_in) = incarnation(&version) else { return Ok(()) };
-        let Some(draft) = HotSet::draft(&version) else { return Ok(()) };
+        let Some(draft) = HotSet::draft(&version, is_for_heir) else { return Ok(()) };
         drop(version);
         let mut hot_set = HotSet { edition: draft.edition, parts: Vec::new() };
         for answers in draft.parts {

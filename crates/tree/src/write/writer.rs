@@ -68,6 +68,11 @@ impl Writer {
         Ok(())
     }
 
+    /// Before a planned move. Without a disk cache, the heir will be only as warm as the hot set.
+    pub async fn save_hot_set(&self) {
+        self.0.save_for_heir().await;
+    }
+
     /// Changes with each swap, and each file of a long merge.
     pub fn news(&self) -> watch::Receiver<News> {
         self.0.news.subscribe()

@@ -66,6 +66,48 @@ async fn a_scan_reads_ahead_and_leaves_the_cache_alone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_long_page_takes_one_get_for_each_run() {
+    let (world, config) = (World::new(1), Config::default());
+    let node = world.node(&config, None);
+    node.forest.limit_merges(Some(0));
+    let writer = node.claim().await;
+    for run in 0..4 {
+        put(&writer, (run..40_000).step_by(4)).await.unwrap();
+    }
+    let node = world.node(&config, None);
+    let snapshot = node.refresh().await;
+    world.settle().await;
+    for first in (0..40_000).step_by(4000) {
+        let range = KeyRange { start: key(first), end: None };
+        snapshot.page(&range, Direction::Forward, 4000, usize::MAX).await.unwrap();
+    }
+    assert_eq!((snapshot.runs(), node.metric("miss_gets")), (4, 10 * 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_that_hangs_is_hedged_and_a_storm_of_them_within_a_quarter_of_the_budget() {
+    let config = Config { gets_per_s: 100, ..Config::default() };
+    let world = filled(20_000, &config).await;
+    let node = world.node(&config, None);
+    let snapshot = node.refresh().await;
+    world.settle().await;
+    snapshot.get(&key(0)).await.unwrap();
+    node.link.state.lock().hanging = 1;
+    assert!(world.env.timeout(LATENCY * 4, snapshot.get(&key(100))).await.is_ok());
+    assert_eq!(node.metric("hedged_gets"), 1);
+
+    node.link.state.lock().hanging = u64::MAX;
+    let before = node.requests();
+    let get = async |number: u64| {
+        world.env.sleep(Duration::from_millis(number * 20)).await;
+        snapshot.get(&key(200 + number * 100)).await
+    };
+    assert!(world.env.timeout(Duration::from_secs(2), join_all((0..100).map(get))).await.is_err());
+    assert!((25..=2 * 25 + 50).contains(&node.metric("hedged_gets")));
+    assert!(node.requests() - before <= 2 * 100 + 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_newest_rows_of_a_prefix_take_only_the_young_runs_or_one_wait() {
     let (world, disk) = (World::new(1), Disk::new(1 << 30));
     let writer = world.node(&Config::default(), Some(disk.clone())).claim().await;

@@ -6,6 +6,7 @@ mod fixture;
 mod holders;
 mod merges;
 mod model;
+mod room;
 mod rows;
 mod sizes;
 mod world;

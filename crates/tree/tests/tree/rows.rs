@@ -126,6 +126,28 @@ async fn reads_that_wait_in_line_are_answered_by_the_hot_set() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_leave_storage_alone_while_the_hot_set_is_about_to_answer_them() {
+    let (world, _node, writer) = warm().await;
+    drop(writer);
+    let node = world.node(&Config { gets_per_s: 10_000, ..Config::default() }, None);
+    let _writer = node.claim().await;
+    assert_eq!(read(&node, hot_rows()).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_gets_the_rows_that_became_hot_since_the_last_save() {
+    let (world, node, writer) = warm().await;
+    let late_rows = || (25..ROWS).step_by(500);
+    for _ in 0..2 {
+        read(&node, late_rows()).await;
+    }
+    writer.save_hot_set().await;
+    let (heir, news) = (world.node(&small(), None), writer.news().borrow().bytes.clone());
+    heir.tree.inherit(news).await.unwrap();
+    assert_eq!(read(&heir, hot_rows().chain(late_rows())).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_hot_set_is_only_a_cold_start() {
     let (world, _node, writer) = warm().await;
     let (path, files) = (hot_set_part(&writer), writer.snapshot().unwrap().files().count());

@@ -1,6 +1,6 @@
 //! A bucket that can misbehave, a disk cache in memory, and shorthands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,6 +81,11 @@ impl Node {
         self.link.state.lock().requests
     }
 
+    /// A copy of another task's partition.
+    pub fn tree_of(&self, task: u32) -> Tree {
+        self.forest.tree(PartitionId::new("job", "store", task).unwrap())
+    }
+
     pub fn set_down(&self, is_down: bool) {
         self.link.state.lock().is_down = is_down;
     }
@@ -103,11 +108,18 @@ pub struct LinkState {
     /// Of writes, how many are applied and then reported as failed.
     pub lost_answers_percent: u64,
     pub is_down: bool,
+    /// This many more requests never have an answer.
+    pub hanging: u64,
 }
 
 impl Link {
     async fn send(&self) -> Result<(), Error> {
         self.state.lock().requests += 1;
+        let hanging = self.state.lock().hanging;
+        if hanging > 0 {
+            self.state.lock().hanging -= 1;
+            return std::future::pending().await;
+        }
         self.env.sleep(LATENCY).await;
         if self.state.lock().is_down { Err(Error::Unavailable("down".into())) } else { Ok(()) }
     }
@@ -146,15 +158,16 @@ impl Bucket for Link {
     }
 }
 
-/// Declines what does not fit.
+/// Declines what does not fit in place of files that are not wanted.
 pub struct Disk {
     capacity_bytes: u64,
     pub files: Mutex<BTreeMap<String, Bytes>>,
+    spare: Mutex<BTreeSet<String>>,
 }
 
 impl Disk {
     pub fn new(capacity_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { capacity_bytes, files: Mutex::default() })
+        Arc::new(Self { capacity_bytes, files: Mutex::default(), spare: Mutex::default() })
     }
 }
 
@@ -168,7 +181,12 @@ impl FileCache for Disk {
 
     async fn insert(&self, path: &str, bytes: Bytes) {
         if bytes.len() as u64 <= self.free_bytes() {
-            self.files.lock().insert(path.into(), bytes);
+            let (mut files, mut spare) = (self.files.lock(), self.spare.lock());
+            files.insert(path.into(), bytes);
+            spare.remove(path);
+            while files.values().map(|file| file.len() as u64).sum::<u64>() > self.capacity_bytes {
+                files.remove(&spare.pop_first().unwrap());
+            }
         }
     }
 
@@ -181,7 +199,14 @@ impl FileCache for Disk {
     }
 
     fn free_bytes(&self) -> u64 {
-        self.capacity_bytes - self.files.lock().values().map(|file| file.len() as u64).sum::<u64>()
+        let (files, spare) = (self.files.lock(), self.spare.lock());
+        let wanted = files.iter().filter(|(path, _)| !spare.contains(*path));
+        self.capacity_bytes - wanted.map(|(_, file)| file.len() as u64).sum::<u64>()
+    }
+
+    fn set_wanted(&self, path: &str, wanted: bool) {
+        let mut spare = self.spare.lock();
+        _ = if wanted { spare.remove(path) } else { spare.insert(path.into()) };
     }
 
     fn remove(&self, path: &str) {

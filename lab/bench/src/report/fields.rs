@@ -208,7 +208,7 @@ impl Fields {
         );
         let reads = span.work.reads.count() as f64 * READS_PER_PAYMENT;
         self.set("miss_gets_per_read", span.rise("miss_gets") / reads);
-        for name in ["hot_sets_saved", "hot_sets_loaded"] {
+        for name in ["miss_gets", "hot_sets_saved", "hot_sets_loaded"] {
             self.set(name, span.rise(name) as u64);
         }
     }

@@ -1,0 +1,117 @@
+//! Nodes whose memory or disk is too small for all their copies.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_tree::{Config, Snapshot, Tree, Writer};
+
+use crate::world::{Disk, Node, World, all_rows, key, put, value};
+
+const ROWS: u64 = 20_000;
+/// About what a tree's files take, and its metadata.
+const TREE_BYTES: u64 = 2_400_000;
+const METADATA_BYTES: u64 = 64_000;
+
+fn config(memory_bytes: u64) -> Config {
+    Config { memory_bytes, file_bytes: 256 << 10, ..Config::default() }
+}
+
+/// Holders, on a node with room, of trees that have the even keys.
+async fn holders<const N: usize>(world: &World) -> [Writer; N] {
+    let (node, mut writers) = (world.node(&config(1 << 30), Some(Disk::new(1 << 30))), Vec::new());
+    for task in 0..N as u32 {
+        let writer = node.tree_of(task).claim(&|| true).await.unwrap();
+        put(&writer, (0..2 * ROWS).step_by(2)).await.unwrap();
+        writers.push(writer);
+    }
+    writers.try_into().ok().unwrap()
+}
+
+fn news(writer: &Writer) -> Bytes {
+    writer.news().borrow().bytes.clone()
+}
+
+async fn standby(node: &Node, task: u32, holder: &Writer) -> Tree {
+    let tree = node.tree_of(task);
+    tree.follow(news(holder)).await.unwrap();
+    tree
+}
+
+/// Reads 1,000 absent keys, and says how many blocks that took.
+async fn blocks_in_vain(node: &Node, snapshot: &Snapshot) -> u64 {
+    let blocks = || node.metric("cache_hits") + node.metric("cache_misses");
+    let before = blocks();
+    for number in (1..2 * ROWS).step_by(40) {
+        assert_eq!(snapshot.get(&key(number)).await, Ok(None));
+    }
+    blocks() - before
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standbys_filters_yield_to_a_holders_and_come_back_from_disk_when_it_stands_in() {
+    let world = World::new(1);
+    let [first, second, _third] = holders(&world).await;
+    let node = world.node(&config(METADATA_BYTES * 7 / 2), Some(Disk::new(1 << 30)));
+    let standbys = [standby(&node, 0, &first).await, standby(&node, 1, &second).await];
+    let held = node.tree_of(2).claim(&|| true).await.unwrap();
+    world.settle().await;
+    assert!(blocks_in_vain(&node, &held.snapshot().unwrap()).await <= 1);
+
+    let (snapshot, requests) = (standbys[1].snapshot().unwrap(), node.requests());
+    assert!(blocks_in_vain(&node, &snapshot).await > 0);
+    standbys[1].wake();
+    world.settle().await;
+    assert!(blocks_in_vain(&node, &snapshot).await <= 1);
+    assert_eq!((node.requests(), node.metric("metadata_evictions")), (requests, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_without_room_for_its_filters_says_so_and_reads_blocks_instead() {
+    let world = World::new(1);
+    let _old = holders::<1>(&world).await;
+    let node = world.node(&config(METADATA_BYTES * 3 / 4), Some(Disk::new(1 << 30)));
+    let held = node.tree_of(0).claim(&|| true).await.unwrap();
+    world.settle().await;
+    let (snapshot, requests) = (held.snapshot().unwrap(), node.requests());
+    blocks_in_vain(&node, &snapshot).await;
+    world.settle().await;
+    for _ in 0..20 {
+        let (disk_hits, blocks) =
+            (node.metric("disk_hits"), blocks_in_vain(&node, &snapshot).await);
+        world.env.sleep(Duration::from_secs(1)).await;
+        // Nothing but those blocks is read: no filter takes another's place.
+        assert!((300..700).contains(&blocks) && node.metric("disk_hits") - disk_hits <= blocks);
+    }
+    assert!(node.metric("evicted_filter_bytes") > 0 && node.metric("metadata_evictions") > 0);
+    assert_eq!(node.requests(), requests);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_keeps_what_is_held_and_the_standby_that_is_read_most() {
+    let world = World::new(1);
+    let [cool, hot, _third] = holders(&world).await;
+    for number in (0..2 * ROWS).step_by(40) {
+        assert_eq!(
+            hot.snapshot().unwrap().get(&key(number)).await.unwrap().unwrap().value,
+            value(number)
+        );
+    }
+    put(&hot, 0..1).await.unwrap();
+    let node = world.node(&config(1 << 30), Some(Disk::new(TREE_BYTES * 5 / 2)));
+    let standbys = [standby(&node, 0, &cool).await, standby(&node, 1, &hot).await];
+    let held = node.tree_of(2).claim(&|| true).await.unwrap();
+    world.settle().await;
+    let requests = node.requests();
+    standbys[0].follow(news(&cool)).await.unwrap();
+    world.settle().await;
+    for snapshot in [held.snapshot(), standbys[1].snapshot()] {
+        all_rows(&snapshot.unwrap()).await.unwrap();
+    }
+    assert_eq!((node.requests(), node.metric("unplaced_standbys")), (requests, 1));
+
+    // Once it has to stand in, it is its turn.
+    standbys[0].wake();
+    world.settle().await;
+    all_rows(&standbys[0].snapshot().unwrap()).await.unwrap();
+    assert_eq!(node.metric("miss_gets"), 0);
+}
