@@ -36,6 +36,13 @@
   <build>
     <plugins>
       <plugin>
+        <!-- They mostly wait, so they run side by side. -->
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>2</forkCount>
+        </configuration>
+      </plugin>
+      <plugin>
         <!-- For scripts/kafka-example. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>

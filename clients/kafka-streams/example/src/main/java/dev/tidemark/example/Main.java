@@ -7,6 +7,16 @@ import java.util.Optional;
 public final class Main {
   private static final String HELP =
       """
+      demo [--dir DIR]
+          Runs the job with a broker and a store, and takes it from RocksDB to Tidemark.
+      throughput [--runs 3] [--events 1500000] [--warm-up 500000] [--cards 1000000] [--threads 2]
+          Times the job on RocksDB and on Tidemark.
+      move [--runs 3] [--megabytes 5000] [--by stop|kill]
+          Times a large task's move to a new instance, on Tidemark and on RocksDB.
+          Both also take [--dir DIR] [--only rocksdb|tidemark] [--java 'FLAGS'] [--node 'FLAGS'],
+          and [PROPERTY=VALUE...] for Streams.
+      instance --job NAME --kafka ADDR [--nodes ADDR,...] [--input TOPIC] [PROPERTY=VALUE...]
+          Runs one instance of the job: on Tidemark with --nodes, and otherwise on RocksDB.
       broker --dir DIR [--listen ADDR] [--also-listen PROTOCOL://ADDR] [PROPERTY=VALUE...]
           Runs a Kafka broker.
       """;
@@ -19,6 +29,10 @@ public final class Main {
     List<String> rest = words.subList(1, words.size());
     try {
       switch (words.get(0)) {
+        case "demo" -> Demo.run(rest);
+        case "throughput" -> Throughput.run(rest);
+        case "move" -> Move.run(rest);
+        case "instance" -> Instance.run(rest);
         case "broker" -> Broker.run(rest);
         case "help", "--help" -> System.out.print(HELP);
         default -> throw new IllegalArgumentException("the commands are:\n" + HELP);

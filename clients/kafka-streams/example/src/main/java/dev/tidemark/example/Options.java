@@ -41,4 +41,9 @@ final class Options {
   Properties properties() {
     return properties;
   }
+
+  /** The properties as they were given, to pass on. */
+  String propertyWords() {
+    return String.join(" ", properties.entrySet().stream().map(Object::toString).toList());
+  }
 }

@@ -1,0 +1,62 @@
+package dev.tidemark.example;
+
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** A producer whose commits fail now and then, after Kafka has acknowledged all their records. */
+final class FailingCommits extends KafkaProducer<byte[], byte[]> {
+  static final String SAYS = "a commit fails: ";
+
+  enum Failure {
+    /** As if a newer owner had come. */
+    ABORTED,
+    /** It times out, and Streams is left to abort it. */
+    NEVER_SENT,
+    /** It times out, but is committed. */
+    ANSWER_LOST,
+    /** Streams then tells its stores to commit all the same. */
+    ABORTED_AT_CLOSE
+  }
+
+  /** One commit in this many fails. 0: none does. */
+  static volatile int oneIn;
+
+  static volatile boolean isClosing;
+  /** Each kind takes its turn. */
+  private static int failures = ThreadLocalRandom.current().nextInt(3);
+
+  FailingCommits(Map<String, Object> config) {
+    super(config, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  private static synchronized Failure draw() {
+    if (isClosing) {
+      return Failure.ABORTED_AT_CLOSE;
+    }
+    return ThreadLocalRandom.current().nextInt(oneIn) == 0 ? Failure.values()[failures++ % 3] : null;
+  }
+
+  @Override
+  public void commitTransaction() {
+    Failure failure = draw();
+    if (failure == null) {
+      super.commitTransaction();
+      return;
+    }
+    flush();
+    if (failure == Failure.ANSWER_LOST) {
+      super.commitTransaction();
+    } else if (failure != Failure.NEVER_SENT) {
+      abortTransaction();
+    }
+    System.out.println(SAYS + failure);
+    throw switch (failure) {
+      case ABORTED, ABORTED_AT_CLOSE -> new ProducerFencedException("on purpose");
+      case NEVER_SENT, ANSWER_LOST -> new TimeoutException("on purpose");
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tidemark.example;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/**
+ * Makes up events. The cards' popularity follows Zipf's law. One event in ten is a login, one in ten
+ * is late, and one in twenty is a repeat.
+ */
+final class Feed implements AutoCloseable {
+  private static final int MOST_STEPS_LATE = 30;
+
+  private final KafkaProducer<String, String> producer;
+  private final String topic;
+  private final int cards;
+  private final int stepMs;
+  private final SplittableRandom random;
+  /** Event time runs faster than the clock, and a broker takes nothing from the future. */
+  private final long startMs = System.currentTimeMillis() - Duration.ofHours(20).toMillis();
+
+  private final Made[] recent = new Made[MOST_STEPS_LATE];
+  private final AtomicReference<Exception> failure = new AtomicReference<>();
+  private long count;
+  private Thread flow;
+  private volatile boolean stops;
+
+  private record Made(String card, Event event, long timeMs) {}
+
+  /** Event time moves by {@code stepMs} with each event. */
+  Feed(String kafka, String topic, int cards, int stepMs, long seed) {
+    Map<String, Object> config = Map.of("bootstrap.servers", kafka, "batch.size", 1 << 17);
+    this.producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+    this.topic = topic;
+    this.cards = cards;
+    this.stepMs = stepMs;
+    this.random = new SplittableRandom(seed);
+  }
+
+  /** The name of the card of this rank. Popular ones are scattered among the others. */
+  static String card(long rank) {
+    return Long.toHexString(rank * 0x9e3779b97f4a7c15L);
+  }
+
+  void send(int events) {
+    for (int i = 0; i < events; i++) {
+      Made made = next();
+      producer.send(
+          new ProducerRecord<>(topic, null, made.timeMs, made.card, made.event.toString()),
+          (place, error) -> failure.compareAndSet(null, error));
+    }
+  }
+
+  /** Keeps sending until it is closed. */
+  Feed flow(int perSecond) {
+    Runnable send = () -> {
+      for (long start = System.nanoTime(), before = count; !stops; Wait.pause(Duration.ofMillis(5))) {
+        send((int) (before + (System.nanoTime() - start) / 1e9 * perSecond - count));
+      }
+    };
+    flow = new Thread(send, "feed");
+    flow.start();
+    return this;
+  }
+
+  private Made next() {
+    Made made = recent[random.nextInt(recent.length)];
+    int slot = (int) (count++ % recent.length);
+    if (made != null && random.nextInt(20) == 0) {
+      recent[slot] = null;
+      return made;
+    }
+    // No two events have the same time: see "Duplicates" in docs/kafka-rows.md.
+    int late = random.nextInt(10) == 0 ? random.nextInt(Math.min(stepMs, MOST_STEPS_LATE)) : 0;
+    boolean isPayment = random.nextInt(10) > 0;
+    String id = Long.toHexString(random.nextLong());
+    Event event = new Event(isPayment, id, isPayment ? random.nextInt(1, 50_000) : 0);
+    long rank = (long) Math.pow(cards + 1, random.nextDouble());
+    return recent[slot] = new Made(card(rank), event, startMs + (count - late) * stepMs + late);
+  }
+
+  @Override
+  public void close() throws Exception {
+    stops = true;
+    if (flow != null) {
+      flow.join();
+    }
+    producer.close();
+    if (failure.get() != null) {
+      throw failure.get();
+    }
+  }
+}

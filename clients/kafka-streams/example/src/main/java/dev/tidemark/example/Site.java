@@ -1,0 +1,170 @@
+package dev.tidemark.example;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+
+/** A broker, a store and a job's instances, as processes on this machine. */
+final class Site implements AutoCloseable {
+  private static final String LISTENING = "listening on ";
+  /** Starts sooner and takes less of a small machine, but is slower in the end. */
+  private static final String FRUGAL = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
+
+  /** Each string holds arguments with spaces between. In a node's, {dir} is a folder of its own. */
+  record Plan(String java, String brokerJava, String broker, String s3, int nodeCount, String node) {
+    static Plan small(String broker, String node) {
+      return new Plan(FRUGAL, FRUGAL, broker, "", 3, node);
+    }
+
+    /** Object storage is as slow as in docs/benchmark.md. */
+    static Plan timed(Options options, String node) {
+      String java = options.find("java").orElse("-Xmx2g");
+      return new Plan(java, "-Xmx1g", "", "--latency 20ms..200ms", 2, options.find("node").orElse(node));
+    }
+  }
+
+  final Path dir;
+  final String kafka;
+  final Admin admin;
+  final List<Child> nodes = new ArrayList<>();
+  private final List<String> nodeAddresses = new ArrayList<>();
+  private final List<Child> children = new CopyOnWriteArrayList<>();
+  private final Plan plan;
+  private final boolean isTemporary;
+
+  /** In a new folder within {@code parent}, which is deleted in the end if it {@code isTemporary}. */
+  Site(Path parent, boolean isTemporary, Plan plan) throws Exception {
+    this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
+    this.isTemporary = isTemporary;
+    this.plan = plan;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    kafka = "127.0.0.1:" + Broker.freePort();
+    Child broker = example("broker", plan.brokerJava, "broker --dir {dir} --listen " + kafka + " " + plan.broker);
+    String s3 = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3).await(LISTENING);
+    URI bucket = URI.create("http://" + s3 + "/tidemark");
+    HttpRequest create = HttpRequest.newBuilder(bucket).PUT(HttpRequest.BodyPublishers.noBody()).build();
+    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build().send(create, BodyHandlers.discarding());
+    for (int i = 0; i < plan.nodeCount; i++) {
+      nodeAddresses.add("127.0.0.1:" + Broker.freePort());
+      String words = "node --storage %s --listen %s %s".formatted(bucket, nodeAddresses.get(i), plan.node);
+      nodes.add(tidemark("node-" + i, words));
+      nodes.get(i).await(LISTENING);
+    }
+    broker.await(LISTENING);
+    admin = Admin.create(Map.of("bootstrap.servers", kafka));
+  }
+
+  static Path folder(Options options) {
+    return Path.of(options.find("dir").orElse(System.getProperty("java.io.tmpdir")));
+  }
+
+  String nodeAddresses() {
+    return String.join(",", nodeAddresses);
+  }
+
+  void create(String topic, int partitions, Map<String, String> settings) throws Exception {
+    admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1).configs(settings))).all().get();
+  }
+
+  /** Starts an instance with an empty disk. */
+  Child instance(String name, String job, boolean inTidemark, String more) throws Exception {
+    String nodes = inTidemark ? "--nodes " + nodeAddresses() : "";
+    return example(name, plan.java, "instance --job %s --kafka %s %s state.dir={dir} %s".formatted(job, kafka, nodes, more));
+  }
+
+  /** Starts a command for operators, such as {@code verify JOB}. */
+  Child operate(String words) throws Exception {
+    String name = words.split(" ")[0] + "-" + children.size();
+    return tidemark(name, words + " --nodes " + nodeAddresses() + " --kafka " + kafka);
+  }
+
+  /** How far the job has committed each partition of its input. */
+  Map<Integer, Long> offsets(String job) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get();
+    return offsets.entrySet().stream().collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
+  }
+
+  /** Where each partition of the topic ends. */
+  Map<Integer, Long> ends(String topic) throws Exception {
+    var partitions = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions();
+    var wanted = partitions.stream().collect(toMap(it -> new TopicPartition(topic, it.partition()), it -> OffsetSpec.latest()));
+    var ends = admin.listOffsets(wanted).all().get();
+    return ends.entrySet().stream().collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
+  }
+
+  /** How many events the job has committed. */
+  long committed(String job) throws Exception {
+    return offsets(job).values().stream().mapToLong(offset -> offset).sum();
+  }
+
+  /** Waits until the job has committed as many events. */
+  void await(String job, long events) throws Exception {
+    Wait.until(job + " to commit " + events + " events; see " + dir, () -> committed(job) >= events);
+  }
+
+  private Child tidemark(String name, String words) throws Exception {
+    String binary = System.getProperty("tidemark.binary", System.getenv("TIDEMARK_BINARY"));
+    return start(name, List.of(binary), words);
+  }
+
+  private Child example(String name, String java, String words) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(java.split(" ")));
+    // RocksDB unpacks its library there, and a process that is killed leaves it behind.
+    command.add("-Djava.io.tmpdir=" + Files.createDirectories(dir.resolve(name)));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    return start(name, command, words);
+  }
+
+  private Child start(String name, List<String> program, String words) throws Exception {
+    List<String> command = new ArrayList<>(program);
+    for (String word : words.trim().split(" +")) {
+      command.add(word.replace("{dir}", dir.resolve(name).toString()));
+    }
+    Child child = new Child(command, dir.resolve(name + ".log"));
+    children.add(child);
+    return child;
+  }
+
+  /** Deletes the folder of a process that has ended. */
+  void wipe(String name) {
+    try (Stream<Path> paths = Files.walk(dir.resolve(name))) {
+      paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+    } catch (IOException gone) {
+      // It had none.
+    }
+  }
+
+  /** The processes' logs are kept, unless the site is temporary. */
+  @Override
+  public synchronized void close() {
+    children.forEach(Child::kill);
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
+    if (isTemporary) {
+      wipe("");
+    } else {
+      Stream.of(dir.toFile().listFiles(File::isDirectory)).forEach(folder -> wipe(folder.getName()));
+    }
+  }
+}

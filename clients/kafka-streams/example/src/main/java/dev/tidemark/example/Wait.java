@@ -1,0 +1,29 @@
+package dev.tidemark.example;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+
+/** Waiting for other processes. */
+final class Wait {
+  /** Long enough for a busy machine. */
+  static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private Wait() {}
+
+  static void until(String what, Callable<Boolean> holds) throws Exception {
+    for (long start = System.nanoTime(); !holds.call(); pause(Duration.ofMillis(50))) {
+      if (System.nanoTime() - start > PATIENCE.toNanos()) {
+        throw new TimeoutException("waited in vain for " + what);
+      }
+    }
+  }
+
+  static void pause(Duration duration) {
+    try {
+      Thread.sleep(duration.toMillis());
+    } catch (InterruptedException interrupted) {
+      throw new IllegalStateException(interrupted);
+    }
+  }
+}
