@@ -39,22 +39,31 @@ final class Child {
 
   /** The rest of each line that starts with {@code start}. */
   List<String> said(String start) throws IOException {
-    return output().lines().filter(line -> line.startsWith(start)).map(line -> line.substring(start.length())).toList();
+    return output()
+        .lines()
+        .filter(line -> line.startsWith(start))
+        .map(line -> line.substring(start.length()))
+        .toList();
   }
 
   /** Waits for such a line, and gives the first. */
   String await(String start) throws Exception {
+    return await(start, 0);
+  }
+
+  /** Waits for such a line after {@code earlier} others. */
+  String await(String start, int earlier) throws Exception {
     Wait.until(
         "\"" + start + "\" in " + log,
         () -> {
           boolean wasAlive = isAlive();
-          boolean hasSaid = !said(start).isEmpty();
+          boolean hasSaid = said(start).size() > earlier;
           if (!hasSaid && !wasAlive) {
             throw new IOException("it has ended, and " + log + " says:\n" + output());
           }
           return hasSaid;
         });
-    return said(start).get(0);
+    return said(start).get(earlier);
   }
 
   /** Waits until it ends, and gives its output if it has succeeded. */

@@ -23,7 +23,8 @@ final class Demo {
         feed.flow(EVENTS_PER_SECOND);
         tour(site);
       }
-      System.out.print("\n$ tidemark verify " + JOB + "\n" + site.operate("verify " + JOB).result());
+      System.out.print(
+          "\n$ tidemark verify " + JOB + "\n" + site.operate("verify " + JOB).result());
     }
   }
 

@@ -26,8 +26,12 @@ final class FailingCommits extends KafkaProducer<byte[], byte[]> {
   static volatile int oneIn;
 
   static volatile boolean isClosing;
+
   /** Each kind takes its turn. */
   private static int failures = ThreadLocalRandom.current().nextInt(3);
+
+  /** A real producer would finish the commit that has timed out, if it were asked again. */
+  private boolean isAnswerDue;
 
   FailingCommits(Map<String, Object> config) {
     super(config, new ByteArraySerializer(), new ByteArraySerializer());
@@ -37,11 +41,23 @@ final class FailingCommits extends KafkaProducer<byte[], byte[]> {
     if (isClosing) {
       return Failure.ABORTED_AT_CLOSE;
     }
-    return ThreadLocalRandom.current().nextInt(oneIn) == 0 ? Failure.values()[failures++ % 3] : null;
+    return ThreadLocalRandom.current().nextInt(oneIn) == 0
+        ? Failure.values()[failures++ % 3]
+        : null;
+  }
+
+  @Override
+  public void beginTransaction() {
+    isAnswerDue = false;
+    super.beginTransaction();
   }
 
   @Override
   public void commitTransaction() {
+    if (isAnswerDue) {
+      isAnswerDue = false;
+      return;
+    }
     Failure failure = draw();
     if (failure == null) {
       super.commitTransaction();
@@ -50,6 +66,7 @@ final class FailingCommits extends KafkaProducer<byte[], byte[]> {
     flush();
     if (failure == Failure.ANSWER_LOST) {
       super.commitTransaction();
+      isAnswerDue = true;
     } else if (failure != Failure.NEVER_SENT) {
       abortTransaction();
     }

@@ -9,8 +9,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Makes up events. The cards' popularity follows Zipf's law. One event in ten is a login, one in ten
- * is late, and one in twenty is a repeat.
+ * Makes up events. The cards' popularity follows Zipf's law. One event in ten is a login, one in
+ * ten is late, and one in twenty is a repeat.
  */
 final class Feed implements AutoCloseable {
   private static final int MOST_STEPS_LATE = 30;
@@ -20,6 +20,7 @@ final class Feed implements AutoCloseable {
   private final int cards;
   private final int stepMs;
   private final SplittableRandom random;
+
   /** Event time runs faster than the clock, and a broker takes nothing from the future. */
   private final long startMs = System.currentTimeMillis() - Duration.ofHours(20).toMillis();
 
@@ -57,11 +58,14 @@ final class Feed implements AutoCloseable {
 
   /** Keeps sending until it is closed. */
   Feed flow(int perSecond) {
-    Runnable send = () -> {
-      for (long start = System.nanoTime(), before = count; !stops; Wait.pause(Duration.ofMillis(5))) {
-        send((int) (before + (System.nanoTime() - start) / 1e9 * perSecond - count));
-      }
-    };
+    Runnable send =
+        () -> {
+          for (long start = System.nanoTime(), before = count;
+              !stops;
+              Wait.pause(Duration.ofMillis(5))) {
+            send((int) (before + (System.nanoTime() - start) / 1e9 * perSecond - count));
+          }
+        };
     flow = new Thread(send, "feed");
     flow.start();
     return this;

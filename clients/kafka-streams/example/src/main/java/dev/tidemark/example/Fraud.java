@@ -24,8 +24,8 @@ import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
  * The job. It drops repeated events, and then scores each card's payments: all of them, those of a
  * minute, those of a spree, and those that come with a login.
  *
- * <p>It has one input, and no event is later than the grace period. So what it writes depends on the
- * input alone, and runs can be compared.
+ * <p>It has one input, and no event is later than the grace period. So what it writes depends on
+ * the input alone, and runs can be compared.
  */
 final class Fraud {
   static final String CARDS = "cards";
@@ -42,11 +42,14 @@ final class Fraud {
 
   static Topology topology(String job, String input, boolean inTidemark) {
     StreamsBuilder builder = new StreamsBuilder();
-    builder.addStateStore(Stores.windowStoreBuilder(seen(inTidemark), Serdes.String(), Serdes.Integer()));
+    builder.addStateStore(
+        Stores.windowStoreBuilder(seen(inTidemark), Serdes.String(), Serdes.Integer()));
     KStream<String, String> events =
         builder.<String, String>stream(input).processValues(Deduplicator::new, Deduplicator.STORE);
-    KStream<String, String> payments = events.filter((card, event) -> Event.parse(event).isPayment());
-    KStream<String, String> logins = events.filterNot((card, event) -> Event.parse(event).isPayment());
+    KStream<String, String> payments =
+        events.filter((card, event) -> Event.parse(event).isPayment());
+    KStream<String, String> logins =
+        events.filterNot((card, event) -> Event.parse(event).isPayment());
     KGroupedStream<String, String> byCard = payments.groupByKey();
     Aggregator<String, String, Tally> add = (card, payment, tally) -> tally.add(payment);
 

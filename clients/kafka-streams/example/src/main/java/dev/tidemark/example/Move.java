@@ -17,6 +17,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  */
 final class Move {
   private static final String JOB = "fraud";
+
   /** With a card's name, a row has 200 bytes. They do not compress. */
   private static final int VALUE_BYTES = 184;
 
@@ -40,10 +41,12 @@ final class Move {
     try (var site = new Site(Site.folder(options), true, Site.Plan.timed(options, ""))) {
       var bench = new Move(site, options);
       bench.fill(cards);
-      var seconds = Map.of(Engine.ROCKSDB, new ArrayList<Double>(), Engine.TIDEMARK, new ArrayList<Double>());
+      var seconds =
+          Map.of(Engine.ROCKSDB, new ArrayList<Double>(), Engine.TIDEMARK, new ArrayList<Double>());
       try (var feed = new Feed(site.kafka, Instance.INPUT, cards, 10, System.nanoTime())) {
         feed.flow(EVENTS_PER_SECOND);
-        System.out.println("store      ready after   committed after   the process's start to ready");
+        System.out.println(
+            "store      ready after   committed after   the process's start to ready");
         for (int round = 0; round < options.number("runs", 3); round++) {
           // It has the task while the store catches up with what RocksDB's run has written.
           bench.hold(Engine.TIDEMARK, false);
@@ -56,7 +59,8 @@ final class Move {
       }
       double ours = Engine.median(seconds.get(Engine.TIDEMARK));
       double ratio = Engine.median(seconds.get(Engine.ROCKSDB)) / ours;
-      System.out.printf("Tidemark is ready after %.2f s, %.0f times sooner, by the medians%n", ours, ratio);
+      System.out.printf(
+          "Tidemark is ready after %.2f s, %.0f times sooner, by the medians%n", ours, ratio);
     }
   }
 
@@ -69,7 +73,8 @@ final class Move {
     Map<String, Object> config = Map.of("bootstrap.servers", site.kafka, "batch.size", 1 << 19);
     var random = new SplittableRandom();
     Future<?> last = null;
-    try (var producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
+    try (var producer =
+        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
       for (int rank = 1; rank <= cards; rank++) {
         byte[] value = new byte[VALUE_BYTES];
         random.nextBytes(value);
@@ -81,10 +86,14 @@ final class Move {
     long began = System.nanoTime();
     site.operate("import " + JOB).result();
     double seconds = (System.nanoTime() - began) / 1e9;
-    System.out.printf("imported %,d rows in %.1f s: %.0f MB/s%n", cards, seconds, cards / 1e6 * ROW_BYTES / seconds);
+    System.out.printf(
+        "imported %,d rows in %.1f s: %.0f MB/s%n",
+        cards, seconds, cards / 1e6 * ROW_BYTES / seconds);
   }
 
-  /** Lets a new instance have the task for some seconds' worth of events. Gives its time to ready. */
+  /**
+   * Lets a new instance have the task for some seconds' worth of events. Gives its time to ready.
+   */
   private double hold(Engine engine, boolean isShown) throws Exception {
     String name = engine + "-" + instances++;
     long before = site.committed(JOB);
@@ -97,7 +106,10 @@ final class Move {
     if (isShown) {
       System.out.printf(
           "%-8s %11.2f s %15.2f s %28.2f s%n",
-          engine, (readyMs - assignedMs) / 1e3, (committedMs - assignedMs) / 1e3, (readyMs - startedMs) / 1e3);
+          engine,
+          (readyMs - assignedMs) / 1e3,
+          (committedMs - assignedMs) / 1e3,
+          (readyMs - startedMs) / 1e3);
     }
     site.await(JOB, before + (isShown ? 1 : 4) * EVENTS_PER_SECOND);
     if (crashes) {

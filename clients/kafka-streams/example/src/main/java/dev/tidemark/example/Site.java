@@ -25,11 +25,13 @@ import org.apache.kafka.common.TopicPartition;
 /** A broker, a store and a job's instances, as processes on this machine. */
 final class Site implements AutoCloseable {
   private static final String LISTENING = "listening on ";
+
   /** Starts sooner and takes less of a small machine, but is slower in the end. */
   private static final String FRUGAL = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
 
   /** Each string holds arguments with spaces between. In a node's, {dir} is a folder of its own. */
-  record Plan(String java, String brokerJava, String broker, String s3, int nodeCount, String node) {
+  record Plan(
+      String java, String brokerJava, String broker, String s3, int nodeCount, String node) {
     static Plan small(String broker, String node) {
       return new Plan(FRUGAL, FRUGAL, broker, "", 3, node);
     }
@@ -37,7 +39,8 @@ final class Site implements AutoCloseable {
     /** Object storage is as slow as in docs/benchmark.md. */
     static Plan timed(Options options, String node) {
       String java = options.find("java").orElse("-Xmx2g");
-      return new Plan(java, "-Xmx1g", "", "--latency 20ms..200ms", 2, options.find("node").orElse(node));
+      return new Plan(
+          java, "-Xmx1g", "", "--latency 20ms..200ms", 2, options.find("node").orElse(node));
     }
   }
 
@@ -50,21 +53,30 @@ final class Site implements AutoCloseable {
   private final Plan plan;
   private final boolean isTemporary;
 
-  /** In a new folder within {@code parent}, which is deleted in the end if it {@code isTemporary}. */
+  /**
+   * In a new folder within {@code parent}, which is deleted in the end if it {@code isTemporary}.
+   */
   Site(Path parent, boolean isTemporary, Plan plan) throws Exception {
     this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
     this.isTemporary = isTemporary;
     this.plan = plan;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     kafka = "127.0.0.1:" + Broker.freePort();
-    Child broker = example("broker", plan.brokerJava, "broker --dir {dir} --listen " + kafka + " " + plan.broker);
+    Child broker =
+        example(
+            "broker", plan.brokerJava, "broker --dir {dir} --listen " + kafka + " " + plan.broker);
     String s3 = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3).await(LISTENING);
     URI bucket = URI.create("http://" + s3 + "/tidemark");
-    HttpRequest create = HttpRequest.newBuilder(bucket).PUT(HttpRequest.BodyPublishers.noBody()).build();
-    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build().send(create, BodyHandlers.discarding());
+    HttpRequest create =
+        HttpRequest.newBuilder(bucket).PUT(HttpRequest.BodyPublishers.noBody()).build();
+    HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .build()
+        .send(create, BodyHandlers.discarding());
     for (int i = 0; i < plan.nodeCount; i++) {
       nodeAddresses.add("127.0.0.1:" + Broker.freePort());
-      String words = "node --storage %s --listen %s %s".formatted(bucket, nodeAddresses.get(i), plan.node);
+      String words =
+          "node --storage %s --listen %s %s".formatted(bucket, nodeAddresses.get(i), plan.node);
       nodes.add(tidemark("node-" + i, words));
       nodes.get(i).await(LISTENING);
     }
@@ -81,13 +93,19 @@ final class Site implements AutoCloseable {
   }
 
   void create(String topic, int partitions, Map<String, String> settings) throws Exception {
-    admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1).configs(settings))).all().get();
+    admin
+        .createTopics(List.of(new NewTopic(topic, partitions, (short) 1).configs(settings)))
+        .all()
+        .get();
   }
 
   /** Starts an instance with an empty disk. */
   Child instance(String name, String job, boolean inTidemark, String more) throws Exception {
     String nodes = inTidemark ? "--nodes " + nodeAddresses() : "";
-    return example(name, plan.java, "instance --job %s --kafka %s %s state.dir={dir} %s".formatted(job, kafka, nodes, more));
+    return example(
+        name,
+        plan.java,
+        "instance --job %s --kafka %s %s state.dir={dir} %s".formatted(job, kafka, nodes, more));
   }
 
   /** Starts a command for operators, such as {@code verify JOB}. */
@@ -99,15 +117,21 @@ final class Site implements AutoCloseable {
   /** How far the job has committed each partition of its input. */
   Map<Integer, Long> offsets(String job) throws Exception {
     var offsets = admin.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get();
-    return offsets.entrySet().stream().collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
+    return offsets.entrySet().stream()
+        .collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
   }
 
   /** Where each partition of the topic ends. */
   Map<Integer, Long> ends(String topic) throws Exception {
-    var partitions = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions();
-    var wanted = partitions.stream().collect(toMap(it -> new TopicPartition(topic, it.partition()), it -> OffsetSpec.latest()));
+    var partitions =
+        admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions();
+    var wanted =
+        partitions.stream()
+            .collect(
+                toMap(it -> new TopicPartition(topic, it.partition()), it -> OffsetSpec.latest()));
     var ends = admin.listOffsets(wanted).all().get();
-    return ends.entrySet().stream().collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
+    return ends.entrySet().stream()
+        .collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
   }
 
   /** How many events the job has committed. */
@@ -117,7 +141,8 @@ final class Site implements AutoCloseable {
 
   /** Waits until the job has committed as many events. */
   void await(String job, long events) throws Exception {
-    Wait.until(job + " to commit " + events + " events; see " + dir, () -> committed(job) >= events);
+    Wait.until(
+        job + " to commit " + events + " events; see " + dir, () -> committed(job) >= events);
   }
 
   private Child tidemark(String name, String words) throws Exception {
@@ -157,14 +182,17 @@ final class Site implements AutoCloseable {
   /** The processes' logs are kept, unless the site is temporary. */
   @Override
   public synchronized void close() {
-    children.forEach(Child::kill);
     if (admin != null) {
-      admin.close(Duration.ZERO);
+      admin.close(Duration.ofSeconds(1));
+    }
+    for (int last = children.size() - 1; last >= 0; last--) {
+      children.get(last).kill();
     }
     if (isTemporary) {
       wipe("");
     } else {
-      Stream.of(dir.toFile().listFiles(File::isDirectory)).forEach(folder -> wipe(folder.getName()));
+      Stream.of(dir.toFile().listFiles(File::isDirectory))
+          .forEach(folder -> wipe(folder.getName()));
     }
   }
 }

@@ -18,7 +18,8 @@ record Tally(long count, long cents, long checksum) {
   }
 
   Tally merge(Tally later) {
-    return new Tally(count + later.count, cents + later.cents, 1_000_003 * checksum + later.checksum);
+    return new Tally(
+        count + later.count, cents + later.cents, 1_000_003 * checksum + later.checksum);
   }
 
   byte[] toBytes() {

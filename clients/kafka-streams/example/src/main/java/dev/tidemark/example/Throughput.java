@@ -24,35 +24,41 @@ final class Throughput {
 
   private Throughput(Site site, Options options) {
     this.site = site;
-    properties = "num.stream.threads=" + options.number("threads", 2) + " " + options.propertyWords();
+    properties =
+        "num.stream.threads=" + options.number("threads", 2) + " " + options.propertyWords();
     events = options.number("events", 1_500_000);
     warmUp = options.number("warm-up", events / 3);
   }
 
   static void run(List<String> words) throws Exception {
     var options =
-        new Options(words, "dir", "runs", "events", "warm-up", "cards", "threads", "only", "java", "node");
+        new Options(
+            words, "dir", "runs", "events", "warm-up", "cards", "threads", "only", "java", "node");
     var plan = Site.Plan.timed(options, "--cache-dir {dir} --cache-size 2GiB");
     try (var site = new Site(Site.folder(options), true, plan)) {
       var bench = new Throughput(site, options);
       site.create(Instance.INPUT, 4, Map.of());
       long seed = System.nanoTime();
-      try (var feed = new Feed(site.kafka, Instance.INPUT, options.number("cards", 1_000_000), 10, seed)) {
+      try (var feed =
+          new Feed(site.kafka, Instance.INPUT, options.number("cards", 1_000_000), 10, seed)) {
         // No task runs dry before the end of the timed part.
         feed.send(bench.events + bench.events / 2);
       }
       System.out.println("seed " + seed);
       System.out.println("store      events/s   CPU for each event: instance     nodes");
-      var rates = Map.of(Engine.ROCKSDB, new ArrayList<Double>(), Engine.TIDEMARK, new ArrayList<Double>());
+      var rates =
+          Map.of(Engine.ROCKSDB, new ArrayList<Double>(), Engine.TIDEMARK, new ArrayList<Double>());
       for (int round = 0; round < options.number("runs", 3); round++) {
         for (Engine engine : Engine.chosen(options)) {
           Run run = bench.time(engine, engine + "-" + round);
           rates.get(engine).add(run.perSecond);
           System.out.printf(
-              "%-8s %,10d %27.1f us %6.1f us%n", engine, (long) run.perSecond, run.instanceCpu, run.nodesCpu);
+              "%-8s %,10d %27.1f us %6.1f us%n",
+              engine, (long) run.perSecond, run.instanceCpu, run.nodesCpu);
         }
       }
-      double ratio = Engine.median(rates.get(Engine.TIDEMARK)) / Engine.median(rates.get(Engine.ROCKSDB));
+      double ratio =
+          Engine.median(rates.get(Engine.TIDEMARK)) / Engine.median(rates.get(Engine.ROCKSDB));
       System.out.printf("Tidemark has %.2f times RocksDB's throughput, by the medians%n", ratio);
     }
   }
@@ -63,10 +69,20 @@ final class Throughput {
     Reading from = read(job, instance, warmUp);
     Reading to = read(job, instance, events);
     instance.stop();
-    System.out.print(instance.output().lines().filter(line -> line.contains("WARN") || line.contains("ERROR")).limit(5).map(line -> "  " + line + "\n").collect(Collectors.joining()));
+    System.out.print(
+        instance
+            .output()
+            .lines()
+            .filter(line -> line.contains("WARN") || line.contains("ERROR"))
+            .limit(5)
+            .map(line -> "  " + line + "\n")
+            .collect(Collectors.joining()));
     site.wipe(job);
     Set<String> topics = site.admin.listTopics().names().get();
-    site.admin.deleteTopics(topics.stream().filter(topic -> topic.startsWith(job + "-")).toList()).all().get();
+    site.admin
+        .deleteTopics(topics.stream().filter(topic -> topic.startsWith(job + "-")).toList())
+        .all()
+        .get();
     double count = to.events - from.events;
     return new Run(
         count * 1e9 / (to.nanos - from.nanos),

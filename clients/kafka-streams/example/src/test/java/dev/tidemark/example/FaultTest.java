@@ -40,7 +40,7 @@ class FaultTest {
       Wait.until("30 s", () -> System.nanoTime() - stoppedAt >= STOP.toNanos());
       int tasksBefore = stopped.said(Deduplicator.READY).size();
       stopped.signal("CONT");
-      Wait.until("a task for the woken", () -> stopped.said(Deduplicator.READY).size() > tasksBefore);
+      stopped.await(Deduplicator.READY, tasksBefore);
       trial.catchUp("the stopped instance woke");
 
       nodes.forEach(Child::kill);
@@ -53,7 +53,9 @@ class FaultTest {
       leaveWithAFailedCommit(trial, added);
       trial.catchUp("a commit failed at close");
       var failures = Stream.of(FailingCommits.Failure.values()).map(Enum::name).toList();
-      Wait.until("each kind of failed commit", () -> trial.said(FailingCommits.SAYS).containsAll(failures));
+      Wait.until(
+          "each kind of failed commit",
+          () -> trial.said(FailingCommits.SAYS).containsAll(failures));
 
       List<Scores> scores = trial.finish();
       scores.get(1).assertSameAs(scores.get(0));

@@ -46,8 +46,8 @@ class MigrationTest {
       String name = List.of("a", "b").get(index);
       instances[index].stop();
       int tasksBefore = instances[index].said(Deduplicator.READY).size();
-      Child next = instances[index] = trial.start(name, toTidemark, EAGER);
-      Wait.until("a task for " + name, () -> next.said(Deduplicator.READY).size() > tasksBefore);
+      instances[index] = trial.start(name, toTidemark, EAGER);
+      instances[index].await(Deduplicator.READY, tasksBefore);
       trial.catchUp(name + " went to " + (toTidemark ? "Tidemark" : "RocksDB"));
     }
   }

@@ -24,9 +24,16 @@ record Scores(Map<String, List<String>> byKey) {
     var ends = site.admin.listOffsets(Map.of(output, OffsetSpec.latest()));
     long end = ends.partitionResult(output).get().offset();
     Map<String, Object> config =
-        Map.of("bootstrap.servers", site.kafka, "isolation.level", "read_committed", "max.poll.records", 100_000);
+        Map.of(
+            "bootstrap.servers",
+            site.kafka,
+            "isolation.level",
+            "read_committed",
+            "max.poll.records",
+            100_000);
     var byKey = new TreeMap<String, List<String>>();
-    try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+    try (var consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(List.of(output));
       consumer.seek(output, 0);
       Wait.until(
@@ -59,7 +66,8 @@ record Scores(Map<String, List<String>> byKey) {
 
   void assertSameAs(Scores expected) {
     for (String kind : List.of("card ", "minute ", "spree ", "login ")) {
-      assertTrue(expected.byKey.keySet().stream().filter(key -> key.startsWith(kind)).count() > 20, kind);
+      assertTrue(
+          expected.byKey.keySet().stream().filter(key -> key.startsWith(kind)).count() > 20, kind);
     }
     var keys = new TreeSet<>(expected.byKey.keySet());
     keys.addAll(byKey.keySet());

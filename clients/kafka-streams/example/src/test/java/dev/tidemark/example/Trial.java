@@ -8,13 +8,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** The job under test, with input that keeps coming. In the end RocksDB gets the same, undisturbed. */
+/**
+ * The job under test, with input that keeps coming. In the end RocksDB gets the same, undisturbed.
+ */
 final class Trial implements AutoCloseable {
   static final String JOB = "fraud";
   static final int TASKS = 4;
 
   private static final String REFERENCE = "reference";
   private static final int EVENTS_PER_SECOND = 300;
+
   /** Kafka notices dead instances sooner, and the nodes flush and merge all the time. */
   private static final Site.Plan PLAN =
       Site.Plan.small(
@@ -53,7 +56,8 @@ final class Trial implements AutoCloseable {
         "every task to catch up after " + after,
         () -> {
           var offsets = site.offsets(JOB);
-          return ends.keySet().stream().allMatch(task -> offsets.getOrDefault(task, 0L) >= ends.get(task));
+          return ends.keySet().stream()
+              .allMatch(task -> offsets.getOrDefault(task, 0L) >= ends.get(task));
         });
     System.out.printf("%tT caught up after %s%n", System.currentTimeMillis(), after);
   }
@@ -75,7 +79,9 @@ final class Trial implements AutoCloseable {
     var scores = List.of(Scores.of(site, REFERENCE, events), Scores.of(site, JOB, events));
     reference.kill();
     assertEquals(events, site.committed(JOB));
-    System.out.printf("%d events have given %d scores%n", events, scores.get(0).byKey().values().stream().mapToInt(List::size).sum());
+    System.out.printf(
+        "%d events have given %d scores%n",
+        events, scores.get(0).byKey().values().stream().mapToInt(List::size).sum());
     return scores;
   }
 

@@ -37,6 +37,8 @@ abstract class Store implements StateStore {
   /** Null when closed, and while Streams only looks the store over at its start. */
   private volatile Binding binding;
 
+  private volatile boolean open;
+
   Store(Spec spec) {
     this.spec = spec;
   }
@@ -59,6 +61,7 @@ abstract class Store implements StateStore {
       Gauges.add(context.metrics(), context.taskId(), name(), binding);
     }
     var bound = binding;
+    open = true;
     context.register(root, (RecordBatchingStateRestoreCallback) records -> bound.restore(records));
   }
 
@@ -110,6 +113,7 @@ abstract class Store implements StateStore {
   public final void close() {
     var closing = binding;
     binding = null;
+    open = false;
     if (closing != null) {
       closing.close();
     }
@@ -117,7 +121,7 @@ abstract class Store implements StateStore {
 
   @Override
   public final boolean isOpen() {
-    return binding != null;
+    return open;
   }
 
   @Override
