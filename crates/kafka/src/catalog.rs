@@ -175,5 +175,6 @@ fn sample(shared: &Shared, topic: &Topic) -> Result<Vec<Vec<u8>>, LogError> {
                 })?;
         }
     }
+    shared.cursors.rest();
     Ok(keys)
 }

@@ -60,6 +60,13 @@ impl Cursors {
         Ok(offset)
     }
 
+    /// Stops those that are reading ahead for nobody.
+    pub(crate) fn rest(&self) {
+        self.0.lock().retain_mut(|cursor| {
+            cursor.next.take().is_none() || cursor.consumer.unassign().is_ok()
+        });
+    }
+
     fn consumer_at(&self, config: &KafkaConfig, place: &Place) -> Result<BaseConsumer, LogError> {
         let cursor = {
             let mut idle = self.0.lock();
@@ -77,6 +84,13 @@ impl Cursors {
             .and_then(|()| consumer.assign(&list))
             .map_err(log_error)?;
         Ok(consumer)
+    }
+}
+
+impl Drop for Cursors {
+    /// Or the wrapper would log each end that they have met as an error.
+    fn drop(&mut self) {
+        self.rest();
     }
 }
 

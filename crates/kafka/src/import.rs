@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rdkafka::consumer::BaseConsumer;
 use tidemark_client::{Changelog, Client, Error, Extent, Import, LogError};
@@ -100,7 +100,7 @@ impl Importer {
                 Err(error) => error,
             };
             // A newer owner explains any error, and a log may forget what that one has made durable.
-            if self.client.describe(partition).await.is_ok_and(|store| store.owned) {
+            if self.is_owned(partition, matches!(error, Error::Fenced(_))).await {
                 return Ok(Outcome::Yielded);
             }
             let (applied, _) = progress.offsets();
@@ -118,6 +118,18 @@ impl Importer {
             tracing::warn!(%partition, %error, "the import will try again");
             tokio::time::sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// An open fences before it is durable, and only then does it show.
+    async fn is_owned(&self, partition: &PartitionId, is_fenced: bool) -> bool {
+        let since = Instant::now();
+        while !self.client.describe(partition).await.is_ok_and(|store| store.owned) {
+            if !is_fenced || since.elapsed() >= self.log.shared.config.patience {
+                return false;
+            }
+            tokio::time::sleep(REPORT_PAUSE).await;
+        }
+        true
     }
 
     /// As [`Client::rebuild`], within the time for which the log keeps deletes.

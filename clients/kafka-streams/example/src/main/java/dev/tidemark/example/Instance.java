@@ -31,7 +31,6 @@ final class Instance {
     props.put(StreamsConfig.DEFAULT_CLIENT_SUPPLIER_CONFIG, Clients.class);
     props.put("session.timeout.ms", "6000");
     props.put("heartbeat.interval.ms", "500");
-    props.put("processing.exception.handler.global.enabled", "true");
     props.putAll(options.properties());
     FailingCommits.oneIn = options.number("fail-one-commit-in", 0);
 
