@@ -95,9 +95,14 @@ final class Cursor implements Rows {
       unread = new Range(Range.after(stored[stored.length - 1].key), range.end());
       range = new Range(range.start(), unread.start());
     }
+    if (unread != null && unread.isEmpty()) {
+      unread = null;
+    }
     var rows = owner.overlay.layOver(range, stored);
-    var changed = range.end() == null ? before : before.headMap(range.end());
-    changed = changed.tailMap(range.start());
+    var changed =
+        range.end() == null
+            ? before.tailMap(range.start())
+            : before.subMap(range.start(), range.end());
     if (!changed.isEmpty()) {
       rows.removeIf(row -> before.containsKey(row.key));
       rows.addAll(changed.values());

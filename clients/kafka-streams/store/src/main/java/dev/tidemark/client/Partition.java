@@ -156,7 +156,7 @@ public final class Partition implements AutoCloseable {
   public synchronized boolean flush(Duration limit) {
     tail.flush();
     sender.wake();
-    return await(() -> tail.floor == tail.committed, limit);
+    return await(() -> tailBytes == 0, limit);
   }
 
   /** Waits until the holder has all that may be sent, and says whether it has. */
@@ -181,16 +181,18 @@ public final class Partition implements AutoCloseable {
     synchronized (this) {
       check();
       left = tail.progress(progress);
-      left.forEach(held -> account(held, -1));
       notifyAll();
     }
     long last = left.stream().mapToLong(held -> held.rows().transaction()).max().orElse(0);
     // Until a segment is released its rows do no harm, so reads may come in between.
     for (var held : left) {
       synchronized (this) {
-        if (held.rows() != NO_ROWS) {
+        check();
+if (held.rows() != NO_ROWS) {
           overlay.release(held.rows(), last);
         }
+account(held, -1);
+notifyAll();
       }
     }
     if (!left.isEmpty()) {

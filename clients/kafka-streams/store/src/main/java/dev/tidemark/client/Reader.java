@@ -180,7 +180,7 @@ final class Reader {
   }
 
   /** The reply's answer, or null if the floor has passed it. */
-  private Answer current(Reply reply) {
+  Answer current(Reply reply) {
     owner.check();
     if (reply.getAnswers().getStoresCount() != 1) {
       throw Failure.malformed("it does not answer a read");

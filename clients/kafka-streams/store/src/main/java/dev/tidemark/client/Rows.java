@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The rows of a range, in order. */
 public interface Rows extends Iterator<Row>, AutoCloseable {
@@ -46,6 +47,32 @@ public interface Rows extends Iterator<Row>, AutoCloseable {
       @Override
       public void close() {
         all.close();
+      }
+    };
+  }
+
+  /** Asks {@code source} for the rows when they are first needed. */
+  static Rows lazy(Supplier<Rows> source) {
+    return new Rows() {
+      private Rows rows;
+
+      @Override
+      public boolean hasNext() {
+        rows = rows == null ? source.get() : rows;
+        return rows.hasNext();
+      }
+
+      @Override
+      public Row next() {
+        hasNext();
+        return rows.next();
+      }
+
+      @Override
+      public void close() {
+        if (rows != null) {
+          rows.close();
+        }
       }
     };
   }

@@ -242,6 +242,10 @@ final class Binding {
     feed = null;
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   synchronized void close() {
     closed = true;
     seat.remove(this);

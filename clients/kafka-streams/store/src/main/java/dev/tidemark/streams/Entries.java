@@ -29,7 +29,11 @@ class Entries<K> implements KeyValueIterator<K, byte[]> {
 
   @Override
   public boolean hasNext() {
-    if (closed || store.binding() != binding) {
+    if (closed || binding.isClosed()) {
+      // Kafka's own tests require this difference.
+      if (store instanceof TimedStore) {
+        return false;
+      }
       throw new InvalidStateStoreException("This iterator of " + store.name() + " is closed");
     }
     try {

@@ -85,7 +85,8 @@ class KeyValues extends Store implements KeyValueStore<Bytes, byte[]> {
     return read(Partition::estimateRows);
   }
 
-  private static Range between(Bytes from, Bytes to) {
+  private Range between(Bytes from, Bytes to) {
+    checkOrder(from, to);
     return new Range(
         from == null ? new byte[0] : copy(from), to == null ? null : Range.after(to.get()));
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.errors.InvalidStateStoreException;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.StateStore;
@@ -22,6 +23,7 @@ import org.apache.kafka.streams.query.PositionBound;
 import org.apache.kafka.streams.query.Query;
 import org.apache.kafka.streams.query.QueryConfig;
 import org.apache.kafka.streams.query.QueryResult;
+import org.apache.kafka.streams.state.internals.InMemoryKeyValueStore;
 import org.apache.kafka.streams.state.internals.StoreQueryUtils;
 
 /** What all kinds of store have in common: their life in a task, and reading and writing rows. */
@@ -167,6 +169,13 @@ abstract class Store implements StateStore {
       bound.prefetcher.read(key, time, bound.counters.misses.sum() != misses);
     }
     return result;
+  }
+
+  /** Warns of a range whose ends are the wrong way round, in the words of Kafka's own stores. */
+  final void checkOrder(Bytes from, Bytes to) {
+    if (from != null && to != null && from.compareTo(to) > 0) {
+      new InMemoryKeyValueStore(name()).range(from, to).close();
+    }
   }
 
   final Rows scan(Range range, boolean reverse) {

@@ -59,7 +59,10 @@ abstract class TimedStore extends Store implements WithRetentionPeriod {
     }
   }
 
-  /** The rows of one key whose times are from {@code from} to {@code to}. */
+  /**
+   * The rows of one key whose times are from {@code from} to {@code to}. As in RocksDB, they are
+   * those at the first use of the iterator.
+   */
   final Rows rows(Bytes key, long from, long to, boolean reverse) {
     long start = Math.max(0, from);
     if (to < start) {
@@ -67,11 +70,12 @@ abstract class TimedStore extends Store implements WithRetentionPeriod {
     }
     // Times are compared without their sign, so this is right even if it overflows.
     var range = new Range(Layout.bound(key.get(), start), Layout.bound(key.get(), to + 1));
-    return read(key.get(), start, partition -> partition.range(range, reverse));
+    return Rows.lazy(() -> read(key.get(), start, partition -> partition.range(range, reverse)));
   }
 
   /** The same for a range of keys, whose ends may be null. It reads all times of those keys. */
   final Rows rows(Bytes keyFrom, Bytes keyTo, long from, long to, boolean reverse) {
+    checkOrder(keyFrom, keyTo);
     long start = Math.max(0, from);
     if (to < start) {
       return Rows.of(List.of());
@@ -80,10 +84,14 @@ abstract class TimedStore extends Store implements WithRetentionPeriod {
         new Range(
             keyFrom == null ? new byte[0] : Layout.bound(keyFrom.get(), start),
             keyTo == null ? null : Layout.bound(keyTo.get(), to + 1));
+    return Rows.lazy(() -> scan(range, start, to, reverse));
+  }
+
+  private Rows scan(Range range, long from, long to, boolean reverse) {
     var layout = spec.layout();
     var rows =
         scan(range, reverse)
-            .filter(row -> layout.time(row.key) >= start && layout.time(row.key) <= to);
+            .filter(row -> layout.time(row.key) >= from && layout.time(row.key) <= to);
     return cached
         ? new LoggedOrder(rows, layout, reverse, Math.min(to, read(Partition::streamTime)))
         : rows;

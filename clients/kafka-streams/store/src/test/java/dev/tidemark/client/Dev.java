@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 
 /** A real {@code tidemark dev}. */
@@ -20,16 +21,16 @@ public final class Dev implements AutoCloseable {
 
   private static Dev shared;
 
-  private final Path folder;
+  public final Path folder;
   private final Process process;
   private final JsonNode cluster;
 
-  public Dev(int nodes, String... nodeArgs) {
+  /** In {@code args}, <code>{folder}</code> stands for the cluster's. */
+  public Dev(String... args) {
     try {
       folder = Files.createTempDirectory("tidemark-dev");
       var command = new ArrayList<>(List.of(binary(), "dev", "--dir=" + folder));
-      command.addAll(List.of("--nodes=" + nodes, "--", "--threads=2"));
-      command.addAll(List.of(nodeArgs));
+      Stream.of(args).forEach(arg -> command.add(arg.replace("{folder}", folder.toString())));
       var output = folder.resolve("output").toFile();
       process =
           new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output).start();
@@ -48,7 +49,7 @@ public final class Dev implements AutoCloseable {
   /** One node, for all the tests that leave it alone. */
   public static synchronized Dev shared() {
     if (shared == null) {
-      shared = new Dev(1);
+      shared = new Dev("--nodes=1", "--", "--threads=2");
     }
     return shared;
   }

@@ -33,7 +33,7 @@ final class Instance implements AutoCloseable {
     props.put("state.dir", TestUtils.tempDirectory().getPath());
     props.put("default.key.serde", Serdes.StringSerde.class);
     props.put("default.value.serde", Serdes.StringSerde.class);
-    props.put("transaction.timeout.ms", (int) Dev.LIMIT.toMillis());
+    props.put("producer.transaction.timeout.ms", (int) Dev.LIMIT.toMillis());
     props.put("heartbeat.interval.ms", 100);
     props.put("fetch.max.wait.ms", 20);
     props.put("poll.ms", 20);

@@ -1,0 +1,88 @@
+package dev.tidemark.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+
+/** A node that asks for a certificate and a token. */
+class CredentialsTest {
+  private static final Dev DEV =
+      new Dev(
+          "--nodes=1", "--secure", "--", "--threads=2", "--tls-client-ca={folder}/secrets/ca.pem");
+  private static final Path SECRETS = DEV.folder.resolve("secrets");
+
+  private final String job = Dev.newJob();
+
+  @AfterAll
+  static void stop() {
+    DEV.close();
+  }
+
+  private static Config config(Duration patience, Credentials credentials) {
+    return new Config(DEV.nodes(), 1 << 20, Duration.ofMillis(10), patience, credentials);
+  }
+
+  private static Config withToken(Path token) {
+    var files =
+        new Credentials(
+            SECRETS.resolve("ca.pem"),
+            SECRETS.resolve("client.pem"),
+            SECRETS.resolve("client.key"),
+            token);
+    return config(Dev.LIMIT, files);
+  }
+
+  private Failure.Kind refusal(Config config, String job) {
+    return assertThrows(Failure.class, () -> new Owner(config, job)).kind();
+  }
+
+  @Test
+  void aBadTokenIsFinalAndItsFileIsReadAgain() throws Exception {
+    var token = Files.writeString(SECRETS.resolve(job), "wrong\n");
+    var id = Wire.Partition.newBuilder().setJob(job).setStore("s").build();
+    try (var client = new Client(withToken(token))) {
+      assertEquals(
+          Failure.Kind.INVALID, assertThrows(Failure.class, () -> client.describe(id)).kind());
+      Files.write(token, Files.readAllBytes(SECRETS.resolve("admin.token")));
+      assertEquals(0, client.describe(id).getEpoch());
+    }
+  }
+
+  @Test
+  void aJobsTokenServesThatJobAlone() throws Exception {
+    var token = SECRETS.resolve(job);
+    var add =
+        new ProcessBuilder(
+            Dev.binary(),
+            "token",
+            "add",
+            job,
+            "--keyring=" + SECRETS.resolve("keyring.toml"),
+            "--right=write", "--job=" + job);
+    assertEquals(0, add.redirectOutput(token.toFile()).start().waitFor());
+    Dev.await(
+        "the keyring to be read",
+        () -> {
+          try (var owner = new Owner(withToken(token), job)) {
+            Dev.chill(owner.put("k", "v").commit().partition);
+            return owner.get("k").equals("v");
+          } catch (Failure failure) {
+            return false;
+          }
+        });
+    assertEquals(Failure.Kind.INVALID, refusal(withToken(token), "another"));
+  }
+
+  @Test
+  void nothingIsServedWithoutTlsOrWithoutACertificate() {
+    var token = SECRETS.resolve("admin.token");
+    for (var authority : new Path[] {null, SECRETS.resolve("ca.pem")}) {
+      refusal(config(Duration.ofSeconds(1), new Credentials(authority, null, null, token)), job);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tidemark.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+class FailoverTest {
+  private static Owner withStandby(Dev dev, String job) {
+    var owner = new Owner(dev.config(64 << 20), job);
+    var router = owner.partition.router;
+    Dev.await(
+        "a standby",
+        () -> {
+          router.refreshInBackground();
+          return router.route().standby() != null;
+        });
+    return owner;
+  }
+
+  @Test
+  void theStandbyAnswersForAHolderThatIsPaused() {
+    // No takeover comes within such a lease.
+    try (var dev = new Dev("--nodes=2", "--", "--threads=2", "--lease=40s");
+        var owner = withStandby(dev, Dev.newJob())) {
+      Dev.chill(owner.put("a", "1").put("b", "2").commit().partition);
+      dev.signalNode("STOP", owner.partition.router.route().holder().address);
+      owner.put("c", "3").commit();
+      assertEquals("1", owner.get("a"));
+      assertEquals(3, owner.keys(Range.ALL).size());
+      assertTrue(owner.partition.counters().hedgedReads.sum() > 0);
+      assertTrue(owner.partition.counters().standbyReads.sum() > 0);
+    }
+  }
+
+  @Test
+  void anIdleOwnerSendsItsTailAgainWhenItsHolderDies() {
+    var job = Dev.newJob();
+    try (var dev = new Dev("--nodes=2", "--", "--threads=2", "--flush-age=600s");
+        var owner = withStandby(dev, job)) {
+      var partition = owner.put("a", "1").commit().partition;
+      assertTrue(partition.drain(Dev.LIMIT));
+      assertEquals(0, partition.offsets().durable());
+      dev.signalNode("KILL", partition.router.route().holder().address);
+      Dev.await("the next holder", () -> owner.client.describe(partition.id).getApplied() == 1);
+      assertTrue(partition.counters().resentSegments.sum() > 0);
+      try (var next = new Owner(dev.config(64 << 20), job)) {
+        assertEquals("1", next.get("a"));
+      }
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.client;
+
+import static dev.tidemark.client.Owner.bytes;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import dev.tidemark.client.Node.Lane;
+import dev.tidemark.client.Wire.StoreRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An owner and one real node. */
+class PartitionTest {
+  private static final Wire.Settings PREFIXED =
+      Wire.Settings.newBuilder().setEscapedPrefix(true).build();
+
+  private final String job = Dev.newJob();
+  private final Config roomy = Dev.shared().config(256 << 20);
+
+  @Test
+  void rowsAbsentKeysAndPrefixesAreFetchedOnceAndKeptUpToDate() {
+    try (var owner = new Owner(roomy, job, PREFIXED)) {
+      Dev.chill(owner.put("row", "1").put("p\0\1a", "1").put("p\0\1b", "1").commit().partition);
+      var prefix = Range.prefix(bytes("p\0\1"));
+      assertEquals("1", owner.get("row"));
+      assertNull(owner.get("absent"));
+      assertEquals(List.of("p\0\1a", "p\0\1b"), owner.keys(prefix));
+      owner
+          .put("absent", "2")
+          .put("p\0\1a", null)
+          .put("p\0\1c", "2")
+          .commit()
+          .partition
+          .flush(Dev.LIMIT);
+      assertEquals(List.of("1", "2"), List.of(owner.get("row"), owner.get("absent")));
+      assertEquals(List.of("p\0\1b", "p\0\1c"), owner.keys(prefix));
+      assertEquals(3, owner.partition.counters().misses.sum());
+    }
+  }
+
+  @Test
+  void anAnswerThatTheFloorHasPassedIsNotUsed() {
+    try (var owner = new Owner(roomy, job)) {
+      Dev.chill(owner.put("k", "old").commit().partition);
+      var read = StoreRead.newBuilder().addKeys(ByteString.copyFromUtf8("k"));
+      var stale = owner.partition.reader.ask(Lane.QUICK, read, answer -> answer);
+      var reply =
+          Wire.Reply.newBuilder().setAnswers(Wire.Answers.newBuilder().addStores(stale)).build();
+      assertEquals(stale, owner.partition.reader.current(reply));
+      Dev.chill(owner.put("k", "new").commit().partition);
+      assertNull(owner.partition.reader.current(reply));
+    }
+  }
+
+  @Test
+  void aNewerOwnerFencesTheSegmentsAndTheReadsOfTheOlder() {
+    try (var first = new Owner(roomy, job);
+        var second = new Owner(roomy, job);
+        var third = new Owner(roomy, job)) {
+      first.put("k", "zombie").commit();
+      Dev.await("the refusal", () -> first.partition.failure() != null);
+      assertEquals(Failure.Kind.FENCED, first.partition.failure().kind());
+      assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, () -> second.get("k")).kind());
+      assertNull(third.get("k"));
+    }
+  }
+
+  @Test
+  void aSegmentOfManyMessagesAndTheLargestRowComeBack() {
+    var largest = "v".repeat(8 << 20);
+    try (var owner = new Owner(roomy, job)) {
+      IntStream.range(0, 3000).forEach(at -> owner.put("k" + at, "v".repeat(1000)));
+      assertEquals(
+          Failure.Kind.INVALID,
+          assertThrows(Failure.class, () -> owner.put("k", largest + "v")).kind());
+      Dev.chill(owner.put("k".repeat(16 << 10), largest).commit().partition);
+      assertEquals(3001, owner.keys(Range.ALL).size());
+      assertTrue(largest.equals(owner.get("k".repeat(16 << 10))));
+    }
+  }
+
+  @Test
+  void prefixesThatNeverStopGrowingStayWithinTheBudgetAndRight() {
+    long budgetBytes = 1 << 20;
+    try (var owner = new Owner(Dev.shared().config(budgetBytes), job, PREFIXED)) {
+      for (int round = 0; round < 400; round++) {
+        for (int prefix = 0; prefix < 50; prefix++) {
+          owner.put("%d\0\1%04d".formatted(prefix, round), "v".repeat(100));
+          owner.put(
+              "%d\0\1%04d".formatted(prefix, round - 1 - round % 2), round % 2 == 0 ? "w" : null);
+          var recent =
+              new Range(bytes("%d\0\1%04d".formatted(prefix, round)), bytes(prefix + "\0\2"));
+          assertEquals(1, owner.keys(recent).size());
+        }
+        owner.commit();
+        Dev.await("room", () -> !owner.client.memory().isFull());
+        assertTrue(owner.client.memory().usedBytes() <= budgetBytes * 5 / 4, "round " + round);
+      }
+      var seen = new ArrayList<>(owner.keys(Range.prefix(bytes("7\0\1"))));
+      Dev.chill(owner.partition);
+      assertEquals(owner.keys(Range.prefix(bytes("7\0\1"))), seen);
+      assertEquals(201, seen.size());
+    }
+  }
+}

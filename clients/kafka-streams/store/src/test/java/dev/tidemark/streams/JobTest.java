@@ -1,0 +1,248 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.Dev;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams.State;
+import org.apache.kafka.streams.StoreQueryParameters;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.apache.kafka.streams.query.KeyQuery;
+import org.apache.kafka.streams.query.StateQueryRequest;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.QueryableStoreTypes;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Small jobs on a real broker. */
+class JobTest {
+  private static final AtomicBoolean FAIL_COMMITS = new AtomicBoolean();
+
+  private final String job = Dev.newJob();
+  private final String in = job + "-in";
+  private final String out = job + "-out";
+
+  @BeforeEach
+  void createTopics() {
+    Broker.create(1, in, out);
+  }
+
+  private Topology counts() {
+    var builder = new StreamsBuilder();
+    var counts = builder.<String, String>stream(in).groupByKey().count(Materialized.as("counts"));
+    counts.toStream().mapValues(count -> Long.toString(count)).to(out);
+    return builder.build();
+  }
+
+  private void send(String key, String value) {
+    Broker.PRODUCER.send(new ProducerRecord<>(in, key, value));
+  }
+
+  private void awaitCount(Instance instance, String key, int count) {
+    instance.await(
+        "a count",
+        () ->
+            Broker.committed(out).stream()
+                .anyMatch(record -> record.key().equals(key) && record.value().equals("" + count)));
+  }
+
+  @Test
+  void aMovedTaskReplaysNothingThatTheStoreHasKeepsNoFilesAndAnswersQueries() throws Exception {
+    IntStream.range(0, 100).forEach(at -> send("k" + at % 10, "v"));
+    try (var first = new Instance(counts(), Instance.onTidemark(job, Map.of()))) {
+      awaitCount(first, "k9", 10);
+      first.await(
+          "the holder",
+          () ->
+              first.total("applied-offset") > 0
+                  && first.total("applied-offset") == first.total("committed-offset"));
+    }
+    send("k0", "v");
+    var props = Instance.onTidemark(job, Map.of());
+    try (var second = new Instance(counts(), props)) {
+      awaitCount(second, "k0", 11);
+      assertEquals(0, second.total("replayed-record-total"));
+      var type = QueryableStoreTypes.<String, Long>keyValueStore();
+      var store = second.streams.store(StoreQueryParameters.fromNameAndType("counts", type));
+      assertEquals(10, store.get("k5"));
+      try (var rows = store.reverseRange("k0", "k1")) {
+        assertEquals(List.of(10L, 11L), List.of(rows.next().value, rows.next().value));
+      }
+      var query =
+          StateQueryRequest.inStore("counts").withQuery(KeyQuery.<String, Long>withKey("k7"));
+      assertEquals(10, second.streams.query(query).getOnlyPartitionResult().getResult());
+      try (var files = Files.walk(Path.of(props.getProperty("state.dir"), job, "0_0"))) {
+        assertEquals(List.of(), files.filter(Files::isRegularFile).toList());
+      }
+    }
+  }
+
+  /** Its producers fail their commits on request. */
+  public static final class Failing extends DefaultKafkaClientSupplier {
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      return new Wrapper<>(super.getProducer(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          if (method.getName().equals("commitTransaction") && FAIL_COMMITS.getAndSet(false)) {
+            inner.abortTransaction();
+            throw new ProducerFencedException("on request");
+          }
+          return forward(method, args);
+        }
+      }.as(Producer.class);
+    }
+  }
+
+  @Test
+  void aCommitThatFailsWhileStreamsClosesLeavesNothingInTheStore() {
+    Map<String, Object> settings =
+        Map.of("default.client.supplier", Failing.class, "commit.interval.ms", 170_000);
+    try (var first = new Instance(counts(), Instance.onTidemark(job, settings))) {
+      // Streams commits as soon as it runs, and then not before it closes.
+      first.await("the start", () -> first.streams.state() == State.RUNNING);
+      for (long reads : List.of(1, 2)) {
+        send("k" + reads, "v");
+        first.await(
+            "a read",
+            () -> first.total("cache-miss-total") + first.total("prefetch-used-total") >= reads);
+      }
+      FAIL_COMMITS.set(true);
+    }
+    assertFalse(FAIL_COMMITS.get());
+    send("k2", "v");
+    send("last", "v");
+    try (var second = new Instance(counts(), Instance.onTidemark(job, Map.of()))) {
+      awaitCount(second, "last", 1);
+      var counts = Broker.committed(out).stream().filter(record -> record.key().equals("k2"));
+      assertEquals("2", counts.reduce((earlier, later) -> later).orElseThrow().value());
+    }
+  }
+
+  @Test
+  void aStandbyTakesOverWithoutASecondInit() {
+    Map<String, Object> settings = Map.of("num.standby.replicas", 1);
+    send("k", "v");
+    var first = new Instance(counts(), Instance.onTidemark(job, settings));
+    awaitCount(first, "k", 1);
+    try (first;
+        var second = new Instance(counts(), Instance.onTidemark(job, settings))) {
+      second.await(
+          "a standby",
+          () ->
+              second.streams.state() == State.RUNNING
+                  && second.streams.metadataForLocalThreads().stream()
+                      .anyMatch(thread -> !thread.standbyTasks().isEmpty()));
+      send("k", "v");
+      awaitCount(first, "k", 2);
+      first.close();
+      send("k", "v");
+      awaitCount(second, "k", 3);
+    }
+  }
+
+  @Test
+  void aKeyInsideTheValueIsLearntAndPrefetched() {
+    int records = 2000;
+    IntStream.range(0, records)
+        .forEach(
+            at ->
+                send("card", "{\"sum\":%d,\"payment\":\"p%d\"}".formatted(at * at % 977, at * 31)));
+    Broker.PRODUCER.flush();
+    var supplier = TidemarkStores.persistentKeyValueStore("seen");
+    var topology =
+        new Topology()
+            .addSource("in", in)
+            .addProcessor("once", Once::new, "in")
+            .addSink("out", out, "once");
+    topology.addStateStore(
+        Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "once");
+    // A prefetch that a slow machine is late with must not count as a miss.
+    var props = Instance.onTidemark(job, Map.of(TidemarkConfig.HEDGE_AFTER_MS, 60_000));
+    try (var instance = new Instance(topology, props)) {
+      instance.await("the output", () -> Broker.committed(out).size() == records);
+      assertTrue(instance.total("cache-miss-total") < 40, "" + instance.total("cache-miss-total"));
+    }
+  }
+
+  private static final class Once extends ContextualProcessor<String, String, String, String> {
+    @Override
+    public void process(Record<String, String> record) {
+      KeyValueStore<String, String> seen = context().getStateStore("seen");
+      if (seen.putIfAbsent(record.value().split("\"")[5], "") == null) {
+        context().forward(record);
+      }
+    }
+  }
+
+  @Test
+  void whileStorageIsAwayFullTailsStopTheInputButNotThePolls() {
+    int records = 6000;
+    try (var dev = new Dev("--nodes=1", "--", "--threads=2")) {
+      var settings =
+          Map.<String, Object>of(
+              TidemarkConfig.MEMORY_BYTES,
+              1 << 20,
+              "max.poll.records",
+              100,
+              "statestore.cache.max.bytes",
+              0,
+              "commit.interval.ms",
+              0);
+      var props = Tidemark.configure(Instance.onRocksDb(job, settings), dev.nodes().get(0));
+      try (var instance = new Instance(counts(), props)) {
+        send("first", "v");
+        awaitCount(instance, "first", 1);
+        dev.signalStorage("STOP");
+        IntStream.range(0, records).forEach(at -> send("k" + at, "v"));
+        instance.await("the tails to fill", () -> instance.total("blocked-ms-total") > 0);
+        long blockedMs = instance.total("blocked-ms-total");
+        // This rises only in a poll.
+        instance.await("more polls", () -> instance.total("blocked-ms-total") > blockedMs + 500);
+        assertTrue(Broker.committed(out).size() < records / 2);
+        assertEquals(State.RUNNING, instance.streams.state());
+        dev.signalStorage("CONT");
+        instance.await("the rest", () -> Broker.committed(out).size() == records + 1);
+      }
+    }
+  }
+
+  @Test
+  void aMarkerIsFoundByTheBrokersTimeAndAMarkIsReadBack() {
+    var partition = new TopicPartition(in, 0);
+    var clients = new DefaultKafkaClientSupplier();
+    try (var log = new KafkaLog(job, clients, Broker.config(), Broker.config(), Dev.LIMIT);
+        var producer = Broker.producer(Map.of("transactional.id", job))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(in, 0, 1L, "k", "v"));
+      producer.commitTransaction();
+      Dev.await("the marker", () -> log.decidedEnd(partition) == 2);
+      assertEquals(
+          1,
+          log.firstSince(partition, System.currentTimeMillis() - Duration.ofHours(1).toMillis()));
+      log.setMark(partition, new Log.Mark(3, 4));
+      assertEquals(new Log.Mark(3, 4), log.mark(partition));
+    }
+  }
+}

@@ -1,0 +1,298 @@
+package dev.tidemark.streams;
+
+import static java.time.Duration.ofMillis;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.Counters;
+import dev.tidemark.client.Dev;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.errors.InvalidStateStoreException;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.processor.internals.Task.TaskType;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.WindowStore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ways in which Streams and Kafka could get a wrong row into the store. */
+class TrapsTest {
+  private static final long TWO_DAYS_MS = 2 * 86_400_000;
+
+  private final Rig rig = new Rig();
+  private final MemoryLog log = rig.log;
+  private final List<Rig> rigs = new ArrayList<>(List.of(rig));
+  private final KeyValueStore<String, String> store = rig.start(newStore());
+
+  @AfterEach
+  void stop() {
+    rigs.forEach(Rig::close);
+  }
+
+  private static KeyValueStore<String, String> newStore() {
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    return Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();
+  }
+
+  private Rig another() {
+    rigs.add(rig.next());
+    return rigs.get(rigs.size() - 1);
+  }
+
+  private Wire.Description described() {
+    return rig.seat.worker.client.describe(
+        Wire.Partition.newBuilder().setJob(rig.job).setStore("s").build());
+  }
+
+  private void save(String key, String value) {
+    store.put(key, value);
+    rig.commit();
+    Dev.chill(rig.partition());
+  }
+
+  /** A transaction of a producer that the store never sees. */
+  private void logElsewhere(String key, String value, boolean commit) {
+    var writer = log.new Writer();
+    writer.send(
+        new ProducerRecord<>("t", 0, 1L, key.getBytes(), value == null ? null : value.getBytes()));
+    if (commit) {
+      writer.commitTransaction();
+    } else {
+      writer.abortTransaction();
+    }
+  }
+
+  private static String reason(Executable start) {
+    return assertThrows(StreamsException.class, start).getMessage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitThatFailsSendsNothingWhateverStreamsSaysAndTheLogDecides(boolean commitsAnyway) {
+    save("k", "saved");
+    store.put("k", "in doubt");
+    rig.writer.trouble = new TimeoutException();
+    rig.writer.commitsAnyway = commitsAnyway;
+    assertThrows(TimeoutException.class, rig::commit);
+    store.commit(Map.of(new TopicPartition("t", 0), 2L));
+    assertThrows(TaskMigratedException.class, rig.seat::admitsInput);
+    store.close();
+    assertTrue(described().getApplied() <= 2);
+    assertEquals(commitsAnyway ? "in doubt" : "saved", another().start(newStore()).get("k"));
+  }
+
+  @Test
+  void aCorruptedTaskAndADirtyCloseLeaveTheRemoteStateAsItWas() {
+    save("k", "saved");
+    store.put("k", "dirty");
+    store.commit(Map.of());
+    store.close();
+    rig.producer.abortTransaction();
+    var next = another();
+    assertEquals("saved", next.start(newStore()).get("k"));
+    assertEquals(0, next.binding().counters.replayedRecords.sum());
+  }
+
+  @Test
+  void aStoreIsNotReadAfterItsTransactionWasAborted() {
+    store.put("k", "aborted");
+    rig.producer.abortTransaction();
+    assertThrows(TaskMigratedException.class, () -> store.get("k"));
+  }
+
+  @Test
+  void aTransactionInWhichAReadFailedCannotCommit() {
+    another().start(newStore());
+    rig.seat.take();
+    assertThrows(TaskMigratedException.class, () -> store.get("k"));
+    assertThrows(ProducerFencedException.class, rig::commit);
+  }
+
+  @Test
+  void aStandbyFencesNobodyAndCatchesUpWhenItIsMadeActive() {
+    save("early", "1");
+    logElsewhere("skipped", "2", true);
+    var standby = another();
+    standby.role = TaskType.STANDBY;
+    var copy = standby.start(newStore());
+    logElsewhere("dropped", "3", true);
+    standby.restore(Long.MAX_VALUE);
+    copy.commit(Map.of());
+    assertTrue(standby.seat.admitsInput());
+    assertThrows(InvalidStateStoreException.class, () -> copy.get("early"));
+    assertEquals(1, described().getEpoch());
+
+    logElsewhere("restored", "4", true);
+    standby.role = TaskType.ACTIVE;
+    standby.restore(Long.MAX_VALUE);
+    Dev.chill(standby.partition());
+    assertEquals(
+        "1234",
+        copy.get("early") + copy.get("skipped") + copy.get("dropped") + copy.get("restored"));
+    assertEquals(3, standby.binding().counters.replayedRecords.sum());
+  }
+
+  @Test
+  void aTaskThatWasAStandbyInBetweenForgetsItsCache() {
+    save("k", "mine");
+    assertEquals("mine", store.get("k"));
+    rig.role = TaskType.STANDBY;
+    assertTrue(rig.seat.admitsInput());
+    var other = another();
+    other.start(newStore()).put("k", "theirs");
+    other.commit();
+    rig.seat.take();
+    rig.role = TaskType.ACTIVE;
+    assertEquals("theirs", store.get("k"));
+  }
+
+  @Test
+  void aZombieThatOpensLateLoses() {
+    var zombie = another();
+    var owner = another();
+    log.afterConfirm =
+        () -> {
+          log.members.remove(zombie.seat.member);
+          owner.start(newStore());
+        };
+    var id = Wire.Partition.newBuilder().setJob(rig.job).setStore("s").build();
+    var spec = new Spec("s", Layout.KEY_VALUE, false, 0);
+    var opening =
+        new Opening(zombie.seat.worker, spec, id, null, zombie.seat.member, new Counters());
+    assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, opening::run).kind());
+    assertEquals(2, described().getEpoch());
+  }
+
+  @Test
+  void aZombiesAbortedRecordsAreSkippedAndTheLastMarkerIsPassed() {
+    store.put("a", "1");
+    logElsewhere("zombie", "x", false);
+    store.put("b", "2");
+    rig.commit();
+    Dev.await("the log's end", () -> described().getApplied() == log.writtenEnd(null));
+    assertTrue(rig.seat.admitsInput());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noSegmentSkipsARecordThatAnotherProducerCommitted(boolean within) {
+    save("a", "1");
+    if (within) {
+      store.put("b", "2");
+    }
+    logElsewhere("foreign", "x", true);
+    store.put("c", "3");
+    rig.commit();
+    Dev.await("the audit", () -> rig.partition().failure() != null);
+    assertThrows(TaskMigratedException.class, rig.seat::admitsInput);
+    assertTrue(described().getApplied() <= 2);
+    assertEquals("x", another().start(newStore()).get("foreign"));
+  }
+
+  @Test
+  void writtenAndRestoredDuplicatesAreTheSameRowsThoughTheirNumbersStartOver() {
+    var supplier = TidemarkStores.persistentWindowStore("w", ofMillis(100), ofMillis(10), true);
+    var builder = Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String());
+    var first = new Rig();
+    var second = first.next();
+    var restored = new Rig(Dev.newJob(), first.log, Map.of());
+    rigs.addAll(List.of(first, second, restored));
+    var windows = first.start(builder.build());
+    windows.put("k", "a", 5);
+    windows.put("k", null, 5);
+    windows.put("k", "b", 5);
+    first.commit();
+    var moved = second.start(builder.build());
+    moved.put("k", "c", 6);
+    moved.put("k", "d", 5);
+    second.commit();
+    assertEquals("adbc", values(moved));
+    Dev.chill(second.partition());
+    assertEquals("adbc", values(moved));
+    assertEquals("adbc", values(restored.start(builder.build())));
+  }
+
+  private static String values(WindowStore<String, String> windows) {
+    var values = new StringBuilder();
+    try (var all = windows.fetch("k", 0, 10)) {
+      all.forEachRemaining(entry -> values.append(entry.value));
+    }
+    return values.toString();
+  }
+
+  @Test
+  void anotherTopicOfTheSameNameOrOneThatHasLostRecordsStopsTheOpen() {
+    save("a", "1");
+    store.close();
+    logElsewhere("b", "2", true);
+    var id = log.id;
+    log.id = Uuid.randomUuid();
+    assertTrue(reason(() -> another().start(newStore())).contains("was built from changelog"));
+    log.id = id;
+    log.start = 3;
+    assertTrue(reason(() -> another().start(newStore())).contains("starts at 3"));
+    log.start = 0;
+    log.truncate(0);
+    assertTrue(reason(() -> another().start(newStore())).contains("ends before that"));
+  }
+
+  @Test
+  void aStoreThatMayHaveMissedAForgottenDeleteIsMadeAnew() {
+    log.markerAgeMs = TWO_DAYS_MS;
+    save("deleted", "1");
+    store.close();
+    logElsewhere("deleted", null, true);
+    logElsewhere("kept", "2", true);
+    log.compact();
+    var next = another().start(newStore());
+    assertNull(next.get("deleted"));
+    assertEquals("2", next.get("kept"));
+    assertEquals(2, described().getIncarnation());
+  }
+
+  @Test
+  void aStoreThatWasIdleForLongIsKept() {
+    log.markerAgeMs = TWO_DAYS_MS;
+    save("old", "1");
+    store.close();
+    log.markerAgeMs = 0;
+    logElsewhere("new", "2", true);
+    logElsewhere("new", "3", true);
+    assertEquals("3", another().start(newStore()).get("new"));
+    assertEquals(1, described().getIncarnation());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplayFromEmptyThatWasCutShortIsTakenUpOnlyWhileItsMarkIsFresh(boolean fresh) {
+    store.close();
+    log.markerAgeMs = TWO_DAYS_MS;
+    List.of("a", "b", "c", "d").forEach(key -> logElsewhere(key, key, true));
+    var cut = another();
+    cut.init(newStore(), Rig.mockContext());
+    cut.restore(2);
+    Dev.chill(cut.partition());
+    cut.close();
+    log.mark = new Log.Mark(log.mark.incarnation(), log.mark.timeMs() - (fresh ? 0 : TWO_DAYS_MS));
+    var next = another();
+    assertEquals(4, next.start(newStore()).approximateNumEntries());
+    assertEquals(fresh ? 3 : 4, next.binding().counters.replayedRecords.sum());
+  }
+}
