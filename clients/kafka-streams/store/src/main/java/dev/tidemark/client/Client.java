@@ -50,9 +50,9 @@ public final class Client implements AutoCloseable {
   }
 
   /** Deletes the partition's rows, unless it has been made anew since {@code incarnation}. */
-  public void drop(Wire.Partition id, long incarnation) {
+  public void drop(Wire.Partition id, long incarnation, boolean unlessOwned) {
     var drop = DropStore.newBuilder().setPartition(id).setIncarnation(incarnation);
-    request(id, Request.newBuilder().setDropStore(drop));
+    request(id, Request.newBuilder().setDropStore(drop.setUnlessOwned(unlessOwned)));
   }
 
   /** As {@code job/store/number}. */

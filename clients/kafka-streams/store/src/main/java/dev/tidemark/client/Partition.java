@@ -188,11 +188,11 @@ public final class Partition implements AutoCloseable {
     for (var held : left) {
       synchronized (this) {
         check();
-if (held.rows() != NO_ROWS) {
+        if (held.rows() != NO_ROWS) {
           overlay.release(held.rows(), last);
         }
-account(held, -1);
-notifyAll();
+        account(held, -1);
+        notifyAll();
       }
     }
     if (!left.isEmpty()) {

@@ -51,9 +51,11 @@ public record Range(byte[] start, byte[] end) {
 
   /** The rows of {@code page} in rising order, if it can be the start of this range. */
   Row[] rows(Wire.Page page, boolean reverse) {
-    var rows = new Row[page.getRowsCount()];
+    var given = Records.unpack(page.getPacked());
+    page.getRowsList().forEach(row -> given.add(new Row(row)));
+    var rows = new Row[given.size()];
     for (int at = 0; at < rows.length; at++) {
-      rows[at] = new Row(page.getRows(reverse ? rows.length - 1 - at : at));
+      rows[at] = given.get(reverse ? rows.length - 1 - at : at);
       if (at > 0 && compare(rows[at - 1].key, rows[at].key) >= 0) {
         throw Failure.malformed("a page is out of order");
       }

@@ -176,7 +176,7 @@ final class Reader {
     }
     read.setStore(owner.id.getStore()).setIncarnation(owner.incarnation);
     var task = Read.newBuilder().setJob(owner.id.getJob()).setTask(owner.id.getTask());
-    return Request.newBuilder().setRead(task.addStores(read));
+    return Request.newBuilder().setRead(task.setPacked(true).addStores(read));
   }
 
   /** The reply's answer, or null if the floor has passed it. */

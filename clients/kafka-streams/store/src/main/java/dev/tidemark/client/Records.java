@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,6 +67,23 @@ public final class Records {
     var taken = batches;
     batches = new ArrayList<>();
     return taken;
+  }
+
+  /** The rows of a packed page, in its order. */
+  static List<Row> unpack(ByteString packed) {
+    var rows = new ArrayList<Row>();
+    var input = packed.newCodedInput();
+    try {
+      while (!input.isAtEnd()) {
+        int keyBytes = input.readRawVarint32();
+        int valueBytes = input.readRawVarint32() - 1;
+        long written = input.readRawVarint64();
+        rows.add(new Row(input.readRawBytes(keyBytes), input.readRawBytes(valueBytes), written, 0));
+      }
+    } catch (IOException e) {
+      throw Failure.malformed("a page is torn");
+    }
+    return rows;
   }
 
   static int checksum(ByteString packed) {

@@ -61,7 +61,7 @@ final class Binding {
     var name = spec.name() + spec.layout().ending;
     var partition = Wire.Partition.newBuilder().setJob(context.applicationId()).setStore(name);
     id = partition.setTask(changelog.partition()).build();
-    prefetcher = new Prefetcher(this, spec.layout(), context);
+    prefetcher = new Prefetcher(this, spec, context);
     if (isActive()) {
       open(false);
     }

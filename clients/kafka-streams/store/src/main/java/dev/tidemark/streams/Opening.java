@@ -6,7 +6,6 @@ import dev.tidemark.client.Client;
 import dev.tidemark.client.Counters;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
-import dev.tidemark.client.Partition;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.Log.Extent;
 import dev.tidemark.streams.Log.Mark;
@@ -27,49 +26,19 @@ record Opening(
   private static final long NEVER = Long.MIN_VALUE;
 
   Feed run() {
-    while (true) {
+    long deadline = System.nanoTime() + worker.client.config().patience().toNanos();
+    for (var backoff = new Backoff(); ; backoff.pause()) {
       var extent = worker.log.extent(changelog);
-      var partition = claim(extent);
+      var found = worker.client.describe(id);
+      if (!worker.log.hasMember(member)) {
+        throw new Failure(Kind.FENCED, "this thread is no longer in the job's group");
+      }
       try {
-        long applied = partition.offsets().committed();
-        check(applied, extent);
-        long inStepMs = inStepAt(partition, applied, extent);
-        if (inStepMs != NEVER) {
-          var feed = new Feed(this, partition, extent, inStepMs);
+        var feed = attempt(found, extent);
+        if (feed != null) {
           worker.feeds.add(feed);
           return feed;
         }
-        LOG.warn(
-            "{} has been behind for so long that compaction may have removed deletes that it needs."
-                + " It is dropped, and replayed from the start of its changelog",
-            partition);
-        partition.close();
-        drop(partition);
-      } catch (RuntimeException e) {
-        partition.close();
-        throw e;
-      }
-    }
-  }
-
-  /**
-   * The store issues its next epoch on condition that it has issued none since a moment at which
-   * this thread was the owner. Otherwise a zombie that opens late would win.
-   */
-  private Partition claim(Extent extent) {
-    var topic = ByteBuffer.allocate(2 * Long.BYTES);
-    topic.putLong(extent.id().getMostSignificantBits());
-    topic.putLong(extent.id().getLeastSignificantBits());
-    var open = Wire.Open.newBuilder().setPartition(id).setLogEnd(extent.end());
-    open.setChangelogId(ByteString.copyFrom(topic.array()));
-    long deadline = System.nanoTime() + worker.client.config().patience().toNanos();
-    for (var backoff = new Backoff(); ; backoff.pause()) {
-      var found = worker.client.describe(id);
-      confirm();
-      boolean fits = found.getExists() && spec.accepts(found.getSettings());
-      open.setSettings(fits ? found.getSettings() : spec.settings());
-      try {
-        return worker.client.open(open.setAfterEpoch(found.getEpoch()).build(), counters);
       } catch (Failure failure) {
         // It may be a zombie's open or our own, with its reply lost. The group will tell.
         if (failure.kind() != Kind.FENCED || System.nanoTime() - deadline >= 0) {
@@ -79,11 +48,43 @@ record Opening(
     }
   }
 
-  /** A task leaves a member only on the member's own thread, or when it is thrown out. */
-  private void confirm() {
-    if (!worker.log.hasMember(member)) {
-      throw new Failure(Kind.FENCED, "this thread is no longer in the job's group");
+  /**
+   * The store issues its next epoch on condition that it has issued none since it was {@code
+   * found}. This thread was the owner after that, since a task leaves a member only on the member's
+   * own thread or when it is thrown out. Otherwise a zombie that opens late would win. Gives null
+   * if the store had to be dropped.
+   */
+  private Feed attempt(Wire.Description found, Extent extent) {
+    var topic = ByteBuffer.allocate(2 * Long.BYTES);
+    topic.putLong(extent.id().getMostSignificantBits());
+    topic.putLong(extent.id().getLeastSignificantBits());
+    var changelogId = ByteString.copyFrom(topic.array());
+    boolean imported =
+        !found.getOwned() && found.getExists() && found.getChangelogId().equals(changelogId);
+    // An import's rows are dropped before the open, while that needs no administrator's token.
+    if (imported && inStepAt(found.getIncarnation(), found.getApplied(), extent, false) == NEVER) {
+      drop(found.getIncarnation(), true);
+      return null;
     }
+    boolean fits = found.getExists() && spec.accepts(found.getSettings());
+    var open = Wire.Open.newBuilder().setPartition(id).setLogEnd(extent.end());
+    open.setChangelogId(changelogId).setAfterEpoch(found.getEpoch());
+    open.setSettings(fits ? found.getSettings() : spec.settings());
+    var partition = worker.client.open(open.build(), counters);
+    try {
+      long applied = partition.offsets().committed();
+      check(applied, extent);
+      long inStepMs = inStepAt(partition.incarnation(), applied, extent, found.getOwned());
+      if (inStepMs != NEVER) {
+        return new Feed(this, partition, extent, inStepMs);
+      }
+      drop(partition.incarnation(), false);
+    } catch (RuntimeException e) {
+      partition.close();
+      throw e;
+    }
+    partition.close();
+    return null;
   }
 
   private void check(long applied, Extent extent) {
@@ -105,43 +106,50 @@ record Opening(
    * A time before which no delete was logged that the store lacks, or {@link #NEVER} if there is no
    * recent one. Compaction forgets a delete without a trace, but not before it is old.
    */
-  private long inStepAt(Partition partition, long applied, Extent extent) {
+  private long inStepAt(long incarnation, long applied, Extent extent, boolean owned) {
     long now = System.currentTimeMillis();
     if (extent.keepsDeletesMs() == Long.MAX_VALUE || applied >= extent.end()) {
       return now;
     }
     if (applied == 0) {
-      worker.log.setMark(changelog, new Mark(partition.incarnation(), now));
+      worker.log.setMark(changelog, new Mark(incarnation, now));
       return now;
     }
     // The other half is for the replay, and for clocks that differ.
     long recently = now - extent.keepsDeletesMs() / 2;
     // Records bear any time, but a transaction's marker bears the broker's.
     long recent = worker.log.firstSince(changelog, recently);
-    if (isWhole(applied, recent < 0 ? extent.end() : Math.min(recent, extent.end()))) {
+    // An owner's segment may end just before its marker. A delete that is gone from a transaction
+    // would show all the same, by its own marker. An import may be of a log that has no markers.
+    long from = owned ? applied + 1 : applied;
+    if (applied >= extent.start()
+        && isWhole(from, recent < 0 ? extent.end() : Math.min(recent, extent.end()))) {
       return recently;
     }
     var mark = worker.log.mark(changelog);
-    boolean fresh =
-        mark != null && mark.incarnation() == partition.incarnation() && mark.timeMs() >= recently;
+    boolean fresh = mark != null && mark.incarnation() == incarnation && mark.timeMs() >= recently;
     return fresh ? mark.timeMs() : NEVER;
   }
 
-  /** A delete that is gone leaves two offsets without a record: its own, and its marker's. */
+  /** Whether every offset has its record. */
   private boolean isWhole(long from, long until) {
-    long missing = 0;
-    while (from < until && missing < 2) {
+    while (from < until) {
       var batch = worker.log.read(changelog, from, until);
-      missing += batch.end() - from - batch.records().size();
+      if (batch.records().size() < batch.end() - from) {
+        return false;
+      }
       from = batch.end();
     }
-    return missing < 2;
+    return true;
   }
 
-  private void drop(Partition partition) {
-    confirm();
+  private void drop(long incarnation, boolean unlessOwned) {
+    LOG.warn(
+        "{} has been behind for so long that compaction may have removed deletes that it needs."
+            + " It is dropped, and replayed from the start of its changelog",
+        this);
     try {
-      worker.client.drop(id, partition.incarnation());
+      worker.client.drop(id, incarnation, unlessOwned);
     } catch (Failure failure) {
       var why = "it may lack deletes that its changelog has forgotten, and cannot be dropped: ";
       throw new Failure(failure.kind(), why + failure.getMessage());

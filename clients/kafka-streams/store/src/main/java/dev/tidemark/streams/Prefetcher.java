@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -29,7 +30,7 @@ final class Prefetcher {
   private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Binding binding;
-  private final Layout layout;
+  private final Spec spec;
   private final StateStoreContext context;
   private final Map<TopicPartition, List<KeyRule>> rules = new HashMap<>();
   private final Map<KeyRule, Integer> votes = new HashMap<>();
@@ -42,9 +43,9 @@ final class Prefetcher {
   private long judgedUses;
   private long restUntil = System.nanoTime();
 
-  Prefetcher(Binding binding, Layout layout, StateStoreContext context) {
+  Prefetcher(Binding binding, Spec spec, StateStoreContext context) {
     this.binding = binding;
-    this.layout = layout;
+    this.spec = spec;
     this.context = context;
   }
 
@@ -68,7 +69,7 @@ final class Prefetcher {
       TopicPartition source, List<ConsumerRecord<byte[], byte[]>> records, byte[] key) {
     var record = records.get(0);
     var known = rules.computeIfAbsent(source, none -> new ArrayList<>());
-    if (known.stream().anyMatch(rule -> Arrays.equals(rule.apply(record), key))) {
+    if (keys(record, known).stream().anyMatch(named -> Arrays.equals(named, key))) {
       // The prefetch failed or was cut short, or the record was polled before the rule was known.
       prefetch(records, known);
       return;
@@ -83,7 +84,7 @@ final class Prefetcher {
           known.remove(0);
         }
         known.add(rule);
-        prefetch(records, List.of(rule));
+        prefetch(records, known);
         return;
       }
     }
@@ -114,19 +115,31 @@ final class Prefetcher {
 
   private void prefetch(List<ConsumerRecord<byte[], byte[]>> records, List<KeyRule> known) {
     var feed = binding.openFeed();
-    if (feed == null || records.isEmpty() || known.isEmpty()) {
+    if (feed == null
+        || records.isEmpty()
+        || (known.isEmpty() && binding.seat.worker.prefetchKeys == null)) {
       return;
     }
     long from = Math.min(earliest, earliestBefore);
     var starts = new ArrayList<byte[]>(records.size());
     for (var record : records) {
-      for (var rule : known) {
-        var key = rule.apply(record);
-        if (key != null) {
-          starts.add(layout == Layout.KEY_VALUE ? key.clone() : Layout.bound(key, from));
-        }
+      for (var key : keys(record, known)) {
+        starts.add(spec.layout() == Layout.KEY_VALUE ? key.clone() : Layout.bound(key, from));
       }
     }
     feed.partition.prefetch(starts);
+  }
+
+  private List<byte[]> keys(ConsumerRecord<byte[], byte[]> record, List<KeyRule> known) {
+    var keys = new ArrayList<byte[]>(2);
+    known.forEach(rule -> keys.add(rule.apply(record)));
+    var named = binding.seat.worker.prefetchKeys;
+    try {
+      keys.addAll(named == null ? List.of() : named.keys(spec.name(), record));
+    } catch (RuntimeException e) {
+      // A record that cannot be parsed is for the job's own handler to deal with.
+    }
+    keys.removeIf(Objects::isNull);
+    return keys;
   }
 }

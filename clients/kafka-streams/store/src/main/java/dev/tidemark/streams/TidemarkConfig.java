@@ -22,6 +22,7 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String NODES = "tidemark.nodes";
   public static final String MEMORY_BYTES = "tidemark.memory.bytes";
   public static final String PREFETCH = "tidemark.prefetch";
+  public static final String PREFETCH_KEYS = "tidemark.prefetch.keys";
   public static final String HEDGE_AFTER_MS = "tidemark.hedge.after.ms";
   public static final String PATIENCE_MS = "tidemark.patience.ms";
   public static final String CLIENT_SUPPLIER = "tidemark.client.supplier";
@@ -43,6 +44,7 @@ public final class TidemarkConfig extends AbstractConfig {
               HIGH,
               "Heap for all caches and tails.")
           .define(PREFETCH, Type.BOOLEAN, true, LOW, "Fetch rows for polled records ahead.")
+          .define(PREFETCH_KEYS, Type.CLASS, null, LOW, "Names keys that cannot be learnt.")
           .define(
               HEDGE_AFTER_MS, Type.INT, 10, atLeast(1), LOW, "When a silent node is passed over.")
           .define(PATIENCE_MS, Type.INT, 30_000, atLeast(1), LOW, "When a read gives its task up.")

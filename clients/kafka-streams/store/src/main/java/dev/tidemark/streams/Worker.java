@@ -20,6 +20,9 @@ final class Worker implements AutoCloseable {
   final Log log;
   final boolean prefetches;
 
+  /** Null if the user names none. */
+  final PrefetchKeys prefetchKeys;
+
   /** Has at most one thread for each store. */
   final ExecutorService opener = Executors.newCachedThreadPool(task -> thread(task, "opener"));
 
@@ -32,6 +35,7 @@ final class Worker implements AutoCloseable {
     this.log = log;
     client = new Client(config.client);
     prefetches = config.getBoolean(TidemarkConfig.PREFETCH);
+    prefetchKeys = config.getConfiguredInstance(TidemarkConfig.PREFETCH_KEYS, PrefetchKeys.class);
     auditor.scheduleWithFixedDelay(this::audit, 0, AUDIT_EVERY_MS, TimeUnit.MILLISECONDS);
   }
 

@@ -63,7 +63,8 @@ class CredentialsTest {
             "add",
             job,
             "--keyring=" + SECRETS.resolve("keyring.toml"),
-            "--right=write", "--job=" + job);
+            "--right=write",
+            "--job=" + job);
     assertEquals(0, add.redirectOutput(token.toFile()).start().waitFor());
     Dev.await(
         "the keyring to be read",

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -33,6 +34,8 @@ import org.apache.kafka.streams.state.QueryableStoreTypes;
 import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small jobs on a real broker. */
 class JobTest {
@@ -161,8 +164,9 @@ class JobTest {
     }
   }
 
-  @Test
-  void aKeyInsideTheValueIsLearntAndPrefetched() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyInsideTheValueIsLearntAndAnyOtherCanBeNamed(boolean named) {
     int records = 2000;
     IntStream.range(0, records)
         .forEach(
@@ -173,23 +177,45 @@ class JobTest {
     var topology =
         new Topology()
             .addSource("in", in)
-            .addProcessor("once", Once::new, "in")
+            .addProcessor("once", () -> new Once(named), "in")
             .addSink("out", out, "once");
     topology.addStateStore(
         Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "once");
     // A prefetch that a slow machine is late with must not count as a miss.
     var props = Instance.onTidemark(job, Map.of(TidemarkConfig.HEDGE_AFTER_MS, 60_000));
+    if (named) {
+      props.put(TidemarkConfig.PREFETCH_KEYS, Hashes.class);
+    }
     try (var instance = new Instance(topology, props)) {
       instance.await("the output", () -> Broker.committed(out).size() == records);
       assertTrue(instance.total("cache-miss-total") < 40, "" + instance.total("cache-miss-total"));
     }
   }
 
+  /** What {@link Once} reads if it hashes. */
+  public static final class Hashes implements PrefetchKeys {
+    @Override
+    public List<byte[]> keys(String store, ConsumerRecord<byte[], byte[]> record) {
+      return List.of(Once.key(new String(record.value()), true).getBytes());
+    }
+  }
+
   private static final class Once extends ContextualProcessor<String, String, String, String> {
+    private final boolean hashes;
+
+    Once(boolean hashes) {
+      this.hashes = hashes;
+    }
+
+    static String key(String value, boolean hashes) {
+      var payment = value.split("\"")[5];
+      return hashes ? Integer.toHexString(payment.hashCode()) : payment;
+    }
+
     @Override
     public void process(Record<String, String> record) {
       KeyValueStore<String, String> seen = context().getStateStore("seen");
-      if (seen.putIfAbsent(record.value().split("\"")[5], "") == null) {
+      if (seen.putIfAbsent(key(record.value(), hashes), "") == null) {
         context().forward(record);
       }
     }

@@ -74,7 +74,7 @@ class OracleTest {
     var value = ValueAndTimestamp.make(value(), time());
     return switch (random.nextInt(20)) {
       case 0 -> store -> list(store.range(from, to));
-      case 1 -> store -> list(store.reverseRange(from, to));
+      case 1 -> store -> list(settled(store).reverseRange(from, to));
       case 2 ->
           store ->
               list(
@@ -91,7 +91,7 @@ class OracleTest {
 
   private <V> Object writeWhileScanning(
       KeyValueStore<Bytes, V> store, Bytes key, V value, boolean reverse) {
-    var rows = reverse ? store.reverseAll() : store.all();
+    var rows = reverse ? settled(store).reverseAll() : store.all();
     rows.hasNext();
     // Streams' record cache takes no snapshot of values, so only the stores below it are compared.
     if (!cached) {
@@ -129,10 +129,10 @@ class OracleTest {
     var until = Instant.ofEpochMilli(to);
     return switch (random.nextInt(14)) {
       case 0, 1 -> store -> list(store.fetch(key, from, to));
-      case 2 -> store -> list(store.backwardFetch(key, since, until));
+      case 2 -> store -> list(settled(store).backwardFetch(key, since, until));
       case 3, 4 -> store -> store.fetch(key, from);
       case 5 -> store -> keysUpTo(high, store, last -> store.fetch(low, last, from, to));
-      case 6 -> store -> byKey(store.backwardFetchAll(since, until));
+      case 6 -> store -> byKey(settled(store).backwardFetchAll(since, until));
       case 7 -> store -> byKey(store.all());
       default -> store -> done(() -> store.put(key, value, from));
     };
@@ -163,11 +163,11 @@ class OracleTest {
     var value = value();
     return switch (random.nextInt(16)) {
       case 0, 1 -> store -> list(store.findSessions(key, end, latest));
-      case 2 -> store -> list(store.backwardFindSessions(key, end, latest));
+      case 2 -> store -> list(settled(store).backwardFindSessions(key, end, latest));
       case 3 -> store -> list(store.fetch(key));
       case 4 -> store -> store.fetchSession(key, start, end);
       case 5 -> store -> keysUpTo(high, store, last -> store.findSessions(null, last, end, latest));
-      case 6 -> store -> byKey(store.backwardFetch(null, null));
+      case 6 -> store -> byKey(settled(store).backwardFetch(null, null));
       case 7, 8, 9 -> store -> done(() -> store.remove(session));
       default -> store -> done(() -> store.put(session, value));
     };
@@ -203,8 +203,11 @@ class OracleTest {
           ((CachedStateStore<?, ?>) ours).flushCache();
           rig.commit();
         }
-        if (event == 0 && moves) {
+        if (event < 10) {
           ((CachedStateStore<?, ?>) stock).clearCache();
+          ((CachedStateStore<?, ?>) ours).clearCache();
+        }
+        if (event == 0 && moves) {
           rig.close();
           rig =
               new Rig(
@@ -241,6 +244,12 @@ class OracleTest {
 
   private long time() {
     return Math.max(0, now - random.nextInt(random.nextBoolean() ? 40 : RETENTION_MS + 60));
+  }
+
+  /** Read backwards, Streams' record cache shows rows that it has deleted. */
+  private static <S extends StateStore> S settled(S store) {
+    ((CachedStateStore<?, ?>) store).flushCache();
+    return store;
   }
 
   private static Object done(Runnable write) {

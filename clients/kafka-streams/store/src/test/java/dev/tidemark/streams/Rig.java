@@ -71,7 +71,8 @@ public final class Rig implements AutoCloseable {
   }
 
   static InternalMockProcessorContext<?, ?> mockContext() {
-    var cache = new ThreadCache(new LogContext(), 4096, new MockStreamsMetrics(new Metrics()));
+    // It never evicts, since what it shows of expired rows depends on that.
+var cache = new ThreadCache(new LogContext(), 1 << 30, new MockStreamsMetrics(new Metrics()));
     var context =
         new InternalMockProcessorContext<>(
             TestUtils.tempDirectory(),
@@ -97,8 +98,8 @@ public final class Rig implements AutoCloseable {
     seat.take();
     store.init(new Context().as(InternalProcessorContext.class), store);
     for (long end = System.nanoTime() + Dev.LIMIT.toNanos(); !askOffset(); ) {
-  assertTrue(System.nanoTime() - end < 0, "Waited in vain for the open");
-}
+      assertTrue(System.nanoTime() - end < 0, "Waited in vain for the open");
+    }
   }
 
   private boolean askOffset() {
