@@ -72,7 +72,7 @@ public final class Rig implements AutoCloseable {
 
   static InternalMockProcessorContext<?, ?> mockContext() {
     // It never evicts, since what it shows of expired rows depends on that.
-var cache = new ThreadCache(new LogContext(), 1 << 30, new MockStreamsMetrics(new Metrics()));
+    var cache = new ThreadCache(new LogContext(), 1 << 30, new MockStreamsMetrics(new Metrics()));
     var context =
         new InternalMockProcessorContext<>(
             TestUtils.tempDirectory(),
