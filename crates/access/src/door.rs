@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_protocol::Name;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::{Gate, Pass, Socket, Unauthenticated};
 
@@ -23,6 +23,7 @@ use crate::{Gate, Pass, Socket, Unauthenticated};
 const STRANGER_LIMIT: Duration = Duration::from_secs(10);
 /// A connection whose token is revoked stays this long, so that its streams can say why they end.
 const FAREWELL: Duration = Duration::from_secs(1);
+const MAX_ERRANDS: usize = 4;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// What the callers of one port may have at once.
@@ -91,6 +92,7 @@ struct Seat {
     pass: watch::Sender<Option<Pass>>,
     /// `None` once it has been told to leave, and counts no more.
     buffer_bytes: Mutex<Option<u64>>,
+    errands: Arc<Semaphore>,
     leave: Notify,
 }
 
@@ -193,7 +195,8 @@ impl Door {
         rooms.next_id += 1;
         let (party, pass, leave) = Default::default();
         let (id, host, buffer_bytes) = (rooms.next_id, from.ip(), Mutex::new(Some(0)));
-        let seat = Arc::new(Seat { id, host, party, pass, buffer_bytes, leave });
+        let errands = Arc::new(Semaphore::new(MAX_ERRANDS));
+        let seat = Arc::new(Seat { id, host, party, pass, buffer_bytes, errands, leave });
         rooms.strangers.enter(Party::Host(host), seat.clone());
         Visit { door: self.0.clone(), seat }
     }
@@ -284,6 +287,11 @@ impl Visit {
         rooms.known.enter(seat.party.get_or_init(|| party).clone(), seat.clone());
         seat.pass.send_replace(Some(pass.clone()));
         Ok(pass)
+    }
+
+    /// Leave for a call that needs no token, unless the connection has a few of those already.
+    pub fn errand(&self) -> Option<OwnedSemaphorePermit> {
+        self.seat.errands.clone().try_acquire_owned().ok()
     }
 
     /// Whom a call with this pass counts for.

@@ -228,7 +228,8 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
 
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let _serving = env.spawn(server.serve(node.clone(), listener));
+    let _serving = env.spawn(server.clone().serve(node.clone(), listener));
+    node.add_metrics(move || server.metrics());
     let mut life = pin!(async {
         node.joined().await;
         println!("listening on {listening}");

@@ -12,7 +12,10 @@ const LIMIT: Duration = Duration::from_secs(60);
 
 pub(crate) async fn list(context: &Context, list: &wire::List) -> Result<wire::Listing, Refusal> {
     let job = (!list.job.is_empty()).then(|| Name::new(&list.job)).transpose()?;
-    let listed = context.forest.partitions(job.as_ref()).map_err(refusal);
+    let listed = async {
+        let _one_at_a_time = context.listing.lock().await;
+        context.forest.partitions(job.as_ref()).await.map_err(refusal)
+    };
     let mut partitions = context.within(LIMIT, listed).await?;
     let store = |id: &PartitionId| (id.task.job.clone(), id.store.clone());
     partitions.sort_by_key(|id| (store(id), id.task.index));

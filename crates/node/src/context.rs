@@ -1,7 +1,7 @@
 //! What all parts of one node share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidemark_cluster::Member;
@@ -16,7 +16,10 @@ use crate::Config;
 use crate::history::History;
 use crate::partitions::Partitions;
 use crate::report::Damage;
+use crate::views::Pinned;
 use crate::waiting::WaitingRoom;
+
+type Metrics = dyn Fn() -> Vec<(&'static str, u64)> + Send + Sync;
 
 pub(crate) struct Context {
     pub env: Env,
@@ -26,7 +29,11 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub partitions: Arc<Partitions>,
     pub waiting: WaitingRoom,
+    pub pinned: Pinned,
+    /// For listings of the bucket, which no budget of GETs holds back.
+    pub listing: tokio::sync::Mutex<()>,
     pub counters: Counters,
+    pub more_metrics: OnceLock<Box<Metrics>>,
     pub meter: Arc<Meter>,
     pub history: History,
     pub damage: Damage,
@@ -124,6 +131,7 @@ impl Context {
             ("loaded_partitions", partitions.len() as u64),
             ("held_partitions", holdings.len() as u64),
             ("cold_standby_partitions", cold.count() as u64),
+            ("pinned_views", self.pinned.count() as u64),
             ("applied_segments", counters.applied_segments.get()),
             ("applied_records", counters.applied_records.get()),
             ("fenced_segments", counters.fenced_segments.get()),
@@ -136,6 +144,7 @@ impl Context {
             ("flushes", counters.flushes.get()),
         ];
         let metrics = own.into_iter().chain(self.forest.metrics()).chain(self.env.metrics());
+        let metrics = metrics.chain(self.more_metrics.get().into_iter().flat_map(|more| more()));
         let metrics = metrics.map(|(name, value)| (name.to_owned(), value)).collect();
         wire::NodeStatus { metrics, ..self.member.status() }
     }

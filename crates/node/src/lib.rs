@@ -4,6 +4,7 @@
 //! `ledger`, and leaves for the tree through `flush`; `followers` then tells the standby. A read
 //! goes through `read`. For operators, a `report` joins each partition's `vitals` to the `history`.
 
+mod blanks;
 mod catalog;
 mod context;
 mod floor;
@@ -98,7 +99,10 @@ impl Node {
             peers: Peers::new(env.clone(), network),
             partitions,
             waiting: WaitingRoom::new(config.tree.memory_bytes),
+            pinned: Default::default(),
+            listing: Default::default(),
             counters: Default::default(),
+            more_metrics: Default::default(),
             meter,
             history: History::new(&env),
             damage: Default::default(),
@@ -120,6 +124,11 @@ impl Node {
     /// How it stands, as it would answer that request.
     pub fn report(&self, request: &wire::Report) -> wire::NodeReport {
         self.context.report(request)
+    }
+
+    /// Adds the metrics of what serves the node to its own. Only the first call counts.
+    pub fn add_metrics(&self, more: impl Fn() -> Vec<(&'static str, u64)> + Send + Sync + 'static) {
+        let _ = self.context.more_metrics.set(Box::new(more));
     }
 
     /// Starts to hand over all that the node holds.

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_cluster::{NODE_ROOM, TaskReport, Tenant};
-use tidemark_protocol::{Invalid, Name, PartitionId, wire};
+use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, wire};
 use tidemark_tree::{Forest, Snapshot};
 
 use crate::Config;
+use crate::blanks::Blanks;
 use crate::partition::Partition;
 
 type Tasks = BTreeMap<u32, Vec<Arc<Partition>>>;
 
 pub(crate) struct Partitions {
     jobs: RwLock<BTreeMap<Name, Tasks>>,
+    pub blanks: Mutex<Blanks>,
     /// The room for metadata.
     memory_bytes: u64,
     disk_bytes: Option<u64>,
@@ -24,7 +26,8 @@ impl Partitions {
     pub fn new(config: &Config) -> Self {
         // Beyond half, metadata squeezes out the caches and the unflushed segments.
         let memory_bytes = config.tree.memory_bytes / 2;
-        Self { jobs: RwLock::default(), memory_bytes, disk_bytes: config.disk_bytes }
+        let (jobs, blanks) = Default::default();
+        Self { jobs, blanks, memory_bytes, disk_bytes: config.disk_bytes }
     }
 
     /// The node's copy, which may be a new one with nothing loaded.
@@ -34,7 +37,7 @@ impl Partitions {
         job: &str,
         store: &str,
         task: u32,
-    ) -> Result<Arc<Partition>, Invalid> {
+    ) -> Result<Arc<Partition>, Refusal> {
         let among = |stores: &Vec<Arc<Partition>>| {
             stores.iter().find(|partition| partition.id.store.as_str() == store).cloned()
         };
@@ -43,9 +46,12 @@ impl Partitions {
             Some(partition) => partition,
             None => {
                 let id = PartitionId::new(job, store, task)?;
+                let mut blanks = self.blanks.lock();
+                blanks.check_room(&id.task.job)?;
                 let mut jobs = self.jobs.write();
                 let stores = jobs.entry(id.task.job.clone()).or_default().entry(task).or_default();
                 among(stores).unwrap_or_else(|| {
+                    blanks.add(&id.task.job);
                     stores.push_mut(Arc::new(Partition::new(id.clone(), forest.tree(id)))).clone()
                 })
             }
@@ -58,7 +64,7 @@ impl Partitions {
         &self,
         forest: &Forest,
         partition: Option<&wire::Partition>,
-    ) -> Result<Arc<Partition>, Invalid> {
+    ) -> Result<Arc<Partition>, Refusal> {
         let partition = partition.ok_or_else(|| Invalid::new("the request names no partition"))?;
         self.find(forest, &partition.job, &partition.store, partition.task)
     }
@@ -68,14 +74,15 @@ impl Partitions {
     }
 
     /// Forgets the copy unless a request is using it, so that there are never two of one partition.
-    pub fn forget(&self, partition: Arc<Partition>) {
+    /// Says whether it is gone.
+    pub fn forget(&self, partition: &Arc<Partition>) -> bool {
         let (task, mut jobs) = (&partition.id.task, self.jobs.write());
-        if Arc::strong_count(&partition) > 2 {
-            return;
+        if Arc::strong_count(partition) > 2 {
+            return false;
         }
-        let Some(tasks) = jobs.get_mut(&task.job) else { return };
-        let Some(stores) = tasks.get_mut(&task.index) else { return };
-        stores.retain(|other| !Arc::ptr_eq(other, &partition));
+        let Some(tasks) = jobs.get_mut(&task.job) else { return true };
+        let Some(stores) = tasks.get_mut(&task.index) else { return true };
+        stores.retain(|other| !Arc::ptr_eq(other, partition));
         if stores.is_empty() {
             tasks.remove(&task.index);
         }
@@ -84,6 +91,7 @@ impl Partitions {
         }
         drop(jobs);
         partition.holding().inspect(|holding| holding.end());
+        true
     }
 
     /// The parts of [`NODE_ROOM`] that a copy needs, of memory and of disk.

@@ -9,6 +9,7 @@ use futures::StreamExt;
 use tidemark_cluster::Role;
 use tidemark_env::Pool;
 
+use crate::blanks::Blanks;
 use crate::context::{Context, Life};
 use crate::ingest::CROWDED_SHARE;
 use crate::ledger::exists;
@@ -58,6 +59,7 @@ async fn promote(context: &Arc<Context>) {
 async fn forget_unused(context: &Context) {
     loop {
         context.env.sleep(SWEEP_EVERY).await;
+        let mut blanks = Blanks::default();
         for partition in context.partitions.all() {
             let wanted = match partition.holding() {
                 Some(holding) => {
@@ -68,10 +70,12 @@ async fn forget_unused(context: &Context) {
                         && partition.tree.snapshot().is_some()
                 }
             };
-            if !partition.used.swap(false, Relaxed) && !wanted {
-                context.partitions.forget(partition);
+            let used = partition.used.swap(false, Relaxed);
+            if !wanted && (used || !context.partitions.forget(&partition)) {
+                blanks.add(&partition.id.task.job);
             }
         }
+        *context.partitions.blanks.lock() = blanks;
     }
 }
 

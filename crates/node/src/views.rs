@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_env::{Instant, Spawned};
-use tidemark_protocol::{PartitionId, Reason, Refusal};
+use tidemark_protocol::{Name, PartitionId, Reason, Refusal};
 
 use crate::context::Context;
 use crate::read::Source;
 
 const MAX_VIEWS: usize = 256;
+/// Of all streams together. A job may have three times as many as are left, so it leaves some.
+const MAX_NODE_VIEWS: usize = 1024;
+const GREED: usize = 3;
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
 /// A view older than this gives up the segments that it pins if writers are refused for lack of memory.
 const YIELD_AFTER: Duration = Duration::from_secs(20);
@@ -24,6 +27,28 @@ struct View {
     source: Source,
     last_used: Instant,
     _expiry: Spawned<()>,
+    _place: Arc<()>,
+}
+
+/// How many views each job has on the node: one for each other reference to its entry.
+#[derive(Default)]
+pub(crate) struct Pinned(Mutex<BTreeMap<Name, Arc<()>>>);
+
+impl Pinned {
+    pub fn count(&self) -> usize {
+        self.0.lock().values().map(|places| Arc::strong_count(places) - 1).sum()
+    }
+
+    fn take_place(&self, job: &Name) -> Result<Arc<()>, Refusal> {
+        let (left, mut jobs) = (MAX_NODE_VIEWS.saturating_sub(self.count()), self.0.lock());
+        jobs.retain(|_, places| Arc::strong_count(places) > 1);
+        let places = jobs.entry(job.clone()).or_default();
+        if Arc::strong_count(places) > left * GREED {
+            let message = format!("job {job} has its share of this node's open scans already");
+            return Err(Refusal::new(Reason::Busy, message));
+        }
+        Ok(places.clone())
+    }
 }
 
 impl Views {
@@ -40,6 +65,7 @@ impl Views {
                 format!("this stream has {MAX_VIEWS} scans open already"),
             ));
         }
+        let _place = context.pinned.take_place(&partition.task.job)?;
         // Random, so that a view of a stream that broke cannot be taken for one of its successor.
         let id = context.env.random().max(1);
         let expiry = context.env.spawn(expire(
@@ -48,7 +74,8 @@ impl Views {
             id,
             source.holds_batches,
         ));
-        views.insert(id, View { partition, source, last_used: context.env.now(), _expiry: expiry });
+        let last_used = context.env.now();
+        views.insert(id, View { partition, source, last_used, _expiry: expiry, _place });
         Ok(id)
     }
 

@@ -148,6 +148,10 @@ impl Server {
     ) -> Result<Response<Body>, Infallible> {
         let authorization = call.headers_mut().remove(AUTHORIZATION);
         if authorization.is_none() && call.uri().path().starts_with(HEALTH_PATH) {
+            let Some(errand) = visit.errand() else {
+                return Ok(Status::resource_exhausted("too many health checks at once").into_http());
+            };
+            call.extensions_mut().insert(Arc::new(errand));
             return routes.oneshot(call).await;
         }
         let pass = match visit.admit(authorization.as_ref().map(|value| value.as_bytes())) {

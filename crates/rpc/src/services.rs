@@ -121,17 +121,18 @@ impl Health for Adapter {
         &self,
         call: tonic::Request<HealthCheckRequest>,
     ) -> Result<Response<Self::WatchStream>, Status> {
-        let start = (self.clone(), call.into_inner().service, None);
-        let changes = stream::unfold(start, |(adapter, name, told)| async move {
-            loop {
-                let health = adapter.health(&name);
-                if told != Some(health.status) {
-                    let told = Some(health.status);
-                    return Some((Ok(health), (adapter, name, told)));
+        // The whole call is kept, since what lets it in without a token is a part of it.
+        let changes =
+            stream::unfold((self.clone(), call, None), |(adapter, call, told)| async move {
+                loop {
+                    let health = adapter.health(&call.get_ref().service);
+                    if told != Some(health.status) {
+                        let told = Some(health.status);
+                        return Some((Ok(health), (adapter, call, told)));
+                    }
+                    adapter.env.sleep(HEALTH_EVERY).await;
                 }
-                adapter.env.sleep(HEALTH_EVERY).await;
-            }
-        });
+            });
         Ok(Response::new(changes.boxed()))
     }
 }

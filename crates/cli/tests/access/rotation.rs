@@ -1,0 +1,132 @@
+//! Tokens and certificates change under running nodes and clients.
+
+use std::fs;
+
+use tidemark_access::{ClientTls, Credentials};
+use tidemark_client::{Error, Timestamp};
+use tidemark_protocol::wire::{self, Replies, Reply, Request, request};
+use tidemark_rpc::Lane;
+use tonic::Code;
+
+use crate::raw::{CALL, Connection, EXCHANGE, framed};
+use crate::{PATIENCE, STORE, World, eventually, partition, peers, write};
+
+impl World {
+    /// Which shows that the nodes can call each other.
+    pub async fn until_standbys_are_warm(&self) {
+        let client = self.client(&self.admin());
+        eventually("every copy is loaded, and every standby warm", async || {
+            let (mut held, mut loaded, mut cold) = (0, 0, 0);
+            for node in self.cluster.node_addresses() {
+                let metrics = client.status(&node.to_string()).await.unwrap().metrics;
+                held += metrics["held_partitions"];
+                loaded += metrics["loaded_partitions"];
+                cold += metrics["cold_standby_partitions"];
+            }
+            held > 0 && loaded == 2 * held && cold == 0
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_job_and_the_nodes_go_on_while_their_tokens_are_replaced() {
+    let world = World::start(2, "").await;
+    let job = world.token("old", "job", "write").await;
+    let mut task = world.open(&job, "job").await;
+    write(&mut task, b"before", b"value").await;
+
+    let node = Credentials { token_file: Some(world.secrets.path("node.token")), ..world.admin() };
+    for (name, user, job, right) in [("old", &job, "job", "write"), ("node", &node, "*", "node")] {
+        let old = world.showing(user.current_token().unwrap().as_ref().map(|it| it.reveal()));
+        let new = world.token(&format!("after-{name}"), job, right).await;
+        fs::rename(new.token_file.unwrap(), user.token_file.as_ref().unwrap()).unwrap();
+        world.token_command(&["revoke", name]).await;
+        world.until_known(&old, false).await;
+        write(&mut task, name.as_bytes(), b"value").await;
+    }
+    world.expect_served(&world.admin(), "another").await;
+    world.until_standbys_are_warm().await;
+}
+
+#[tokio::test]
+async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
+    let world = World::start(1, "").await;
+    let doomed = world.token("doomed", "job", "admin").await;
+    let mut task = world.open(&doomed, "job").await;
+    write(&mut task, b"key", b"value").await;
+    // These connections outlive the token, since they showed another first.
+    let mut connection = Connection::open(&world.address(), &world.admin()).await;
+    let mut bystander = connection.start(EXCHANGE).await;
+    bystander.admitted().await.unwrap();
+    connection.token = doomed.current_token().unwrap();
+    let (mut held_back, mut stream) =
+        (connection.start(CALL).await, connection.start(EXCHANGE).await);
+    stream.admitted().await.unwrap();
+    let own = Connection::open(&world.address(), &doomed).await;
+    own.start(EXCHANGE).await.admitted().await.unwrap();
+
+    world.token_command(&["revoke", "doomed"]).await;
+    world.until_known(&doomed, false).await;
+    let (partition_id, partition) = (partition("job"), Some(partition("job").to_wire()));
+    let drop = wire::DropStore { partition, incarnation: 1 };
+    let drop = request::Body::DropStore(drop);
+    assert_eq!(stream.next::<Replies>().await, Err(Code::Unauthenticated));
+    let late = framed(&Request { id: 1, body: Some(drop) });
+    held_back.sending.send_data(late, true).unwrap();
+    assert_eq!(held_back.next::<Reply>().await, Err(Code::Unauthenticated));
+    own.ended.await;
+
+    bystander.send_all([request::Body::Status(wire::Status {})]);
+    bystander.next::<Replies>().await.unwrap();
+    assert!(world.client(&world.admin()).describe(&partition_id).await.unwrap().exists);
+    // What the task commits is saved in the log, and the next owner finds it.
+    task.put(STORE, b"late", b"value", Timestamp::ZERO).unwrap();
+    task.commit(1).await.unwrap();
+    assert!(matches!(task.flush().await, Err(Error::Denied(_))));
+    let mut next = world.open(&world.admin(), "job").await;
+    assert_eq!(next.get(STORE, b"late").await, Ok(Some("value".into())));
+}
+
+#[tokio::test]
+async fn a_broken_or_missing_file_leaves_in_force_what_was_before() {
+    let world = World::start(1, "").await;
+    for name in ["keyring.toml", "node.pem"] {
+        let (path, good) = (world.secrets.path(name), fs::read(world.secrets.path(name)).unwrap());
+        for bad in [Some(&good[..good.len() - 40]), Some(&[]), None] {
+            bad.map_or_else(|| fs::remove_file(&path), |bad| fs::write(&path, bad)).unwrap();
+            eventually("it is noticed", async || world.metric("unusable_access_files").await == 1)
+                .await;
+            world.until_known(&world.showing(None), false).await;
+            fs::write(&path, &good).unwrap();
+            eventually("it is mended", async || world.metric("unusable_access_files").await == 0)
+                .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn certificates_and_their_authority_are_replaced_with_no_restart() {
+    let world = World::start(2, "--tls-client-ca {secrets}/ca.pem").await;
+    let (address, old_ca) = (world.address(), world.dir.path().join("old-ca.pem"));
+    fs::copy(world.secrets.path("ca.pem"), &old_ca).unwrap();
+    let mut task = world.open(&world.admin(), "job").await;
+    write(&mut task, b"before", b"value").await;
+    let status = || request::Body::Status(wire::Status {});
+    let veteran = peers(&world.admin());
+    veteran.call(&address, Lane::Quick, status(), PATIENCE).await.unwrap();
+
+    world.secrets.renew_certificates().unwrap();
+    world.until_known(&world.admin(), true).await;
+    let tls = world.admin().tls.map(|tls| ClientTls { ca: old_ca, ..tls });
+    let behind = peers(&Credentials { tls, ..world.admin() });
+    assert!(behind.call(&address, Lane::Quick, status(), PATIENCE).await.is_err());
+    // The other lane is a new connection.
+    veteran.call(&address, Lane::Bulk, status(), PATIENCE).await.unwrap();
+    write(&mut task, b"after", b"value").await;
+
+    // The node that stays must call the one that comes back with its new certificate.
+    world.cluster.nodes[1].restart().await.unwrap();
+    write(&mut task, b"later", b"value").await;
+    world.until_standbys_are_warm().await;
+}
