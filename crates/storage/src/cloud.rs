@@ -16,6 +16,7 @@ use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig
 use tidemark_env::Env;
 use url::Url;
 
+use crate::profile::{self, variable};
 use crate::{Bucket, Condition, Error, Listed, Object, Tag};
 
 /// A [`Bucket`] at a cloud provider, or at anything that speaks S3.
@@ -32,14 +33,14 @@ pub struct OpenError(String);
 impl Cloud {
     /// Opens `s3://bucket/prefix`, `gs://bucket/prefix`, `az://container/prefix`, or
     /// `http(s)://host:port/bucket/prefix` for another S3 server. Credentials and options come from
-    /// the provider's usual environment variables.
+    /// the provider's usual variables, files and metadata service.
     ///
     /// Requests run on `io`, whoever makes them. Otherwise a connection that a low-priority merge
     /// opened would go on running on its threads when a lease renewal reuses it.
     pub fn open(url: &str, io: Env) -> Result<Self, OpenError> {
         let url = Url::parse(url)
             .map_err(|error| OpenError(format!("{error}; try s3://bucket/prefix")))?;
-        let (store, prefix) = connect(&url).map_err(|error| OpenError(error.to_string()))?;
+        let (store, prefix) = connect(&url, &io).map_err(|error| OpenError(error.to_string()))?;
         let prefix = Path::from_url_path(prefix).map_err(|error| OpenError(error.to_string()))?;
         Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), io })
     }
@@ -71,13 +72,14 @@ impl Cloud {
 type AnyError = Box<dyn std::error::Error>;
 
 /// The store, and the folder in it.
-fn connect(url: &Url) -> Result<(Box<dyn ObjectStore>, &str), AnyError> {
+fn connect<'a>(url: &'a Url, io: &Env) -> Result<(Box<dyn ObjectStore>, &'a str), AnyError> {
+    if url.password().is_some() {
+        return Err("it may hold no user or password, since errors quote it".into());
+    }
     // `Storage` retries, on the clock that it was given.
     let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
-    // Every object carries checksums of our own, so hashing each body again to sign it buys little.
-    let s3 = || AmazonS3Builder::from_env().with_retry(once.clone()).with_unsigned_payload(true);
     let store: Box<dyn ObjectStore> = match url.scheme() {
-        "s3" => Box::new(s3().with_url(url.as_str()).build()?),
+        "s3" => Box::new(profile::apply(s3(once)?, io)?.0.with_url(url.as_str()).build()?),
         "gs" => Box::new(
             GoogleCloudStorageBuilder::from_env()
                 .with_retry(once)
@@ -94,16 +96,33 @@ fn connect(url: &Url) -> Result<(Box<dyn ObjectStore>, &str), AnyError> {
                 return Err("it names no bucket; try http://host:port/bucket".into());
             }
             let endpoint = &url[..url::Position::BeforePath];
-            let builder = s3()
+            let builder = s3(once)?
                 .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
                 .with_bucket_name(bucket)
                 .with_allow_http(true);
-            let anonymous = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none();
+            // The default profile's keys are AWS's, and not for whatever server this is.
+            let (builder, has_keys) = match variable("AWS_PROFILE") {
+                Some(_) => profile::apply(builder, io)?,
+                None => (builder, false),
+            };
+            let anonymous =
+                !has_keys && builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none();
             return Ok((Box::new(builder.with_skip_signature(anonymous).build()?), prefix));
         }
         other => return Err(format!("{other}:// is not one of s3, gs, az, http and https").into()),
     };
     Ok((store, url.path()))
+}
+
+fn s3(retry: RetryConfig) -> Result<AmazonS3Builder, String> {
+    const KIND: &str = "AWS_SERVER_SIDE_ENCRYPTION";
+    for key in ["AWS_SSE_KMS_KEY_ID", "AWS_SSE_CUSTOMER_KEY_BASE64"] {
+        if variable(key).is_some() && variable(KIND).is_none() {
+            return Err(format!("{key} would be ignored, since {KIND} is not set"));
+        }
+    }
+    // Every object carries checksums of our own, so hashing each body again to sign it buys little.
+    Ok(AmazonS3Builder::from_env().with_retry(retry).with_unsigned_payload(true))
 }
 
 #[async_trait]

@@ -7,6 +7,7 @@ mod cloud;
 mod gate;
 mod meter;
 mod probe;
+mod profile;
 mod striped;
 
 use std::ops::Range;

@@ -6,7 +6,7 @@ use prost::Message;
 use prost_types::{FileDescriptorProto, FileDescriptorSet};
 use tidemark_access::{ClientTls, Credentials};
 use tidemark_client::{Error, Offset, Range};
-use tidemark_harness::{BUCKET, Process, Secrets};
+use tidemark_harness::{BUCKET, Secrets};
 use tidemark_protocol::wire::{self, Reply, Request, reply, request};
 use tidemark_protocol::{Reason, SCHEMA};
 use tidemark_rpc::{CallError, Lane};
@@ -40,6 +40,9 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
             ..none()
         })
     };
+    let drop_store = |unless_owned| {
+        DropStore(wire::DropStore { partition: partition(), incarnation: 1, unless_owned })
+    };
     let claim = Some(wire::open::Claim::LogEpoch(u64::MAX));
     vec![
         (read(&[0]), READERS),
@@ -53,7 +56,8 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (Append(wire::Append { partition: partition(), ..none() }), WRITERS),
         (Watch(wire::Watch { partition: partition(), ..none() }), WRITERS),
         (Verify(wire::Verify { partition: partition() }), ADMINS),
-        (DropStore(wire::DropStore { partition: partition(), incarnation: 1 }), ADMINS),
+        (drop_store(true), WRITERS),
+        (drop_store(false), ADMINS),
         (Follow(wire::Follow { partition: partition(), ..none() }), "node-all"),
     ]
 }
@@ -279,9 +283,10 @@ async fn a_node_listens_beyond_loopback_only_with_tls_and_authentication_or_if_t
     let world = World::start(0, "").await;
     let keyring = "--keyring keyring.toml --token-file node.token";
     let tls = "--tls-ca ca.pem --tls-cert node.pem --tls-key node.key";
-    // Not an address of this machine, so a node that passes the check fails to listen.
+    // The port is taken on loopback, so a node that passes the check fails to listen.
+    let everywhere = format!("0.0.0.0:{}", world.cluster.logs[0].address().port());
     for (flags, error) in [
-        ("--advertise a:1", "could read and change"),
+        ("--threads 1", "could read and change"),
         (tls, "could read and change"),
         (keyring, "unencrypted"),
         ("--insecure", "cannot listen"),
@@ -300,11 +305,12 @@ async fn a_node_listens_beyond_loopback_only_with_tls_and_authentication_or_if_t
             "--storage",
             &world.cluster.storage_url(),
             "--listen",
-            "192.0.2.1:7400",
+            &everywhere,
+            "--advertise",
+            "host:1",
         ]);
         let output = node.args(flags.split(' ')).current_dir(world.secrets.path("")).output();
         let printed = String::from_utf8(output.await.unwrap().stderr).unwrap();
         assert!(printed.contains(error), "{flags}: {printed}");
     }
-    drop(Process::start(world.cluster.spec.node(0, &world.cluster.storage_url())).await.unwrap());
 }

@@ -10,13 +10,13 @@ use tidemark_client::{
 };
 use tidemark_log::LogClient;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
-fn client(node: &str) -> Client {
+pub fn client(node: &str) -> Client {
     Client::new(Config { patience: PATIENCE, ..Config::new([node]) })
 }
 
-fn row(number: u64) -> Row {
+pub fn row(number: u64) -> Row {
     Row { key: format!("key {number:06}").into(), value: format!("value {number}").into() }
 }
 

@@ -1,6 +1,10 @@
 //! Real processes on this machine: the S3 stand-in, the harness, `dev`, and a foreign S3 server.
 
+mod config;
+mod credentials;
 mod dev;
+mod example;
+mod formats;
 mod harness;
 mod job;
 mod s3;
@@ -13,8 +17,15 @@ use std::time::Duration;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
 
-/// A command that runs one of the scripts in `tests/python`. Installs what they need first.
+/// A command that runs one of the scripts in `tests/python`.
 fn python(script: &str) -> tokio::process::Command {
+    let mut command = interpreter();
+    command.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/python").join(script));
+    command
+}
+
+/// Python. Installs what the scripts need first.
+fn interpreter() -> tokio::process::Command {
     let here = Path::new(env!("CARGO_MANIFEST_DIR"));
     let one_at_a_time = File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/venv.lock")).unwrap();
     one_at_a_time.lock().unwrap();
@@ -23,7 +34,7 @@ fn python(script: &str) -> tokio::process::Command {
     assert!(installed.status.success(), "scripts/venv failed");
     let python = String::from_utf8(installed.stdout).unwrap();
     let mut command = tokio::process::Command::new(python.trim());
-    command.arg(here.join("tests/python").join(script)).kill_on_drop(true);
+    command.kill_on_drop(true);
     command
 }
 

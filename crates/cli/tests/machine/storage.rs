@@ -1,19 +1,27 @@
 //! A real node on other storage: a foreign S3 server, an unsafe one, and several at once.
 
+use std::path::Path;
 use std::process::Stdio;
 
 use tempfile::TempDir;
 use tidemark_harness::{BUCKET, Cluster, ClusterSpec, Process};
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::Child;
+use tokio::process::{Child, Command};
 
 use crate::{BINARY, job, python};
 
 /// The server, and its bucket's URL.
 async fn moto(ignored_headers: &[&str]) -> (Child, String) {
-    let mut command = python("serve_moto.py");
-    command.arg(BUCKET).args(ignored_headers).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut moto = command.spawn().unwrap();
+    start(python("serve_moto.py").arg(BUCKET).args(ignored_headers)).await
+}
+
+/// The same, with each request's headers written to `file` as a line of JSON.
+pub async fn moto_recording(file: &Path) -> (Child, String) {
+    start(python("serve_moto.py").arg(BUCKET).env("RECORD", file)).await
+}
+
+async fn start(command: &mut Command) -> (Child, String) {
+    let mut moto = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let url = BufReader::new(moto.stdout.take().unwrap()).lines().next_line().await.unwrap();
     (moto, url.expect("moto did not start"))
 }

@@ -1,9 +1,12 @@
 """Runs moto, an S3 server that we did not write, with one bucket, until stdin closes.
 
-Arguments: the bucket, then any request headers that the server is to ignore.
+Arguments: the bucket, then any request headers that the server is to ignore. If RECORD names a
+file, each request is added to it as a line of JSON.
 """
 
+import json
 import logging
+import os
 import sys
 import threading
 import urllib.request
@@ -19,6 +22,9 @@ moto = create_backend_app("s3")
 def app(environ, start_response):
     for header in ignored:
         environ.pop("HTTP_" + header.upper().replace("-", "_"), None)
+    if "RECORD" in os.environ:
+        with open(os.environ["RECORD"], "a") as record:
+            print(json.dumps({k: v for k, v in environ.items() if k.isupper()}), file=record)
     return moto(environ, start_response)
 
 

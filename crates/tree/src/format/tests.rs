@@ -107,3 +107,20 @@ fn a_sound_block_does_not_pass_in_another_place_or_file() {
     assert!(!passes(FileId { nonce: 3, ..id }.seed(place.start)));
     assert!(!passes(FileId { generation: Generation(2), ..id }.seed(place.start)));
 }
+
+#[test]
+fn a_file_or_a_hot_set_of_an_unknown_format_is_refused() {
+    let later = |sealed: &[u8], seed| {
+        let mut piece = unseal(sealed, seed).unwrap().to_vec();
+        assert_eq!(piece[0], 1 << 3, "the first field is the format");
+        piece[1] = 99;
+        seal(&mut piece, 0, seed);
+        Bytes::from(piece)
+    };
+    let unknown = Some("its format is unknown to this version of Tidemark");
+    let Built { info, bytes, .. } = file();
+    let metadata = later(&bytes[info.blocks_bytes as usize..], info.id().seed(info.blocks_bytes));
+    assert_eq!(Metadata::parse(&info, &metadata).err(), unknown);
+    let (info, bytes) = HotPart::build(info.id(), Vec::new());
+    assert_eq!(HotPart::parse(&info, &later(&bytes, info.id().seed(0))).err(), unknown);
+}

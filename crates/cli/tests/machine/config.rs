@@ -1,0 +1,85 @@
+//! A node's flags, variables and file.
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use tempfile::TempDir;
+use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
+use tokio::process::Command;
+
+use crate::{BINARY, job};
+
+/// What a node that does not start says.
+async fn complaint(file: &str, variables: &[(&str, &str)], flags: &[&str]) -> String {
+    let dir = TempDir::new().unwrap();
+    std::fs::write(dir.path().join("node.toml"), file).unwrap();
+    let mut node = Command::new(BINARY);
+    node.env_clear().envs(variables.iter().copied()).env("TIDEMARK_CONFIG", "node.toml");
+    let output = node.arg("node").args(flags).current_dir(&dir).output().await.unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn a_node_needs_only_the_storage_url_wherever_that_is_given() {
+    let dir = TempDir::new().unwrap();
+    let spec = ClusterSpec { node_count: 0, ..ClusterSpec::new(BINARY, dir.path()) };
+    let cluster = Cluster::start(spec).await.unwrap();
+    let (url, file) = (cluster.storage_url(), dir.path().join("node.toml"));
+    std::fs::write(&file, format!("storage = [\"{url}\"]")).unwrap();
+    let node =
+        |name, args: &[&str]| ProcessSpec { server: true, ..cluster.spec.process(name, args) };
+    let by_file = node("by-file", &["node", "--config", file.to_str().unwrap()]);
+    let env = vec![("TIDEMARK_STORAGE".into(), url)];
+    let by_variable = ProcessSpec { env, ..node("by-variable", &["node"]) };
+    let nodes = futures::try_join!(Process::start(by_file), Process::start(by_variable)).unwrap();
+    let log = cluster.logs[0].address().to_string();
+    let end = job::write(&nodes.0.address().to_string(), &log, 0..10).await;
+    job::check(&nodes.1.address().to_string(), end, 10).await;
+}
+
+#[tokio::test]
+async fn a_flag_comes_before_a_variable_and_that_before_the_file() {
+    // All three are taken, so the node names the one that it tried.
+    let taken = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [first, second, third] = taken.each_ref().map(|it| it.local_addr().unwrap().to_string());
+    let file =
+        format!("storage = 'http://127.0.0.1:1/bucket'\ninsecure = false\nlisten = '{first}'");
+    let (variable, flag) = ([("TIDEMARK_LISTEN", &second[..])], ["--listen", &third]);
+    assert!(complaint(&file, &[], &[]).await.contains(&first));
+    assert!(complaint(&file, &variable, &[]).await.contains(&second));
+    assert!(complaint(&file, &variable, &flag).await.contains(&third));
+}
+
+#[tokio::test]
+async fn a_mistake_is_named_with_what_was_probably_meant() {
+    for (file, expected) in [
+        ("memroy = '1GiB'", "node.toml: unknown key `memroy`: did you mean `memory`?"),
+        ("storage_url = 's3://a'", "did you mean `storage`?"),
+        ("[tls]\ncert = 'a'", "unknown key `tls.cert`: did you mean `tls_cert`?"),
+        ("xyzzy = 1", "unknown key `xyzzy`: `tidemark node --help` lists them"),
+        ("storage = 's3://a'\nflush_age = 5", "it is set in node.toml"),
+        ("insecure = 'yes'", "`insecure` is true or false"),
+        ("\ns3cret", "node.toml: line 2"),
+        ("", "--storage"),
+    ] {
+        let complaint = complaint(file, &[], &[]).await;
+        assert!(complaint.contains(expected) && !complaint.contains("s3cret"), "{complaint}");
+    }
+    let complaint = complaint("", &[("TIDEMARK_KEYRNG", "a"), ("TIDEMARK_PORT", "1")], &[]).await;
+    assert!(complaint.contains("TIDEMARK_KEYRNG is ignored: did you mean TIDEMARK_KEYRING?"));
+    assert!(!complaint.contains("PORT"), "{complaint}");
+}
+
+#[tokio::test]
+async fn every_setting_is_documented() {
+    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/configuration.md");
+    let page = std::fs::read_to_string(page).unwrap();
+    let help = Command::new(BINARY).args(["node", "--help"]).output().await.unwrap().stdout;
+    let help = String::from_utf8(help).unwrap();
+    let names = help.split("[env: TIDEMARK_").skip(1).filter_map(|rest| rest.split('=').next());
+    let keys: Vec<_> = names.map(str::to_lowercase).filter(|key| key != "config").collect();
+    let missing: Vec<_> =
+        keys.iter().filter(|key| !page.contains(&format!("| `{key}` |"))).collect();
+    assert!(keys.len() > 10 && missing.is_empty(), "docs/configuration.md lacks {missing:?}");
+}

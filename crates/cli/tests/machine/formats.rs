@@ -1,0 +1,175 @@
+//! A node starts on all that an earlier version left: leases, placement, manifests, files, a hot
+//! set and a disk cache. Each folder under `tests/fixtures` is one such version's, and never changes.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tempfile::TempDir;
+use tidemark_client::{Error, Offset, PartitionId, Reader};
+use tidemark_env::Env;
+use tidemark_harness::{BUCKET, Cluster, ClusterSpec, Process};
+use tidemark_storage::{Cloud, Storage};
+
+use crate::job::{self, PATIENCE, client, row};
+use crate::{BINARY, eventually};
+
+const ROWS: u64 = 400;
+const MANIFEST: &str = "manifests/job/rows/0";
+const PLACEMENT: &str = "cluster/placement";
+
+fn fixtures() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+fn storage(cluster: &Cluster) -> Storage {
+    let bucket = Cloud::open(&cluster.storage_url(), Env::system()).unwrap();
+    Storage::new(Env::system(), Arc::new(bucket))
+}
+
+/// By name. In the name of an object, `+` stands for `/`.
+fn files(folder: &Path) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
+    let read = |file: fs::DirEntry| {
+        (file.file_name().into_string().unwrap(), fs::read(file.path()).unwrap())
+    };
+    folder.read_dir().unwrap().map(Result::unwrap).map(read)
+}
+
+/// The stand-ins, with the fixture's objects in the bucket.
+async fn restore(fixture: &Path, dir: &TempDir) -> Cluster {
+    let spec = ClusterSpec { node_count: 0, ..ClusterSpec::new(BINARY, dir.path()) };
+    let cluster = Cluster::start(spec).await.unwrap();
+    for (name, bytes) in files(&fixture.join("bucket")) {
+        storage(&cluster).put(&name.replace('+', "/"), bytes.into()).await.unwrap();
+    }
+    cluster
+}
+
+fn reader(node: &Process) -> Reader {
+    let partition = PartitionId::new("job", "rows", 0).unwrap();
+    client(&node.address().to_string()).reader(partition, Offset(0), PATIENCE)
+}
+
+async fn get_all(node: &Process) {
+    let (keys, values): (Vec<_>, Vec<_>) =
+        (0..ROWS).map(row).map(|it| (it.key, Some(it.value))).unzip();
+    assert_eq!(reader(node).multi_get(&keys).await.unwrap().value, values);
+}
+
+async fn metrics(node: &Process) -> BTreeMap<String, u64> {
+    let address = node.address().to_string();
+    client(&address).status(&address).await.unwrap().metrics.into_iter().collect()
+}
+
+fn logged(log: &Path, text: &str) -> bool {
+    fs::read_to_string(log).is_ok_and(|log| log.contains(text))
+}
+
+fn versions() -> impl Iterator<Item = PathBuf> {
+    fixtures().read_dir().unwrap().map(|entry| entry.unwrap().path())
+}
+
+#[tokio::test]
+async fn a_node_takes_over_the_bucket_of_each_earlier_version_and_loads_its_hot_set() {
+    for fixture in versions() {
+        let dir = TempDir::new().unwrap();
+        let mut cluster = restore(&fixture, &dir).await;
+        let node = cluster.add_node().await.unwrap();
+        job::check(&node.address().to_string(), Offset(0), ROWS).await;
+        eventually("it is loaded", async || metrics(&node).await["hot_sets_loaded"] > 0).await;
+        get_all(&node).await;
+        assert!(metrics(&node).await["row_hits"] >= ROWS);
+        assert!(!logged(&node.spec().log, "damaged"));
+    }
+}
+
+#[tokio::test]
+async fn a_node_reads_from_the_disk_cache_of_each_earlier_version() {
+    for fixture in versions() {
+        let dir = TempDir::new().unwrap();
+        let (mut cluster, cache) = (restore(&fixture, &dir).await, dir.path().join("cache"));
+        fs::create_dir(&cache).unwrap();
+        for (name, bytes) in files(&fixture.join("cache")) {
+            fs::write(cache.join(name), bytes).unwrap();
+        }
+        cluster.spec.node_args = vec![format!("--cache-dir={}", cache.display())];
+        let kept: BTreeMap<_, _> = files(&cache).collect();
+        let node = cluster.add_node().await.unwrap();
+        job::check(&node.address().to_string(), Offset(0), ROWS).await;
+        assert!(metrics(&node).await["disk_hits"] > 0);
+        // A file that it had to fetch again would have a new name.
+        assert_eq!(files(&cache).collect::<BTreeMap<_, _>>(), kept);
+    }
+}
+
+#[tokio::test]
+async fn a_manifest_of_an_unknown_format_is_refused_and_left_alone() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = restore(&fixtures().join("0.1"), &dir).await;
+    let old = storage(&cluster).get(MANIFEST).await.unwrap().bytes;
+    let (old, checksum) = old.split_last_chunk::<4>().unwrap();
+    assert_eq!(old[..2], [8, 1], "the first field is the format");
+    let new = [&[8, 99], &old[2..]].concat();
+    let seed = u32::from_le_bytes(*checksum) ^ crc_fast::crc32_iscsi(old);
+    let new = Bytes::from([&new[..], &(crc_fast::crc32_iscsi(&new) ^ seed).to_le_bytes()].concat());
+    storage(&cluster).put(MANIFEST, new.clone()).await.unwrap();
+
+    let error = reader(&cluster.add_node().await.unwrap()).get(b"key").await.unwrap_err();
+    let says_why = |why: &str| why.contains(MANIFEST) && why.contains("format is unknown");
+    assert!(matches!(&error, Error::Corrupt(why) if says_why(why)), "{error}");
+    assert_eq!(storage(&cluster).get(MANIFEST).await.unwrap().bytes, new);
+}
+
+#[tokio::test]
+async fn a_placement_of_an_unknown_format_is_refused_and_left_alone() {
+    let dir = TempDir::new().unwrap();
+    let cluster = restore(&fixtures().join("0.1"), &dir).await;
+    let old = storage(&cluster).get(PLACEMENT).await.unwrap().bytes;
+    let mut new = [&[99], &old[1..old.len() - 8]].concat();
+    new.extend(xxhash_rust::xxh3::xxh3_64(&new).to_le_bytes());
+    storage(&cluster).put(PLACEMENT, new.clone().into()).await.unwrap();
+
+    let node = cluster.spec.node(0, &cluster.storage_url());
+    let refuses = eventually("it says why", async || logged(&node.log, "format is unknown"));
+    tokio::select! {
+        _ = Process::start(node.clone()) => panic!("the node has joined, or ended"),
+        () = refuses => {}
+    }
+    assert_eq!(storage(&cluster).get(PLACEMENT).await.unwrap().bytes, new);
+}
+
+/// `TIDEMARK_FIXTURE=0.2 cargo test --test machine -- --ignored record`, with `TIDEMARK_BINARY` set
+/// if it is for another build than this.
+#[tokio::test]
+#[ignore = "writes a new fixture"]
+async fn record_what_a_version_leaves() {
+    let (dir, binary) = (TempDir::new().unwrap(), std::env::var("TIDEMARK_BINARY"));
+    let mut spec = ClusterSpec::new(binary.as_deref().unwrap_or(BINARY), dir.path());
+    spec.node_args =
+        ["--flush-age=500ms", "--lease=1s", "--cache-dir={dir}"].map(Into::into).into();
+    let cluster = Cluster::start(spec).await.unwrap();
+    let (node, log) = (&cluster.nodes[0], cluster.logs[0].address().to_string());
+    for rows in [0..ROWS - 50, ROWS - 50..ROWS] {
+        job::write(&node.address().to_string(), &log, rows).await;
+    }
+    eventually("a hot set is saved", async || {
+        get_all(node).await;
+        metrics(node).await["hot_sets_saved"] > 0
+    })
+    .await;
+    node.kill().await;
+
+    let fixture = fixtures().join(std::env::var("TIDEMARK_FIXTURE").unwrap());
+    let folders = [fixture.clone(), fixture.join("bucket"), fixture.join("cache")];
+    let [_, bucket, cache] =
+        folders.map(|folder| fs::create_dir(&folder).map(|()| folder).unwrap());
+    for object in cluster.control().list(BUCKET).await.unwrap() {
+        let bytes = storage(&cluster).get(&object.key).await.unwrap().bytes;
+        fs::write(bucket.join(object.key.replace('/', "+")), bytes).unwrap();
+    }
+    for (name, bytes) in files(&dir.path().join("node-0")) {
+        fs::write(cache.join(name), bytes).unwrap();
+    }
+}
