@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub pinned: Pinned,
     /// For listings of the bucket, which no budget of GETs holds back.
     pub listing: tokio::sync::Mutex<()>,
+    /// For reports, which are made on the threads that flush and must not crowd them.
+    pub reporting: tokio::sync::Mutex<()>,
     pub counters: Counters,
     pub more_metrics: OnceLock<Box<Metrics>>,
     pub meter: Arc<Meter>,

@@ -101,6 +101,7 @@ impl Node {
             waiting: WaitingRoom::new(config.tree.memory_bytes),
             pinned: Default::default(),
             listing: Default::default(),
+            reporting: Default::default(),
             counters: Default::default(),
             more_metrics: Default::default(),
             meter,

@@ -7,7 +7,7 @@ use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
 use tidemark_env::Pool;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Incarnation, Reason, Refusal, TaskId};
+use tidemark_protocol::{Incarnation, Name, Reason, Refusal, TaskId};
 
 use crate::catalog::{list, peek};
 use crate::context::{Context, Counter, Life, refusal};
@@ -93,10 +93,8 @@ impl tidemark_rpc::Session for Session {
                     .boxed();
             }
             Body::Report(request) => {
-                let (env, report) = (context.env.clone(), async move { context.report(&request) });
-                return env
-                    .spawn_on(Pool::Flush, report)
-                    .map(|it| Ok(reply::Body::Report(it.into())))
+                return report(context, request)
+                    .map_ok(|it| reply::Body::Report(it.into()))
                     .boxed();
             }
             Body::Locate(request) => locate(&context, &request).map(reply::Body::Route),
@@ -200,6 +198,12 @@ async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<wire::Fol
         async { if follow.inherits { tree.inherit(news).await } else { tree.follow(news).await } };
     context.within(FOLLOW_LIMIT, load.map_err(refusal)).await?;
     Ok(wire::Followed { warm: tree.is_warm() })
+}
+
+async fn report(context: Arc<Context>, report: wire::Report) -> Result<wire::NodeReport, Refusal> {
+    (!report.job.is_empty()).then(|| Name::new(&report.job)).transpose()?;
+    let (_one_at_a_time, reporter) = (context.reporting.lock().await, context.clone());
+    Ok(context.env.spawn_on(Pool::Flush, async move { reporter.report(&report) }).await)
 }
 
 fn locate(context: &Context, locate: &wire::Locate) -> Result<wire::Route, Refusal> {

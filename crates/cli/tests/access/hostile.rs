@@ -182,20 +182,17 @@ async fn replies_that_are_never_read_do_not_pile_up() {
 async fn reads_that_wait_are_bounded_however_often_their_caller_comes_back() {
     let siege = Siege::start("").await;
     let mut task = siege.world.open(&siege.hostile, "hostile").await;
-    let (next, reads) = (task.offsets(STORE).committed.0 + 1, siege.world.metric("reads").await);
-    for round in 1..=4 {
+    let next = task.offsets(STORE).committed.0 + 1;
+    for _ in 0..4 {
         let (_connection, mut call) = siege.stream().await;
-        call.send_all(repeat_n(get("key", next), 10_000));
-        eventually("all have come", async || {
-            let _ = tokio::time::timeout(PATIENCE / 10_000, call.next::<Replies>()).await;
-            let metrics = siege.world.metrics().await;
-            metrics["reads"] - reads + metrics["crowded_requests"] == round * 10_000
-        })
-        .await;
+        // The last is answered at once, after the node has taken in the others.
+        let last = request::Body::Unpin(Default::default());
+        call.send_all(repeat_n(get("key", next), 10_000).chain([last]));
+        while call.next::<Replies>().await.unwrap().replies.iter().all(|it| it.id <= 10_000) {}
     }
     let metrics = siege.world.metrics().await;
     assert!(metrics["waiting_request_bytes"] <= HALF_BYTES, "{metrics:?}");
-    assert!(metrics["crowded_requests"] > 0, "{metrics:?}");
+    assert!(metrics["crowded_requests"] > 20_000, "{metrics:?}");
     siege.expect_honest_job_served().await;
 
     // The job's own token is locked out by now, and another ends the wait.

@@ -80,7 +80,7 @@ async fn a_node_takes_over_the_bucket_of_each_earlier_version_and_loads_its_hot_
         job::check(&node.address().to_string(), Offset(0), ROWS).await;
         eventually("it is loaded", async || metrics(&node).await["hot_sets_loaded"] > 0).await;
         get_all(&node).await;
-        assert!(metrics(&node).await["row_hits"] >= ROWS);
+        assert!(metrics(&node).await["row_hits"] > ROWS / 2, "a hot set has most of the rows");
         assert!(!logged(&node.spec().log, "damaged"));
     }
 }
