@@ -22,6 +22,8 @@ const TAKERS_TRIED: usize = 4;
 pub(crate) struct Usage {
     pub load: u64,
     pub size: u64,
+    /// To move it would relieve nobody, so it moves only to where fewer are idle.
+    pub idle: bool,
     /// Only a steady slot is moved for the sake of balance.
     pub steady: bool,
     /// Its standby was named in this very step, so another would do as well.
@@ -68,6 +70,7 @@ pub(crate) fn balance(side: Side, step: &Step, slots: &mut [Slot], usage: &[Usag
         if let Some(seat) = side.seat(slot) {
             let account = &mut accounts[seat as usize];
             account.load += usage[number].load;
+            account.idle += usize::from(usage[number].idle);
             account.movable.extend(slot.moving.is_none().then_some(number));
         }
     }
@@ -92,6 +95,7 @@ pub(crate) fn balance(side: Side, step: &Step, slots: &mut [Slot], usage: &[Usag
 struct Account {
     /// As it will be once all moves are over.
     load: u64,
+    idle: usize,
     incoming: usize,
     movable: Vec<usize>,
 }
@@ -178,8 +182,12 @@ impl Scales<'_> {
     /// The slot whose move would best even out the loads of the two.
     fn lighten(&self, from: u32, to: u32, mean_load: u64) -> Option<usize> {
         let most = (self.load(from) - self.load(to)) * self.side.max_step_percent() / 100;
+        let spreads_idle = self.accounts[from as usize].idle > self.accounts[to as usize].idle + 1;
         let fits = |&number: &usize| {
-            self.usage[number].load <= most && self.gain(number, from, to, mean_load).is_some()
+            let Usage { load, idle, .. } = self.usage[number];
+            load <= most
+                && (!idle || spreads_idle)
+                && self.gain(number, from, to, mean_load).is_some()
         };
         // A standby is warm already, so a move to it is worth a somewhat smaller gain.
         let worth = |&number: &usize| {
@@ -226,9 +234,11 @@ impl Scales<'_> {
         let giver_takes = self.takers.remove(&(self.load(from), from));
         self.takers.remove(&(self.load(to), to));
         let giver = &mut self.accounts[from as usize];
-        giver.load -= self.usage[number].load;
+        let Usage { load, idle, .. } = self.usage[number];
+        (giver.load, giver.idle) = (giver.load - load, giver.idle - usize::from(idle));
         giver.movable.retain(|&other| other != number);
-        self.accounts[to as usize].load += self.usage[number].load;
+        let taker = &mut self.accounts[to as usize];
+        (taker.load, taker.idle) = (taker.load + load, taker.idle + usize::from(idle));
         self.offer(to);
         if giver_takes {
             self.offer(from);

@@ -68,6 +68,9 @@ pub(crate) struct Lease {
     /// The size of each slot of `loads` that has any.
     #[prost(btree_map = "uint32, uint64", tag = "11")]
     pub sizes: BTreeMap<u32, u64>,
+    /// The slots whose tasks are loaded and do next to nothing, in order.
+    #[prost(uint32, repeated, tag = "12")]
+    pub idle: Vec<u32>,
 }
 
 impl Lease {

@@ -37,6 +37,8 @@ struct Gauge {
     tenure: u64,
     load: f64,
     size: u64,
+    /// Most of `load` is for being loaded.
+    idle: bool,
     /// How long a past `load` stands for. Were it always [`SMOOTHING`], a new slot's constant work
     /// would look like a climb for twice that long.
     past: Duration,
@@ -94,6 +96,10 @@ impl Meter {
         in_use.map(|(&number, gauge)| (number, gauge.size)).collect()
     }
 
+    pub fn idle(&self) -> Vec<u32> {
+        self.slots(|gauge| gauge.load > 0.0 && gauge.idle)
+    }
+
     pub fn warm(&self) -> Vec<u32> {
         self.slots(|gauge| gauge.warm)
     }
@@ -114,6 +120,7 @@ impl Gauge {
             tenure: slot.since,
             load,
             size: slot.size,
+            idle: false,
             past: if slot.load > 0 { SMOOTHING } else { Duration::ZERO },
             last_loaded: now,
             last_climbed: now,
@@ -133,6 +140,7 @@ impl Gauge {
             let span = self.past + elapsed;
             let rate = work / span.max(SHORTEST_SPAN).as_secs_f64();
             (self.load, self.past, self.last_loaded) = (floor + rate, span.min(SMOOTHING), now);
+            self.idle = rate < floor;
         } else if now - self.last_loaded > LINGER {
             (self.load, self.past) = Default::default();
         }

@@ -102,6 +102,7 @@ impl Step<'_> {
         let is_among = |numbers: &[u32]| numbers.binary_search(&(number as u32)).is_ok();
         let warm = answer.is_some_and(|lease| is_among(&lease.warm));
         let steady = since(slot.since).is_some_and(|lease| !is_among(&lease.unsteady));
+        let idle = since(slot.since).is_some_and(|lease| is_among(&lease.idle));
 
         let mut next = self.survive(number, slot, load);
         self.carry_on(&mut next, load, answer.is_some(), warm);
@@ -122,7 +123,7 @@ impl Step<'_> {
             next.size = size;
         }
         let steady = steady && next.since == slot.since;
-        (next, Usage { load, size, steady, new_standby: kept.is_none() })
+        (next, Usage { load, size, idle, steady, new_standby: kept.is_none() })
     }
 
     /// The slot without the members that have left. Only here does a holder lose it unasked.

@@ -83,6 +83,7 @@ impl Life<'_> {
             revoked: false,
             loads: self.meter.loads(),
             sizes: self.meter.sizes(),
+            idle: self.meter.idle(),
             warm: self.meter.warm(),
             unsteady: self.meter.unsteady(),
         }

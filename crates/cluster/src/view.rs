@@ -14,6 +14,8 @@ use crate::lease::MemberId;
 use crate::placement::{self, Placement};
 
 const REPAIR: &str = "stop every node, delete cluster/ in the bucket, and start them again";
+/// Half of what S3 allows to one prefix.
+const MAX_POLLS_PER_S: u32 = 2750;
 
 pub(crate) struct Shared {
     pub env: Env,
@@ -121,6 +123,9 @@ impl Shared {
 
     fn poll_period(&self) -> Duration {
         let view = self.view.read();
-        self.config.lease / if view.moving || view.seat.is_none() { 32 } else { 8 }
+        let (usual, eager) = (self.config.lease / 8, self.config.lease / 32);
+        // All members may be moving slots at once, and they read one object.
+        let fair = Duration::from_secs(1) * view.placement.seats.len() as u32 / MAX_POLLS_PER_S;
+        if view.moving || view.seat.is_none() { fair.clamp(eager, usual) } else { usual }
     }
 }

@@ -268,7 +268,7 @@ async fn a_thousand_nodes_make_a_few_requests_a_second_each() {
 
 #[tokio::test(start_paused = true)]
 #[ignore = "it takes minutes, and gigabytes"]
-async fn a_thousand_nodes_even_out_a_hundred_thousand_partitions_within_one_prefixs_rate() {
+async fn a_thousand_nodes_even_out_a_hundred_thousand_partitions_with_few_requests() {
     let mut world = World::new(1);
     world.slots = 16_384;
     world.start(1000);
@@ -289,6 +289,6 @@ async fn a_thousand_nodes_even_out_a_hundred_thousand_partitions_within_one_pref
         println!("{second} s: the heaviest has {heaviest_percent}% of the mean; {requests:?}");
         most_gets = most_gets.max(requests["GET"]);
     }
-    assert!(heaviest_percent <= 120 && most_gets <= 11_000);
+    assert!(heaviest_percent <= 120 && most_gets <= 7000);
     world.assert_settled();
 }

@@ -27,9 +27,11 @@ impl Holding {
             let followers = context.member.followers(&self.id.task);
             let heir = context.member.heir(&self.id.task);
             if followers != named || heir != named_heir {
-                // A standby that becomes the heir may have more to load.
+                // A standby that becomes the heir may have more to load. A target that becomes the
+                // standby is asked again, or on an idle partition it would never count as level.
                 let stays = |address: &String| {
                     followers.contains(address)
+                        && (followers.first() != Some(address) || named.first() == Some(address))
                         && (heir.as_ref() == Some(address))
                             == (named_heir.as_ref() == Some(address))
                 };

@@ -28,6 +28,8 @@ pub(crate) struct Holding {
     pub context: Arc<Context>,
     pub id: PartitionId,
     pub writer: Writer,
+    /// What the copy had done already, as a standby or under an earlier tenure.
+    pub work_before: u64,
     tenure: Tenure,
     state: Mutex<State>,
     /// Wakes requests that wait for an offset.
@@ -61,6 +63,7 @@ impl Holding {
         id: PartitionId,
         tenure: Tenure,
         writer: Writer,
+        work_before: u64,
     ) -> Arc<Self> {
         let head = writer.snapshot().map(|snapshot| snapshot.head().clone()).unwrap_or_default();
         let state = Mutex::new(State {
@@ -78,6 +81,7 @@ impl Holding {
             context,
             id,
             writer,
+            work_before,
             tenure,
             state,
             changed,

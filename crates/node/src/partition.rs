@@ -98,7 +98,8 @@ impl Partition {
             Error::Superseded => context.not_holder(&self.id.task),
             other => context.refuse(other),
         })?;
-        let holding = Holding::start(context.clone(), self.id.clone(), tenure, writer);
+        let holding =
+            Holding::start(context.clone(), self.id.clone(), tenure, writer, self.work.get());
         *self.holding.lock() = Arc::downgrade(&holding);
         context.counters.claims.add(1);
         Ok(holding)

@@ -110,11 +110,12 @@ impl Tenant for Partitions {
             let Some(holding) = partition.holding() else { continue };
             let Some(snapshot) = holding.writer.snapshot() else { continue };
             let needs = self.needs(&snapshot);
+            let work = partition.work.get().saturating_sub(holding.work_before);
             let state = holding.state();
             let is_warm = |address: &String| state.followers.get(address) == Some(&true);
             match reports.last_mut().filter(|report| report.task == partition.id.task) {
                 Some(report) => {
-                    report.work += partition.work.get();
+                    report.work += work;
                     task_needs = [task_needs[0] + needs[0], task_needs[1] + needs[1]];
                     report.size = task_needs[0].max(task_needs[1]);
                     report.warm_on.retain(is_warm);
@@ -123,7 +124,7 @@ impl Tenant for Partitions {
                     task_needs = needs;
                     reports.push(TaskReport {
                         task: partition.id.task.clone(),
-                        work: partition.work.get(),
+                        work,
                         size: needs[0].max(needs[1]),
                         warm_on: state.followers.keys().filter(|it| is_warm(it)).cloned().collect(),
                     });

@@ -40,6 +40,17 @@ struct Wires {
     messages: Arc<AtomicU64>,
 }
 
+impl Wires {
+    async fn start(self: &Arc<Self>, address: &str, storage: &Storage) {
+        let mut config = tidemark_node::Config::new(address.into());
+        config.tree.memory_bytes = 8 << 20;
+        let node = Node::start(self.env.clone(), storage.clone(), None, self.clone(), config);
+        let node = node.await.unwrap();
+        node.joined().await;
+        self.nodes.lock().insert(address.into(), node);
+    }
+}
+
 impl Network for Wires {
     fn connect(
         &self,
@@ -115,11 +126,15 @@ async fn busy_once(client: &Client, index: u32) -> Task {
     task
 }
 
-/// The heap, but for the files in the bucket, which go, and for the nodes' metadata and caches.
+/// The heap, but for the files in the bucket and the nodes' metadata and caches.
 async fn other_bytes(client: &Client, storage: &Storage) -> i64 {
-    let files = storage.list("files/").await.unwrap();
-    storage.delete(&files.into_iter().map(|file| file.path).collect::<Vec<_>>()).await.unwrap();
     let mut excused_bytes = 0;
+    for file in storage.list("files/").await.unwrap() {
+        // The bucket keeps the buffer that it was given, with all its spare room.
+        let bytes = storage.get(&file.path).await.unwrap().bytes;
+        storage.put(&file.path, bytes.to_vec().into()).await.unwrap();
+        excused_bytes += file.size_bytes;
+    }
     for address in NODES {
         let metrics = client.status(address).await.unwrap().metrics;
         excused_bytes += metrics["metadata_bytes"] + metrics["cache_bytes"];
@@ -136,12 +151,7 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     let (nodes, messages) = Default::default();
     let wires = Arc::new(Wires { env: env.clone(), nodes, messages });
     for address in NODES {
-        let mut config = tidemark_node::Config::new(address.into());
-        config.tree.memory_bytes = 8 << 20;
-        let node = Node::start(env.clone(), storage.clone(), None, wires.clone(), config);
-        let node = node.await.unwrap();
-        node.joined().await;
-        wires.nodes.lock().insert(address.into(), node);
+        wires.start(address, &storage).await;
     }
     env.sleep(Duration::from_secs(10)).await;
     let config = Config { cache_bytes: 0, ..Config::new(NODES) };
@@ -161,4 +171,12 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     let each_bytes = (sizes_bytes[1] - sizes_bytes[0]) / i64::from(TASKS);
     println!("owner, holder and standby together: {each_bytes} bytes");
     assert!(loaded == tasks.len() as u64 && (0..64_000).contains(&each_bytes));
+
+    // A move is the one thing that costs an idle partition requests. It leaves its standby level.
+    wires.start("third", &storage).await;
+    env.sleep(QUIET_AFTER).await;
+    for address in [NODES[0], NODES[1], "third"] {
+        let metrics = client.status(address).await.unwrap().metrics;
+        assert!(metrics["held_partitions"] > 0 && metrics["cold_standby_partitions"] == 0);
+    }
 }

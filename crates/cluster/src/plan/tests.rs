@@ -3,6 +3,7 @@
 use super::*;
 use crate::NODE_ROOM;
 use crate::format::seal;
+use crate::meter::TASK_LOAD;
 
 struct Model {
     placement: Placement,
@@ -48,7 +49,7 @@ impl Model {
     fn report(&mut self) {
         for lease in self.leases.values_mut() {
             (lease.acted_on, lease.loads, lease.warm) = (self.placement.version, [].into(), vec![]);
-            lease.sizes.clear();
+            (lease.sizes, lease.idle) = Default::default();
         }
         for number in 0..self.placement.slots.len() {
             let (slot, load) = (self.placement.slots[number], self.loads[number]);
@@ -56,6 +57,7 @@ impl Model {
             let lease = self.lease(slot.holder as usize);
             lease.sizes.insert(number as u32, size);
             lease.loads.insert(number as u32, load);
+            lease.idle.extend((load == TASK_LOAD).then_some(number as u32));
             lease.warm.extend(slot.moving.map(|_| number as u32));
         }
     }
@@ -152,6 +154,16 @@ fn a_node_with_the_busy_tasks_ends_up_with_fewer() {
     assert!(held < 100, "{held} tasks");
 }
 
+#[test]
+fn a_backfill_drives_no_idle_task_off_its_node() {
+    let mut model = Model::new(4, 4096);
+    model.loads[..4000].fill(TASK_LOAD);
+    model.loads[..40].fill(5000);
+    model.loads[0] = 1_000_000;
+    model.settle();
+    assert_eq!(model.moves, 9);
+}
+
 /// Sizes have nothing to do with loads, and a tenth of the tasks are idle and thirty times as large.
 fn with_large_idle_tasks(nodes: usize, percent_full: u64) -> Model {
     let mut model = Model::new(nodes, 4096);
@@ -159,7 +171,7 @@ fn with_large_idle_tasks(nodes: usize, percent_full: u64) -> Model {
     for task in 0..600 {
         model.sizes[task] = model.random.u64(500..1500);
         if model.random.u8(..10) == 0 {
-            (model.loads[task], model.sizes[task]) = (100, 30 * model.sizes[task]);
+            (model.loads[task], model.sizes[task]) = (TASK_LOAD, 30 * model.sizes[task]);
         }
     }
     model.fill(percent_full);

@@ -162,13 +162,19 @@ impl World {
     /// For clusters too large to check each task against each node: one second in which task `i`
     /// does `rates[i]` of work and warms at once. Gives each node's load.
     pub async fn run_unchecked(&mut self, rates: &[u64]) -> Vec<u64> {
-        let elapsed_s = (self.env.now() - Instant::default()).as_secs();
+        let reported = self.nodes.iter().map(|node| (&node.address, node.reports.0.lock().clone()));
+        let done: BTreeMap<_, _> = reported
+            .flat_map(|(at, all)| {
+                all.into_iter().map(move |it| ((at.clone(), it.task.index), it.work))
+            })
+            .collect();
         let witness = &self.nodes.last().unwrap().member;
         let mut held = BTreeMap::<_, (Vec<_>, u64)>::new();
         for (index, rate) in (0..).zip(rates) {
             let task = TaskId::new("job", index).unwrap();
-            let (reports, load) = held.entry(witness.route(&task).holder).or_default();
-            let (work, warm_on) = (rate * elapsed_s, witness.followers(&task));
+            let (holder, warm_on) = (witness.route(&task).holder, witness.followers(&task));
+            let work = done.get(&(holder.clone(), index)).unwrap_or(&0) + rate;
+            let (reports, load) = held.entry(holder).or_default();
             reports.push(TaskReport { task, work, size: 0, warm_on });
             *load += rate;
         }
