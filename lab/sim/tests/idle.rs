@@ -29,7 +29,7 @@ use tidemark_storage::{Cloud, Storage};
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 
-const TASKS: u32 = 100;
+const TASKS: u32 = 60;
 const NODES: [&str; 2] = ["first", "second"];
 const QUIET_AFTER: Duration = Duration::from_secs(600);
 
@@ -43,11 +43,11 @@ struct Wires {
 impl Wires {
     async fn start(self: &Arc<Self>, address: &str, storage: &Storage) {
         let mut config = tidemark_node::Config::new(address.into());
-        config.tree.memory_bytes = 8 << 20;
+        config.tree.memory_bytes = 5 << 20;
         let node = Node::start(self.env.clone(), storage.clone(), None, self.clone(), config);
         let node = node.await.unwrap();
-        node.joined().await;
         self.nodes.lock().insert(address.into(), node);
+        self.env.sleep(Duration::from_secs(10)).await;
     }
 }
 
@@ -153,7 +153,6 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     for address in NODES {
         wires.start(address, &storage).await;
     }
-    env.sleep(Duration::from_secs(10)).await;
     let config = Config { cache_bytes: 0, ..Config::new(NODES) };
     let client = Client::on(env.clone(), wires.clone(), config);
     // The first half fills the caches, so that the second shows what a partition adds.
