@@ -1,11 +1,13 @@
 //! What all parts of one node share.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_cluster::Member;
-use tidemark_env::Env;
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::{Reason, Refusal, TaskId, wire};
 use tidemark_rpc::Peers;
 use tidemark_storage::Meter;
@@ -45,6 +47,8 @@ pub(crate) struct Context {
     pub memory_exhausted: Notify,
     /// An owner has read from a copy that is not kept warm for it.
     pub cold_read: Notify,
+    /// When each holder was last found silent on behalf of such a read.
+    pub silent_holders: Mutex<BTreeMap<String, Instant>>,
     pub life: watch::Sender<Life>,
 }
 

@@ -110,6 +110,7 @@ impl Node {
             memory_wanted: Default::default(),
             memory_exhausted: Default::default(),
             cold_read: Default::default(),
+            silent_holders: Default::default(),
             life: Default::default(),
             env,
             config,

@@ -104,7 +104,7 @@ async fn source(
         let source = views.get(store.view, &partition.id, context.env.now())?;
         if source.offset < at_least { Err(behind(source.offset, at_least)) } else { Ok(source) }
     } else if store.incarnation != 0 {
-        partition.admit_owner_read(context)?;
+        partition.admit_owner_read(context).await?;
         partition.durable_state(context, Incarnation(store.incarnation), at_least).await
     } else {
         Box::pin(async {

@@ -2,7 +2,7 @@
 //!
 //! An owner's read alone proves little, since owners also turn to the standby when the holder is
 //! merely slow. So the standby asks the holder itself. Until the holder proves silent, a standby
-//! that keeps nothing warm turns reads away: they would take longer here, and spend the GET budget.
+//! that is not warm turns reads away: they would take longer here, and spend the GET budget.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +23,8 @@ use crate::partition::Partition;
 const PROBE_LIMIT: Duration = Duration::from_millis(500);
 /// The same, while a read waits to hear it.
 const READ_PROBE_LIMIT: Duration = Duration::from_millis(100);
+/// What such a read found holds for this long, which is until the copies are awake.
+const SILENCE_LASTS: Duration = Duration::from_millis(700);
 const PAUSE: Duration = Duration::from_millis(100);
 /// An owner that keeps asking for this long cannot reach its holder, though the standby can.
 const INSISTENCE: Duration = Duration::from_secs(3);
@@ -49,19 +51,33 @@ impl ColdReads {
 }
 
 impl Partition {
-    pub fn admit_owner_read(&self, context: &Context) -> Result<(), Refusal> {
+    pub async fn admit_owner_read(&self, context: &Context) -> Result<(), Refusal> {
         if self.tree.is_awake() {
             return Ok(());
         }
         let insists = self.cold_reads.lock().note(context.env.now());
         context.cold_read.notify_one();
-        if insists
-            || context.config.tree.warmth != Warmth::None
-            || matches!(context.member.role(&self.id.task), Role::Holder(_))
-        {
+        if insists || matches!(context.member.role(&self.id.task), Role::Holder(_)) {
             return Ok(());
         }
-        Err(Refusal::new(Reason::Unavailable, "this standby is cold, and the holder may be alive"))
+        if context.config.tree.warmth == Warmth::None {
+            let why = "this standby is cold, and the holder may be alive";
+            return Err(Refusal::new(Reason::Unavailable, why));
+        }
+        if self.tree.has_place() { Ok(()) } else { Box::pin(self.defer_if_heard(context)).await }
+    }
+
+    /// For a copy that lacks room for its files. Of a silent holder's reads, only the first wait.
+    async fn defer_if_heard(&self, context: &Context) -> Result<(), Refusal> {
+        let holder = context.member.route(&self.id.task).holder;
+        let is_recent = |found: &Instant| context.env.now() - *found < SILENCE_LASTS;
+        if !context.silent_holders.lock().get(&holder).is_some_and(is_recent) {
+            self.defer_to_holder(context).await?;
+            let mut silent = context.silent_holders.lock();
+            silent.retain(|_, found| is_recent(found));
+            silent.insert(holder, context.env.now());
+        }
+        Ok(())
     }
 
     /// For a read that this copy is too far behind for. Catching up at once would mean a cold read
@@ -70,7 +86,7 @@ impl Partition {
         let (task, holder) = (&self.id.task, context.member.route(&self.id.task).holder);
         let is_other = !holder.is_empty() && holder != context.config.cluster.address;
         if is_other && answers(context, &holder, task, READ_PROBE_LIMIT).await {
-            let why = "this copy is behind, and its holder is alive";
+            let why = "this copy is behind or cold, and its holder is alive";
             return Err(Refusal::new(Reason::Unavailable, why));
         }
         Ok(())

@@ -18,7 +18,7 @@ use crate::format::Bulletin;
 use crate::home::Home;
 use crate::rows::keep_rows;
 use crate::version::Version;
-use crate::warmer::CATCH_UP_LIMIT;
+use crate::warmer::{CATCH_UP_LIMIT, Pace};
 use crate::{Error, Hits, Snapshot, Warmth, Writer, warmer, write};
 
 /// A full disk cache is given this long to be rid of the copies that have moved away.
@@ -110,6 +110,11 @@ impl Tree {
         self.0.is_awake.load(Relaxed)
     }
 
+    /// False for a standby that keeps no files, because the disk cache is full of others.
+    pub fn has_place(&self) -> bool {
+        self.0.home.standing.has_place()
+    }
+
     /// Starts to warm it as a claim would, since reads have no other copy to go to. This lasts until
     /// a holder is heard from.
     pub fn wake(&self) {
@@ -151,13 +156,8 @@ impl Tree {
                     warmer::catch_up(home, version.files_not_in(current), warmth).await?
                 }
                 None if inherits => {
-                    warmer::warm(
-                        home,
-                        &warmer::handles(version.files()),
-                        warmth,
-                        Urgency::Background,
-                    )
-                    .await?
+                    warmer::warm(home, &warmer::handles(version.files()), Urgency::Background)
+                        .await?
                 }
                 None => warmer::recruit(home, &warmer::handles(version.files())).await?,
             }
@@ -173,7 +173,7 @@ impl Tree {
             home.rows.cool(version.edition);
         }
         if warmth != Warmth::None {
-            local.warm(&files, warmth);
+            local.warm(&files, if inherits { Pace::Reads } else { Pace::Standby });
             match is_warm {
                 Some(_) => _ = home.forest.env.timeout(CATCH_UP_LIMIT, home.rows.filled()).await,
                 None => home.rows.filled().await,
@@ -316,7 +316,7 @@ impl Local {
         if self.is_awake.load(Relaxed) {
             self.keep_rows(Urgency::Warming);
         }
-        self.warm(version.files(), Warmth::Everything);
+        self.warm(version.files(), Pace::Reads);
     }
 
     /// Starts to load the hot set and to bring cached rows up to date, unless that is under way.
@@ -329,14 +329,17 @@ impl Local {
     }
 
     /// Warms `files` in the background, in place of those that it was warming.
-    pub fn warm<'a>(&self, files: impl IntoIterator<Item = &'a Arc<File>>, warmth: Warmth) {
+    pub fn warm<'a>(&self, files: impl IntoIterator<Item = &'a Arc<File>>, pace: Pace) {
         let (home, files) = (self.home.clone(), warmer::handles(files));
         let urgency =
             if self.is_awake.load(Relaxed) { Urgency::Warming } else { Urgency::Background };
         self.warming.lock().task = Some(self.home.forest.env.spawn(async move {
             // Rows come first, and bring the metadata of the youngest runs along.
             home.rows.filled().await;
-            let _ = home.persist(|| warmer::warm(&home, &files, warmth, urgency)).await;
+            let _ = match pace {
+                Pace::Reads => home.persist(|| warmer::warm(&home, &files, urgency)).await,
+                Pace::Standby => home.persist(|| warmer::recruit(&home, &files)).await,
+            };
         }));
     }
 }

@@ -26,6 +26,13 @@ const RECRUIT_WAIT: Duration = Duration::from_secs(1);
 /// New standbys get one in this many of the GET budget's turns. After a death there are very many.
 const RECRUIT_PART: u32 = 4;
 
+/// Whom warming is for, and so whether it goes by [`warm`] or by [`recruit`].
+#[derive(Clone, Copy)]
+pub enum Pace {
+    Reads,
+    Standby,
+}
+
 /// Bounds the buffers of a node's warming.
 pub struct WarmingLanes {
     pub metadata: Lane,
@@ -63,36 +70,33 @@ pub fn handles<'a>(files: impl IntoIterator<Item = &'a Arc<File>>) -> Vec<Weak<F
 }
 
 /// Loads all metadata, then the files themselves in order, each as far as there is room.
-pub async fn warm(
-    home: &Home,
-    files: &[Weak<File>],
-    warmth: Warmth,
-    urgency: Urgency,
-) -> Result<(), Error> {
+pub async fn warm(home: &Home, files: &[Weak<File>], urgency: Urgency) -> Result<(), Error> {
     load_all_metadata(files, urgency).await?;
-    if warmth == Warmth::Everything && home.forest.disk.is_some() {
+    if home.forest.disk.is_some() {
         let lane = &home.forest.warming.bulk;
         run(files.iter().map(|file| download(file, lane, urgency)).collect(), DOWNLOADS).await?;
     }
     Ok(())
 }
 
-/// As [`warm`], for a new standby. No read is waiting, so it goes slowly, and spends no GET on the
+/// As [`warm`], for a standby that is new, or lacks files. No read is waiting, so it goes slowly, and spends no GET on the
 /// metadata of a file that it is going to download.
 pub async fn recruit(home: &Home, files: &[Weak<File>]) -> Result<(), Error> {
     let (forest, lanes) = (&home.forest, &home.forest.warming);
-    if files.is_empty() {
+    let downloads = |file: &Arc<File>| forest.config.warmth == Warmth::Everything && is_due(file);
+    let is_lacking = |file: &Arc<File>| downloads(file) || lacks_metadata(file);
+    if !files.iter().filter_map(Weak::upgrade).any(|file| is_lacking(&file)) {
         return Ok(());
     }
     let busy = |_| Error::Unavailable("the node is warming up for other trees".into());
     let _place = forest.env.timeout(RECRUIT_WAIT, lanes.recruits.acquire()).await.map_err(busy)?;
     let pause = Duration::from_secs(1) * RECRUIT_PART / forest.config.gets_per_s.max(1);
     let load = async |handle: &Weak<File>| {
-        let Some(file) = handle.upgrade() else { return Ok(()) };
+        let Some(file) = handle.upgrade().filter(is_lacking) else { return Ok(()) };
         if !file.is_on_disk() {
             let turn = lanes.recruit_turn.lock().await;
             forest.env.sleep(pause).await;
-            if forest.config.warmth == Warmth::Everything && is_due(&file) {
+            if downloads(&file) {
                 let room = lanes.bulk.enter(file.info.size_bytes()).await;
                 drop(turn);
                 Box::pin(fetch(&file, room, Urgency::Background)).await?;

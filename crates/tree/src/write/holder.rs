@@ -15,11 +15,11 @@ use tokio::sync::{Notify, watch};
 
 use super::proposal::Proposal;
 use super::upkeep::Upkeep;
-use crate::Warmth;
 use crate::format::Bulletin;
 use crate::home::Home;
 use crate::tree::Local;
 use crate::version::Version;
+use crate::warmer::Pace;
 use crate::{Error, News};
 
 /// What a [`Writer`](crate::Writer) shares with its tasks.
@@ -119,7 +119,7 @@ impl Holder {
                 self.adopt(next.clone(), bytes);
                 // A busy disk cache declines files, and may have time for them by now.
                 if forest.disk.is_some() && !next.files().all(|file| file.is_on_disk()) {
-                    self.tree.warm(next.files(), Warmth::Everything);
+                    self.tree.warm(next.files(), Pace::Reads);
                 }
                 *seat = Seat::Ours(tag);
                 Ok(())

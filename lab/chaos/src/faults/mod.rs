@@ -66,6 +66,8 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_site("planner_stop", |s| Box::pin(nodes::stop(s, nodes::Target::Planner))),
     on_site("every_node_wiped", |s| Box::pin(nodes::wipe_all(s))),
     on_site("node_drain_and_join", |s| Box::pin(nodes::drain_and_join(s))),
+    on_site("heir_fails_in_a_move", |s| Box::pin(nodes::fail_heir(s))),
+    on_site("node_kill_then_stop", |s| Box::pin(nodes::kill_then_stop(s))),
     on_site("disk_old", |s| Box::pin(nodes::bring_back_old_disk(s))),
     on_site("disk_damaged", |s| Box::pin(nodes::damage_disk(s))),
     on_site("disk_full", |s| Box::pin(nodes::fill_disk(s))),

@@ -125,6 +125,40 @@ pub(super) async fn drain_and_join(mut strike: Strike<'_>) -> Result<()> {
     Ok(wiped?)
 }
 
+/// One node drains, and another is killed or stopped while it warms up for the moves.
+pub(super) async fn fail_heir(mut strike: Strike<'_>) -> Result<()> {
+    let ((giver, _giver), (heir, _heir)) = (strike.node()?, strike.node()?);
+    let (stage, giving, inheriting) = (strike.stage, &giver.server.process, &heir.server.process);
+    let held = stage.status(&giver.direct()).await?.metrics.get("held_partitions").copied();
+    ensure!(held > Some(0), "the node holds nothing");
+    strike.remark(format_args!("{} drains", giving.spec().name)).await;
+    stage.call(&giver.direct(), request::Body::Drain(wire::Drain {})).await?;
+    sleep(LEASE.mul_f64(strike.rng.f64() / 2.0)).await;
+    let was_in_time = giving.exit_status().is_none();
+    if strike.rng.bool() {
+        strike.kill_node(heir).await;
+        stage.restart(inheriting).await;
+    } else {
+        strike.stop_for_a_while(inheriting, 8).await;
+    }
+    let drained = timeout(2 * WAIT, giving.wait()).await;
+    giving.kill().await;
+    stage.restart(giving).await;
+    ensure!(drained.context("it did not finish draining")?.success(), "it ended in an error");
+    ensure!(was_in_time, "the moves were over already");
+    Ok(())
+}
+
+/// The second blow comes while the survivors' new standbys are still loading.
+pub(super) async fn kill_then_stop(mut strike: Strike<'_>) -> Result<()> {
+    let ((first, _first), (second, _second)) = (strike.node()?, strike.node()?);
+    strike.kill_node(first).await;
+    sleep(LEASE.mul_f64(1.0 + strike.rng.f64())).await;
+    strike.stop_for_a_while(&second.server.process, 8).await;
+    strike.stage.restart(&first.server.process).await;
+    Ok(())
+}
+
 pub(super) async fn kill_under_idle_owner(mut strike: Strike<'_>) -> Result<()> {
     let (stage, (task, _claim)) = (strike.stage, strike.task()?);
     let (crew, (node, _node)) = (&stage.crew, strike.holder(task).await?);

@@ -4,12 +4,22 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_node::Node;
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_rpc::Service;
 use tidemark_storage::{ProbeError, Storage};
 use tidemark_tree::FileCache;
 
 use crate::machine::{BucketClient, Disk, DiskCache, Host, Process, Socket, serve};
 use crate::plan::{MAX_NODES, address};
 use crate::world::World;
+
+/// A node's metric, and the situation in which it rises.
+const CACHE_METRICS: [(&str, &str); 4] = [
+    ("hedged_gets", "GET hedged"),
+    ("hot_sets_loaded", "hot set loaded"),
+    ("evicted_filter_bytes", "holder without its filters"),
+    ("unplaced_standbys", "standby without a place on disk"),
+];
 
 /// The machines that nodes may run on.
 #[derive(Default)]
@@ -76,6 +86,7 @@ async fn run(
         }
     };
     process.detach(serve(world.clone(), process.clone(), address(index), node.clone()));
+    process.detach(watch_caches(world.clone(), process.clone(), node.clone()));
     let _ = asked_to_drain.await;
     node.drain();
     node.drained().await;
@@ -84,6 +95,21 @@ async fn run(
     process.kill();
     if world.nodes.alive().is_empty() {
         start(&world, index);
+    }
+}
+
+/// Counts the situations that show in no request.
+async fn watch_caches(world: Arc<World>, process: Process, node: Arc<Node>) {
+    let mut counts = [0; CACHE_METRICS.len()];
+    loop {
+        process.sleep(Duration::from_secs(2)).await;
+        let status = node.session().answer(request::Body::Status(wire::Status::default())).await;
+        let Ok(reply::Body::Status(status)) = status else { continue };
+        for ((metric, situation), count) in CACHE_METRICS.into_iter().zip(&mut counts) {
+            if std::mem::replace(count, status.metrics[metric]) < *count {
+                world.trace.count(situation);
+            }
+        }
     }
 }
 

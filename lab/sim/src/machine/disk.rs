@@ -1,6 +1,6 @@
 //! A node's cache disk, which outlives its processes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,8 @@ const LATENCY: Duration = Duration::from_micros(400);
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
     files: BTreeMap<String, Bytes>,
+    /// Those that count as room, and are evicted first.
+    spare: BTreeSet<String>,
     /// While set, it declines every file.
     pub(crate) full: bool,
 }
@@ -72,9 +74,11 @@ impl FileCache for DiskCache {
             return;
         }
         while disk.used_bytes() > room_bytes {
-            let victim = self.world.dice.any(disk.files.keys()).expect("some are used").clone();
+            let any = self.world.dice.any(disk.files.keys()).expect("some are used").clone();
+            let victim = disk.spare.pop_first().unwrap_or(any);
             disk.files.remove(&victim);
         }
+        disk.spare.remove(path);
         disk.files.insert(path.to_owned(), bytes);
     }
 
@@ -88,7 +92,18 @@ impl FileCache for DiskCache {
 
     fn free_bytes(&self) -> u64 {
         let disk = self.disk();
-        if disk.full { 0 } else { self.capacity_bytes.saturating_sub(disk.used_bytes()) }
+        let wanted = disk.files.iter().filter(|(path, _)| !disk.spare.contains(*path));
+        let wanted_bytes = wanted.map(|(_, file)| file.len() as u64).sum();
+        if disk.full { 0 } else { self.capacity_bytes.saturating_sub(wanted_bytes) }
+    }
+
+    fn set_wanted(&self, path: &str, wanted: bool) {
+        let mut disk = self.disk();
+        if wanted {
+            disk.spare.remove(path);
+        } else if disk.files.contains_key(path) {
+            disk.spare.insert(path.to_owned());
+        }
     }
 
     fn remove(&self, path: &str) {

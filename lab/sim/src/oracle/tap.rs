@@ -117,6 +117,15 @@ impl Tap {
             Ok(reply::Body::Answers(answers)) if answers.stores.iter().any(|it| it.view != 0) => {
                 world.trace.count("read from a pinned view");
             }
+            Ok(reply::Body::Followed(followed)) => {
+                let is_heir = matches!(request, request::Body::Follow(follow) if follow.inherits);
+                world.trace.count(match (is_heir, followed.warm) {
+                    (true, true) => "heir warm",
+                    (true, false) => "move waits for its heir",
+                    (false, true) => "standby warm",
+                    (false, false) => "standby still downloading",
+                });
+            }
             Ok(_) => {}
         }
         let Some((partition, arrival)) = arrival else { return };
