@@ -1,6 +1,7 @@
 //! The one binary, `tidemark`: arguments and printing.
 
 mod access;
+mod allocator;
 mod bench;
 mod bench_checker;
 mod bench_restore;
@@ -15,6 +16,7 @@ mod kafka;
 mod log;
 mod node;
 mod rebuild;
+mod resident;
 mod s3;
 mod token;
 mod verify;
@@ -23,9 +25,6 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A remote state store for stream processing jobs.
 #[derive(Parser)]

@@ -43,8 +43,8 @@ pub struct Args {
     /// The address at which others reach this node [default: the one it listens on]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The budget for unflushed segments, indexes, filters, merges and the cache together. The
-    /// allocator takes about 300 MB on top
+    /// The most resident memory: unflushed segments, indexes, filters, merges and caches fit in what
+    /// the program leaves of it. With less than 256MiB, the process may still take that much
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     memory: ByteSize,
     /// A folder for the disk cache [default: no disk cache]
@@ -235,11 +235,13 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         println!("listening on {listening}");
         node.drained().await;
     });
+    let mut fitting = pin!(crate::resident::keep_within(args.memory, &env, &node));
     let mut draining = false;
     loop {
         tokio::select! {
             biased;
             () = &mut life => return Ok(()),
+            never = &mut fitting => match never {},
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }

@@ -81,6 +81,9 @@ impl Sender {
                         tail.resume_from(Offset(refusal.applied))?;
                         backoff.reset();
                     }
+                    if reason(&error) == Some(Reason::Busy) {
+                        self.owner.lock()?.partitions[self.store].tail.turned_away();
+                    }
                     tracing::debug!(partition = %self.opened().id, %error, "the tail will try again");
                     Box::pin(self.owner.router.recover(&error, &mut backoff)).await;
                 }

@@ -72,6 +72,8 @@ pub(crate) struct Tail {
     sent: Offset,
     /// The holder is asked to flush until this is durable.
     flush_to: Offset,
+    /// The holder had no room for the last request.
+    is_unwelcome: bool,
 }
 
 impl Tail {
@@ -84,6 +86,7 @@ impl Tail {
             durable,
             sent: durable,
             flush_to: durable,
+            is_unwelcome: false,
         }
     }
 
@@ -131,6 +134,11 @@ impl Tail {
         due
     }
 
+    /// The holder is busy. Until it takes something, one segment at a time will do to ask.
+    pub(crate) fn turned_away(&mut self) {
+        self.is_unwelcome = true;
+    }
+
     pub(crate) fn next(&mut self) -> Action {
         let Offsets { committed, applied, floor } = self.offsets;
         if floor == committed {
@@ -142,7 +150,7 @@ impl Tail {
         let (mut end, mut batches, mut size_bytes) = (applied, Vec::new(), 0);
         for held in self.segments.range(self.count_below(applied)..) {
             size_bytes += held.packed_bytes();
-            if size_bytes > TARGET_MESSAGE_BYTES && end > applied {
+            if (size_bytes > TARGET_MESSAGE_BYTES || self.is_unwelcome) && end > applied {
                 break;
             }
             batches.extend_from_slice(&held.batches);
@@ -189,7 +197,7 @@ impl Tail {
         let floor = self.offsets.floor.max(Offset(progress.floor));
         self.check_boundary(floor)?;
         self.durable = self.durable.max(Offset(progress.durable));
-        self.offsets.floor = floor;
+        (self.offsets.floor, self.is_unwelcome) = (floor, false);
         let mut batches = 0;
         for held in self.segments.drain(..self.count_below(floor)) {
             self.size_bytes -= held.memory_bytes();

@@ -64,10 +64,14 @@ impl Platform for System {
     fn metrics(&self) -> Vec<(&'static str, u64)> {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         let cpu_us = cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1000;
-        let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-        let pages = statm.split(' ').nth(1).and_then(|pages| pages.parse::<u64>().ok());
-        let rss = pages.map(|pages| ("rss_bytes", pages * rustix::param::page_size() as u64));
+        let rss = self.resident_bytes().map(|bytes| ("rss_bytes", bytes));
         [("cpu_us", cpu_us)].into_iter().chain(rss).collect()
+    }
+
+    fn resident_bytes(&self) -> Option<u64> {
+        let statm = std::fs::read_to_string("/proc/self/statm").ok()?;
+        let pages: u64 = statm.split(' ').nth(1)?.parse().ok()?;
+        Some(pages * rustix::param::page_size() as u64)
     }
 }
 

@@ -17,6 +17,12 @@ pub(crate) struct Schedule {
     pub is_scattered: bool,
 }
 
+impl Schedule {
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.waiting_bytes + self.flushing_bytes.unwrap_or(0)
+    }
+}
+
 impl Holding {
     /// Notes a segment, which must be flushed before it is too old or there is too much.
     pub fn flush_in_time(&self, state: &mut State, size_bytes: u64) {

@@ -17,7 +17,10 @@ const UPLOAD_LIMIT: Duration = Duration::from_secs(30);
 /// When memory is short, parts move to storage as soon as there is this much of them.
 const SMALLEST_SPILL_BYTES: u64 = 4 << 20;
 /// From this share of their memory on, unflushed segments are flushed early.
-pub(crate) const CROWDED_SHARE: f64 = 0.5;
+pub(crate) const CROWDED_SHARE: f64 = 0.7;
+/// A partition may hold this many times the room that is still free. So those who hold the most
+/// are refused first, and leave some for the others.
+const GREED: f64 = 4.0;
 
 /// A checked `wire::Append`: a whole segment, or one part of a large one.
 pub(crate) struct Delivery {
@@ -104,7 +107,10 @@ impl Holding {
     /// Back-pressure: for the node's memory, and for this partition's merge debt.
     async fn admit(&self, delivery: &Delivery) -> Result<(), Refusal> {
         let context = &self.context;
-        let delay = self.state_for(delivery)?.not_before - context.env.now();
+        let (delay, own_bytes) = {
+            let state = self.state_for(delivery)?;
+            (state.not_before - context.env.now(), state.schedule.unflushed_bytes())
+        };
         if !delay.is_zero() {
             context.env.sleep(delay.min(LONGEST_DELAY)).await;
         }
@@ -112,7 +118,8 @@ impl Holding {
         if share >= CROWDED_SHARE {
             context.memory_wanted.notify_one();
         }
-        if share >= 1.0 {
+        let free_bytes = (1.0 - share) * context.forest.unflushed_room_bytes() as f64;
+        if own_bytes as f64 >= GREED * free_bytes {
             context.memory_exhausted.notify_waiters();
             return Err(Refusal::new(
                 Reason::Busy,

@@ -133,6 +133,11 @@ impl Node {
         let _ = self.context.more_metrics.set(Box::new(more));
     }
 
+    /// Has the caches, and then the writers, make room so that the process takes `aim_bytes`.
+    pub fn fit_memory(&self, resident_bytes: u64, aim_bytes: u64) {
+        self.context.forest.fit_memory(resident_bytes, aim_bytes);
+    }
+
     /// Starts to hand over all that the node holds.
     pub fn drain(&self) {
         self.context.enter(Life::Draining);

@@ -83,14 +83,13 @@ async fn forget_unused(context: &Context) {
 async fn relieve_memory(context: &Context) {
     loop {
         context.memory_wanted.notified().await;
-        let (mut holdings, mut waiting_bytes, mut flushing_bytes) = (Vec::new(), 0, 0);
+        let (mut holdings, mut waiting_bytes) = (Vec::new(), 0);
         for holding in context.partitions.all().iter().filter_map(|partition| partition.holding()) {
             let state = holding.state();
             waiting_bytes += state.schedule.waiting_bytes;
-            flushing_bytes += state.schedule.flushing_bytes.unwrap_or(0);
             holdings.push((state.schedule.waiting_bytes, holding.clone()));
         }
-        let room_bytes = (waiting_bytes + flushing_bytes) as f64 / context.forest.unflushed_share();
+        let room_bytes = context.forest.unflushed_room_bytes() as f64;
         holdings.sort_by_key(|(size_bytes, _)| Reverse(*size_bytes));
         for (size_bytes, holding) in holdings {
             if size_bytes == 0 || (waiting_bytes as f64) < room_bytes * CROWDED_SHARE {

@@ -7,21 +7,31 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::azure::MicrosoftAzureBuilder;
-use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
+use object_store::{
+    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+};
 use tidemark_env::Env;
 use url::Url;
 
 use crate::profile::{self, variable};
 use crate::{Bucket, Condition, Error, Listed, Object, Tag};
 
+/// A connection that has carried a long answer keeps a buffer of up to 400 kB. So ranges of over
+/// this size have connections of their own, of which few are kept idle.
+const LONG_RANGE_BYTES: u64 = 32 << 10;
+const IDLE_LONG_CONNECTIONS: usize = 24;
+const IDLE_SHORT_CONNECTIONS: usize = 256;
+
 /// A [`Bucket`] at a cloud provider, or at anything that speaks S3.
 pub struct Cloud {
     store: Arc<dyn ObjectStore>,
+    /// The same objects, for long ranges.
+    bulk: Arc<dyn ObjectStore>,
     io: Env,
 }
 
@@ -40,14 +50,18 @@ impl Cloud {
     pub fn open(url: &str, io: Env) -> Result<Self, OpenError> {
         let url = Url::parse(url)
             .map_err(|error| OpenError(format!("{error}; try s3://bucket/prefix")))?;
-        let (store, prefix) = connect(&url, &io).map_err(|error| OpenError(error.to_string()))?;
-        let prefix = Path::from_url_path(prefix).map_err(|error| OpenError(error.to_string()))?;
-        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), io })
+        let open = |idle_connections| {
+            let (store, prefix) = connect(&url, &io, idle_connections)?;
+            Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(prefix)?)))
+        };
+        let open = |idle| open(idle).map_err(|error: AnyError| OpenError(error.to_string()));
+        Ok(Self { store: open(IDLE_SHORT_CONNECTIONS)?, bulk: open(IDLE_LONG_CONNECTIONS)?, io })
     }
 
     /// An empty bucket in this process's memory, for tests.
     pub fn in_memory(io: Env) -> Self {
-        Self { store: Arc::new(InMemory::new()), io }
+        let store = Arc::new(InMemory::new());
+        Self { store: store.clone(), bulk: store, io }
     }
 
     async fn request<T, F>(
@@ -72,22 +86,33 @@ impl Cloud {
 type AnyError = Box<dyn std::error::Error>;
 
 /// The store, and the folder in it.
-fn connect<'a>(url: &'a Url, io: &Env) -> Result<(Box<dyn ObjectStore>, &'a str), AnyError> {
+fn connect<'a>(
+    url: &'a Url,
+    io: &Env,
+    idle_connections: usize,
+) -> Result<(Box<dyn ObjectStore>, &'a str), AnyError> {
     if url.password().is_some() {
         return Err("it may hold no user or password, since errors quote it".into());
     }
     // `Storage` retries, on the clock that it was given.
     let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+    let (pool, idle) = (ClientConfigKey::PoolMaxIdlePerHost, idle_connections.to_string());
+    let s3 = |once| s3(once).map(|it| it.with_config(AmazonS3ConfigKey::Client(pool), &idle));
     let store: Box<dyn ObjectStore> = match url.scheme() {
         "s3" => Box::new(profile::apply(s3(once)?, io)?.0.with_url(url.as_str()).build()?),
         "gs" => Box::new(
             GoogleCloudStorageBuilder::from_env()
                 .with_retry(once)
+                .with_config(GoogleConfigKey::Client(pool), idle)
                 .with_url(url.as_str())
                 .build()?,
         ),
         "az" => Box::new(
-            MicrosoftAzureBuilder::from_env().with_retry(once).with_url(url.as_str()).build()?,
+            MicrosoftAzureBuilder::from_env()
+                .with_retry(once)
+                .with_config(AzureConfigKey::Client(pool), idle)
+                .with_url(url.as_str())
+                .build()?,
         ),
         "http" | "https" => {
             let path = url.path().trim_start_matches('/');
@@ -140,7 +165,10 @@ impl Bucket for Cloud {
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
         let path = Path::from(path);
+        let is_long = range.end.saturating_sub(range.start) > LONG_RANGE_BYTES;
+        let bulk = is_long.then(|| self.bulk.clone());
         self.request(|store| async move {
+            let store = bulk.unwrap_or(store);
             let error = match store.get_range(&path, range.clone()).await {
                 Err(error @ object_store::Error::Generic { .. }) => error,
                 other => return other,

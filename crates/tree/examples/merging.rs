@@ -18,7 +18,7 @@ use tidemark_storage::{Cloud, Storage};
 use tidemark_tree::{Config, Forest, Head, Snapshot};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const VALUE_BYTES: usize = 184;
 const READS_PER_FLUSH: u64 = 20;

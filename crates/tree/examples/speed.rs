@@ -17,7 +17,7 @@ use tidemark_storage::{Cloud, Storage};
 use tidemark_tree::{Config, Forest, Head, Snapshot};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const FLUSHES: u64 = 100;
 const ROWS_PER_FLUSH: u64 = 20_000;

@@ -10,9 +10,9 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use crate::file::File;
-use crate::forest::{Lane, Urgency};
+use crate::forest::{Lane, Memory, Urgency};
 use crate::home::Home;
-use crate::{Config, Error, Warmth};
+use crate::{Error, Warmth};
 
 /// How many of one tree's files are loaded at once.
 const METADATA_LOADS: usize = 64;
@@ -50,8 +50,8 @@ pub struct WarmingLanes {
 }
 
 impl WarmingLanes {
-    pub fn new(config: &Config) -> Self {
-        let lane = |part| Lane::new(config.memory_bytes / part);
+    pub fn new(memory: &Arc<Memory>) -> Self {
+        let lane = |part| Lane::new(memory, part);
         Self {
             metadata: lane(32),
             wanted: lane(16),

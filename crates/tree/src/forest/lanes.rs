@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_env::{Env, Instant};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 
+use super::Memory;
 use super::metrics::Gauge;
 use crate::Config;
 
@@ -19,6 +20,8 @@ const SMALLEST_FILE_BYTES: u64 = 1 << 20;
 const UNIT_BYTES: u64 = 64 << 10;
 /// Each lane takes merges this many times as large as the one before.
 const LANE_RATIO: u64 = 8;
+/// While memory is short, a job counts as this many times its size.
+const SCARCITY: u64 = 3;
 /// Makes up for timers that fire late.
 const PACE_SLACK: Duration = Duration::from_millis(20);
 
@@ -32,15 +35,23 @@ pub fn fitting_file_bytes(config: &Config) -> usize {
 pub struct Lane {
     room: Arc<Semaphore>,
     units: u32,
+    memory: Arc<Memory>,
+    /// Held by the first in line, so that it is weighed when its turn comes.
+    front: Mutex<()>,
 }
 
 impl Lane {
-    pub fn new(bytes: u64) -> Self {
-        let units = (bytes / UNIT_BYTES).clamp(1, 1 << 24) as u32;
-        Self { room: Arc::new(Semaphore::new(units as usize)), units }
+    /// A lane with this `part` of the budget.
+    pub fn new(memory: &Arc<Memory>, part: u64) -> Self {
+        let units = (memory.budget_bytes / part / UNIT_BYTES).clamp(1, 1 << 24) as u32;
+        let room = Arc::new(Semaphore::new(units as usize));
+        Self { room, units, memory: memory.clone(), front: Mutex::default() }
     }
 
     pub async fn enter(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let _front = self.front.lock().await;
+        // Together the lanes have more than the budget can spare when all are full.
+        let bytes = if self.memory.is_short() { bytes * SCARCITY } else { bytes };
         let entered = self.room.clone().acquire_many_owned(self.units_for(bytes));
         entered.await.expect("a lane is never closed")
     }
@@ -64,10 +75,10 @@ pub struct MergeQueue {
 }
 
 impl MergeQueue {
-    pub fn new(env: Env, config: &Config) -> Self {
+    pub fn new(env: Env, config: &Config, memory: &Arc<Memory>) -> Self {
         Self {
             env,
-            lanes: LANE_PARTS.map(|part| Lane::new(config.memory_bytes / part)),
+            lanes: LANE_PARTS.map(|part| Lane::new(memory, part)),
             file_bytes: config.file_bytes as u64,
             bytes_per_s: watch::Sender::new(None),
             paid: Mutex::default(),

@@ -13,7 +13,12 @@ use tokio::sync::Notify;
 
 use crate::format::Block;
 
-const UNFLUSHED_SHARE: f64 = 0.375;
+/// Unflushed batches have what the other purposes leave, within these eighths of the budget. With
+/// less, flushes are so small that they and their merges take more memory than was saved.
+const UNFLUSHED_EIGHTHS: (u64, u64) = (2, 2);
+const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 3);
+/// However much the process holds beside the budget, only this part is given up for it.
+const OVERHEAD_PART: u64 = 3;
 /// What all metadata may take before a standby's goes, and before any other does. Without a disk
 /// cache, a row that it displaced would cost a GET just as a missing filter does.
 const METADATA_SHARES: [f64; 2] = [0.4, 0.5];
@@ -34,6 +39,8 @@ pub enum Purpose {
     Metadata,
     /// Files on their way to or from object storage.
     Buffers,
+    /// What the process holds and nobody counts.
+    Overhead,
     /// Cached, and on probation.
     NewRows,
     ProvenRows,
@@ -58,9 +65,10 @@ pub struct Memory {
     /// Some metadata may have to go.
     pub metadata_crowded: Notify,
     metadata_shares: [f64; 2],
+    unflushed_eighths: (u64, u64),
     row_eighths: u64,
-    budget_bytes: u64,
-    held_bytes: [AtomicU64; 5],
+    pub budget_bytes: u64,
+    held_bytes: [AtomicU64; 6],
     cache_bytes: AtomicU64,
     resizing: Mutex<()>,
     serials: AtomicU64,
@@ -81,6 +89,11 @@ impl Memory {
             rows_crowded: Notify::new(),
             metadata_crowded: Notify::new(),
             metadata_shares: if has_disk { METADATA_SHARES_WITH_DISK } else { METADATA_SHARES },
+            unflushed_eighths: if has_disk {
+                UNFLUSHED_EIGHTHS_WITH_DISK
+            } else {
+                UNFLUSHED_EIGHTHS
+            },
             row_eighths: if has_disk { ROW_EIGHTHS_WITH_DISK } else { ROW_EIGHTHS },
             budget_bytes,
             held_bytes: Default::default(),
@@ -98,11 +111,7 @@ impl Memory {
     /// Counts `bytes` against the budget until the result is dropped.
     pub fn charge(self: &Arc<Self>, purpose: Purpose, bytes: u64) -> Charge {
         self.held_bytes[purpose as usize].fetch_add(bytes, Relaxed);
-        self.resize_cache();
-        let row_bytes = self.held_bytes(Purpose::NewRows) + self.held_bytes(Purpose::ProvenRows);
-        if row_bytes > self.row_room_bytes() {
-            self.rows_crowded.notify_one();
-        }
+        self.make_room();
         if matches!(purpose, Purpose::Metadata)
             && self.held_bytes(purpose) > self.metadata_room_bytes(false)
         {
@@ -120,23 +129,56 @@ impl Memory {
         }
     }
 
+    /// Sets the overhead so that what is counted may grow, or has to shrink, by the difference
+    /// between `resident_bytes` and `aim_bytes`.
+    pub fn fit(&self, resident_bytes: u64, aim_bytes: u64) {
+        let overhead = &self.held_bytes[Purpose::Overhead as usize];
+        let counted_bytes = self.all_held_bytes() + self.blocks.weight() - overhead.load(Relaxed);
+        let allowed_bytes = (counted_bytes + aim_bytes).saturating_sub(resident_bytes);
+        let overhead_bytes = self.budget_bytes.saturating_sub(allowed_bytes);
+        overhead.store(overhead_bytes.min(self.budget_bytes / OVERHEAD_PART), Relaxed);
+        self.make_room();
+    }
+
     /// The most that cached rows may take.
     pub fn row_room_bytes(&self) -> u64 {
-        let others = [Purpose::Unflushed, Purpose::Metadata, Purpose::Buffers];
-        let other_bytes = others.map(|purpose| self.held_bytes(purpose)).iter().sum();
-        self.budget_bytes.saturating_sub(other_bytes) / 8 * self.row_eighths
+        self.cache_room_bytes() / 8 * self.row_eighths
+    }
+
+    /// Whether the caches have nothing left to give up.
+    pub fn is_short(&self) -> bool {
+        self.cache_room_bytes() < self.budget_bytes / STEPS
+    }
+
+    fn cache_room_bytes(&self) -> u64 {
+        self.left_bytes().saturating_sub(self.held_bytes(Purpose::Unflushed))
+    }
+
+    /// What unflushed batches and the caches have between them.
+    fn left_bytes(&self) -> u64 {
+        let others = [Purpose::Overhead, Purpose::Metadata, Purpose::Buffers];
+        self.budget_bytes.saturating_sub(others.map(|it| self.held_bytes(it)).iter().sum())
+    }
+
+    fn all_held_bytes(&self) -> u64 {
+        self.held_bytes.iter().map(|bytes| bytes.load(Relaxed)).sum()
     }
 
     pub fn held_bytes(&self, purpose: Purpose) -> u64 {
         self.held_bytes[purpose as usize].load(Relaxed)
     }
 
-    /// Metadata past half of the budget takes from the share of unflushed batches.
     pub fn unflushed_share(&self) -> f64 {
-        let metadata_share = self.held_bytes(Purpose::Metadata) as f64 / self.budget_bytes as f64;
-        let taken = metadata_share.clamp(0.5, self.metadata_shares[1]) - 0.5;
-        let room_bytes = self.budget_bytes as f64 * (UNFLUSHED_SHARE - taken);
-        self.held_bytes(Purpose::Unflushed) as f64 / room_bytes
+        self.held_bytes(Purpose::Unflushed) as f64 / self.unflushed_room_bytes() as f64
+    }
+
+    pub fn unflushed_room_bytes(&self) -> u64 {
+        let (eighth_bytes, (least, most)) = (self.budget_bytes / 8, self.unflushed_eighths);
+        let left_bytes = self.left_bytes().saturating_sub(self.budget_bytes / STEPS);
+        // Reads come first, so only metadata can take from the least.
+        let beside_metadata = (7 * eighth_bytes).saturating_sub(self.held_bytes(Purpose::Metadata));
+        let room_bytes = left_bytes.clamp(least * eighth_bytes, most * eighth_bytes);
+        room_bytes.min(beside_metadata.max(eighth_bytes))
     }
 
     /// The most that all metadata may take, before that of standbys goes, or that which `is_needed`.
@@ -144,9 +186,16 @@ impl Memory {
         (self.budget_bytes as f64 * self.metadata_shares[usize::from(is_needed)]) as u64
     }
 
+    fn make_room(&self) {
+        self.resize_cache();
+        let row_bytes = self.held_bytes(Purpose::NewRows) + self.held_bytes(Purpose::ProvenRows);
+        if row_bytes > self.row_room_bytes() {
+            self.rows_crowded.notify_one();
+        }
+    }
+
     fn resize_cache(&self) {
-        let held_bytes: u64 = self.held_bytes.iter().map(|bytes| bytes.load(Relaxed)).sum();
-        let step_bytes = self.budget_bytes / STEPS;
+        let (held_bytes, step_bytes) = (self.all_held_bytes(), self.budget_bytes / STEPS);
         let left_bytes = self.budget_bytes.saturating_sub(held_bytes).max(2 * step_bytes);
         let fitting = left_bytes - 2 * step_bytes..=left_bytes;
         if !fitting.contains(&self.cache_bytes.load(Relaxed))

@@ -89,15 +89,14 @@ impl Forest {
                 env.spawn_on(Pool::Flush, disk_room.keep(forest.clone())),
             ],
             disk_room,
-            memory,
             rows,
             gets: GetBudget::new(env.clone(), config.gets_per_s),
             hedges: Hedges::new(config.gets_per_s),
             span_bytes: Gauge::default(),
-            merges: MergeQueue::new(env.clone(), &config),
-            flushes: Lane::new(config.memory_bytes / 4),
-            overflows: Lane::new(config.memory_bytes / 8),
-            warming: WarmingLanes::new(&config),
+            merges: MergeQueue::new(env.clone(), &config, &memory),
+            flushes: Lane::new(&memory, 8),
+            overflows: Lane::new(&memory, 8),
+            warming: WarmingLanes::new(&memory),
             reaper: Reaper::new(env.clone(), storage.clone(), config.delete_grace),
             counters: JobCounters::default(),
             files: Registry::default(),
@@ -106,6 +105,7 @@ impl Forest {
             storage,
             disk,
             config,
+            memory,
         }))
     }
 
@@ -118,6 +118,16 @@ impl Forest {
     /// them. May pass 1.
     pub fn unflushed_share(&self) -> f64 {
         self.0.memory.unflushed_share()
+    }
+
+    /// How much all live [`Batch`](crate::Batch)es may hold, for now.
+    pub fn unflushed_room_bytes(&self) -> u64 {
+        self.0.memory.unflushed_room_bytes()
+    }
+
+    /// Takes out of the budget what the process holds beside it, as far as `aim_bytes` calls for.
+    pub fn fit_memory(&self, resident_bytes: u64, aim_bytes: u64) {
+        self.0.memory.fit(resident_bytes, aim_bytes);
     }
 
     /// Holds merges, but not flushes, to this rate. `None` lifts the limit.

@@ -1,0 +1,36 @@
+//! Keeps a node's resident memory within `--memory`.
+//!
+//! The trees count what they hold. The rest is the program itself, connections, requests under way
+//! and the allocator's gaps. That is measured, and taken out of the trees' budget.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tidemark_env::Env;
+use tidemark_node::Node;
+
+use crate::allocator;
+
+/// A smaller budget would be mostly overhead, so it bounds only what the trees count.
+const LEAST_LIMIT: ByteSize = ByteSize::mib(256);
+/// Left free for what is allocated between two looks.
+const MARGIN_PART: u64 = 16;
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Pages that are given back have to be faulted in again, and huge ones are broken up.
+const PURGE_EVERY: Duration = Duration::from_millis(500);
+
+pub async fn keep_within(budget: ByteSize, env: &Env, node: &Node) -> Infallible {
+    let limit_bytes = budget.max(LEAST_LIMIT).as_u64();
+    let (margin_bytes, mut next_purge) = (limit_bytes / MARGIN_PART, env.now());
+    while let Some(mut resident_bytes) = env.resident_bytes() {
+        if resident_bytes > limit_bytes - margin_bytes / 2 && env.now() >= next_purge {
+            next_purge = env.now() + PURGE_EVERY;
+            let _ = tokio::task::spawn_blocking(allocator::purge).await;
+            resident_bytes = env.resident_bytes().unwrap_or(resident_bytes);
+        }
+        node.fit_memory(resident_bytes, limit_bytes - margin_bytes);
+        env.sleep(LOOK_EVERY).await;
+    }
+    std::future::pending().await
+}
