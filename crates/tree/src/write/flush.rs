@@ -117,7 +117,7 @@ async fn flush(
                         .overflows
                         .enter(Output::buffer_bytes(forest, input_bytes(group)))
                         .await;
-                    merge(&holder, group, rules, Cause::Overflow).await?
+                    merge(&holder, group.to_vec(), rules, Cause::Overflow).await?
                 }
             });
         }

@@ -12,10 +12,10 @@ use crate::version::Run;
 /// How many chunks are on their way while one is merged.
 const CHUNKS_AHEAD: usize = 2;
 
-/// A file's position in `files`, and some of its blocks.
 /// GETs are scarce, so from storage a chunk is never smaller.
 const SMALLEST_GET_BYTES: u64 = 512 << 10;
 
+/// A file's position in `files`, and some of its blocks.
 type Chunk = (usize, std::vec::IntoIter<(u32, Packed)>);
 
 /// A run's blocks in order, read ahead in large chunks and past the memory cache.
@@ -89,6 +89,13 @@ impl Input {
             self.reads.clear();
         }
         &self.files[first..end]
+    }
+
+    /// If the last block began a file, that file and all after it. Lets go of those before.
+    pub fn rest(&mut self) -> Option<&[Arc<File>]> {
+        let (done, rest) = self.files.split_at_mut(self.fresh?);
+        done.fill(rest[0].clone());
+        Some(rest)
     }
 
     pub async fn read_ahead(&mut self) -> Result<(), Error> {

@@ -1,4 +1,8 @@
 //! Merges runs into one, a few blocks at a time. A file that no other row falls into stays as it is.
+//!
+//! A long merge swaps in its output in stages, each in place of the files of the oldest input that
+//! it has passed. The younger inputs stay whole until the end, and only repeat what the output has.
+//! So a tree never needs room for two copies of its oldest run.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -14,6 +18,9 @@ use crate::version::Run;
 /// An input reads at least this part of a file at a time, unless that is very little.
 const MOST_CHUNKS_PER_FILE: u64 = 64;
 const SMALLEST_CHUNK_BYTES: u64 = 32 << 10;
+/// A stage is this part of the input, and no fewer files than this.
+const STAGES: u64 = 32;
+const FEWEST_STAGE_FILES: u64 = 8;
 
 pub fn input_bytes(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.shape.bytes).sum()
@@ -64,30 +71,21 @@ fn settle(fronts: &mut [Front]) {
 /// One run with the youngest row of each key of `runs`, which are oldest first.
 pub async fn merge(
     holder: &Arc<Holder>,
-    runs: &[Arc<Run>],
+    runs: Vec<Arc<Run>>,
     rules: &Rules,
     cause: Cause,
 ) -> Result<Option<Arc<Run>>, Error> {
     let (total_bytes, file_bytes) =
-        (input_bytes(runs), holder.home.forest.config.file_bytes as u64);
+        (input_bytes(&runs), holder.home.forest.config.file_bytes as u64);
     let mut output = Output::new(holder, rules, cause, total_bytes);
-    let mut inputs = Vec::with_capacity(runs.len());
-    for run in runs {
-        // Each is read at a pace that follows its size, and so gets that share of the buffers.
-        let share = run.shape.bytes as f64 / total_bytes as f64;
-        let chunk_bytes = ((share * file_bytes as f64 / 3.0) as u64)
-            .max(file_bytes / MOST_CHUNKS_PER_FILE)
-            .max(SMALLEST_CHUNK_BYTES);
-        let wanted = |file: &File| !file.info.expired(rules.settings, rules.now);
-        let mut input = Input::new(run, wanted, chunk_bytes, cause.pool());
-        input.read_ahead().await?;
-        inputs.push(input);
-    }
-    let mut fronts = Vec::with_capacity(runs.len());
+    let mut inputs = open(runs, rules, file_bytes, cause).await?;
+    let mut fronts = Vec::with_capacity(inputs.len());
     for (rank, input) in inputs.iter_mut().enumerate() {
         fronts.extend(input.next().await?.map(|block| Front::new(rank, block)));
         settle(&mut fronts);
     }
+    let stage_bytes = (total_bytes / STAGES).max(FEWEST_STAGE_FILES * file_bytes);
+    let mut stage_end_bytes = stage_bytes;
     let (mut is_hidden, mut replaced_rows) = (false, 0);
     while let Some((front, others)) = fronts.split_last_mut() {
         let mut passed: &[_] = &[];
@@ -105,6 +103,10 @@ pub async fn merge(
             is_hidden = others.last().is_some_and(|next| next.compare(front).is_eq());
         } else {
             output.adopt(passed).await?;
+            if front.rank > 0 {
+                // Another stage would name those files in two runs.
+                stage_end_bytes = u64::MAX;
+            }
         }
         if !passed.is_empty() || !front.step() {
             let Some(block) = inputs[front.rank].next().await? else {
@@ -112,8 +114,36 @@ pub async fn merge(
                 continue;
             };
             *front = Front::new(front.rank, block);
+            if let (0, Cause::Merge(number)) = (front.rank, cause)
+                && let Some(rest) = inputs[0].rest()
+                && output.written_bytes() >= stage_end_bytes
+            {
+                holder.end_stage(number, [output.cut().await?, rest].concat()).await?;
+                stage_end_bytes = output.written_bytes() + stage_bytes;
+            }
         }
         settle(&mut fronts);
     }
     output.finish(replaced_rows).await
+}
+
+async fn open(
+    runs: Vec<Arc<Run>>,
+    rules: &Rules,
+    file_bytes: u64,
+    cause: Cause,
+) -> Result<Vec<Input>, Error> {
+    let (total_bytes, mut inputs) = (input_bytes(&runs), Vec::with_capacity(runs.len()));
+    for run in runs {
+        // Each is read at a pace that follows its size, and so gets that share of the buffers.
+        let share = run.shape.bytes as f64 / total_bytes as f64;
+        let chunk_bytes = ((share * file_bytes as f64 / 3.0) as u64)
+            .max(file_bytes / MOST_CHUNKS_PER_FILE)
+            .max(SMALLEST_CHUNK_BYTES);
+        let wanted = |file: &File| !file.info.expired(rules.settings, rules.now);
+        let mut input = Input::new(&run, wanted, chunk_bytes, cause.pool());
+        input.read_ahead().await?;
+        inputs.push(input);
+    }
+    Ok(inputs)
 }

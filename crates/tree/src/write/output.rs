@@ -63,6 +63,7 @@ pub struct Output<'a> {
     rules: &'a Rules,
     cause: Cause,
     expected_bytes: u64,
+    written_bytes: u64,
     /// With a disk cache, a new block is cheap to read when it is wanted.
     keeps_hot_blocks: bool,
     builder: Option<FileBuilder>,
@@ -88,6 +89,7 @@ impl<'a> Output<'a> {
             rules,
             cause,
             expected_bytes: input_bytes,
+            written_bytes: 0,
             keeps_hot_blocks: forest.disk.is_none(),
             builder: None,
             step_bytes: 0,
@@ -113,7 +115,12 @@ impl<'a> Output<'a> {
         let builder = self.builder.get_or_insert_with(|| {
             let forest = &self.holder.home.forest;
             let id = FileId { generation: self.holder.generation, nonce: forest.env.random() };
-            FileBuilder::new(id, settings.prefix, &forest.config, self.expected_bytes as usize)
+            FileBuilder::new(
+                id,
+                settings.prefix,
+                &forest.config,
+                self.expected_bytes.saturating_sub(self.written_bytes) as usize,
+            )
         });
         builder.push(entry, is_hot && self.keeps_hot_blocks);
         self.step_bytes >= STEP_BYTES || builder.is_full()
@@ -144,6 +151,17 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
+    /// The files so far, once they are in storage and in the caches. The next row starts another.
+    pub async fn cut(&mut self) -> Result<&[Arc<File>], Error> {
+        self.drain().await?;
+        Ok(&self.files)
+    }
+
+    /// The size of the new files that it has finished.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
     /// The run, once all of it is in storage and in the caches. `None` if it has no rows.
     pub async fn finish(mut self, replaced_rows: u64) -> Result<Option<Arc<Run>>, Error> {
         self.drain().await?;
@@ -172,7 +190,7 @@ impl<'a> Output<'a> {
         let Built { info, bytes, metadata, hot } = builder.finish();
         self.pace(bytes.len()).await;
         self.paced_bytes = 0;
-        self.expected_bytes = self.expected_bytes.saturating_sub(info.size_bytes());
+        self.written_bytes += info.size_bytes();
         if self.uploads.len() == UPLOADS_AT_ONCE {
             let file = self.uploads.pop_front().expect("there are uploads").await?;
             if let Cause::Merge(number) = self.cause {

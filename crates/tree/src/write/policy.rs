@@ -18,6 +18,7 @@ const TARGET_RUNS: usize = 8;
 /// A tree has one more for each of these numbers of flushes that it holds, or it would rewrite its
 /// rows more than 8 times.
 const DEEP_FLUSHES: [f64; 2] = [1000.0, 4500.0];
+const SMALLEST_FLUSH_BYTES: f64 = 4096.0;
 /// Everything is merged once younger runs could replace this share of the oldest.
 const REPLACED_SHARE: f64 = 0.8;
 /// A run is rewritten once expired rows in it make up this share of the tree.
@@ -93,7 +94,8 @@ pub fn choose(
     let first = runs.iter().take(MAX_RETIRED_RUNS).take_while(is_retired).count().max(busy);
     let smallest = runs.iter().map(|run| run.bytes.max(1) as f64).fold(f64::MAX, f64::min);
     let flush_bytes = traffic.flush_bytes().unwrap_or(smallest);
-    let flushes = total(|run| run.bytes) as f64 / flush_bytes;
+    // A new holder guesses the size of a flush from the smallest run, which may be a single row.
+    let flushes = total(|run| run.bytes) as f64 / flush_bytes.max(SMALLEST_FLUSH_BYTES);
     let target = TARGET_RUNS + DEEP_FLUSHES.iter().filter(|&&deep| flushes > deep).count();
     let places = if busy == 0 { target } else { (target + 1).min(MAX_RUNS - 2).max(busy + 1) };
     (runs.len() > places)

@@ -13,8 +13,9 @@ use super::sweep::Sweeps;
 use super::traffic::Traffic;
 use super::{merge, policy};
 use crate::Error;
+use crate::file::File;
 use crate::forest::{Counter, Part};
-use crate::format::{FileInfo, MAX_RUNS};
+use crate::format::{FileId, FileInfo, MAX_RUNS};
 use crate::home::Home;
 use crate::version::{Run, Version};
 
@@ -39,6 +40,8 @@ pub struct Upkeep {
 struct Merge {
     number: u64,
     inputs: Vec<Arc<Run>>,
+    /// The input that a stage is replacing.
+    staged: Option<Arc<Run>>,
     uploaded: Vec<FileInfo>,
     _debt: Part,
     _task: Spawned<()>,
@@ -80,8 +83,12 @@ impl Upkeep {
         self.merges.iter().flat_map(|merge| &merge.uploaded).cloned().collect()
     }
 
+    fn merge(&mut self, number: u64) -> Option<&mut Merge> {
+        self.merges.iter_mut().find(|merge| merge.number == number)
+    }
+
     pub fn note_upload(&mut self, number: u64, info: &FileInfo) {
-        if let Some(merge) = self.merges.iter_mut().find(|merge| merge.number == number) {
+        if let Some(merge) = self.merge(number) {
             merge.uploaded.push(info.clone());
         }
     }
@@ -97,7 +104,7 @@ impl Upkeep {
 
     /// Whether a merge or a flush is going to replace `run`.
     pub fn is_taken(&self, run: &Arc<Run>) -> bool {
-        let inputs = self.merges.iter().flat_map(|merge| &merge.inputs);
+        let inputs = self.merges.iter().flat_map(|merge| merge.inputs.iter().chain(&merge.staged));
         inputs.chain(&self.reserved).any(|taken| Arc::ptr_eq(taken, run))
     }
 
@@ -146,6 +153,7 @@ impl Holder {
             upkeep.merges.push(Merge {
                 number,
                 inputs,
+                staged: None,
                 uploaded: Vec::new(),
                 _debt: debt,
                 _task: task,
@@ -163,7 +171,7 @@ impl Holder {
     }
 
     async fn merge(self: Arc<Self>, number: u64, inputs: Vec<Arc<Run>>, rules: Rules) {
-        if let Err(error) = self.try_merge(number, &inputs, rules).await
+        if let Err(error) = self.try_merge(number, inputs, rules).await
             && let Error::Damaged { object, problem } = self.explain(error).await
         {
             tracing::error!(object, problem, "a merge met a damaged file");
@@ -179,10 +187,10 @@ impl Holder {
     async fn try_merge(
         self: &Arc<Self>,
         number: u64,
-        inputs: &[Arc<Run>],
+        inputs: Vec<Arc<Run>>,
         rules: Rules,
     ) -> Result<(), Error> {
-        let (forest, input_bytes) = (&self.home.forest, merge::input_bytes(inputs));
+        let (forest, input_bytes) = (&self.home.forest, merge::input_bytes(&inputs));
         let flushed_bytes = self.upkeep.lock().traffic.flushed_bytes;
         if !inputs.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()) {
             forest.gets.lull().await;
@@ -190,11 +198,13 @@ impl Holder {
         let room =
             forest.merges.enter(input_bytes, Output::buffer_bytes(forest, input_bytes)).await;
         let _running = forest.merges.running.add(1);
+        let files = inputs.iter().flat_map(|run| &run.files);
+        let files: Vec<_> = files.map(|file| (file.info.id(), file.info.rows)).collect();
         let merged = merge::merge(self, inputs, &rules, Cause::Merge(number)).await?;
         let is_purge = rules.older.as_ref().is_some_and(Vec::is_empty);
-        let read_rows = rewritten_rows(inputs, merged.as_deref());
+        let read_rows = rewritten_rows(&files, merged.as_deref());
         drop((room, rules));
-        self.swap(|base| replace(base, inputs, merged)).await?;
+        self.swap(|base| replace(base, &self.upkeep.lock().merge(number)?.inputs, merged)).await?;
         let traffic = &mut self.upkeep.lock().traffic;
         traffic.note_merge(input_bytes, flushed_bytes);
         if is_purge {
@@ -203,14 +213,35 @@ impl Holder {
         }
         Ok(())
     }
+
+    /// Swaps in `files` for the oldest input of a merge that is under way.
+    pub async fn end_stage(&self, number: u64, files: Vec<Arc<File>>) -> Result<(), Error> {
+        let change = |base: &Version| {
+            let mut upkeep = self.upkeep.lock();
+            let merge = upkeep.merge(number)?;
+            let old = &merge.inputs[0];
+            let new = Run::new(files, old.shape.replaced_rows)?.of_edition(old.edition);
+            let mut next = base.next(base.head.clone(), base.runs.clone());
+            *next.runs.iter_mut().find(|run| Arc::ptr_eq(run, old))? = new.clone();
+            if old.shape.tombstones > 0 {
+                next.purged = next.purged.max(old.edition);
+            }
+            // Until the swap has ended, either may be the one in the tree.
+            merge.staged = Some(std::mem::replace(&mut merge.inputs[0], new));
+            merge.uploaded.clear();
+            Some(next)
+        };
+        self.swap(change).await?;
+        let _old = self.upkeep.lock().merge(number).and_then(|merge| merge.staged.take());
+        Ok(())
+    }
 }
 
-/// The rows in those files of `inputs` that did not pass into `merged` as they were.
-fn rewritten_rows(inputs: &[Arc<Run>], merged: Option<&Run>) -> u64 {
+/// The rows in those of a merge's `files` that did not pass into `merged` as they were.
+fn rewritten_rows(files: &[(FileId, u32)], merged: Option<&Run>) -> u64 {
     let kept: BTreeSet<_> =
         merged.iter().flat_map(|run| &run.files).map(|it| it.info.id()).collect();
-    let files = inputs.iter().flat_map(|run| &run.files);
-    files.filter(|file| !kept.contains(&file.info.id())).map(|file| u64::from(file.info.rows)).sum()
+    files.iter().filter(|(id, _)| !kept.contains(id)).map(|&(_, rows)| u64::from(rows)).sum()
 }
 
 /// `base` with `merged` in place of `inputs`, unless those are gone.

@@ -83,6 +83,33 @@ async fn overwritten_and_deleted_rows_give_their_space_back() {
     assert_eq!(world.files().await, []);
 }
 
+#[tokio::test(start_paused = true)]
+async fn while_a_whole_tree_is_merged_it_takes_under_twice_its_space_and_every_stage_reads_right() {
+    let world = World::new(1);
+    let config = Config { file_bytes: 16 << 10, delete_grace: Duration::ZERO, ..Config::default() };
+    let node = world.node(&config, None);
+    let writer = node.claim().await;
+    put(&writer, 0..40_000).await.unwrap();
+    let live_bytes = world.stored_bytes().await;
+    let is_deleted = |number: &u64| number.is_multiple_of(100);
+    delete(&writer, (0..40_000).filter(is_deleted)).await;
+    node.forest.limit_merges(Some(100_000));
+    put(&writer, (0..40_000).filter(|number| number % 5 != 0)).await.unwrap();
+    assert!(node.metric("merge_debt_bytes") > live_bytes);
+    for look in 0.. {
+        assert!(world.stored_bytes().await < 2 * live_bytes);
+        if look % 10 == 0 {
+            let rows = all_rows(&writer.snapshot().unwrap()).await.unwrap();
+            let expected = (0..40_000).filter(|number| !is_deleted(number)).map(key);
+            assert!(rows.into_iter().map(|row| row.key).eq(expected));
+        }
+        if node.metric("runs") == 1 {
+            break;
+        }
+        world.env.sleep(Duration::from_millis(500)).await;
+    }
+}
+
 async fn delete(writer: &Writer, numbers: impl Iterator<Item = u64>) {
     let deletes = records(numbers.map(|number| (key(number).into(), None, 0)));
     let batch = writer.batch(deletes, Timestamp::ZERO);
