@@ -105,10 +105,17 @@ impl Holding {
             started
         };
         let Some((batches, head)) = started else { return Ok(()) };
+        let began = self.context.env.now();
         self.writer.publish(batches, head.clone()).await?;
 
         let mut state = self.state();
+        let (size_bytes, took) = (state.schedule.flushing_bytes, self.context.env.now() - began);
+        tracing::debug!(partition = %self.id, size_bytes, ?took, "flushed");
         state.floor.flushed(head.offset, self.context.env.now());
+        // An owner reads nothing until its replay ends, so its floor need not wait for the standby.
+        if head.offset < head.ready_at.max(state.replay_end) {
+            state.floor.standby_lost();
+        }
         state.ledger.finish_flush(head);
         state.schedule.flushing_bytes = None;
         self.floor_waits.notify_one();

@@ -47,6 +47,8 @@ pub(crate) struct State {
     pub schedule: Schedule,
     /// The floor in the last reply to the owner.
     pub floor_told: Offset,
+    /// The end of the log at the last open.
+    pub replay_end: Offset,
     /// The parts of a large segment that have come so far.
     pub upload: Option<Upload>,
     /// Merge debt holds the next segment back until then.
@@ -71,6 +73,7 @@ impl Holding {
             schedule: Schedule::default(),
             floor_told: head.offset,
             ledger: Ledger::new(head),
+            replay_end: Offset::ZERO,
             upload: None,
             not_before: Instant::default(),
             followers: BTreeMap::new(),
@@ -160,6 +163,7 @@ impl Holding {
             let mut state = self.leased_state()?;
             let head = opening.decide(state.ledger.applied())?;
             let opened = (head.epoch, head.offset);
+            state.replay_end = opening.log_end;
             self.begin(&mut state, head);
             opened
         };

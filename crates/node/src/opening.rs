@@ -12,7 +12,7 @@ use crate::ledger::exists;
 pub(crate) struct Opening {
     settings: Settings,
     changelog: ChangelogId,
-    log_end: Offset,
+    pub log_end: Offset,
     claim: Claim,
 }
 

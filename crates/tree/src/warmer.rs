@@ -16,7 +16,7 @@ use crate::{Error, Warmth};
 
 /// How many of one tree's files are loaded at once.
 const METADATA_LOADS: usize = 64;
-const DOWNLOADS: usize = 4;
+const DOWNLOADS: usize = 8;
 /// A standby waits no longer for downloads, since the owner's floor waits for the standby.
 pub const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 /// How many trees a node starts to stand by for at once, and how long another waits for its turn.

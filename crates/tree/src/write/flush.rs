@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use tidemark_env::Pool;
-use tidemark_protocol::Timestamp;
+use tidemark_protocol::{KeyRange, Timestamp};
 
 use super::holder::Holder;
 use super::merge::{input_bytes, merge};
@@ -17,6 +19,11 @@ use crate::{Batch, Error, Head};
 
 /// How many spilled runs are merged at once.
 const FAN_IN: usize = 16;
+/// A part of a flush has this much at least, or enough to fill a file. Small filters take more
+/// bytes a row.
+const PART_BYTES: u64 = 16 << 20;
+const MOST_PARTS: u64 = 8;
+const SAMPLES_PER_PART: usize = 64;
 
 pub async fn spill(holder: Arc<Holder>, batches: Vec<Batch>) -> Result<Batch, Error> {
     // The head that it will be published under is not known, so no row can be dropped.
@@ -142,7 +149,7 @@ async fn write_runs(
     let (mut written, mut stretch) = (Vec::new(), Vec::new());
     for batch in batches {
         match &*batch.0 {
-            Contents::Held(held) => stretch.push(held),
+            Contents::Held(_) => stretch.push(batch.clone()),
             Contents::Spilled { runs, generation, .. } => {
                 if *generation != holder.generation {
                     return Err(Error::Superseded);
@@ -156,17 +163,56 @@ async fn write_runs(
     Ok(written)
 }
 
+/// A large run is written in parts by key, side by side, since its writer is probably waiting.
 async fn write_run(
     holder: &Arc<Holder>,
-    batches: Vec<&Held>,
+    batches: Vec<Batch>,
+    rules: &Rules,
+) -> Result<Option<Arc<Run>>, Error> {
+    let size_bytes: u64 = batches.iter().map(Batch::size_bytes).sum();
+    let part_bytes = PART_BYTES.min(2 * holder.home.forest.config.file_bytes as u64);
+    let parts = (size_bytes / part_bytes).min(MOST_PARTS);
+    if parts < 2 {
+        return write_part(holder, &batches, KeyRange::all(), size_bytes, rules).await;
+    }
+    let write = |keys| {
+        let (holder, batches, rules) = (holder.clone(), batches.clone(), rules.clone());
+        let env = holder.home.forest.env.clone();
+        env.spawn_on(Pool::Flush, async move {
+            write_part(&holder, &batches, keys, size_bytes / parts, &rules).await
+        })
+    };
+    let runs = try_join_all(split(&batches, parts as usize).into_iter().map(write)).await?;
+    Ok(Run::new(runs.iter().flatten().flat_map(|run| run.files.clone()).collect(), 0))
+}
+
+/// Ranges that cover all keys, each with about as many records of `batches`.
+fn split(batches: &[Batch], parts: usize) -> Vec<KeyRange> {
+    let held = || batches.iter().filter_map(held);
+    let step = held().map(Held::records).sum::<usize>().div_ceil(parts * SAMPLES_PER_PART);
+    let sample = held().flat_map(Held::entries).step_by(step).map(|(_, entry)| entry.key);
+    let mut sample: Vec<_> = sample.collect();
+    sample.sort_unstable();
+    let bound = |part: usize| Bytes::copy_from_slice(sample[part * sample.len() / parts]);
+    let range = |part| KeyRange {
+        start: if part == 0 { Bytes::new() } else { bound(part) },
+        end: (part + 1 < parts).then(|| bound(part + 1)),
+    };
+    (0..parts).map(range).collect()
+}
+
+async fn write_part(
+    holder: &Arc<Holder>,
+    batches: &[Batch],
+    keys: KeyRange,
+    size_bytes: u64,
     rules: &Rules,
 ) -> Result<Option<Arc<Run>>, Error> {
     let forest = &holder.home.forest;
-    let size_bytes = batches.iter().map(|held| held.bytes().len() as u64).sum();
     let _room = forest.flushes.enter(Output::buffer_bytes(forest, size_bytes)).await;
-    let mut entries = Vec::with_capacity(batches.iter().map(|held| held.records()).sum());
-    for held in &batches {
-        entries.extend(held.entries().map(|(_, entry)| entry));
+    let mut entries = Vec::new();
+    for held in batches.iter().filter_map(held) {
+        entries.extend(held.entries().map(|(_, it)| it).filter(|it| keys.contains(it.key)));
     }
     let mut output = Output::new(holder, rules, Cause::Flush, size_bytes);
     for index in latest_by_key(&entries) {

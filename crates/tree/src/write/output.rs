@@ -13,7 +13,7 @@ use crate::format::{Built, Entry, FileBuilder, FileId, key};
 use crate::version::Run;
 use crate::{Error, Head};
 
-const UPLOADS_AT_ONCE: usize = 2;
+const UPLOADS_AT_ONCE: usize = 3;
 /// Other work gets its turn after this many bytes of rows.
 const STEP_BYTES: usize = 256 << 10;
 
@@ -76,8 +76,8 @@ pub struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    /// The memory that it takes to write a run from `input_bytes`: two files that are being
-    /// uploaded, and two each for reading and for the one that is being built, with its filter.
+    /// The memory that it takes to write a run from `input_bytes`: three files that are being
+    /// uploaded, one for reading, and two for the one that is being built, with its filter.
     pub fn buffer_bytes(forest: &Shared, input_bytes: u64) -> u64 {
         (2 * input_bytes).min(BUFFERED_FILES * forest.config.file_bytes as u64)
     }
@@ -172,9 +172,22 @@ impl<'a> Output<'a> {
         if let Some(builder) = self.builder.take() {
             self.upload(builder).await?;
         }
-        while let Some(upload) = self.uploads.pop_front() {
-            self.files.push(upload.await?);
+        while !self.uploads.is_empty() {
+            self.end_upload().await?;
         }
+        Ok(())
+    }
+
+    /// Waits for the oldest upload. A standby hears of it, unless it is the run's only file.
+    async fn end_upload(&mut self) -> Result<(), Error> {
+        let file = self.uploads.pop_front().expect("there are uploads").await?;
+        if let Cause::Merge(number) = self.cause
+            && self.files.len() + self.uploads.len() > 0
+        {
+            self.holder.upkeep.lock().note_upload(number, &file.info);
+            self.holder.announce();
+        }
+        self.files.push(file);
         Ok(())
     }
 
@@ -192,12 +205,7 @@ impl<'a> Output<'a> {
         self.paced_bytes = 0;
         self.written_bytes += info.size_bytes();
         if self.uploads.len() == UPLOADS_AT_ONCE {
-            let file = self.uploads.pop_front().expect("there are uploads").await?;
-            if let Cause::Merge(number) = self.cause {
-                self.holder.upkeep.lock().note_upload(number, &file.info);
-                self.holder.announce();
-            }
-            self.files.push(file);
+            self.end_upload().await?;
         }
         let file = File::open(home, info);
         file.set_doomed(true);

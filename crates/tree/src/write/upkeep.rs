@@ -197,6 +197,7 @@ impl Holder {
         }
         let room =
             forest.merges.enter(input_bytes, Output::buffer_bytes(forest, input_bytes)).await;
+        let began = forest.env.now();
         let _running = forest.merges.running.add(1);
         let files = inputs.iter().flat_map(|run| &run.files);
         let files: Vec<_> = files.map(|file| (file.info.id(), file.info.rows)).collect();
@@ -205,6 +206,8 @@ impl Holder {
         let read_rows = rewritten_rows(&files, merged.as_deref());
         drop((room, rules));
         self.swap(|base| replace(base, &self.upkeep.lock().merge(number)?.inputs, merged)).await?;
+        let took = forest.env.now() - began;
+        tracing::debug!(partition = %self.home.partition, input_bytes, ?took, "merged");
         let traffic = &mut self.upkeep.lock().traffic;
         traffic.note_merge(input_bytes, flushed_bytes);
         if is_purge {
@@ -228,7 +231,6 @@ impl Holder {
             }
             // Until the swap has ended, either may be the one in the tree.
             merge.staged = Some(std::mem::replace(&mut merge.inputs[0], new));
-            merge.uploaded.clear();
             Some(next)
         };
         self.swap(change).await?;
