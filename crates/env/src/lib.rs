@@ -9,11 +9,13 @@ mod instant;
 mod system;
 mod task;
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, select};
+use futures::future::BoxFuture;
 
 pub use crate::backoff::Backoff;
 pub use crate::instant::Instant;
@@ -85,10 +87,16 @@ impl Env {
         limit: Duration,
         future: F,
     ) -> Result<F::Output, TimedOut> {
-        match select(pin!(future), self.sleep(limit)).await {
-            Either::Left((output, _)) => Ok(output),
-            Either::Right(_) => Err(TimedOut),
-        }
+        // Most futures are ready at once, and need no timer.
+        let (mut future, mut timer) = (pin!(future), None);
+        poll_fn(|cx| match future.as_mut().poll(cx) {
+            Poll::Ready(output) => Poll::Ready(Ok(output)),
+            Poll::Pending => {
+                let timer = timer.get_or_insert_with(|| self.sleep(limit));
+                timer.as_mut().poll(cx).map(|()| Err(TimedOut))
+            }
+        })
+        .await
     }
 
     /// Starts a task that ends when its handle is dropped.

@@ -125,7 +125,11 @@ impl File {
 
     /// A block, if it is in memory.
     pub fn block(&self, number: u32) -> Option<Block> {
-        let block = self.home.forest.memory.blocks.get(&(self.serial, number));
+        // Most blocks never have been, which the bit shows without a visit to the shared cache.
+        let bits = self.cached.get().map(|it| it[(number / u64::BITS) as usize].load(Relaxed));
+        let has_been = bits.is_some_and(|bits| (bits >> (number % u64::BITS)) & 1 == 1);
+        let block = has_been.then(|| self.home.forest.memory.blocks.get(&(self.serial, number)));
+        let block = block.flatten();
         self.home.count(if block.is_some() { Counter::CacheHits } else { Counter::CacheMisses }, 1);
         block
     }
