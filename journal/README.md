@@ -15,6 +15,7 @@ Trust its ratios more than its times.
 | [client-cache](client-cache.md) | What does a task cache, and how does that stay right? |
 | [worker-cpu](worker-cpu.md) | Where does a worker's time go, and what holds a replay back? |
 | [node-cpu](node-cpu.md) | Where does a node's time go? |
+| [serving-threads](serving-threads.md) | Which thread answers a request? |
 | [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? |
 | [file-format](file-format.md) | How do index and filters fit 3 bytes a row? |
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? |

@@ -36,6 +36,9 @@ the thread, and the thread may also open files, which can block. It needs no eve
 queue when nothing is in flight, and otherwise for a completion or 200 µs. The one `unsafe` block in the
 crate brings a read down to about a fifth of the pool's CPU.
 
+**Later** the ring moved to [the serving threads](serving-threads.md), one each. This program kept its
+threads busy, and so hid what waking the ring's thread costs under a real load.
+
 Mapping the files would spare tmpfs the system call, and was not measured: a file that is cut short
 would kill the process, where a damaged cache may only cause misses.
 

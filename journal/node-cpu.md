@@ -2,7 +2,8 @@
 
 **The problem.** The peak fits 32 cores only if nodes and workers together spend about 45 µs on a
 payment. At the baseline, nodes alone spent 53 µs with their disk caches on tmpfs, and 95 µs on a
-real disk. This entry is a first pass. It found no large gain.
+real disk. The first pass found no large gain. The second found one, in
+[which thread answers](serving-threads.md).
 
 ## Where the time goes
 
@@ -46,7 +47,7 @@ sum is **not measured** by itself; [the comparison with the baseline](../docs/pe
 - **One block in eight from disk enters the memory cache.** A hot one soon has its turn.
 - **A read probes the filters of all runs in one loop,** so that their cache misses overlap.
 
-## Not kept: a thread for each connection
+## Not kept at first: a thread for each connection
 
 On a real disk, a quarter of the nodes' samples were the thread that drives io_uring, and another
 seventh the serving threads' waking and sleeping. So we gave each connection one thread, with its own
@@ -66,8 +67,37 @@ spread over threads, which `deep` needs. So it stays out.
 
 **Wrong guess.** We expected 95 µs to become 55.
 
-## What to try next
+## The second pass
 
-- Fewer blocks for each payment. That is the only term that is large on both kinds of disk.
-- One wake for all the disk reads of a request. Today a range waits for its runs one after another.
-- Fewer serving threads at low load. The default follows the machine's cores, not the work.
+With call stacks, on tmpfs at scale 0.1, a node's time was 45% reading, 35% gRPC, sockets and sleeping,
+and 15% flushes and merges. A worker's was half transport. No function had more than 5%.
+
+**Kept.** Side by side with the version before, the first three together took a node from 45.7 to
+44.3 µs and a worker from 29.2 to 28.9. Such pairs differ by 4% by chance, so this is **not a measured gain**.
+They are kept as plainly less work.
+
+- A page is packed once, in the tree, and read in place by the client. Before, each row was a message
+  with two shared buffers, on both sides.
+- The filters are probed for all the keys of a request in one loop, and a key that they rule out never
+  gets a future.
+- An index keeps four bytes of each group's first key beside it, for 0.02 bytes a row.
+- No timer is set for a request that is answered at once, and a bit shows that a block was never cached.
+
+**Not kept.**
+
+| what | µs a payment, with and without | why not |
+| --- | --- | --- |
+| 4 runs for a store that has ranges, in place of 8; real disk | nodes 61 / 53, 75 / 54 | Write amplification rose from 3 to 5.7, and cost more than the blocks that ranges no longer read |
+| The program's code on huge pages; tmpfs | nodes 46.2 / 44.3, workers 27.4 / 28.9 | no gain in the sum |
+
+**Not built.**
+
+- Reading from the standby when that lets a worker's tasks share a message, and holding a reply for the
+  others of its message. Both save messages only while a cluster has about as few nodes as a worker has
+  tasks, as the benchmark's has and Tallyfold's would not.
+- Compressing the task's cache. It misses 37% of profiles and 44% of ranges, where a perfect policy of
+  the same size would miss about 35% and 44%. Twice the entries would save 6 points, which by our
+  estimate about pays for the codec.
+
+**Wrong guess.** We expected that merging more would pay, since a disk read costs as much as merging
+a few kilobytes.
