@@ -9,6 +9,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .bytes(".")
         // It would make every reply several times as large.
         .boxed(".tidemark.v1.Reply.body.report")
+        .message_attribute(".tidemark.v1.Health", "#[derive(serde::Serialize)]")
         .codec_path("crate::codec::Codec")
         .compile_fds(schema)?;
     Ok(())

@@ -12,7 +12,9 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tidemark_harness::{Cluster, ClusterSpec, Process, variables};
 use tidemark_s3::Latency;
-use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::signals::Signals;
+use crate::terminal::Output;
 
 /// How long the nodes have to stop by themselves. Killing them loses nothing.
 const STOP_PATIENCE: Duration = Duration::from_secs(3);
@@ -31,6 +33,8 @@ pub struct Args {
     /// Use TLS and tokens, which are made in DIR/secrets
     #[arg(long)]
     secure: bool,
+    #[command(flatten)]
+    output: Output,
     /// More arguments for each node. In them, {dir} stands for a folder of the node's own
     #[arg(last = true)]
     node_args: Vec<String>,
@@ -52,8 +56,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         () = signals.next() => return Ok(ExitCode::SUCCESS),
         cluster = Cluster::start(spec) => cluster?,
     };
-    folder.publish(&cluster).context("cannot write cluster.json")?;
-    print(&cluster, &folder.description);
+    let pages = cluster.pages().await?;
+    let description = describe(&cluster, &pages);
+    folder.publish(&description).context("cannot write cluster.json")?;
+    args.output.print(&description, || text(&cluster, &pages, &folder.description))?;
     tokio::select! {
         biased;
         () = signals.next() => {}
@@ -68,16 +74,32 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn print(cluster: &Cluster, description: &Path) {
-    for process in cluster.processes() {
+fn describe(cluster: &Cluster, pages: &[String]) -> Value {
+    let entry = |process: &Process| json!({"address": process.address(), "pid": process.pid()});
+    json!({
+        "s3": entry(&cluster.s3[0]),
+        "log": entry(&cluster.logs[0]),
+        "nodes": Value::from_iter(cluster.nodes.iter().map(entry)),
+        "pages": pages,
+        "storage": cluster.storage_url(),
+    })
+}
+
+fn text(cluster: &Cluster, pages: &[String], description: &Path) -> String {
+    let line = |process: &Process| {
         let (spec, address, pid) = (process.spec(), process.address(), process.pid());
-        println!("{:<8} {address:<16} pid {pid:<8} {}", spec.name, spec.log.display());
-    }
-    println!("storage  {}", cluster.storage_url());
-    for (name, value) in variables(&cluster.spec.credentials()) {
-        println!("export {name}={value}");
-    }
-    println!("ready: the addresses are in {}. Ctrl-C stops the cluster.", description.display());
+        format!("{:<8} {address:<16} pid {pid:<8} {}", spec.name, spec.log.display())
+    };
+    let mut lines: Vec<_> = cluster.processes().map(line).collect();
+    lines.push(format!("page     {}", pages.join(" or ")));
+    let nodes: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let reach = [("TIDEMARK_NODES", nodes.join(",")), ("TIDEMARK_STORAGE", cluster.storage_url())];
+    let reach = reach.map(|(name, value)| (name.to_owned(), value)).into_iter();
+    let all = reach.chain(variables(&cluster.spec.credentials()));
+    lines.extend(all.map(|(name, value)| format!("export {name}={value}")));
+    let description = description.display();
+    lines.push(format!("ready: the addresses are in {description}. Ctrl-C stops the cluster."));
+    lines.join("\n")
 }
 
 /// The rest keep running, so that a user can kill a process and watch what follows.
@@ -106,13 +128,7 @@ impl Folder {
         Ok(folder)
     }
 
-    fn publish(&self, cluster: &Cluster) -> io::Result<()> {
-        let entry = |process: &Process| json!({"address": process.address(), "pid": process.pid()});
-        let description = json!({
-            "s3": entry(&cluster.s3[0]),
-            "log": entry(&cluster.logs[0]),
-            "nodes": Value::from_iter(cluster.nodes.iter().map(entry)),
-        });
+    fn publish(&self, description: &Value) -> io::Result<()> {
         let draft = self.description.with_extension("json.new");
         fs::write(&draft, format!("{description:#}\n"))?;
         fs::rename(draft, &self.description)
@@ -130,23 +146,6 @@ impl Drop for Folder {
     fn drop(&mut self) {
         if let Err(error) = self.withdraw() {
             tracing::warn!("cannot remove {}: {error}", self.description.display());
-        }
-    }
-}
-
-/// Ctrl-C and SIGTERM.
-struct Signals(Signal, Signal);
-
-impl Signals {
-    fn new() -> io::Result<Self> {
-        Ok(Self(signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
-    }
-
-    async fn next(&mut self) {
-        tokio::select! {
-            biased;
-            _ = self.0.recv() => {}
-            _ = self.1.recv() => {}
         }
     }
 }

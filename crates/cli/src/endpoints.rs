@@ -10,7 +10,8 @@ use crate::kafka::Kafka;
 #[derive(clap::Args)]
 pub struct Endpoints {
     /// The addresses of any nodes
-    #[arg(long, required = true, value_delimiter = ',', value_name = "ADDR,...")]
+    #[arg(long, env = "TIDEMARK_NODES", default_value = "127.0.0.1:7400")]
+    #[arg(value_delimiter = ',', value_name = "ADDR,...")]
     nodes: Vec<String>,
     /// In place of --kafka: the addresses of all the log stand-in's processes, in order
     #[arg(required_unless_present = "kafka", conflicts_with = "kafka")]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use serde_json::json;
 use tidemark_client::{Client, Config};
 use tidemark_kafka::{Importer, Outcome, Progress, Source, Wanted};
 use tidemark_protocol::Name;
@@ -14,6 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::access::CallerArgs;
 use crate::kafka::Kafka;
+use crate::terminal::Output;
 
 /// Twice the nodes' usual flush, so that a flush does not hold up the reading.
 const TAIL_BYTES: u64 = 64 << 20;
@@ -24,8 +26,11 @@ pub struct Args {
     /// The job's application.id. It can keep running on RocksDB
     job: Name,
     /// The addresses of any nodes
-    #[arg(long, required = true, value_delimiter = ',', value_name = "ADDR,...")]
+    #[arg(long, env = "TIDEMARK_NODES", default_value = "127.0.0.1:7400")]
+    #[arg(value_delimiter = ',', value_name = "ADDR,...")]
     nodes: Vec<String>,
+    #[command(flatten)]
+    output: Output,
     #[command(flatten)]
     kafka: Kafka,
     /// A store to import, as in cards or seen.window=2h. The ending and the retention are for stores
@@ -51,7 +56,7 @@ fn parse_store(text: &str) -> Result<Wanted> {
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let (job, follows) = (&args.job, args.follow);
+    let (job, follows, output) = (&args.job, args.follow, args.output);
     let log = args.kafka.connect()?.context("--kafka is needed")?;
     let sources = log.sources(job, &args.stores).await?;
     ensure!(!sources.is_empty(), "Kafka has no changelogs of a job named {job}");
@@ -61,7 +66,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let importer = Arc::new(Importer::new(client, log, job, args.parallel)?);
     let (mut imports, mut meter) = (JoinSet::new(), Meter::new());
     for source in sources {
-        println!("{}", summary(&source));
+        output.remark(&summary(&source));
         for partition in source.partitions {
             let (importer, progress) = (importer.clone(), Arc::new(Progress::default()));
             meter.running.push(progress.clone());
@@ -80,26 +85,29 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             Some(ended) = imports.join_next() => {
                 let (partition, progress, outcome) = ended?;
                 meter.end(&progress);
-                let (count, line) = match outcome {
-                    Ok(Outcome::Filled(end)) => (&mut filled, format!("is filled, up to offset {end}")),
-                    Ok(Outcome::Yielded) => (&mut owned, "is the job's now".into()),
-                    Err(error) => (&mut failed, format!("FAILED: {error}")),
+                let (count, key, value, line) = match outcome {
+                    Ok(Outcome::Filled(end)) => (&mut filled, "offset", json!(end), format!("is filled, up to offset {end}")),
+                    Ok(Outcome::Yielded) => (&mut owned, "owned", json!(true), "is the job's now".into()),
+                    Err(error) => (&mut failed, "error", json!(error.to_string()), format!("FAILED: {error}")),
                 };
                 *count += 1;
-                println!("{partition} {line}");
+                let facts = json!({"partition": partition.to_string(), key: value});
+                output.print(&facts, || format!("{partition} {line}"))?;
             }
             _ = looks.tick() => {
                 if follows && !is_in_step && failed == 0 && meter.running.iter().all(|it| it.is_in_step()) {
                     is_in_step = true;
-                    println!("in step with the changelogs: the job can be switched now");
+                    let text = || "in step with the changelogs: the job can be switched now";
+                    output.print(&json!({"in_step": true}), text)?;
                 } else if shown.elapsed() >= pause {
                     shown = Instant::now();
-                    println!("{}", meter.line());
+                    output.remark(&meter.line());
                 }
             }
         }
     }
-    println!("{filled} filled, {owned} opened by the job, {failed} failed");
+    let text = || format!("{filled} filled, {owned} opened by the job, {failed} failed");
+    output.print(&json!({"filled": filled, "owned": owned, "failed": failed}), text)?;
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -7,29 +7,38 @@ mod bench_checker;
 mod bench_restore;
 mod bench_worker;
 mod chaos;
+mod completions;
 mod config;
 mod demo;
 mod dev;
 mod endpoints;
+mod exit;
 mod import;
 mod kafka;
 mod log;
+mod logging;
 mod node;
+mod operate;
 mod rebuild;
 mod resident;
 mod s3;
+mod signals;
+mod terminal;
 mod token;
 mod verify;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
-use tracing_subscriber::EnvFilter;
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// A remote state store for stream processing jobs.
 #[derive(Parser)]
-#[command(name = "tidemark", version, max_term_width = 100)]
+#[command(name = "tidemark", version, max_term_width = 100, after_long_help = exit::HELP)]
 struct Cli {
+    /// How to write the log. The variable TIDEMARK_LOG sets its level, as in `tidemark=debug`
+    #[arg(long, env = "TIDEMARK_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
+    #[arg(global = true, help_heading = "Log")]
+    log_format: logging::Format,
     #[command(subcommand)]
     command: Command,
 }
@@ -54,6 +63,8 @@ enum Command {
     Token(token::Args),
     /// Fill the store from a Kafka Streams job's changelogs, before the job is switched to it
     Import(import::Args),
+    #[command(flatten)]
+    Operate(operate::Command),
     /// Check a job's files against their checksums, and its rows against the log
     Verify(verify::Args),
     /// Make a damaged partition anew, from a log that still covers it
@@ -66,19 +77,14 @@ enum Command {
     S3(s3::Args),
     /// Run a stand-in for a transactional log
     Log(log::Args),
+    /// Print a script that completes these commands in a shell
+    Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
     tidemark_harness::die_with_parent();
     let cli: Cli = config::parse();
-    let filter =
-        EnvFilter::try_from_env("TIDEMARK_LOG").unwrap_or_else(|_| "warn,tidemark=info".into());
-    let ansi = std::io::IsTerminal::is_terminal(&std::io::stderr());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(ansi)
-        .with_writer(std::io::stderr)
-        .init();
+    logging::start(cli.log_format);
     // Each command starts the threads that suit it.
     let result = match cli.command {
         Command::Demo(args) => demo::run(args),
@@ -90,15 +96,14 @@ fn main() -> ExitCode {
         Command::Node(args) => node::run(args),
         Command::Token(args) => token::run(args),
         Command::Import(args) => import::run(args),
+        Command::Operate(command) => operate::run(command),
         Command::Verify(args) => verify::run(args),
         Command::Rebuild(args) => rebuild::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::ChaosWorker => chaos::work(),
         Command::S3(args) => s3::run(args),
         Command::Log(args) => log::run(args),
+        Command::Completions(args) => completions::run(args, Cli::command()),
     };
-    result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    result.unwrap_or_else(exit::report)
 }

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,20 +13,23 @@ use humantime::parse_duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidemark_disk::{DiskCache, OpenError};
 use tidemark_env::Env;
+use tidemark_monitor::Port;
 use tidemark_node::{Config, Node};
 use tidemark_rpc::{Grpc, Limits, Server};
 use tidemark_storage::{Bucket, Cloud, ProbeError, Storage, Striped};
 use tidemark_tree::{FileCache, Warmth};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::access::GateArgs;
+use crate::signals::Signals;
 
 /// A node that starts during an outage waits this long for storage before it gives up.
 const STORAGE_PATIENCE: Duration = Duration::from_secs(120);
 /// So that saving hot sets adds little to the PUTs of flushes and merges.
 const FLUSHES_PER_HOT_SET: u32 = 6;
+const USUAL_PORT: u16 = 7400;
+const USUAL_HTTP_PORT: u16 = 7480;
 const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -43,6 +45,10 @@ pub struct Args {
     /// The address at which others reach this node [default: the one it listens on]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// The address of the status page, /metrics, /live and /ready [default: the IP of --listen, with
+    /// port 7480 if that has 7400, or else any free one]
+    #[arg(long, value_name = "ADDR")]
+    http: Option<SocketAddr>,
     /// The most resident memory: unflushed segments, indexes, filters, merges and caches fit in what
     /// the program leaves of it. With less than 256MiB, the process may still take that much
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
@@ -112,7 +118,24 @@ impl Args {
             self.caller_memory >= ByteSize::mib(128),
             "--caller-memory must be at least 128MiB"
         );
-        self.gate.check_exposure(self.listen)
+        self.gate.check_exposure(self.listen).and(self.gate.check_exposure(self.http()))
+    }
+
+    fn http(&self) -> SocketAddr {
+        let port = if self.listen.port() == USUAL_PORT { USUAL_HTTP_PORT } else { 0 };
+        self.http.unwrap_or(SocketAddr::new(self.listen.ip(), port))
+    }
+
+    /// Where a browser finds the page that is served on `bound`.
+    fn page(&self, bound: SocketAddr, has_tls: bool) -> String {
+        let is_beside = bound.ip().is_unspecified() || bound.ip() == self.listen.ip();
+        let advertised = self.advertise.as_deref().and_then(|it| it.rsplit_once(':'));
+        let address = match advertised.filter(|_| is_beside) {
+            Some((host, _)) => format!("{host}:{}", bound.port()),
+            None if is_beside => SocketAddr::new(self.listen.ip(), bound.port()).to_string(),
+            None => bound.to_string(),
+        };
+        format!("http{}://{address}/", if has_tls { "s" } else { "" })
     }
 
     fn limits(&self) -> Limits {
@@ -188,67 +211,78 @@ async fn open_disk_cache(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache
     }
 }
 
-async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
+async fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+async fn start(
+    args: &Args,
+    config: Config,
+    network: Arc<Grpc>,
+    storage_env: Env,
+) -> anyhow::Result<Node> {
     let env = Env::system();
-    let (gate, credentials) = args.gate.load()?;
-    let _refresh = env.spawn(gate.clone().keep_fresh(env.clone()));
-    let (server, network) = (Server::new(env.clone(), gate, args.limits()), Grpc::new(credentials));
     let mut buckets = Vec::<Arc<dyn Bucket>>::new();
     for url in args.storage.split(',') {
         buckets.push(Arc::new(Cloud::open(url, storage_env.clone())?));
     }
-    let listener = TcpListener::bind(args.listen)
-        .await
-        .with_context(|| format!("cannot listen on {}", args.listen))?;
-    let listening = listener.local_addr()?;
-
-    let disk = open_disk_cache(&args).await?;
-    let start = async || {
+    let disk = open_disk_cache(args).await?;
+    let attempt = async || {
         let bucket = Arc::new(Striped::join(&env, buckets.clone()).await?);
         let storage = Storage::new(env.clone(), bucket);
-        Node::start(
-            env.clone(),
-            storage,
-            disk.clone(),
-            Arc::new(network.clone()),
-            args.config(listening),
-        )
-        .await
+        Node::start(env.clone(), storage, disk.clone(), network.clone(), config.clone()).await
     };
     let give_up = env.now() + STORAGE_PATIENCE;
-    let node = loop {
-        match start().await {
+    loop {
+        match attempt().await {
             Err(ProbeError::Storage(error)) if env.now() < give_up => {
                 tracing::warn!("waiting for storage: {error}")
             }
-            started => break Arc::new(started?),
+            started => return Ok(started?),
         }
         env.sleep(Duration::from_secs(1)).await;
-    };
+    }
+}
 
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
+    // First of all: a container's first process gets no signal that it has not asked for.
+    let (env, mut signals) = (Env::system(), Signals::new()?);
+    let (gate, credentials) = args.gate.load()?;
+    let _refresh = env.spawn(gate.clone().keep_fresh(env.clone()));
+    let server = Server::new(env.clone(), gate.clone(), args.limits());
+    let network = Arc::new(Grpc::new(credentials));
+    let (listener, http) = (bind(args.listen).await?, bind(args.http()).await?);
+    let (listening, page) = (listener.local_addr()?, args.page(http.local_addr()?, gate.has_tls()));
+    let port = Port::new(env.clone(), network.clone());
+    let _showing = env.spawn(port.clone().serve(gate, http));
+    tracing::info!(%listening, page, version = env!("CARGO_PKG_VERSION"), "starting");
+
+    let config = Config { page, ..args.config(listening) };
+    let node = tokio::select! {
+        biased;
+        () = signals.next() => return Ok(()),
+        node = start(&args, config, network, storage_env) => Arc::new(node?),
+    };
     let _serving = env.spawn(server.clone().serve(node.clone(), listener));
     node.add_metrics(move || server.metrics());
-    let mut life = pin!(async {
+    port.attach(node.clone());
+    let announce = async {
         node.joined().await;
         println!("listening on {listening}");
-        node.drained().await;
-    });
-    let mut fitting = pin!(crate::resident::keep_within(args.memory, &env, &node));
-    let mut draining = false;
-    loop {
-        tokio::select! {
-            biased;
-            () = &mut life => return Ok(()),
-            never = &mut fitting => match never {},
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-        // A second signal stops the node at once, which is safe, but makes its tasks wait out the lease.
-        if std::mem::replace(&mut draining, true) {
-            return Ok(());
-        }
+        std::future::pending().await
+    };
+    // A second signal stops the node at once, which is safe, but makes its tasks wait out the lease.
+    let obey = async {
+        signals.next().await;
         node.drain();
+        signals.next().await;
+    };
+    tokio::select! {
+        biased;
+        () = announce => {}
+        () = node.drained() => {}
+        () = obey => {}
+        never = crate::resident::keep_within(args.memory, &env, &node) => match never {},
     }
+    Ok(())
 }

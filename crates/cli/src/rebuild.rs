@@ -5,16 +5,20 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use humantime::parse_duration;
+use serde_json::json;
 use tidemark_client::{PartitionId, Prefix, Settings};
 use tidemark_kafka::{Importer, Outcome};
 
 use crate::endpoints::{Endpoints, Log};
+use crate::terminal::{Output, waiting};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The partition to make anew. Its owner, if it has one, is fenced and must open it again
     #[arg(value_name = "JOB/STORE/NUMBER")]
     partition: PartitionId,
+    #[command(flatten)]
+    output: Output,
     #[command(flatten)]
     endpoints: Endpoints,
     /// The store's retention, or 0s for none. Needed if the partition cannot tell its own settings
@@ -39,6 +43,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let (client, log) = args.endpoints.connect()?;
     let partition = &args.partition;
+    let spinner = waiting("replaying the log");
     let outcome = match log {
         Log::StandIn(log) => Outcome::Filled(client.rebuild(partition, &log, settings).await?),
         Log::Kafka(log) => {
@@ -46,9 +51,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             importer.rebuild(partition, settings).await?
         }
     };
-    match outcome {
-        Outcome::Filled(offset) => println!("{partition} is rebuilt, up to offset {offset}"),
-        Outcome::Yielded => println!("{partition} was dropped, and its owner is filling it anew"),
-    }
+    drop(spinner);
+    let (offset, what) = match outcome {
+        Outcome::Filled(offset) => (Some(offset), format!("is rebuilt, up to offset {offset}")),
+        Outcome::Yielded => (None, "was dropped, and its owner is filling it anew".into()),
+    };
+    let facts = json!({"partition": partition.to_string(), "offset": offset});
+    args.output.print(&facts, || format!("{partition} {what}"))?;
     Ok(ExitCode::SUCCESS)
 }

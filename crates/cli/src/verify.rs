@@ -6,15 +6,20 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
+use serde_json::json;
 use tidemark_client::{Client, Error, PartitionId, Verified};
 use tidemark_protocol::Name;
 
 use crate::endpoints::{Endpoints, Log};
+use crate::exit::Exit;
+use crate::terminal::{Output, progress};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The job whose partitions to check. It can keep running
     job: Name,
+    #[command(flatten)]
+    output: Output,
     #[command(flatten)]
     endpoints: Endpoints,
     /// The memory for comparing. With less, the log is read more times
@@ -26,7 +31,9 @@ pub struct Args {
 }
 
 #[tokio::main]
-pub async fn run(Args { job, endpoints, memory, parallel }: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(
+    Args { job, output, endpoints, memory, parallel }: Args,
+) -> anyhow::Result<ExitCode> {
     let (client, log) = endpoints.connect()?;
     let partitions = partitions(&client, &log, &job).await?;
     let log = log.changelog();
@@ -34,23 +41,36 @@ pub async fn run(Args { job, endpoints, memory, parallel }: Args) -> anyhow::Res
     let mut outcomes = stream::iter(&partitions)
         .map(async |partition| (partition, client.verify(partition, log, memory_bytes).await))
         .buffered(parallel.get());
-    let (mut agreed, mut uncompared, mut failed) = (0, 0, 0);
+    let (mut agreed, mut uncompared, mut failures) = (0, 0, Vec::new());
+    let bar = progress("verifying", Some(partitions.len() as u64));
     while let Some((partition, outcome)) = outcomes.next().await {
-        let (count, line) = match outcome {
+        let mut facts = match &outcome {
+            Ok(Verified { files, stored_bytes, offset, rows, compared }) => json!({
+                "compared": compared, "offset": offset, "rows": rows, "files": files, "stored_bytes": stored_bytes,
+            }),
+            Err(error) => json!({"error": error.to_string()}),
+        };
+        facts["partition"] = partition.to_string().into();
+        let line = match outcome {
             Ok(verified) if verified.compared => {
-                (&mut agreed, format!("ok: {}", summary(verified)))
+                agreed += 1;
+                format!("ok: {}", summary(verified))
             }
             Ok(verified) => {
-                let why = "not compared, since the log no longer covers it";
-                (&mut uncompared, format!("{why}: {}", summary(verified)))
+                uncompared += 1;
+                format!("not compared, since the log no longer covers it: {}", summary(verified))
             }
-            Err(error) => (&mut failed, format!("FAILED: {error}")),
+            Err(error) => format!("FAILED: {}", failures.push_mut(anyhow::Error::new(error))),
         };
-        *count += 1;
-        println!("{partition} {line}");
+        bar.suspend(|| output.print(&facts, || format!("{partition} {line}")))?;
+        bar.inc(1);
     }
-    println!("{agreed} agree with the log, {uncompared} not compared, {failed} failed");
-    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    bar.finish_and_clear();
+    let failed = failures.len();
+    let text =
+        || format!("{agreed} agree with the log, {uncompared} not compared, {failed} failed");
+    output.print(&json!({"agreed": agreed, "uncompared": uncompared, "failed": failed}), text)?;
+    Ok(failures.iter().map(Exit::of).max().map_or(ExitCode::SUCCESS, Into::into))
 }
 
 async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Vec<PartitionId>> {

@@ -13,6 +13,8 @@ const MAX_BYTES: usize = 4 << 20;
 #[error("{0}")]
 pub(crate) struct Damaged(pub &'static str);
 
+pub(crate) const UNKNOWN_FORMAT: Damaged = Damaged("its format is unknown to this version");
+
 pub(crate) fn seal(message: &impl Message) -> Bytes {
     let mut bytes = vec![FORMAT];
     message.encode(&mut bytes).expect("a vector grows");
@@ -30,7 +32,7 @@ pub(crate) fn unseal<M: Message + Default>(bytes: &[u8]) -> Result<M, Damaged> {
     }
     match body.split_first() {
         Some((&FORMAT, message)) => M::decode(message).map_err(|_| Damaged("it does not parse")),
-        _ => Err(Damaged("its format is unknown to this version")),
+        _ => Err(UNKNOWN_FORMAT),
     }
 }
 

@@ -19,10 +19,12 @@ mod placement;
 mod plan;
 mod planner;
 mod renewal;
+mod reset;
 mod room;
 mod stripe;
 mod tenant;
 mod view;
 
 pub use crate::member::{Config, Member};
+pub use crate::reset::{Loss, Stored, examine_placement};
 pub use crate::tenant::{NODE_ROOM, Role, TaskReport, Tenant, Tenure};

@@ -76,6 +76,11 @@ impl Member {
         self.shared.wait_for(|view| view.seat.is_some() && self.lease_runs(view)).await;
     }
 
+    /// Whether the node is in the placement, even if its lease has lapsed.
+    pub fn is_seated(&self) -> bool {
+        self.shared.view.read().seat.is_some()
+    }
+
     /// By the newest placement seen, whether or not the lease runs.
     pub fn role(&self, task: &TaskId) -> Role {
         role(&self.shared.view.read(), task)

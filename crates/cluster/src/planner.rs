@@ -138,7 +138,7 @@ impl<'a> Planner<'a> {
         next.nonce = self.shared.env.random();
         tracing::debug!(version = next.version, members = next.seats.len(), "writing a placement");
         if let Some(object) = self.swap(placement::PATH, expected.as_ref(), seal(&next)).await {
-            self.shared.adopt(object);
+            self.shared.adopt(object, 0);
         }
     }
 

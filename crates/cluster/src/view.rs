@@ -13,7 +13,7 @@ use crate::hedge::{if_found, persist};
 use crate::lease::MemberId;
 use crate::placement::{self, Placement};
 
-const REPAIR: &str = "stop every node, delete cluster/ in the bucket, and start them again";
+const REPAIR: &str = "run `tidemark reset-placement`";
 /// Half of what S3 allows to one prefix.
 const MAX_POLLS_PER_S: u32 = 2750;
 
@@ -66,15 +66,21 @@ impl Shared {
     }
 
     /// Acts on a stored placement, if it is the newest seen. False if it is damaged.
-    pub fn adopt(&self, object: Object) -> bool {
+    /// It was read once version `seen` was known.
+    pub fn adopt(&self, object: Object, seen: u64) -> bool {
         let placement = match Placement::read(&object.bytes) {
             Ok(placement) => placement,
             Err(damage) => {
                 return self.lose(&format!("the placement is damaged: {damage}"));
             }
         };
+        // The node joins all the same, so that its lease tells a reset which version to pass.
+        let went_back = placement.version < seen;
+        if went_back {
+            self.lose("the placement has gone back to an older version");
+        }
         self.update(|view| {
-            view.is_lost = false;
+            view.is_lost = went_back;
             if placement.version >= view.placement.version {
                 (view.placement, view.tag) = (Arc::new(placement), Some(object.tag));
             }
@@ -88,7 +94,10 @@ impl Shared {
 
     /// Reads the placement. True if the view is then at least as new as storage was at the call.
     pub async fn refresh(&self) -> bool {
-        let known = self.view.read().tag.clone();
+        let (known, seen) = {
+            let view = self.view.read();
+            (view.tag.clone(), view.placement.version)
+        };
         let get = || async {
             if_found(match &known {
                 Some(tag) => self.storage.get_if_changed(placement::PATH, tag).await,
@@ -96,7 +105,7 @@ impl Shared {
             })
         };
         match persist(&self.env, self.config.lease, get).await {
-            Some(Some(object)) => self.adopt(object),
+            Some(Some(object)) => self.adopt(object, seen),
             None if known.is_some() => self.lose("the placement has been deleted"),
             Some(None) | None => {
                 self.view.write().is_lost = false;

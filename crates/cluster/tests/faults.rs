@@ -5,7 +5,8 @@ mod world;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tidemark_cluster::Role;
+use tidemark_cluster::{Config, Role, Stored, examine_placement};
+use tidemark_storage::Storage;
 use world::{Faults, World};
 
 const TAKEOVER: Duration = Duration::from_secs(6);
@@ -161,6 +162,57 @@ async fn a_deleted_lease_that_late_writes_bring_back_does_not_run() {
     world.nodes[1..].iter().for_each(|node| _ = node.paused.send_replace(false));
     world.run(30).await;
     world.assert_settled();
+}
+
+/// The world checks at every tick that no task has two writers.
+#[tokio::test(start_paused = true)]
+async fn a_lost_placement_is_reset_while_its_members_run_sleep_or_are_cut_off() {
+    for seed in 0..24 {
+        let mut world = World::running(seed, 4, 24).await;
+        world.start(1);
+        world.run(seed as u32 % 5).await;
+        let storage = Storage::new(world.env.clone(), world.nodes[0].link.clone());
+        assert_eq!(examine_placement(&storage).await, Ok(Stored::Sound));
+        world.store.lock().objects.retain(|path, object| {
+            if path == "cluster/placement" {
+                (object.bytes, object.tag.etag) = ("noise".into(), Some("noise".into()));
+            }
+            [true, path != "cluster/placement", false][seed as usize % 3]
+        });
+        world.nodes[1].link.faults.lock().cut = true;
+        world.nodes[2].paused.send_replace(true);
+        world.nodes[3].link.faults.lock().placement_hidden = true;
+        let env = world.env.clone();
+        let reset = world.env.spawn(async move {
+            let Ok(Stored::Lost(loss)) = examine_placement(&storage).await else { panic!() };
+            loss.reset(&env, &storage, &Config::new(String::new())).await
+        });
+        world.run(15).await;
+        assert_eq!((reset.await, world.held()), (Ok(()), vec![12, 0, 0, 0, 12]));
+        world.set_faults(Faults::default());
+        world.nodes[2].paused.send_replace(false);
+        world.run(30).await;
+        world.assert_settled();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reset_passes_versions_that_only_the_members_remember() {
+    let mut world = World::running(1, 3, 12).await;
+    for _ in 0..3 {
+        world.store.lock().objects.clear();
+        world.run(5).await;
+        assert!(world.nodes.iter().all(|node| node.member.placement_is_lost()));
+        let env = world.env.clone();
+        let storage = Storage::new(env.clone(), world.nodes[0].link.clone());
+        let _reset = world.env.spawn(async move {
+            let Ok(Stored::Lost(loss)) = examine_placement(&storage).await else { panic!() };
+            loss.reset(&env, &storage, &Config::new(String::new())).await
+        });
+        world.run(20).await;
+        world.assert_settled();
+        assert!(!world.nodes.iter().any(|node| node.member.placement_is_lost()));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -49,6 +49,8 @@ pub(crate) struct Context {
     pub cold_read: Notify,
     /// When each holder was last found silent on behalf of such a read.
     pub silent_holders: Mutex<BTreeMap<String, Instant>>,
+    /// Each pinned view holds a receiver.
+    pub scans: watch::Sender<()>,
     pub life: watch::Sender<Life>,
 }
 

@@ -111,6 +111,7 @@ impl Node {
             memory_exhausted: Default::default(),
             cold_read: Default::default(),
             silent_holders: Default::default(),
+            scans: Default::default(),
             life: Default::default(),
             env,
             config,
@@ -152,6 +153,11 @@ impl Node {
 impl Service for Node {
     fn session(&self) -> Arc<dyn Session> {
         Arc::new(session::Session::new(&self.context))
+    }
+
+    /// It stays ready through an outage of storage, since owners can still read from it.
+    fn is_ready(&self) -> bool {
+        *self.context.life.borrow() == Life::Serving && self.context.member.is_seated()
     }
 }
 

@@ -23,6 +23,8 @@ const RELIEVE_EVERY: Duration = Duration::from_millis(20);
 const CLAIMS_AT_ONCE: usize = 64;
 /// A drain waits this long at most for its flushes. Owners still have what is left over.
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
+/// A node that has left stays this long at most for the scans that are reading from it.
+const LAST_SCAN_LIMIT: Duration = Duration::from_secs(20);
 
 pub(crate) async fn run(context: Arc<Context>) {
     tokio::join!(
@@ -111,5 +113,6 @@ async fn drain(context: &Context) {
     );
     let _ = context.env.timeout(LAST_FLUSH_LIMIT, flushes).await;
     context.member.drain().await;
+    let _ = context.env.timeout(LAST_SCAN_LIMIT, context.scans.closed()).await;
     context.enter(Life::Drained);
 }

@@ -96,7 +96,7 @@ impl Views {
 }
 
 async fn expire(context: Arc<Context>, views: Weak<Views>, id: u64, holds_batches: bool) {
-    let env = &context.env;
+    let (env, _scan) = (&context.env, context.scans.subscribe());
     let idle = async {
         let deadline = || Some(views.upgrade()?.0.lock().get(&id)?.last_used + IDLE_LIMIT);
         while let Some(deadline) = deadline().filter(|&deadline| deadline > env.now()) {

@@ -53,6 +53,18 @@ impl Striped {
         Ok(Self { stripes })
     }
 
+    /// As [`Striped::join`], but writes nothing. `None` unless a cluster has been made in them.
+    pub async fn find(
+        env: &Env,
+        stripes: Vec<Arc<dyn Bucket>>,
+    ) -> Result<Option<Self>, ProbeError> {
+        let each: Vec<_> =
+            stripes.iter().map(|stripe| Storage::new(env.clone(), stripe.clone())).collect();
+        let places = try_join_all(each.iter().map(|stripe| read(stripe, PLACE))).await?;
+        check(&places)?;
+        Ok((!places.is_empty() && !places.contains(&None)).then_some(Self { stripes }))
+    }
+
     fn index_of(&self, path: &str) -> usize {
         (xxh3_64(path.as_bytes()) % self.stripes.len() as u64) as usize
     }

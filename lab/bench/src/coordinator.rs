@@ -42,6 +42,11 @@ pub async fn run(
         step(format!("Starting object storage, the log, {nodes} nodes and {workers} workers."));
     }
     let mut site = Site::set_up(place, scenario).await?;
+    if let Some(local) = site.local.as_ref().filter(|_| nodes > 0) {
+        let pages = local.cluster.pages().await?;
+        let pages = pages[..pages.len().min(3)].join(" or ");
+        narrator(Progress::Outcome(format!("watch it at {pages}")));
+    }
     if let Place::Existing(_) = place {
         step(format!("Waiting for {workers} workers at {}.", site.listener.local_addr()?));
     }

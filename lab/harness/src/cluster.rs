@@ -2,17 +2,23 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{join_all, try_join, try_join_all};
 use tidemark_access::Credentials;
+use tidemark_env::Env;
+use tidemark_monitor::{Detail, Observer};
+use tidemark_rpc::Grpc;
 use tidemark_s3::Control;
 
 use crate::{Process, ProcessSpec, Secrets, variables};
 
 /// The bucket that a cluster keeps everything in.
 pub const BUCKET: &str = "tidemark";
+/// Long enough for a busy machine.
+const REPORT_LIMIT: Duration = Duration::from_secs(120);
 
 /// What a cluster is made of.
 ///
@@ -156,6 +162,19 @@ impl Cluster {
     /// The addresses of the nodes.
     pub fn node_addresses(&self) -> Vec<SocketAddr> {
         self.nodes.iter().map(Process::address).collect()
+    }
+
+    /// The URLs of the nodes' status pages, in their order. A node that restarts gets another.
+    pub async fn pages(&self) -> Result<Vec<String>> {
+        let addresses: Vec<_> = self.node_addresses().iter().map(ToString::to_string).collect();
+        let network = Arc::new(Grpc::new(self.spec.credentials()));
+        let observer = Observer::new(Env::system(), network, addresses.clone(), REPORT_LIMIT);
+        let nodes = observer.overview(&Detail::default()).await?.nodes;
+        let page = |address: &String| nodes.iter().find(|node| node.address == *address);
+        Ok(addresses
+            .iter()
+            .map(|it| page(it).map(|node| node.page.clone()).unwrap_or_default())
+            .collect())
     }
 
     /// Every process, nodes first.

@@ -17,6 +17,8 @@ pub struct Faults {
     /// No request is answered.
     pub cut: bool,
     pub writes_fail: bool,
+    /// Reads of the placement fail, and all else works.
+    pub placement_hidden: bool,
     pub answer_delay: Duration,
     /// This many requests in a hundred hang, lose their answer, or are applied again much later.
     pub flaky_percent: u64,
@@ -72,6 +74,9 @@ impl Link {
 #[async_trait]
 impl Bucket for Link {
     async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        if self.faults.lock().placement_hidden && path == "cluster/placement" {
+            return Err(Error::Unavailable("it is hidden".into()));
+        }
         let (path, unless) = (path.to_owned(), unless.cloned());
         let get = move |store: &mut Store| match store.objects.get(&path) {
             Some(object) if Some(&object.tag) == unless.as_ref() => Err(Error::ConditionFailed),

@@ -1,0 +1,16 @@
+# UNTESTED: no Docker engine was at hand, so this image has never been built.
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,target=/src/target \
+    cargo build --release --locked && install --strip target/release/tidemark /tidemark
+
+FROM debian:bookworm-slim
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
+    && rm -rf /var/lib/apt/lists/*
+COPY --from=build /tidemark /usr/local/bin/tidemark
+USER 7400:7400
+# For clients and other nodes; and for the status page, metrics and probes.
+EXPOSE 7400 7480
+ENTRYPOINT ["tidemark"]
+CMD ["node"]

@@ -1,0 +1,86 @@
+//! What the exit code says.
+
+use std::io;
+use std::process::ExitCode;
+
+use tidemark_client::Error;
+use tidemark_rpc::CallError;
+
+pub const HELP: &str = "\
+Exit codes:
+  0  done
+  1  failed, or not confirmed
+  2  the arguments are wrong
+  3  there is no such key, store or object
+  4  a node or the storage did not answer in time: try again
+  5  an object is damaged
+  6  the token is missing, or does not allow this
+  7  `status` has found something wrong";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exit {
+    Failed = 1,
+    Usage = 2,
+    Absent = 3,
+    Unavailable = 4,
+    Damaged = 5,
+    Denied = 6,
+    Unwell = 7,
+}
+
+/// An error with a code of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("{1}")]
+struct Coded(Exit, String);
+
+impl Exit {
+    pub fn because(self, why: impl Into<String>) -> anyhow::Error {
+        Coded(self, why.into()).into()
+    }
+
+    pub fn of(error: &anyhow::Error) -> Self {
+        let called = error.downcast_ref::<CallError>().cloned().map(Error::from);
+        let from_client = called.as_ref().or(error.downcast_ref()).map(|error| match error {
+            Error::Invalid(_) => Self::Usage,
+            Error::Retry(_) | Error::Reopen(_) => Self::Unavailable,
+            Error::Corrupt(_) => Self::Damaged,
+            Error::Denied(_) => Self::Denied,
+            Error::Fenced(_) => Self::Failed,
+        });
+        let from_tree = error.downcast_ref().map(|error| match error {
+            tidemark_tree::Error::Damaged { .. } => Self::Damaged,
+            _ => Self::Unavailable,
+        });
+        let from_storage = error.is::<tidemark_storage::Error>().then_some(Self::Unavailable);
+        let own = error.downcast_ref().map(|Coded(exit, _)| *exit);
+        own.or(from_client).or(from_tree).or(from_storage).unwrap_or(Self::Failed)
+    }
+}
+
+impl From<Exit> for ExitCode {
+    fn from(exit: Exit) -> Self {
+        Self::from(exit as u8)
+    }
+}
+
+/// Prints the error, unless it is only that `head` or the like has read enough.
+pub fn report(error: anyhow::Error) -> ExitCode {
+    if error.is::<Closed>() {
+        return ExitCode::SUCCESS;
+    }
+    if crate::logging::is_json() {
+        tracing::error!("{error:#}");
+    } else {
+        eprintln!("error: {error:#}");
+    }
+    Exit::of(&error).into()
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the output was closed")]
+struct Closed;
+
+/// For an error in writing to stdout.
+pub fn unwritten(error: io::Error) -> anyhow::Error {
+    if error.kind() == io::ErrorKind::BrokenPipe { Closed.into() } else { error.into() }
+}

@@ -1,0 +1,50 @@
+//! `tidemark drain`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use humantime::{format_duration, parse_duration};
+use serde_json::json;
+
+use super::nodes::observer;
+use crate::access::CallerArgs;
+use crate::exit::Exit;
+use crate::terminal::{Consent, Output, progress, some};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's address
+    #[arg(value_name = "ADDR")]
+    node: String,
+    /// How long to wait for it to leave. It goes on draining after that
+    #[arg(long, default_value = "1h", value_parser = parse_duration, value_name = "TIME")]
+    wait: Duration,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    caller: CallerArgs,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { node, wait, consent, output, caller }: Args) -> anyhow::Result<ExitCode> {
+    let observer = observer(&caller, Vec::new(), PATIENCE)?;
+    let drain = observer.plan_drain(&node).await?;
+    if !drain.has_heir().await {
+        consent.ask("No other node can take over. Jobs will stall until one starts.", "drain")?;
+    }
+    drain.begin().await?;
+    let partitions = u64::from(drain.partitions());
+    let bar = progress("handing over partitions", Some(partitions));
+    let finished = drain.finished(|held| bar.set_position(partitions.saturating_sub(held.into())));
+    let outcome = tokio::time::timeout(wait, finished).await;
+    bar.finish_and_clear();
+    let late = format!("{node} is still draining after {}", format_duration(wait));
+    outcome.map_err(|_| Exit::Unavailable.because(late))?;
+    let text = || format!("{node} has left; it held {}", some(partitions, "partition"));
+    output.print(&json!({"node": node, "partitions": partitions}), text)?;
+    Ok(ExitCode::SUCCESS)
+}

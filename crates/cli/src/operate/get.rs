@@ -1,0 +1,74 @@
+//! `tidemark get`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use humantime::parse_duration;
+use serde_json::json;
+use tidemark_client::{At, Error, Offset, PartitionId, Reader};
+
+use super::nodes::Nodes;
+use super::spelling::Spelling;
+use crate::exit::Exit;
+use crate::terminal::Output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The partition
+    #[arg(value_name = "JOB/STORE/NUMBER")]
+    partition: PartitionId,
+    /// The key
+    key: String,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+/// What `get` and `scan` share.
+#[derive(clap::Args)]
+pub struct Reading {
+    /// Read at this offset or a later one
+    #[arg(long, default_value = "0", value_name = "OFFSET")]
+    at_least: u64,
+    /// How long to wait for that offset
+    #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
+    wait: Duration,
+    #[command(flatten)]
+    pub spelling: Spelling,
+    #[command(flatten)]
+    pub output: Output,
+    #[command(flatten)]
+    nodes: Nodes,
+}
+
+impl Reading {
+    /// Tells a partition that does not exist from a mistake in the arguments.
+    pub async fn read<T>(
+        &self,
+        partition: &PartitionId,
+        read: impl AsyncFnOnce(Reader) -> Result<T, Error>,
+    ) -> anyhow::Result<T> {
+        let client = self.nodes.client()?;
+        match read(client.reader(partition.clone(), Offset(self.at_least), self.wait)).await {
+            Err(Error::Invalid(_)) if !client.describe(partition).await?.exists => {
+                Err(Exit::Absent.because(format!("{partition} was never opened, or was dropped")))
+            }
+            other => Ok(other?),
+        }
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { partition, key, reading }: Args) -> anyhow::Result<ExitCode> {
+    let Reading { spelling, output, .. } = reading;
+    let key = spelling.parse(&key)?;
+    let At { offset, value } = reading.read(&partition, async |it| it.get(&key).await).await?;
+    let value = value.map(|value| spelling.show(&value));
+    if output.json || value.is_some() {
+        let row = json!({"offset": offset, "key": spelling.show(&key), "value": value});
+        output.print(&row, || value.as_deref().unwrap_or_default())?;
+    }
+    if !output.json {
+        eprintln!("{} at offset {offset}", if value.is_some() { "read" } else { "no such key" });
+    }
+    Ok(if value.is_some() { ExitCode::SUCCESS } else { Exit::Absent.into() })
+}

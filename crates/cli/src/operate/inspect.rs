@@ -1,0 +1,109 @@
+//! `tidemark inspect`.
+
+use std::process::ExitCode;
+
+use serde_json::{Value, json};
+use tidemark_env::Env;
+use tidemark_protocol::PartitionId;
+use tidemark_tree::{Config, FileOutline, Forest, Outline, partition_of};
+
+use super::bucket::BucketArgs;
+use crate::exit::Exit;
+use crate::terminal::{Output, size, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// JOB/STORE/NUMBER, or the path of a manifest or a file as an error names it
+    object: String,
+    #[command(flatten)]
+    bucket: BucketArgs,
+    #[command(flatten)]
+    output: Output,
+}
+
+type Facts = Vec<(&'static str, Value)>;
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCode> {
+    let named = object.parse::<PartitionId>().ok();
+    let is_file = named.is_none() && object.starts_with("files/");
+    let usage = "name JOB/STORE/NUMBER, or a path that starts with manifests/ or files/";
+    let partition = named.or(partition_of(&object)).ok_or_else(|| Exit::Usage.because(usage))?;
+    let env = Env::system();
+    let forest = Forest::new(env.clone(), bucket.open(&env).await?, None, Config::default());
+    if is_file {
+        let unnamed =
+            format!("the manifest of {partition} does not name this file, so no read needs it");
+        let file =
+            forest.check_file(&object).await?.ok_or_else(|| Exit::Absent.because(unnamed))?;
+        let facts = [file_facts(&file), vec![("sound", true.into())]].concat();
+        output.print(&Value::from_iter(facts.clone()), || lines(&facts))?;
+    } else {
+        let absent = format!("{partition} was never opened");
+        let outline =
+            forest.outline(partition.clone()).await?.ok_or_else(|| Exit::Absent.because(absent))?;
+        let facts = manifest_facts(&partition, &outline);
+        let listed =
+            |files: &Vec<_>| Value::from_iter(files.iter().map(file_facts).map(Value::from_iter));
+        let runs = ("runs", outline.runs.iter().map(listed).collect());
+        let all = facts.iter().cloned().chain([runs, ("hot_set", listed(&outline.hot_set))]);
+        output.print(&Value::from_iter(all), || {
+            format!("{}\n\n{}", lines(&facts), files(&outline))
+        })?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn manifest_facts(partition: &PartitionId, outline: &Outline) -> Facts {
+    let head = outline.head.clone().unwrap_or_default();
+    vec![
+        ("partition", json!(partition.to_string())),
+        ("version", json!(outline.version)),
+        ("generation", json!(outline.generation)),
+        ("incarnation", json!(head.incarnation)),
+        ("dropped", json!(head.dropped)),
+        ("owned", json!(head.owned)),
+        ("epoch", json!(head.epoch)),
+        ("log_epoch", json!(head.log_epoch)),
+        ("changelog", json!(head.changelog.to_string())),
+        ("durable", json!(head.offset)),
+        ("ready_at", json!(head.ready_at)),
+        ("stream_time_ms", json!(head.stream_time)),
+        ("retention_ms", json!(head.settings.retention_ms)),
+        ("prefix", json!(format!("{:?}", head.settings.prefix).to_lowercase())),
+        ("stored_bytes", json!(outline.files().map(|file| file.size_bytes).sum::<u64>())),
+    ]
+}
+
+fn file_facts(file: &FileOutline) -> Facts {
+    vec![
+        ("path", json!(file.path)),
+        ("size_bytes", json!(file.size_bytes)),
+        ("metadata_bytes", json!(file.metadata_bytes)),
+        ("rows", json!(file.rows)),
+        ("tombstones", json!(file.tombstones)),
+        ("oldest_ms", json!(file.written.0)),
+        ("newest_ms", json!(file.written.1)),
+    ]
+}
+
+fn lines(facts: &Facts) -> String {
+    let line = |(name, value): &(&str, Value)| match value {
+        Value::String(text) => format!("{name:<15} {text}"),
+        Value::Null => format!("{name:<15} -"),
+        other => format!("{name:<15} {other}"),
+    };
+    facts.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+fn files(outline: &Outline) -> String {
+    let runs =
+        (1..).zip(&outline.runs).map(|(number, files): (u32, _)| (number.to_string(), files));
+    let rows = runs.chain([("hot set".into(), &outline.hot_set)]).flat_map(|(run, files)| {
+        files.iter().map(move |file| {
+            let (rows, tombstones) = (file.rows.to_string(), file.tombstones.to_string());
+            [run.clone(), file.path.clone(), size(file.size_bytes), rows, tombstones]
+        })
+    });
+    table(["run", "file", "size", "rows", "tombstones"], 2, rows)
+}

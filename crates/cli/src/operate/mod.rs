@@ -1,0 +1,48 @@
+//! The commands that look at a cluster, or change it, without its log.
+
+mod bucket;
+mod drain;
+mod drop;
+mod get;
+mod inspect;
+mod nodes;
+mod reset_placement;
+mod scan;
+mod spelling;
+mod status;
+mod stores;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the nodes and the jobs, and say what is wrong
+    Status(status::Args),
+    /// List the stores that are in the bucket
+    Stores(stores::Args),
+    /// Read one key of a partition
+    Get(get::Args),
+    /// Read a range of a partition, all at one offset
+    Scan(scan::Args),
+    /// Delete a job's stores, one store or one partition, after asking
+    Drop(drop::Args),
+    /// Have a node hand over all that it holds and exit, and wait for that
+    Drain(drain::Args),
+    /// Show a manifest, or check a file, straight from the bucket
+    Inspect(inspect::Args),
+    /// Replace a placement that is damaged or missing. The nodes can keep running
+    ResetPlacement(reset_placement::Args),
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Status(args) => status::run(args),
+        Command::Stores(args) => stores::run(args),
+        Command::Get(args) => get::run(args),
+        Command::Scan(args) => scan::run(args),
+        Command::Drop(args) => drop::run(args),
+        Command::Drain(args) => drain::run(args),
+        Command::Inspect(args) => inspect::run(args),
+        Command::ResetPlacement(args) => reset_placement::run(args),
+    }
+}

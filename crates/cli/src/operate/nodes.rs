@@ -1,0 +1,46 @@
+//! How a command that needs no log reaches a running cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use humantime::parse_duration;
+use tidemark_client::{Client, Config};
+use tidemark_env::Env;
+use tidemark_monitor::Observer;
+use tidemark_rpc::Grpc;
+
+use crate::access::CallerArgs;
+
+#[derive(clap::Args)]
+pub struct Nodes {
+    /// The addresses of any nodes
+    #[arg(long, env = "TIDEMARK_NODES", default_value = "127.0.0.1:7400")]
+    #[arg(value_delimiter = ',', value_name = "ADDR,...", help_heading = None::<&str>)]
+    nodes: Vec<String>,
+    /// How long to wait for a node to answer [default: 30s; for `status`, 3s]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME", help_heading = None::<&str>)]
+    patience: Option<Duration>,
+    #[command(flatten)]
+    caller: CallerArgs,
+}
+
+impl Nodes {
+    /// On the current Tokio runtime.
+    pub fn client(&self) -> Result<Client> {
+        let config = Config { credentials: self.caller.credentials()?, ..Config::new(&self.nodes) };
+        Ok(Client::new(Config { patience: self.patience.unwrap_or(config.patience), ..config }))
+    }
+
+    /// On the current Tokio runtime.
+    pub fn observer(&self, usual_patience: Duration) -> Result<Observer> {
+        observer(&self.caller, self.nodes.clone(), self.patience.unwrap_or(usual_patience))
+    }
+}
+
+/// What a node gets to answer, unless the answer is that it does not.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+pub fn observer(caller: &CallerArgs, seeds: Vec<String>, patience: Duration) -> Result<Observer> {
+    Ok(Observer::new(Env::system(), Arc::new(Grpc::new(caller.credentials()?)), seeds, patience))
+}

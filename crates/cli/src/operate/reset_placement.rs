@@ -1,0 +1,59 @@
+//! `tidemark reset-placement`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::bail;
+use humantime::parse_duration;
+use serde_json::json;
+use tidemark_cluster::{Config, Stored, examine_placement};
+use tidemark_env::Env;
+
+use super::bucket::BucketArgs;
+use crate::terminal::{Consent, Output, waiting};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bucket: BucketArgs,
+    /// The longest --lease of any node. It matters only if their lease objects are lost too
+    #[arg(long, env = "TIDEMARK_LEASE", default_value = "4s", value_parser = parse_duration, value_name = "TIME")]
+    lease: Duration,
+    /// The --slots that the cluster was made with
+    #[arg(long, env = "TIDEMARK_SLOTS", default_value = "5040", value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=32_768))]
+    slots: u32,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { bucket, lease, slots, consent, output }: Args) -> anyhow::Result<ExitCode> {
+    let env = Env::system();
+    let storage = bucket.open(&env).await?;
+    let loss = match examine_placement(&storage).await? {
+        Stored::Lost(loss) => loss,
+        Stored::Unknown => {
+            bail!("a later version of Tidemark wrote the placement: run that version")
+        }
+        Stored::Sound => {
+            output.print(
+                &json!({"reset": false}),
+                || "the placement is sound; nothing was changed",
+            )?;
+            return Ok(ExitCode::SUCCESS);
+        }
+    };
+    let effect = "A reset loses no data. It holds writes back for about two leases, and deals all tasks anew.";
+    consent.ask(&format!("The placement cannot be used: {}.\n{effect}", loss.problem), "reset")?;
+    let spinner = waiting("waiting for the nodes to join");
+    loss.reset(&env, &storage, &Config { lease, slots, ..Config::new(String::new()) }).await?;
+    drop(spinner);
+    output.print(
+        &json!({"reset": true}),
+        || "the placement is reset, and the nodes are joining it",
+    )?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,75 @@
+//! `tidemark scan`.
+
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::process::ExitCode;
+
+use futures::TryStreamExt;
+use indicatif::ProgressBar;
+use serde_json::json;
+use tidemark_client::{At, KeyRange, PartitionId, Range, Row};
+
+use super::get::Reading;
+use super::spelling::Spelling;
+use crate::exit::unwritten;
+use crate::terminal::{progress, some};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The partition
+    #[arg(value_name = "JOB/STORE/NUMBER")]
+    partition: PartitionId,
+    /// Only keys that start with this
+    #[arg(long, conflicts_with_all = ["from", "to"], value_name = "KEY")]
+    prefix: Option<String>,
+    /// The lowest key
+    #[arg(long, value_name = "KEY")]
+    from: Option<String>,
+    /// The key above the highest
+    #[arg(long, value_name = "KEY")]
+    to: Option<String>,
+    /// Highest key first
+    #[arg(long)]
+    reverse: bool,
+    /// The most rows [default: all]
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl Args {
+    fn range(&self, spelling: Spelling) -> anyhow::Result<Range> {
+        let key =
+            |text: &Option<String>| text.as_ref().map(|text| spelling.parse(text)).transpose();
+        let (start, end) =
+            (key(&self.from)?.unwrap_or_default().into(), key(&self.to)?.map(Into::into));
+        let keys = key(&self.prefix)?.map_or(KeyRange { start, end }, |it| KeyRange::prefix(&it));
+        let range = Range::from(keys).limit(self.limit.unwrap_or(usize::MAX));
+        Ok(if self.reverse { range.reverse() } else { range })
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Reading { spelling, output, .. } = args.reading;
+    let range = args.range(spelling)?;
+    let scan = args.reading.read(&args.partition, async |reader| reader.scan(range).await);
+    let At { offset, value: mut rows } = scan.await?;
+    // On a terminal the rows are their own progress.
+    let bar =
+        if io::stdout().is_terminal() { ProgressBar::hidden() } else { progress("rows", None) };
+    let mut out = BufWriter::new(io::stdout());
+    while let Some(Row { key, value }) = rows.try_next().await? {
+        let (key, value) = (spelling.show(&key), spelling.show(&value));
+        let written = match output.json {
+            true => writeln!(out, "{}", json!({"offset": offset, "key": key, "value": value})),
+            false => writeln!(out, "{key}\t{value}"),
+        };
+        written.map_err(unwritten)?;
+        bar.inc(1);
+    }
+    out.flush().map_err(unwritten)?;
+    bar.finish_and_clear();
+    eprintln!("{} at offset {offset}", some(bar.position(), "row"));
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,153 @@
+//! `tidemark status`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use tidemark_monitor::{Detail, Figures, JobView, NodeState, NodeView, Overview, PartitionView};
+use tidemark_protocol::Name;
+
+use super::nodes::Nodes;
+use crate::exit::Exit;
+use crate::terminal::{Output, size, some, table};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Show only this job, and each of its partitions
+    job: Option<Name>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    nodes: Nodes,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> {
+    let partitions = if job.is_some() { usize::MAX } else { 0 };
+    let detail = Detail { job, partitions, history: false };
+    let overview = nodes.observer(PATIENCE)?.overview(&detail).await?;
+    output.print(&overview, || text(&overview))?;
+    Ok(if overview.is_well() { ExitCode::SUCCESS } else { Exit::Unwell.into() })
+}
+
+/// The findings come last, where they stay on the screen.
+fn text(overview: &Overview) -> String {
+    let Overview { job, findings, total, .. } = overview;
+    let mut parts = Vec::new();
+    if !overview.partitions.is_empty() {
+        parts.push(partitions(&overview.partitions));
+    }
+    parts.push(nodes(&overview.nodes));
+    parts.push(match (&overview.jobs[..], job) {
+        ([], None) => "No node holds a partition.".into(),
+        ([], Some(job)) => format!("No node holds a partition of job {job}."),
+        (all, _) => jobs(all),
+    });
+    let mut lines = vec![format!(
+        "{} of {}. Requests to object storage cost {} a month.",
+        some(total.health.partitions.into(), "partition"),
+        size(total.health.stored_bytes),
+        dollars(total),
+    )];
+    lines.extend(findings.iter().map(|it| format!("{}: {}", word(it.severity), it.text)));
+    lines.extend(overview.is_well().then(|| "Nothing is wrong.".into()));
+    parts.push(lines.join("\n"));
+    parts.join("\n\n")
+}
+
+fn nodes(nodes: &[NodeView]) -> String {
+    let heads =
+        ["node", "state", "page", "up", "resident", "partitions", "reads/s", "updates/s", "p99"];
+    let row = |node: &NodeView| {
+        let Figures { health, rates } = &node.figures;
+        let mut row = [
+            node.address.clone(),
+            word(node.state) + if node.planner { ", planner" } else { "" },
+            node.page.clone(),
+            age(node.uptime_s),
+            or_dash(node.rss_bytes.map(size)),
+            health.partitions.to_string(),
+            format!("{:.0}", rates.reads_per_s),
+            format!("{:.0}", rates.updates_per_s),
+            or_dash(rates.read_p99_ms.map(|ms| format!("{ms:.2} ms"))),
+        ];
+        if node.state == NodeState::Silent {
+            row[2..].fill(or_dash(None));
+        }
+        row
+    };
+    table(heads, 3, nodes.iter().map(row))
+}
+
+fn jobs(jobs: &[JobView]) -> String {
+    let heads = [
+        "job", "stored", "applied", "durable", "lag", "runs", "memory", "disk", "missed", "warm",
+        "a month",
+    ];
+    let share = |share: Option<f64>| or_dash(share.map(|share| format!("{:.1}%", share * 100.0)));
+    let row = |JobView { job, figures: figures @ Figures { health, rates } }: &JobView| {
+        [
+            job.clone(),
+            size(health.stored_bytes),
+            health.applied.to_string(),
+            health.durable.to_string(),
+            health.lag.to_string(),
+            health.max_runs.to_string(),
+            share(rates.memory_hit_rate),
+            share(rates.disk_hit_rate),
+            share(rates.miss_rate),
+            format!("{}/{}", health.warm_standbys, health.partitions),
+            dollars(figures),
+        ]
+    };
+    table(heads, 1, jobs.iter().map(row))
+}
+
+fn partitions(partitions: &[PartitionView]) -> String {
+    let heads = [
+        "partition",
+        "holder",
+        "standby",
+        "trouble",
+        "epoch",
+        "stored",
+        "applied",
+        "durable",
+        "lag",
+        "runs",
+    ];
+    let row = |it: &PartitionView| {
+        [
+            format!("{}/{}/{}", it.job, it.store, it.task),
+            it.holder.clone(),
+            or_dash(Some(it.standby.clone()).filter(|standby| !standby.is_empty())),
+            or_dash(it.trouble.map(Into::into)),
+            it.epoch.to_string(),
+            size(it.health.stored_bytes),
+            it.health.applied.to_string(),
+            it.health.durable.to_string(),
+            it.health.lag.to_string(),
+            it.health.max_runs.to_string(),
+        ]
+    };
+    table(heads, 4, partitions.iter().map(row))
+}
+
+fn word(variant: impl std::fmt::Debug) -> String {
+    format!("{variant:?}").to_lowercase()
+}
+
+fn or_dash(text: Option<String>) -> String {
+    text.unwrap_or_else(|| "-".into())
+}
+
+fn dollars(figures: &Figures) -> String {
+    format!("${:.2}", figures.rates.request_usd_per_month)
+}
+
+fn age(seconds: u64) -> String {
+    let mut units = [(86_400, "d"), (3600, "h"), (60, "min")].into_iter();
+    let (unit_s, name) = units.find(|(unit_s, _)| seconds >= 2 * unit_s).unwrap_or((1, "s"));
+    format!("{} {name}", seconds / unit_s)
+}

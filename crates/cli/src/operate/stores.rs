@@ -1,0 +1,64 @@
+//! `tidemark stores`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use humantime::format_duration;
+use tidemark_monitor::StoreView;
+use tidemark_protocol::Name;
+
+use super::nodes::{Nodes, PATIENCE};
+use crate::exit::Exit;
+use crate::terminal::{Output, progress, size, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this job's
+    job: Option<Name>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    nodes: Nodes,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> {
+    let stores = list(&nodes, job.as_ref(), None).await?;
+    output.print(&stores, || {
+        if stores.is_empty() { "There is no store.".into() } else { text(&stores) }
+    })?;
+    let is_sound = stores.iter().all(|store| store.damaged.is_empty());
+    Ok(if is_sound { ExitCode::SUCCESS } else { Exit::Damaged.into() })
+}
+
+pub async fn list(
+    nodes: &Nodes,
+    job: Option<&Name>,
+    store: Option<&Name>,
+) -> anyhow::Result<Vec<StoreView>> {
+    let bar = progress("reading manifests", Some(0));
+    let step = |done: usize, all: usize| {
+        bar.set_length(all as u64);
+        bar.set_position(done as u64);
+    };
+    Ok(nodes.observer(PATIENCE)?.stores(job, store, step).await?)
+}
+
+pub fn text(stores: &[StoreView]) -> String {
+    let row = |it: &StoreView| {
+        let retention = format_duration(Duration::from_millis(it.retention_ms));
+        [
+            format!("{}/{}", it.job, it.store),
+            if it.retention_ms == 0 { "-".into() } else { retention.to_string() },
+            it.tasks.len().to_string(),
+            size(it.stored_bytes),
+            it.durable.to_string(),
+            it.max_runs.to_string(),
+        ]
+    };
+    let heads = ["store", "retention", "partitions", "stored", "durable", "runs"];
+    let damaged = stores.iter().flat_map(|StoreView { job, store, damaged, .. }| {
+        damaged.iter().map(move |task| format!("\nthe manifest of {job}/{store}/{task} is damaged"))
+    });
+    table(heads, 2, stores.iter().map(row)) + &damaged.collect::<String>()
+}

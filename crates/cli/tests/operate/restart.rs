@@ -1,0 +1,128 @@
+//! SIGTERM, readiness, and a rolling restart.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tidemark_access::Credentials;
+use tidemark_client::{Client, Offset, PartitionId, Range, Store, Timestamp};
+use tidemark_harness::Process;
+use tidemark_s3::Outage;
+
+use crate::load::{JOB, Load, key};
+use crate::{PATIENCE, World, eventually, http};
+
+const TASKS: u32 = 6;
+
+/// Reads from outside, again and again. No offset that it has seen may be lost.
+async fn keep_reading(client: &Client) -> ! {
+    let mut seen = [Offset::ZERO; TASKS as usize];
+    loop {
+        for (task, seen) in (0..).zip(&mut seen) {
+            let id = PartitionId::new(JOB, "cards", task).unwrap();
+            let at = client.reader(id, *seen, PATIENCE).get(&key(0)).await.unwrap();
+            assert!(at.value.is_some() && at.offset >= *seen);
+            *seen = at.offset;
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rolling_restart_under_load_fails_no_request() {
+    let world = World::start(3, "--flush-age 1s --cache-dir {dir} --cache-size 64MiB").await;
+    let (load, reader) =
+        (Load::start(&world, TASKS, world.config()).await, Client::new(world.config()));
+    load.progress().await;
+    let roll = async {
+        for node in &world.cluster.nodes {
+            assert!(node.terminate(PATIENCE).await.success(), "{}", node.log_end());
+            assert!(node.log_end().contains("gave up the lease"), "{}", node.log_end());
+            load.progress().await;
+            node.restart().await.unwrap();
+            load.progress().await;
+        }
+    };
+    tokio::select! {
+        () = roll => {}
+        never = keep_reading(&reader) => never,
+    }
+    load.stop().await;
+    world.until_status("Nothing is wrong.").await;
+}
+
+#[tokio::test]
+async fn a_long_scan_outlasts_the_drain_of_its_holder() {
+    let world = World::start(2, "").await;
+    let client = Client::new(world.config());
+    let mut task = world.open(&client, JOB, 0, &["cards"]).await;
+    let value = Bytes::from(vec![7; 100_000]);
+    (0..50).for_each(|card| task.put(Store(0), &key(card), &value, Timestamp::ZERO).unwrap());
+    task.commit(1).await.unwrap();
+    let id = PartitionId::new(JOB, "cards", 0).unwrap();
+    let reader = client.reader(id.clone(), task.offsets(Store(0)).committed, PATIENCE);
+    let rows = reader.scan(Range::all()).await.unwrap().value;
+
+    let holder = client.locate(&id.task).await.unwrap().holder;
+    let holder = world.cluster.nodes.iter().find(|node| node.address().to_string() == holder);
+    let scan = async {
+        let left =
+            async || Some(()).filter(|()| holder.unwrap().log_end().contains("gave up")).ok_or(());
+        eventually("the holder has left the cluster", left).await;
+        task.put(Store(0), &key(99), b"later", Timestamp::ZERO).unwrap();
+        task.commit(2).await.unwrap();
+        task.flush().await.unwrap();
+        rows.try_collect::<Vec<_>>().await.unwrap()
+    };
+    let (status, rows) = tokio::join!(holder.unwrap().terminate(PATIENCE), scan);
+    assert!(status.success() && rows.into_iter().map(|row| row.key).eq((0..50).map(key)));
+}
+
+async fn until_probes_say(page: &str, wanted: [u16; 2]) {
+    let probe = async |path| {
+        let url = format!("{page}{path}");
+        http::send("GET", &url, &Credentials::default(), String::new()).await.map_or(0, |it| it.0)
+    };
+    eventually("the probes agree", async || {
+        let found = [probe("live").await, probe("ready").await];
+        if found == wanted { Ok(()) } else { Err(found) }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_is_alive_throughout_and_ready_only_between_joining_and_draining() {
+    let world = World::start(1, "").await;
+    world.set_outage(Some(Outage::Refuse)).await;
+    let start = async |name| {
+        let args = [
+            "node",
+            "--listen=127.0.0.1:0",
+            "--log-format=json",
+            "--storage",
+            &world.cluster.storage_url(),
+        ];
+        let node = Process::start(world.cluster.spec.process(name, args)).await.unwrap();
+        let first_line = async || {
+            let log = std::fs::read_to_string(&node.spec().log).unwrap();
+            serde_json::from_str::<serde_json::Value>(log.lines().next().unwrap_or_default())
+        };
+        let page =
+            eventually("it names its page", first_line).await["page"].as_str().unwrap().to_owned();
+        until_probes_say(&page, [200, 503]).await;
+        (node, page)
+    };
+    let ((waiting, _), (node, page)) = (start("waiting").await, start("joining").await);
+    assert!(waiting.terminate(PATIENCE).await.success());
+    world.set_outage(None).await;
+    until_probes_say(&page, [200, 200]).await;
+
+    world.set_outage(Some(Outage::Refuse)).await;
+    world.until_status("critical: object storage has failed for * s").await;
+    until_probes_say(&page, [200, 200]).await;
+    let watch = async {
+        until_probes_say(&page, [200, 503]).await;
+        world.set_outage(None).await;
+    };
+    assert!(tokio::join!(node.terminate(PATIENCE), watch).0.success());
+}

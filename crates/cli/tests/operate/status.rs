@@ -1,0 +1,176 @@
+//! What `tidemark status` says of each fault.
+
+use tidemark_client::{Client, Config, Offset, PartitionId, Store, Timestamp};
+use tidemark_s3::{Faults, Outage};
+
+use crate::load::{JOB, Load, key};
+use crate::{CARD, PATIENCE, World, eventually};
+
+const WELL: &str = "Nothing is wrong.";
+
+#[tokio::test]
+async fn a_sound_cluster_shows_each_jobs_offsets_hits_standbys_and_cost() {
+    let world = World::start(2, "").await;
+    let client = Client::new(Config { cache_bytes: 0, ..world.config() });
+    let mut task = world.open(&client, JOB, 0, &["cards"]).await;
+    let _idle = world.open(&client, "idle", 0, &["a", "b"]).await;
+    let mut offsets = Vec::new();
+    for card in 0..2 {
+        task.flush().await.unwrap();
+        task.put(Store(0), &key(card), b"value", Timestamp::ZERO).unwrap();
+        task.commit(card).await.unwrap();
+        offsets.push(task.offsets(Store(0)).committed.0);
+    }
+    task.flush().await.unwrap();
+    eventually("the figures are in", async || {
+        world.run(&format!("get fraud/cards/0 {CARD}-000")).await.expect(0, "value");
+        let status = world.json("status").await;
+        let (job, idle) = (&status["jobs"][0], &status["jobs"][1]);
+        let usd = |job: &serde_json::Value| job["request_usd_per_month"].as_f64().unwrap_or(0.0);
+        let is_in = [&job["applied"], &job["durable"]] == [offsets[1]; 2].each_ref()
+            && job["memory_hit_rate"].as_f64() > Some(0.0)
+            && (job["warm_standbys"] == 1 && idle["warm_standbys"] == 2)
+            && (job["max_runs"].as_u64() > Some(0) && idle["reads_per_s"] == 0.0)
+            && (0.0 < usd(job) && usd(job) + usd(idle) < usd(&status["total"]));
+        if is_in { Ok(()) } else { Err(status) }
+    })
+    .await;
+    let end = offsets[1];
+    world.until_status(&format!("fraud * * {end} {end} 0 * * * * 1/1 *")).await;
+    assert_eq!(world.until_status(WELL).await.code, 0);
+    let one = world.run("status fraud").await;
+    assert!(one.out.contains("fraud/cards/0") && !one.out.contains("idle"), "{one:#?}");
+}
+
+#[tokio::test]
+async fn an_outage_holds_writes_back_and_is_named_as_the_cause() {
+    let world = World::start(2, "--flush-age 1s").await;
+    let load = Load::start(&world, 2, world.config()).await;
+    for outage in [Outage::Refuse, Outage::Hang] {
+        load.progress().await;
+        world.set_outage(Some(outage)).await;
+        let sentence =
+            "critical: writes to job fraud are held back: object storage has failed for * s";
+        assert_eq!(world.until_status(sentence).await.code, 7);
+        assert!(world.json("status").await["jobs"][0]["lag"].as_u64() > Some(0));
+        world.set_outage(None).await;
+        world.until_status(WELL).await;
+    }
+    load.stop().await;
+    let logs = world.node_logs();
+    assert!(logs.contains("object storage is failing") && !logs.contains(CARD), "{logs}");
+}
+
+#[tokio::test]
+async fn tails_that_fill_in_an_outage_are_told_of() {
+    let world = World::start(1, "").await;
+    let load = Load::start(&world, 1, Config { tail_bytes: 16 << 10, ..world.config() }).await;
+    load.progress().await;
+    world.set_outage(Some(Outage::Refuse)).await;
+    let blocked = "critical: tasks of job fraud are blocked with full tails:";
+    world.until_status(&format!("{blocked} object storage has failed for * s")).await;
+    world.set_outage(None).await;
+    world.until_status(WELL).await.expect(0, "only one node, so no partition has a standby");
+    load.stop().await;
+}
+
+#[tokio::test]
+async fn storage_that_fails_now_and_then_is_a_warning() {
+    let world = World::start(2, "").await;
+    let faults = Faults { error_rate: 0.2, ..Faults::default() };
+    world.cluster.control().set_faults(&faults).await.unwrap();
+    world.until_status("warning: * of requests to object storage fail").await;
+}
+
+/// The lease is long, so that the node stays a member for as long as it takes to look.
+#[tokio::test]
+async fn a_frozen_node_is_named_and_leaves_its_partitions_with_a_cold_standby() {
+    let world = World::start(2, "--flush-age 1s --lease 60s").await;
+    let load = Load::start(&world, 1, world.config()).await;
+    let standby = eventually("there is a standby", async || {
+        let status = world.json("status fraud").await;
+        (0..2).find(|&node| status["partitions"][0]["standby"] == world.address(node)).ok_or(status)
+    })
+    .await;
+    world.cluster.nodes[standby].pause();
+    let effect = "its tasks read from standbys until others take over";
+    world
+        .until_status(&format!(
+            "warning: node {} does not answer: {effect}",
+            world.address(standby)
+        ))
+        .await;
+    let cold = "the standby is cold for 1 of 1 partitions, and has been for * s";
+    world.until_status(&format!("warning: a failover of job fraud would be slow: {cold}")).await;
+    world.cluster.nodes[standby].resume();
+    world.until_status(WELL).await;
+    load.stop().await;
+}
+
+#[tokio::test]
+async fn merges_that_are_held_are_told_as_debt() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    client.limit_merges(&world.address(0), Some(1)).await.unwrap();
+    let mut task = world.open(&client, JOB, 0, &["cards"]).await;
+    for card in 0..30 {
+        task.put(Store(0), &key(card), &[0; 1000], Timestamp::ZERO).unwrap();
+        task.commit(card).await.unwrap();
+        task.flush().await.unwrap();
+    }
+    world.until_status("warning: merges of job fraud are behind: a tree has 12 runs").await;
+    client.limit_merges(&world.address(0), None).await.unwrap();
+    world.until_status(WELL).await;
+}
+
+#[tokio::test]
+async fn a_standby_that_does_not_fit_its_disk_is_told_of() {
+    let world = World::start(2, "--cache-dir {dir} --cache-size 1MiB").await;
+    let mut task = world.open(&Client::new(world.config()), JOB, 0, &["cards"]).await;
+    let noise: Vec<_> = std::iter::repeat_with(|| fastrand::u8(..)).take(2 << 20).collect();
+    task.put(Store(0), &key(0), &noise, Timestamp::ZERO).unwrap();
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+    let lack = "too little disk for all standbys, so a failover would be slow";
+    world.until_status(&format!("warning: node * has {lack}")).await;
+}
+
+#[tokio::test]
+async fn reads_that_no_cache_holds_are_told_of() {
+    let world = World::start(1, "--memory 4MiB").await;
+    let client = Client::new(Config { cache_bytes: 0, ..world.config() });
+    let mut task = world.open(&client, JOB, 0, &["cards"]).await;
+    for card in 0..4000 {
+        task.put(Store(0), &key(card), &[0; 4000], Timestamp::ZERO).unwrap();
+        if card % 100 == 99 {
+            task.commit(card).await.unwrap();
+        }
+    }
+    task.flush().await.unwrap();
+    let reader = client.reader(PartitionId::new(JOB, "cards", 0).unwrap(), Offset::ZERO, PATIENCE);
+    let read = async {
+        loop {
+            reader.get(&key(fastrand::u64(..4000))).await.unwrap();
+        }
+    };
+    let sentence = "warning: reads of job fraud are slow: * of them wait for object storage";
+    tokio::select! {
+        _ = world.until_status(sentence) => {}
+        () = read => {}
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_placement_is_named_and_reset_under_load() {
+    let world = World::start(2, "--flush-age 1s").await;
+    let load = Load::start(&world, 4, world.config()).await;
+    world.run("reset-placement --yes").await.expect(0, "the placement is sound");
+    world.storage().put("cluster/placement", "noise noise noise".into()).await.unwrap();
+    let effect = "so no node can join or take over: run `tidemark reset-placement`";
+    world.until_status(&format!("critical: the placement is damaged or missing, {effect}")).await;
+    world.answer("reset-placement", "no\n").await.expect(1, "nothing was changed");
+    world.answer("reset-placement", "reset\n").await.expect(0, "the placement is reset");
+    world.until_status("fraud * * * * 0 * * * * 4/4 *").await;
+    world.until_status(WELL).await;
+    load.stop().await;
+}

@@ -1,0 +1,121 @@
+//! Replacing a placement that is damaged or missing, while its members run or not.
+//!
+//! Nobody knows who holds what, so every lease is revoked. The new placement gives all slots to a
+//! member that does not exist, with the longest of those leases. The nodes join anew, wait that
+//! lease out as for any death, and so take over only once every former holder has stopped.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidemark_env::Env;
+use tidemark_storage::{Error, Storage, Swap, Tag};
+
+use crate::Config;
+use crate::format::{UNKNOWN_FORMAT, seal, unseal};
+use crate::hedge::if_found;
+use crate::lease::{self, Lease, MemberId};
+use crate::placement::{self, Placement, Seat, Slot};
+
+/// Far more versions than can pass between two renewals of a lease. A member that has seen a higher
+/// one all the same holds nothing, and says so in its next lease.
+const LEAP: u64 = 1024;
+
+/// What is stored as the placement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stored {
+    /// Nothing is wrong with it.
+    Sound,
+    /// Its checksum is right, so a later version of Tidemark wrote it.
+    Unknown,
+    /// It is damaged, missing, or older than one that a member has seen.
+    Lost(Loss),
+}
+
+/// A placement that was found damaged or missing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Loss {
+    /// What is wrong with it.
+    pub problem: &'static str,
+    tag: Option<Tag>,
+}
+
+/// Reads the placement, and changes nothing.
+pub async fn examine_placement(storage: &Storage) -> Result<Stored, Error> {
+    // In this order, so that no lease can be of a later time than the placement.
+    let paths: Vec<_> = members(storage).await?.into_iter().map(MemberId::path).collect();
+    let leases =
+        try_join_all(paths.iter().map(async |path| if_found(storage.get(path).await))).await?;
+    let leases = leases.iter().flatten().filter_map(|it| unseal::<Lease>(&it.bytes).ok());
+    let seen = leases.map(|lease| lease.acted_on).max().unwrap_or(0);
+    let Some(object) = if_found(storage.get(placement::PATH).await)? else {
+        return Ok(Stored::Lost(Loss { problem: "it is missing", tag: None }));
+    };
+    Ok(match Placement::read(&object.bytes) {
+        Ok(placement) if placement.version >= seen => Stored::Sound,
+        Ok(_) => {
+            Stored::Lost(Loss { problem: "a node has seen a newer one", tag: Some(object.tag) })
+        }
+        Err(UNKNOWN_FORMAT) => Stored::Unknown,
+        Err(damage) => Stored::Lost(Loss { problem: damage.0, tag: Some(object.tag) }),
+    })
+}
+
+impl Loss {
+    /// Ends every lease and writes a new placement, until a sound one stands. The lease in `config`
+    /// stands in for those that are lost too, so it must be no shorter than any node's. After an
+    /// error it is safe to start again.
+    pub async fn reset(
+        mut self,
+        env: &Env,
+        storage: &Storage,
+        config: &Config,
+    ) -> Result<(), Error> {
+        loop {
+            self.replace(env, storage, config).await?;
+            // With the leases lost too, only the members themselves know how high versions had got.
+            env.sleep(config.lease).await;
+            match examine_placement(storage).await? {
+                Stored::Lost(loss) => self = loss,
+                Stored::Sound | Stored::Unknown => return Ok(()),
+            }
+        }
+    }
+
+    async fn replace(&self, env: &Env, storage: &Storage, config: &Config) -> Result<(), Error> {
+        let ids = members(storage).await?;
+        let ended = try_join_all(ids.iter().map(|&id| revoke(env, storage, id))).await?;
+        let seen = ended.iter().map(|it| it.acted_on).chain(ids.iter().map(|id| id.born)).max();
+        let version = seen.unwrap_or(0).saturating_add(LEAP);
+        let longest = ended.iter().map(Lease::duration).fold(config.lease, Duration::max);
+        let nobody = Seat {
+            id: MemberId { born: version, random: env.random() },
+            lease_ms: longest.as_nanos().div_ceil(1_000_000) as u64,
+            ..Seat::default()
+        };
+        let slot = Slot { since: version, ..Slot::default() };
+        let slots = vec![slot; config.slots as usize];
+        let (nonce, seats) = (env.random(), vec![nobody]);
+        let next = Placement { version, nonce, admits_from: version, seats, slots };
+        assert_eq!(next.check(), Ok(()));
+        storage.swap(placement::PATH, self.tag.as_ref(), seal(&next)).await.map(drop)
+    }
+}
+
+async fn members(storage: &Storage) -> Result<Vec<MemberId>, Error> {
+    let listed = storage.list(lease::FOLDER).await?;
+    Ok(listed.iter().filter_map(|object| MemberId::from_path(&object.path)).collect())
+}
+
+/// Returns what the lease last said. Its member may be renewing it all the while.
+async fn revoke(env: &Env, storage: &Storage, id: MemberId) -> Result<Lease, Error> {
+    let mut found = if_found(storage.get(&id.path()).await)?;
+    while let Some(object) = found {
+        let last: Lease = unseal(&object.bytes).unwrap_or_default();
+        let revoked = Lease { nonce: env.random(), revoked: true, ..last };
+        match storage.swap(&id.path(), Some(&object.tag), seal(&revoked)).await? {
+            Swap::Won(_) => return Ok(revoked),
+            Swap::Lost(other) => found = other,
+        }
+    }
+    Ok(Lease::default())
+}

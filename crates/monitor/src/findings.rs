@@ -1,0 +1,346 @@
+//! What is wrong, in sentences. No I/O.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
+
+use crate::NodeState;
+use crate::overview::by_job;
+use crate::survey::Survey;
+
+/// A move or a slow request can hold segments back, or fill a tail, for less than this.
+const STALL_MS: u64 = 2000;
+/// A standby that has just been named needs some time.
+const COLD_MS: u64 = 5000;
+const SLOW_FLUSH_MS: u64 = 10_000;
+/// At rest, even the deepest tree has fewer runs. At one more its writer is slowed.
+const DEBT_RUNS: u32 = 11;
+const FAILURE_SHARE: f64 = 0.05;
+/// With more misses than this, the slowest 1% of reads wait for object storage.
+const MISS_SHARE: f64 = 0.01;
+/// A share of fewer events says little.
+const FEWEST_FAILURES: u64 = 5;
+const FEWEST_MISSES: u64 = 100;
+const NAMES_SHOWN: usize = 3;
+const MAX_FINDINGS: usize = 20;
+
+/// How much a finding matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    /// It is worth knowing, and nothing is wrong.
+    Notice,
+    /// Jobs go on, with less slack or speed than they should have.
+    Warning,
+    /// Some job cannot go on, or soon will not.
+    Critical,
+}
+
+/// One thing that is wrong, or worth knowing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    /// How much it matters.
+    pub severity: Severity,
+    /// A sentence, without its capital and its full stop.
+    pub text: String,
+}
+
+/// The worst that is amiss with a partition.
+pub(crate) fn trouble(health: &Health) -> Option<&'static str> {
+    let troubles = [
+        (health.blocked_ms >= STALL_MS, "full tail"),
+        (health.held_back_ms >= STALL_MS, "held back"),
+        (health.flushing_ms >= SLOW_FLUSH_MS, "slow flush"),
+        (health.max_runs >= DEBT_RUNS, "merges behind"),
+        (health.cold_standbys > 0, "cold standby"),
+    ];
+    troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble))
+}
+
+/// The worst first.
+pub(crate) fn findings(survey: &Survey) -> Vec<Finding> {
+    let mut list = List { survey, outage: outage(survey), found: Vec::new() };
+    list.stalls();
+    list.storage();
+    list.nodes();
+    list.room();
+    by_job(survey).into_iter().for_each(|(job, parts)| list.job(job, &parts));
+    let mut found = list.found;
+    found.sort_by_key(|finding| Reverse(finding.severity));
+    found.truncate(MAX_FINDINGS);
+    found
+}
+
+struct List<'a> {
+    survey: &'a Survey,
+    outage: Option<String>,
+    found: Vec<Finding>,
+}
+
+impl<'a> List<'a> {
+    fn say(&mut self, severity: Severity, text: String) {
+        self.found.push(Finding { severity, text });
+    }
+
+    /// The nodes for which `holds`, named, if there are any.
+    fn nodes_where(&self, holds: impl Fn(&NodeReport) -> bool) -> Option<Names<'a>> {
+        let nodes = self.survey.reports.values().filter(|node| holds(node));
+        Names::of("node", nodes.map(|node| node.address.as_str()))
+    }
+
+    /// Jobs that suffer from one cause share a sentence.
+    fn stalls(&mut self) {
+        let mut stalls = BTreeMap::<(bool, String), Vec<&str>>::new();
+        for (job, parts) in by_job(self.survey) {
+            let healths = parts.iter().filter_map(|(node, job)| Some((*node, job.health?)));
+            let stalled = healths.filter(|(_, it)| it.held_back_ms.max(it.blocked_ms) >= STALL_MS);
+            let worst = stalled.max_by_key(|(_, it)| (it.blocked_ms, it.held_back_ms));
+            if let Some((node, health)) = worst {
+                let stall = (health.blocked_ms < STALL_MS, self.cause(node, &health));
+                stalls.entry(stall).or_default().push(job);
+            }
+        }
+        for ((has_room, cause), jobs) in stalls {
+            let Some(jobs) = Names::of("job", jobs) else { continue };
+            let text = match has_room {
+                true => format!("writes to {jobs} are held back: {cause}"),
+                false => format!("tasks of {jobs} are blocked with full tails: {cause}"),
+            };
+            self.say(Severity::Critical, text);
+        }
+    }
+
+    fn cause(&self, node: &NodeReport, health: &Health) -> String {
+        let address = &node.address;
+        match &self.outage {
+            Some(outage) if node.storage_silence_ms >= STALL_MS => outage.clone(),
+            _ if NodeState::of(node) == NodeState::Lapsed => {
+                format!("node {address} cannot renew its lease")
+            }
+            _ if health.flushing_ms >= SLOW_FLUSH_MS => {
+                format!("a flush on node {address} has taken {}", time(health.flushing_ms))
+            }
+            _ if health.max_runs >= DEBT_RUNS => format!("merges on node {address} are behind"),
+            _ if node.memory_is_full => {
+                format!("the memory of node {address} is full of unflushed segments")
+            }
+            _ => format!("node {address} does not flush as fast as they write"),
+        }
+    }
+
+    fn storage(&mut self) {
+        use Severity::{Critical, Warning};
+        let reports = || self.survey.reports.values();
+        let recent: Activity = reports().filter_map(|it| it.usage.as_ref()?.recent.as_ref()).sum();
+        let failing = recent.failures as f64 / (recent.gets as f64 + recent.puts as f64).max(1.0);
+        let damaged: BTreeSet<_> = reports().flat_map(|node| &node.damaged).collect();
+        match self.outage.clone() {
+            Some(outage) if self.found.iter().any(|it| it.text.ends_with(&outage)) => {}
+            Some(outage) => self.say(Critical, outage),
+            None if recent.failures >= FEWEST_FAILURES && failing >= FAILURE_SHARE => {
+                self.say(
+                    Warning,
+                    format!("{} of requests to object storage fail", percent(failing)),
+                );
+            }
+            None => {}
+        }
+        if self.nodes_where(|node| node.placement_is_lost).is_some() {
+            let effect = "so no node can join or take over: run `tidemark reset-placement`";
+            self.say(Critical, format!("the placement is damaged or missing, {effect}"));
+        }
+        for object in damaged {
+            self.say(
+                Critical,
+                format!("object {object} is damaged or missing: rebuild its partition"),
+            );
+        }
+    }
+
+    fn nodes(&mut self) {
+        use Severity::{Notice, Warning};
+        let Survey { reports, silent } = self.survey;
+        if let Some(nodes) = Names::of("node", silent.keys().map(String::as_str)) {
+            let effect =
+                nodes.pick("its tasks read from standbys", "their tasks read from standbys");
+            let verb = nodes.pick("does", "do");
+            self.say(
+                Warning,
+                format!("{nodes} {verb} not answer: {effect} until others take over"),
+            );
+        }
+        let is = |state| move |node: &NodeReport| NodeState::of(node) == state;
+        let unexplained =
+            |node: &_| is(NodeState::Lapsed)(node) && node.storage_silence_ms < STALL_MS;
+        if let Some(nodes) = self.nodes_where(unexplained) {
+            let lease = nodes.pick("its lease", "their leases");
+            self.say(Warning, format!("{nodes} cannot renew {lease} in time"));
+        }
+        for (state, doing) in [(NodeState::Draining, "draining"), (NodeState::Joining, "joining")] {
+            if let Some(nodes) = self.nodes_where(is(state)) {
+                self.say(Notice, format!("{nodes} {} {doing}", nodes.pick("is", "are")));
+            }
+        }
+        if reports.len() + silent.len() == 1 {
+            self.say(Notice, "there is only one node, so no partition has a standby".into());
+        }
+        let versions: BTreeSet<_> = reports.values().map(|node| node.version.as_str()).collect();
+        if let Some(versions) = Names::of("version", versions).filter(|it| it.names.len() > 1) {
+            self.say(Notice, format!("the nodes run {versions}"));
+        }
+    }
+
+    /// A standby counts as warm once it has all that it has room for, so a lack of room shows only here.
+    fn room(&mut self) {
+        for (metric, lack) in [
+            ("evicted_filter_bytes", "memory for all indexes and filters, so reads are slow"),
+            ("unplaced_standbys", "disk for all standbys, so a failover would be slow"),
+        ] {
+            let lacks = |node: &NodeReport| {
+                node.status.as_ref().and_then(|it| it.metrics.get(metric)) > Some(&0)
+            };
+            if let Some(nodes) = self.nodes_where(lacks) {
+                let verb = nodes.pick("has", "have");
+                self.say(Severity::Warning, format!("{nodes} {verb} too little {lack}"));
+            }
+        }
+    }
+
+    fn job(&mut self, job: &str, parts: &[(&NodeReport, &JobReport)]) {
+        let health: Health = parts.iter().filter_map(|(_, job)| job.health.as_ref()).sum();
+        let Health { partitions, cold_standbys, max_runs, .. } = health;
+        let recent = parts.iter().filter_map(|(_, job)| job.usage.as_ref()?.recent.as_ref());
+        let Activity { memory_hits, disk_hits, misses, .. } = recent.sum();
+        let missing = misses as f64 / (memory_hits as f64 + disk_hits as f64 + misses as f64);
+        let mut warn = |text| self.found.push(Finding { severity: Severity::Warning, text });
+        if max_runs >= DEBT_RUNS {
+            warn(format!("merges of job {job} are behind: a tree has {max_runs} runs"));
+        }
+        // An outage explains all the rest.
+        if self.outage.is_some() {
+            return;
+        }
+        if health.flushing_ms >= SLOW_FLUSH_MS {
+            warn(format!("a flush of job {job} has taken {} so far", time(health.flushing_ms)));
+        }
+        if health.cold_ms >= COLD_MS {
+            let which = format!("{cold_standbys} of {partitions} partitions");
+            let since = time(health.cold_ms);
+            warn(format!(
+                "a failover of job {job} would be slow: the standby is cold for {which}, and has been for {since}"
+            ));
+        }
+        if misses >= FEWEST_MISSES && missing > MISS_SHARE {
+            let share = percent(missing);
+            warn(format!("reads of job {job} are slow: {share} of them wait for object storage"));
+        }
+    }
+}
+
+fn outage(survey: &Survey) -> Option<String> {
+    let reports = survey.reports.values();
+    let cut_off: Vec<_> = reports.filter(|node| node.storage_silence_ms >= STALL_MS).collect();
+    let longest = time(cut_off.iter().map(|node| node.storage_silence_ms).max()?);
+    let nodes = Names::of("node", cut_off.iter().map(|node| node.address.as_str()))?;
+    Some(match cut_off.len() == survey.reports.len() {
+        true => format!("object storage has failed for {longest}"),
+        false => format!("object storage has failed for {longest} on {nodes}"),
+    })
+}
+
+fn time(ms: u64) -> String {
+    match ms / 1000 {
+        seconds @ ..120 => format!("{seconds} s"),
+        seconds @ ..7200 => format!("{} min", seconds / 60),
+        seconds => format!("{} h", seconds / 3600),
+    }
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.0}%", share.min(1.0) * 100.0)
+}
+
+/// Shown as "job a", "jobs a and b", or "jobs a, b, c and 9 more".
+struct Names<'a> {
+    noun: &'static str,
+    names: Vec<&'a str>,
+}
+
+impl<'a> Names<'a> {
+    fn of(noun: &'static str, names: impl IntoIterator<Item = &'a str>) -> Option<Self> {
+        Some(Self { noun, names: names.into_iter().collect() }).filter(|it| !it.names.is_empty())
+    }
+
+    fn pick(&self, one: &'static str, several: &'static str) -> &'static str {
+        if self.names.len() == 1 { one } else { several }
+    }
+}
+
+impl std::fmt::Display for Names<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { noun, names } = self;
+        match &names[..] {
+            [only] => write!(f, "{noun} {only}"),
+            [rest @ .., last] if rest.len() <= NAMES_SHOWN => {
+                write!(f, "{noun}s {} and {last}", rest.join(", "))
+            }
+            _ => {
+                let (shown, more) = names.split_at(NAMES_SHOWN.min(names.len()));
+                write!(f, "{noun}s {} and {} more", shown.join(", "), more.len())
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_protocol::wire::NodeStatus;
+
+    use super::*;
+
+    fn node(address: &str, jobs: usize, health: Health) -> NodeReport {
+        let members = vec!["a".into(), "b".into()];
+        let status = NodeStatus { lease_running: true, members, ..NodeStatus::default() };
+        let job = |n| JobReport { job: format!("j{n}"), health: Some(health), usage: None };
+        let (address, jobs) = (address.into(), (0..jobs).map(job).collect());
+        NodeReport { address, status: Some(status), jobs, ..NodeReport::default() }
+    }
+
+    fn sentences(reports: [NodeReport; 2]) -> Vec<String> {
+        let reports = reports.map(|report| (report.address.clone(), report)).into();
+        findings(&Survey { reports, ..Survey::default() }).into_iter().map(|it| it.text).collect()
+    }
+
+    #[test]
+    fn a_passing_stall_is_no_finding() {
+        let health =
+            Health { held_back_ms: 900, blocked_ms: 900, cold_ms: 900, ..Health::default() };
+        assert_eq!(sentences([node("a", 1, health), node("b", 1, health)]), [""; 0]);
+    }
+
+    #[test]
+    fn a_thousand_jobs_behind_one_node_that_is_cut_off_make_one_sentence() {
+        let health = Health { held_back_ms: 9000, flushing_ms: 200_000, ..Health::default() };
+        let cut_off = NodeReport { storage_silence_ms: 200_000, ..node("a", 1000, health) };
+        assert_eq!(
+            sentences([cut_off, node("b", 1000, Health::default())]),
+            [
+                "writes to jobs j0, j1, j10 and 997 more are held back: object storage has failed for 3 min on node a"
+            ]
+        );
+    }
+
+    #[test]
+    fn the_cause_is_taken_from_the_node_where_the_job_is_stalled() {
+        let full = |node| NodeReport { memory_is_full: true, ..node };
+        let stalled = node("b", 2, Health { held_back_ms: 9000, ..Health::default() });
+        assert_eq!(
+            sentences([full(node("a", 2, Health::default())), full(stalled)]),
+            [
+                "writes to jobs j0 and j1 are held back: the memory of node b is full of unflushed segments"
+            ]
+        );
+    }
+}

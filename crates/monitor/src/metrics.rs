@@ -1,0 +1,150 @@
+//! One node's report, in Prometheus's format.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
+
+use crate::meanings::{JOB_COUNTERS, JOB_GAUGES, NODE_VALUES, meaning};
+
+/// Only this many jobs have series of their own on one node. No series is a store's or a partition's.
+const MAX_JOBS: usize = 50;
+/// Stands for all further jobs, so that alerts cover them too. No job can have this name.
+const OTHERS: &str = "(others)";
+/// Prometheus keeps `job` for itself.
+const LABEL: &str = "stream_job";
+
+/// The jobs that have series of their own. Each keeps them for as long as it is on the node.
+#[derive(Default)]
+pub(crate) struct Labels(BTreeSet<String>);
+
+impl Labels {
+    pub fn expose(&mut self, mut report: NodeReport) -> String {
+        let jobs = std::mem::take(&mut report.jobs);
+        self.0.retain(|name| jobs.iter().any(|job| job.job == *name));
+        let (mut named, mut others) = (Vec::new(), None::<Health>);
+        for job in jobs {
+            if self.0.len() < MAX_JOBS || self.0.contains(&job.job) {
+                self.0.insert(job.job.clone());
+                named.push(job);
+            } else {
+                *others.get_or_insert_default() += &job.health.unwrap_or_default();
+            }
+        }
+        // They get no counters, since a sum of counters falls when one of them leaves.
+        named.extend(others.map(|sum| JobReport {
+            job: OTHERS.into(),
+            health: Some(sum),
+            usage: None,
+        }));
+        let (mut registry, mut out) = (Registry::with_prefix("tidemark"), String::new());
+        registry.register_collector(Box::new(Exposition(NodeReport { jobs: named, ..report })));
+        text::encode(&mut out, &registry).expect("a string grows");
+        out
+    }
+}
+
+#[derive(Debug)]
+struct Exposition(NodeReport);
+
+impl Collector for Exposition {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let report = &self.0;
+        let total = report.usage.as_ref().and_then(|it| it.total.clone()).unwrap_or_default();
+        let mut build =
+            encoder.encode_descriptor("build_info", "The node's version.", None, Gauge)?;
+        build.encode_family(&[("version", report.version.as_str())])?.encode_gauge(&1i64)?;
+        for (name, kind, help, of) in NODE_VALUES {
+            put(encoder.encode_descriptor(name, help, None, kind)?, kind, of(report, &total))?;
+        }
+        let listed: BTreeMap<_, _> = report.status.iter().flat_map(|it| &it.metrics).collect();
+        for (name, &value) in listed {
+            let ((kind, help), (name, value)) = (meaning(name), in_seconds(name, value));
+            put(encoder.encode_descriptor(&name, help, None, kind)?, kind, value)?;
+        }
+        for (name, help, of) in JOB_GAUGES {
+            self.by_job(&mut encoder, (name, Gauge, help), |job| Some(of(job.health.as_ref()?)))?;
+        }
+        for (name, help, of) in JOB_COUNTERS {
+            let count = |job: &JobReport| Some(of(job.usage.as_ref()?.total.as_ref()?) as f64);
+            self.by_job(&mut encoder, (name, Counter, help), count)?;
+        }
+        read_times(&mut encoder, &total)
+    }
+}
+
+impl Exposition {
+    fn by_job(
+        &self,
+        encoder: &mut DescriptorEncoder,
+        (name, kind, help): (&str, MetricType, &str),
+        of: impl Fn(&JobReport) -> Option<f64>,
+    ) -> fmt::Result {
+        let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+        for (job, value) in self.0.jobs.iter().filter_map(|job| Some((&job.job, of(job)?))) {
+            put(family.encode_family(&[(LABEL, job.as_str())])?, kind, value)?;
+        }
+        Ok(())
+    }
+}
+
+fn put(mut metric: MetricEncoder, kind: MetricType, value: f64) -> fmt::Result {
+    match kind {
+        Counter => metric.encode_counter::<NoLabelSet, _, f64>(&value, None),
+        _ => metric.encode_gauge(&value),
+    }
+}
+
+fn in_seconds(name: &str, value: u64) -> (String, f64) {
+    match name.rsplit_once('_') {
+        Some((stem, "us")) => (format!("{stem}_seconds"), value as f64 / 1e6),
+        Some((stem, "ms")) => (format!("{stem}_seconds"), value as f64 / 1e3),
+        _ => (name.into(), value as f64),
+    }
+}
+
+fn read_times(encoder: &mut DescriptorEncoder, total: &Activity) -> fmt::Result {
+    let bucket = |bucket| {
+        let is_last = bucket + 1 == Activity::BUCKETS;
+        let bound = if is_last { f64::MAX } else { Activity::bound(bucket).as_secs_f64() };
+        (bound, total.timed_reads.get(bucket).copied().unwrap_or(0))
+    };
+    let buckets: Vec<_> = (0..Activity::BUCKETS).map(bucket).collect();
+    let help = "How long a request to read takes inside the node. One in 16 is timed.";
+    let mut metric =
+        encoder.encode_descriptor("read_seconds", help, None, MetricType::Histogram)?;
+    let (sum, count) = (total.timed_us as f64 / 1e6, total.timed_reads.iter().sum());
+    metric.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn report(jobs: impl Iterator<Item = u64>) -> NodeReport {
+        let job = |number| JobReport {
+            job: format!("job-{number:05}"),
+            health: Some(Health { partitions: 1, held_back_ms: number, ..Health::default() }),
+            usage: None,
+        };
+        NodeReport { jobs: jobs.map(job).collect(), ..NodeReport::default() }
+    }
+
+    #[test]
+    fn a_job_keeps_its_series_when_others_come_and_the_worst_of_those_still_shows() {
+        let mut labels = Labels::default();
+        labels.expose(report([9000].into_iter()));
+        let text = labels.expose(report((0..8000).chain([9000])));
+        for line in [
+            "tidemark_job_partitions{stream_job=\"job-09000\"} 1.0",
+            "tidemark_job_partitions{stream_job=\"(others)\"} 7951.0",
+            "tidemark_job_held_back_seconds{stream_job=\"(others)\"} 7.999",
+        ] {
+            assert!(text.lines().any(|found| found == line), "{line} is not in {text}");
+        }
+    }
+}

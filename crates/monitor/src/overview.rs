@@ -1,0 +1,246 @@
+//! The reports of all nodes, as one picture. No I/O.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tidemark_protocol::Name;
+use tidemark_protocol::wire::{self, Activity, Health, JobReport, NodeReport};
+
+use crate::findings::{Finding, findings, trouble};
+use crate::survey::Survey;
+use crate::{Rates, Severity};
+
+/// What an overview should hold.
+#[derive(Clone, Debug, Default)]
+pub struct Detail {
+    /// Only this job.
+    pub job: Option<Name>,
+    /// This many partitions at most. Those in trouble are the last to be left out.
+    pub partitions: usize,
+    /// The last few minutes, second by second.
+    pub history: bool,
+}
+
+/// How a cluster stands. This is what `--json` prints, and what the page draws.
+#[derive(Clone, Debug, Serialize)]
+pub struct Overview {
+    /// The job that it is limited to, if any.
+    pub job: Option<Name>,
+    /// The worst first.
+    pub findings: Vec<Finding>,
+    /// Of all that it covers.
+    pub total: Figures,
+    /// By address.
+    pub nodes: Vec<NodeView>,
+    /// By name. A job none of whose partitions any node has loaded is not among them.
+    pub jobs: Vec<JobView>,
+    /// By job, task and store.
+    pub partitions: Vec<PartitionView>,
+    /// Oldest first. It is what the nodes that answered remember, so it lacks what the dead did.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    history: Vec<Second>,
+}
+
+/// How some partitions stand, and what is being done with them.
+#[derive(Clone, Debug, Serialize)]
+pub struct Figures {
+    /// Counts and offsets are sums; runs and times are the highest.
+    #[serde(flatten)]
+    pub health: Health,
+    /// Over the last few seconds.
+    #[serde(flatten)]
+    pub rates: Rates,
+}
+
+/// What a node is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It has a seat, and its lease runs.
+    Serving,
+    /// It has no seat yet.
+    Joining,
+    /// It is handing over what it holds.
+    Draining,
+    /// Its lease has run out. It answers owners' reads, and takes no segment.
+    Lapsed,
+    /// It did not answer.
+    Silent,
+}
+
+/// One node.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeView {
+    /// Where clients reach it.
+    pub address: String,
+    /// What it is about. Nothing else is known of one that is silent.
+    pub state: NodeState,
+    /// Whether it writes the placement.
+    pub planner: bool,
+    /// The URL of its status page.
+    pub page: String,
+    /// Of its binary.
+    pub version: String,
+    /// Since its process started.
+    pub uptime_s: u64,
+    /// Its resident size. Not told to one job.
+    pub rss_bytes: Option<u64>,
+    /// Its budget.
+    pub memory_bytes: u64,
+    /// Of the partitions that it holds.
+    #[serde(flatten)]
+    pub figures: Figures,
+}
+
+/// One job.
+#[derive(Clone, Debug, Serialize)]
+pub struct JobView {
+    /// Its name.
+    pub job: String,
+    /// Of its partitions.
+    #[serde(flatten)]
+    pub figures: Figures,
+}
+
+/// One partition.
+#[derive(Clone, Debug, Serialize)]
+pub struct PartitionView {
+    /// Its job.
+    pub job: String,
+    /// Its store.
+    pub store: String,
+    /// Its task.
+    pub task: u32,
+    /// Its holder's address.
+    pub holder: String,
+    /// Its standby's, or nothing.
+    pub standby: String,
+    /// Its owner's.
+    pub epoch: u64,
+    /// The worst that is amiss with it, in two words.
+    pub trouble: Option<&'static str>,
+    /// Its offsets, runs and times.
+    #[serde(flatten)]
+    pub health: Health,
+}
+
+#[derive(Clone, Debug, Serialize)]
+struct Second {
+    max_runs: u32,
+    #[serde(flatten)]
+    rates: Rates,
+}
+
+impl Detail {
+    pub(crate) fn to_wire(&self) -> wire::Report {
+        let job = self.job.as_ref().map(Name::to_string).unwrap_or_default();
+        wire::Report { job, partitions: self.partitions > 0, history: self.history }
+    }
+}
+
+impl NodeState {
+    pub(crate) fn of(report: &NodeReport) -> Self {
+        match &report.status {
+            Some(status) if status.draining => Self::Draining,
+            Some(status) if !status.members.contains(&report.address) => Self::Joining,
+            Some(status) if status.lease_running => Self::Serving,
+            Some(status) if !status.member.is_empty() => Self::Lapsed,
+            _ => Self::Joining,
+        }
+    }
+}
+
+impl Overview {
+    pub(crate) fn new(survey: &Survey, detail: &Detail) -> Self {
+        let reports = || survey.reports.values();
+        let silent = survey.silent.keys().map(|address| NodeView {
+            state: NodeState::Silent,
+            ..node(&NodeReport { address: address.clone(), ..NodeReport::default() })
+        });
+        let mut nodes: Vec<_> = reports().map(node).chain(silent).collect();
+        nodes.sort_by(|a, b| a.address.cmp(&b.address));
+        let jobs = by_job(survey).into_iter().map(|(job, parts)| JobView {
+            job: job.into(),
+            figures: Figures {
+                health: parts.iter().filter_map(|(_, job)| job.health.as_ref()).sum(),
+                rates: Rates::of(
+                    parts.iter().filter_map(|(node, job)| Some((*node, job.usage.as_ref()?))),
+                ),
+            },
+        });
+        Self {
+            job: detail.job.clone(),
+            findings: findings(survey),
+            total: Figures {
+                health: nodes.iter().map(|node| &node.figures.health).sum(),
+                rates: Rates::of(reports().filter_map(|node| Some((node, node.usage.as_ref()?)))),
+            },
+            nodes,
+            jobs: jobs.filter(|job| job.figures.health.partitions > 0).collect(),
+            partitions: partitions(survey, detail.partitions),
+            history: history(survey),
+        }
+    }
+
+    /// Whether there is nothing worse than a notice.
+    pub fn is_well(&self) -> bool {
+        self.findings.iter().all(|finding| finding.severity == Severity::Notice)
+    }
+}
+
+/// What each node says of each job.
+pub(crate) fn by_job(survey: &Survey) -> BTreeMap<&str, Vec<(&NodeReport, &JobReport)>> {
+    let mut jobs = BTreeMap::<_, Vec<_>>::new();
+    for node in survey.reports.values() {
+        node.jobs
+            .iter()
+            .for_each(|job| jobs.entry(job.job.as_str()).or_default().push((node, job)));
+    }
+    jobs
+}
+
+fn node(report: &NodeReport) -> NodeView {
+    let status = report.status.as_ref();
+    NodeView {
+        address: report.address.clone(),
+        state: NodeState::of(report),
+        planner: status.is_some_and(|status| status.planner),
+        page: report.page.clone(),
+        version: report.version.clone(),
+        uptime_s: report.uptime_s,
+        rss_bytes: status.and_then(|status| status.metrics.get("rss_bytes").copied()),
+        memory_bytes: report.memory_bytes,
+        figures: Figures {
+            health: report.jobs.iter().filter_map(|job| job.health.as_ref()).sum(),
+            rates: Rates::of(report.usage.iter().map(|usage| (report, usage))),
+        },
+    }
+}
+
+fn partitions(survey: &Survey, limit: usize) -> Vec<PartitionView> {
+    let view = |(node, report): (&NodeReport, &wire::PartitionReport)| {
+        let (wire::Partition { job, store, task }, health) =
+            (report.partition.clone()?, report.health?);
+        let (holder, standby) = (node.address.clone(), report.standby.clone());
+        let (epoch, trouble) = (report.epoch, trouble(&health));
+        Some(PartitionView { job, store, task, holder, standby, epoch, trouble, health })
+    };
+    let reports = survey.reports.values();
+    let all = reports.flat_map(|node| node.partitions.iter().map(move |report| (node, report)));
+    let mut views: Vec<_> = all.filter_map(view).collect();
+    views.sort_by_key(|view| (Reverse(view.trouble.is_some()), view.task));
+    views.truncate(limit);
+    views.sort_by(|a, b| (&a.job, a.task, &a.store).cmp(&(&b.job, b.task, &b.store)));
+    views
+}
+
+/// Nodes share no clock, so their seconds are lined up from the last one back.
+fn history(survey: &Survey) -> Vec<Second> {
+    let histories = || survey.reports.values().map(|report| &report.history);
+    let second = |ago: usize| {
+        let all: Activity = histories().filter_map(|history| history.iter().nth_back(ago)).sum();
+        Second { max_runs: all.max_runs, rates: Rates::of_second(&all) }
+    };
+    (0..histories().map(Vec::len).max().unwrap_or(0)).rev().map(second).collect()
+}

@@ -1,0 +1,129 @@
+# UNTESTED: these pass the schemas of Kubernetes 1.32, and have never been applied to a cluster.
+# docs/operations.md says what to change, and how to make the two secrets.
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  # Give it the bucket, in your provider's way.
+  name: tidemark
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: tidemark
+data:
+  node.toml: |
+    storage = "s3://CHANGE-ME/tidemark"
+    listen = "0.0.0.0:7400"
+    memory = "12GiB"
+    cache-dir = "/cache/files"
+    cache-size = "450GiB"
+    log-format = "json"
+    keyring = "/etc/tidemark/tokens/keyring.toml"
+    token-file = "/etc/tidemark/tokens/node.token"
+    tls-ca = "/etc/tidemark/tls/ca.crt"
+    tls-cert = "/etc/tidemark/tls/tls.crt"
+    tls-key = "/etc/tidemark/tls/tls.key"
+    # Nodes are called by their pods' addresses, and all show one certificate for this name.
+    tls-server-name = "tidemark"
+---
+# Clients name tidemark:7400, and go on from there to the pods themselves.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tidemark
+spec:
+  clusterIP: None
+  selector: { app.kubernetes.io/name: tidemark }
+  ports:
+    - { name: grpc, port: 7400 }
+    - { name: https, port: 7480 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tidemark
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app.kubernetes.io/name: tidemark }
+---
+# A set only so that a pod that restarts finds its disk cache again. No disk holds anything durable.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tidemark
+spec:
+  serviceName: tidemark
+  replicas: 4
+  podManagementPolicy: Parallel
+  # A node is ready once it has joined. This gives it time to warm up before the next one drains.
+  minReadySeconds: 120
+  selector:
+    matchLabels: { app.kubernetes.io/name: tidemark }
+  template:
+    metadata:
+      labels: { app.kubernetes.io/name: tidemark }
+    spec:
+      serviceAccountName: tidemark
+      # Otherwise the service would set variables that start with TIDEMARK_.
+      enableServiceLinks: false
+      # A drain warms each heir first. To be killed before that loses nothing, and costs a lease.
+      terminationGracePeriodSeconds: 900
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 7400
+        fsGroup: 7400
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app.kubernetes.io/name: tidemark }
+      containers:
+        - name: node
+          image: tidemark:0.1.0
+          args: [node, --config, /etc/tidemark/config/node.toml]
+          env:
+            - name: POD_IP
+              valueFrom:
+                fieldRef: { fieldPath: status.podIP }
+            - name: TIDEMARK_ADVERTISE
+              value: $(POD_IP):7400
+          ports:
+            - { name: grpc, containerPort: 7400 }
+            - { name: https, containerPort: 7480 }
+          livenessProbe:
+            httpGet: { path: /live, port: https, scheme: HTTPS }
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: { path: /ready, port: https, scheme: HTTPS }
+            periodSeconds: 2
+            timeoutSeconds: 2
+          resources:
+            # No limit on CPU: a node that is throttled is late with its reads and its lease.
+            requests: { cpu: "4", memory: 16Gi }
+            limits: { memory: 16Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: cache, mountPath: /cache }
+            - { name: config, mountPath: /etc/tidemark/config }
+            - { name: tls, mountPath: /etc/tidemark/tls }
+            - { name: tokens, mountPath: /etc/tidemark/tokens }
+      volumes:
+        - { name: config, configMap: { name: tidemark } }
+        - { name: tls, secret: { secretName: tidemark-tls } }
+        - { name: tokens, secret: { secretName: tidemark-tokens } }
+  volumeClaimTemplates:
+    - metadata:
+        name: cache
+      spec:
+        # Name a storage class of local NVMe disks here.
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 500Gi }
