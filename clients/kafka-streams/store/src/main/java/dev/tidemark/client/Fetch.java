@@ -30,7 +30,7 @@ final class Fetch {
     if (span.single) {
       keys.add(span);
     } else {
-      gaps.add(new Gap(span, from, span.knownFrom));
+      gaps.add(new Gap(span, span.copy ? span.key : from, span.knownFrom));
     }
   }
 
@@ -55,7 +55,7 @@ final class Fetch {
     }
     for (int at = 0; at < answer.getLookupsCount(); at++) {
       var lookup = answer.getLookups(at);
-      var span = overlay.span(keys.get(at));
+      var span = overlay.span(keys.get(at), false);
       var rows = new Row[lookup.hasValue() ? 1 : 0];
       if (lookup.hasValue()) {
         rows[0] = new Row(span.key, lookup.getValue().toByteArray(), lookup.getWrittenMs(), 0);
@@ -64,13 +64,23 @@ final class Fetch {
     }
     for (int at = 0; at < answer.getPagesCount(); at++) {
       var gap = gaps.get(at);
-      var span = overlay.span(gap.span);
+      var span = overlay.span(gap.span, gap.span.copy);
       var page = answer.getPages(at);
-      // The span may have been evicted meanwhile, and then the page would leave a hole.
-      if (gap.upTo == null || span.covers(gap.upTo)) {
+      if (span.copy) {
+        copy(overlay, span, gap.range(), page);
+      } else if (gap.upTo == null || span.covers(gap.upTo)) {
+        // Otherwise the span was evicted meanwhile, and the page would leave a hole.
         var rows = gap.range().rows(page, true);
         overlay.learn(span, page.getMore() ? rows[0].key : gap.from, rows);
       }
+    }
+  }
+
+  private static void copy(Overlay overlay, Span span, Range range, Wire.Page page) {
+    span.tooLong = page.getMore();
+    if (!span.tooLong) {
+      var rows = overlay.layOver(range, range.rows(page, true));
+      overlay.learn(span, Span.EVERYTHING, rows.toArray(Row[]::new));
     }
   }
 

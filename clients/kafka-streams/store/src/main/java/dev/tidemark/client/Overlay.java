@@ -20,6 +20,11 @@ final class Overlay {
   private final long retentionMs;
   private final Map<Prefix, Span> spans = new HashMap<>();
 
+  private final Map<Prefix, Span> copies = new HashMap<>();
+
+  /** A bit for each length that a copy's prefix has had. */
+  private long copyLengths;
+
   /** Every span, in the order in which they come up for eviction. */
   private final ArrayDeque<Span> clock = new ArrayDeque<>();
 
@@ -56,15 +61,21 @@ final class Overlay {
   }
 
   /** The span of {@code prefix}, made if need be. It keeps the prefix's array. */
-  Span span(Prefix prefix) {
-    var span = spans.get(prefix);
+  Span span(Prefix prefix, boolean copy) {
+    var map = copy ? copies : spans;
+    var span = map.get(prefix);
     if (span == null) {
-      span = new Span(prefix, isSingle(prefix));
-      spans.put(span, span);
+      span = new Span(prefix, !copy && isSingle(prefix), copy);
+      map.put(span, span);
+      copyLengths |= copy ? 1L << prefix.length : 0;
       clock.add(span);
       sizeBytes += span.sizeBytes;
     }
     return span;
+  }
+
+  static boolean canCopy(byte[] prefix) {
+    return prefix.length > 0 && prefix.length < Long.SIZE;
   }
 
   /** Rows written up to this stream time are gone. */
@@ -74,7 +85,7 @@ final class Overlay {
 
   void put(byte[] key, byte[] value, long timestamp) {
     time = Math.max(time, timestamp);
-    var span = span(prefix(key));
+    var span = span(prefix(key), false);
     long before = span.sizeBytes;
     var row = new Row(span.single ? span.key : key, value, time, transaction);
     span.put(row);
@@ -88,6 +99,19 @@ final class Overlay {
     if (span.transaction != transaction) {
       span.transaction = transaction;
       open.add(span);
+    }
+    updateCopies(row);
+  }
+
+  private void updateCopies(Row row) {
+    for (long left = copyLengths; left != 0; left &= left - 1) {
+      int length = Long.numberOfTrailingZeros(left);
+      var copy = length > row.key.length ? null : copies.get(new Prefix(row.key, length));
+      if (copy != null && copy.knownFrom != null) {
+        sizeBytes -= copy.sizeBytes;
+        copy.put(row);
+        sizeBytes += copy.sizeBytes;
+      }
     }
   }
 
@@ -135,10 +159,10 @@ final class Overlay {
       boolean stays = span.referenced || span.fetch != null;
       span.referenced = false;
       if (!stays && span.transaction <= durable) {
-        spans.remove(span);
+        (span.copy ? copies : spans).remove(span);
         span.evicted = true;
         sizeBytes -= span.sizeBytes;
-        if (written != null) {
+        if (written != null && !span.copy) {
           written.remove(span);
         }
         continue;

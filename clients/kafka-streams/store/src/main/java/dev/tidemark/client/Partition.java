@@ -76,11 +76,25 @@ public final class Partition implements AutoCloseable {
   }
 
   /**
+   * The same, but a range within {@code shared} is cached with all rows of that prefix, if they are
+   * few.
+   */
+  public Rows range(Range range, boolean reverse, byte[] shared) {
+    return reader.range(range, reverse, shared);
+  }
+
+  /**
    * Starts to fetch what is not cached of these keys, and of all that follows each within its
    * prefix. It never waits and never fails.
    */
   public void prefetch(List<byte[]> keys) {
-    reader.prefetch(keys);
+    reader.prefetch(keys, false);
+    settle();
+  }
+
+  /** The same for the prefixes that {@link #range(Range, boolean, byte[])} will be given. */
+  public void prefetchShared(List<byte[]> prefixes) {
+    reader.prefetch(prefixes, true);
     settle();
   }
 

@@ -53,6 +53,16 @@ class Prefix implements Comparable<Prefix> {
     return length >= 2 && key[length - 2] == 0 && key[length - 1] == 1;
   }
 
+  /** Whether all keys of {@code range} have this prefix. */
+  final boolean holds(Range range) {
+    var start = range.start();
+    var beyond = Range.beyond(key, length);
+    return Arrays.equals(key, 0, length, start, 0, Math.min(length, start.length))
+        && beyond != null
+        && range.end() != null
+        && Range.compare(range.end(), beyond) <= 0;
+  }
+
   @Override
   public final int hashCode() {
     return hash;

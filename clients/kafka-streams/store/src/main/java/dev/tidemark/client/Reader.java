@@ -50,7 +50,7 @@ final class Reader {
         return value(use(span).get(key));
       }
     }
-    var rows = load(prefix, new Range(key, Range.after(key)));
+    var rows = load(prefix, false, new Range(key, Range.after(key)));
     if (rows != null) {
       return rows.isEmpty() ? null : rows.get(0).value;
     }
@@ -60,36 +60,42 @@ final class Reader {
   }
 
   Rows range(Range range, boolean reverse) {
+    var prefix = overlay.prefix(range.start());
+    return range(range, reverse, overlay.isSingle(prefix) ? null : prefix, false);
+  }
+
+  Rows range(Range range, boolean reverse, byte[] shared) {
+    return range(
+        range, reverse, Overlay.canCopy(shared) ? new Prefix(shared, shared.length) : null, true);
+  }
+
+  private Rows range(Range range, boolean reverse, Prefix prefix, boolean copy) {
     if (range.isEmpty()) {
       return Rows.of(List.of());
     }
-    var prefix = overlay.prefix(range.start());
-    var beyond = overlay.isSingle(prefix) ? null : Range.beyond(prefix.key, prefix.length);
-    if (beyond != null && range.end() != null && Range.compare(range.end(), beyond) <= 0) {
-      var rows = load(prefix, range);
-      if (rows != null) {
-        if (reverse) {
-          Collections.reverse(rows);
-        }
-        return Rows.of(rows);
-      }
+    var rows = prefix != null && prefix.holds(range) ? load(prefix, copy, range) : null;
+    if (rows == null) {
+      return new Cursor(owner, range, reverse);
     }
-    return new Cursor(owner, range, reverse);
+    if (reverse) {
+      Collections.reverse(rows);
+    }
+    return Rows.of(rows);
   }
 
   /** The rows of a range within one span, which is filled first. Null if it would be too large. */
-  private List<Row> load(Prefix prefix, Range range) {
+  private List<Row> load(Prefix prefix, boolean copy, Range range) {
     for (boolean waited = false; ; waited = true) {
       Fetch underWay;
       var fetch = new Fetch();
       synchronized (owner) {
         owner.check();
-        var span = use(overlay.span(prefix));
+        var span = use(overlay.span(prefix, copy));
         if (span.covers(range.start())) {
           counters.hits.increment();
           return rows(span, range);
         }
-        if (span.sizeBytes > owner.client.config.memoryBytes() / SPAN_SHARE) {
+        if (span.tooLong || span.sizeBytes > owner.client.config.memoryBytes() / SPAN_SHARE) {
           return null;
         }
         underWay = waited ? null : span.fetch;
@@ -104,7 +110,7 @@ final class Reader {
       Function<Answer, List<Row>> learn =
           answer -> {
             fetch.learn(overlay, answer);
-            var span = overlay.span(prefix);
+            var span = overlay.span(prefix, copy);
             return span.covers(range.start()) ? rows(span, range) : null;
           };
       var rows = ask(Lane.QUICK, fetch.toWire(), learn);
@@ -192,14 +198,16 @@ final class Reader {
     return answer.getOffset() < tail.floor ? null : answer;
   }
 
-  void prefetch(List<byte[]> starts) {
+  void prefetch(List<byte[]> starts, boolean copies) {
     for (int next = 0, piece = FIRST_PIECE; next < starts.size(); ) {
       var fetch = new Fetch();
       synchronized (owner) {
         for (; next < starts.size() && fetch.size() < piece; next++) {
           var start = starts.get(next);
-          var span = Records.fits(start) ? overlay.span(overlay.prefix(start)) : null;
-          if (span != null && span.fetch == null && !span.covers(start)) {
+          var prefix = copies ? new Prefix(start, start.length) : overlay.prefix(start);
+          boolean fits = copies ? Overlay.canCopy(start) : Records.fits(start);
+          var span = fits ? overlay.span(prefix, copies) : null;
+          if (span != null && span.fetch == null && !span.covers(start) && !span.tooLong) {
             span.fetch = fetch;
             span.prefetched = true;
             fetch.add(span, start);

@@ -18,6 +18,12 @@ final class Span extends Prefix {
   /** Whether its prefix is a whole key. */
   final boolean single;
 
+  /**
+   * Whether it is for the scans of a prefix that the settings do not name. Its rows are then in
+   * other spans too, so it holds nothing that must stay.
+   */
+  final boolean copy;
+
   Row[] rows = NO_ROWS;
   int count;
   long sizeBytes;
@@ -43,12 +49,16 @@ final class Span extends Prefix {
   boolean prefetched;
   boolean evicted;
 
+  /** A copy that would take more than a page. */
+  boolean tooLong;
+
   /** The prefetch that is under way. */
   Fetch fetch;
 
-  Span(Prefix prefix, boolean single) {
+  Span(Prefix prefix, boolean single, boolean copy) {
     super(prefix);
     this.single = single;
+    this.copy = copy;
     sizeBytes = OVERHEAD_BYTES + prefix.key.length;
   }
 

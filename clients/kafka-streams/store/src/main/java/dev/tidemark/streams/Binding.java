@@ -33,6 +33,10 @@ final class Binding {
   final Seat seat;
   final TopicPartition changelog;
   final Prefetcher prefetcher;
+
+  /** For the prefixes that a key-value store is scanned by. */
+  final Prefetcher scanPrefetcher;
+
   final Counters counters = new Counters();
   private final Spec spec;
   private final Wire.Partition id;
@@ -61,7 +65,8 @@ final class Binding {
     var name = spec.name() + spec.layout().ending;
     var partition = Wire.Partition.newBuilder().setJob(context.applicationId()).setStore(name);
     id = partition.setTask(changelog.partition()).build();
-    prefetcher = new Prefetcher(this, spec, context);
+    prefetcher = new Prefetcher(this, spec, context, false);
+    scanPrefetcher = new Prefetcher(this, spec, context, true);
     if (isActive()) {
       open(false);
     }

@@ -2,6 +2,8 @@ package dev.tidemark.streams;
 
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
+import dev.tidemark.client.Rows;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.serialization.Serializer;
@@ -77,7 +79,8 @@ class KeyValues extends Store implements KeyValueStore<Bytes, byte[]> {
   @Override
   public <S extends Serializer<P>, P> KeyValueIterator<Bytes, byte[]> prefixScan(
       P prefix, S serializer) {
-    return entries(Range.prefix(serializer.serialize(null, prefix).clone()), false);
+    var shared = serializer.serialize(null, prefix).clone();
+    return entries(within(shared, Range.prefix(shared), false));
   }
 
   @Override
@@ -91,8 +94,29 @@ class KeyValues extends Store implements KeyValueStore<Bytes, byte[]> {
         from == null ? new byte[0] : copy(from), to == null ? null : Range.after(to.get()));
   }
 
+  /**
+   * A range whose ends both start with the key of the record in hand is cached with that prefix.
+   */
   private KeyValueIterator<Bytes, byte[]> entries(Range range, boolean reverse) {
-    return new Entries<>(this, scan(range, reverse), key -> Bytes.wrap(key.clone()));
+    var bound = binding();
+    var input = bound.seat.isCurrent() ? bound.prefetcher.inputFromNow() : null;
+    var key = input == null || input.isEmpty() ? null : input.get(0).key();
+    boolean shared = key != null && startsWith(range.start(), key) && startsWith(range.end(), key);
+    return entries(shared ? within(key.clone(), range, reverse) : scan(range, reverse));
+  }
+
+  private static boolean startsWith(byte[] bytes, byte[] prefix) {
+    return bytes != null
+        && Arrays.equals(bytes, 0, Math.min(bytes.length, prefix.length), prefix, 0, prefix.length);
+  }
+
+  private Rows within(byte[] prefix, Range range, boolean reverse) {
+    return read(
+        binding().scanPrefetcher, prefix, 0, partition -> partition.range(range, reverse, prefix));
+  }
+
+  private KeyValueIterator<Bytes, byte[]> entries(Rows rows) {
+    return new Entries<>(this, rows, key -> Bytes.wrap(key.clone()));
   }
 
   /** Without this mark Streams strips the timestamps. */

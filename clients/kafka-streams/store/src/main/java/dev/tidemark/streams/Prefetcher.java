@@ -32,6 +32,8 @@ final class Prefetcher {
   private final Binding binding;
   private final Spec spec;
   private final StateStoreContext context;
+  private final boolean scans;
+  private final PrefetchKeys named;
   private final Map<TopicPartition, List<KeyRule>> rules = new HashMap<>();
   private final Map<KeyRule, Integer> votes = new HashMap<>();
 
@@ -39,11 +41,14 @@ final class Prefetcher {
   private long earliest = Long.MAX_VALUE;
 
   private long earliestBefore = Long.MAX_VALUE;
+  private long prefetchedFrom;
   private long judgedPrefetches;
   private long judgedUses;
   private long restUntil = System.nanoTime();
 
-  Prefetcher(Binding binding, Spec spec, StateStoreContext context) {
+  Prefetcher(Binding binding, Spec spec, StateStoreContext context, boolean scans) {
+    this.scans = scans;
+    named = scans ? null : binding.seat.worker.prefetchKeys;
     this.binding = binding;
     this.spec = spec;
     this.context = context;
@@ -52,22 +57,28 @@ final class Prefetcher {
   /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
   void read(byte[] key, long time, boolean waited) {
     earliest = Math.min(earliest, time);
-    if (waited && System.nanoTime() - restUntil >= 0) {
-      var input = context.recordMetadata().orElse(null);
-      if (input != null && input.topic() != null) {
-        var source = new TopicPartition(input.topic(), input.partition());
-        var records = binding.seat.polledFrom(source, input.offset());
-        if (!records.isEmpty()) {
-          learn(source, records, key);
-        }
+    // No rule would have helped a read that goes further back than the others.
+    if (waited && time >= prefetchedFrom && System.nanoTime() - restUntil >= 0) {
+      var records = inputFromNow();
+      if (!records.isEmpty()) {
+        learn(records, key);
       }
     }
   }
 
+  /** The record that is being processed, and those that were polled behind it. Empty if unknown. */
+  List<ConsumerRecord<byte[], byte[]>> inputFromNow() {
+    var input = context.recordMetadata().orElse(null);
+    return input == null || input.topic() == null
+        ? List.of()
+        : binding.seat.polledFrom(
+            new TopicPartition(input.topic(), input.partition()), input.offset());
+  }
+
   /** The first of {@code records} has needed {@code key}. */
-  private void learn(
-      TopicPartition source, List<ConsumerRecord<byte[], byte[]>> records, byte[] key) {
+  private void learn(List<ConsumerRecord<byte[], byte[]>> records, byte[] key) {
     var record = records.get(0);
+    var source = new TopicPartition(record.topic(), record.partition());
     var known = rules.computeIfAbsent(source, none -> new ArrayList<>());
     if (keys(record, known).stream().anyMatch(named -> Arrays.equals(named, key))) {
       // The prefetch failed or was cut short, or the record was polled before the rule was known.
@@ -115,25 +126,30 @@ final class Prefetcher {
 
   private void prefetch(List<ConsumerRecord<byte[], byte[]>> records, List<KeyRule> known) {
     var feed = binding.openFeed();
-    if (feed == null
-        || records.isEmpty()
-        || (known.isEmpty() && binding.seat.worker.prefetchKeys == null)) {
+    if (feed == null || records.isEmpty() || (known.isEmpty() && named == null)) {
       return;
     }
-    long from = Math.min(earliest, earliestBefore);
+    // Reads are as far behind stream time as their records are late, so this leaves them room.
+    long lately = Math.min(earliest, earliestBefore);
+    long from = Math.max(0, lately - Math.max(0, feed.partition.streamTime() - lately));
+    prefetchedFrom = from;
     var starts = new ArrayList<byte[]>(records.size());
     for (var record : records) {
       for (var key : keys(record, known)) {
         starts.add(spec.layout() == Layout.KEY_VALUE ? key.clone() : Layout.bound(key, from));
       }
     }
-    feed.partition.prefetch(starts);
+    if (scans) {
+      feed.partition.prefetchShared(starts);
+    } else {
+      feed.partition.prefetch(starts);
+    }
   }
 
   private List<byte[]> keys(ConsumerRecord<byte[], byte[]> record, List<KeyRule> known) {
     var keys = new ArrayList<byte[]>(2);
     known.forEach(rule -> keys.add(rule.apply(record)));
-    var named = binding.seat.worker.prefetchKeys;
+
     try {
       keys.addAll(named == null ? List.of() : named.keys(spec.name(), record));
     } catch (RuntimeException e) {

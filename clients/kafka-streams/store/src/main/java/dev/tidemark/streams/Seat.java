@@ -124,7 +124,10 @@ final class Seat {
       if (polls.size() > KEPT_POLLS) {
         polls.remove();
       }
-      bindings.forEach(binding -> binding.prefetcher.polled(records));
+      for (var binding : bindings) {
+        binding.prefetcher.polled(records);
+        binding.scanPrefetcher.polled(records);
+      }
     }
   }
 

@@ -162,11 +162,15 @@ abstract class Store implements StateStore {
    * Reads rows of the user's {@code key} from {@code time} on, which the prefetcher learns from.
    */
   final <T> T read(byte[] key, long time, Function<Partition, T> read) {
+    return read(binding().prefetcher, key, time, read);
+  }
+
+  final <T> T read(Prefetcher prefetcher, byte[] key, long time, Function<Partition, T> read) {
     var bound = binding();
     long misses = bound.counters.misses.sum();
     var result = read(read);
     if (bound.seat.isCurrent()) {
-      bound.prefetcher.read(key, time, bound.counters.misses.sum() != misses);
+      prefetcher.read(key, time, bound.counters.misses.sum() != misses);
     }
     return result;
   }

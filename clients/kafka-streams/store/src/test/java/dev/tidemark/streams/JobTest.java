@@ -192,6 +192,70 @@ class JobTest {
     }
   }
 
+  @Test
+  void rangesWithinTheRecordsKeyAreCachedAndPrefetched() {
+    int records = 2000;
+    IntStream.range(0, records).forEach(at -> send("card" + at % 500, "v"));
+    Broker.PRODUCER.flush();
+    var supplier = TidemarkStores.persistentKeyValueStore("history");
+    var topology =
+        new Topology()
+            .addSource("in", in)
+            .addProcessor("history", History::new, "in")
+            .addSink("out", out, "history");
+    topology.addStateStore(
+        Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "history");
+    var props = Instance.onTidemark(job, Map.of(TidemarkConfig.HEDGE_AFTER_MS, 60_000));
+    try (var instance = new Instance(topology, props)) {
+      instance.await("the output", () -> Broker.committed(out).size() == records);
+      Broker.committed(out).stream()
+          .skip(1500)
+          .forEach(record -> assertEquals("3", record.value()));
+      assertTrue(instance.total("cache-miss-total") < 40, "" + instance.total("cache-miss-total"));
+    }
+  }
+
+  private static final class History extends ContextualProcessor<String, String, String, String> {
+    @Override
+    public void process(Record<String, String> record) {
+      KeyValueStore<String, String> history = context().getStateStore("history");
+      int count = 0;
+      try (var rows = history.range(record.key() + "/0", record.key() + "/9")) {
+        for (; rows.hasNext(); rows.next()) {
+          count++;
+        }
+      }
+      history.put(record.key() + "/" + count, "");
+      context().forward(record.withValue("" + count));
+    }
+  }
+
+  private Topology foreignKeyJoin() {
+    var builder = new StreamsBuilder();
+    var cards = builder.<String, String>table(job + "-cards", Materialized.as("cards"));
+    var payments = builder.<String, String>table(in, Materialized.as("payments"));
+    payments.join(cards, (String card) -> card, (card, owner) -> card + owner).toStream().to(out);
+    return builder.build();
+  }
+
+  @Test
+  void aForeignKeyJoinIsReplayedFromWhatRocksDbLogged() {
+    Broker.create(1, job + "-cards");
+    send("payment", "card");
+    for (var props :
+        List.of(Instance.onRocksDb(job, Map.of()), Instance.onTidemark(job, Map.of()))) {
+      var owner = props.containsKey(TidemarkConfig.NODES) ? "second" : "first";
+      Broker.PRODUCER.send(new ProducerRecord<>(job + "-cards", "card", owner));
+      try (var instance = new Instance(foreignKeyJoin(), props)) {
+        instance.await(
+            "the join",
+            () ->
+                Broker.committed(out).stream()
+                    .anyMatch(record -> ("card" + owner).equals(record.value())));
+      }
+    }
+  }
+
   /** What {@link Once} reads if it hashes. */
   public static final class Hashes implements PrefetchKeys {
     @Override

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KeyValue;
@@ -72,15 +73,13 @@ class OracleTest {
     var from = random.nextInt(8) == 0 ? null : key(3);
     var to = random.nextInt(8) == 0 ? null : key(3);
     var value = ValueAndTimestamp.make(value(), time());
+    // Kafka's own prefix scan fails on some that end in 0xff.
+    var prefix =
+        Stream.generate(() -> key(3)).filter(it -> !it.toString().endsWith("FF")).findFirst().get();
     return switch (random.nextInt(20)) {
       case 0 -> store -> list(store.range(from, to));
       case 1 -> store -> list(settled(store).reverseRange(from, to));
-      case 2 ->
-          store ->
-              list(
-                  store.prefixScan(
-                      Bytes.wrap(new byte[] {key.get().length > 2 ? 0 : (byte) 'a'}),
-                      Serdes.Bytes().serializer()));
+      case 2, 11, 12 -> store -> list(store.prefixScan(prefix, Serdes.Bytes().serializer()));
       case 3 -> store -> store.putIfAbsent(key, value);
       case 4, 5 -> store -> store.delete(key);
       case 6, 7, 8, 9 -> store -> store.get(key);
@@ -161,7 +160,8 @@ class OracleTest {
     long latest = time();
     var session = new Windowed<>(key, new SessionWindow(start, end));
     var value = value();
-    return switch (random.nextInt(16)) {
+    // Streams' record cache cannot read backwards before its first session.
+    return switch (now == 1 ? -1 : random.nextInt(16)) {
       case 0, 1 -> store -> list(store.findSessions(key, end, latest));
       case 2 -> store -> list(settled(store).backwardFindSessions(key, end, latest));
       case 3 -> store -> list(store.fetch(key));
