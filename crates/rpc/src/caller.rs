@@ -4,16 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use prost::Message;
-use tidemark_access::Pass;
+use tidemark_access::{Buffer, Pass, Visit};
 use tidemark_env::Env;
-use tidemark_protocol::wire::{reply, request};
+use tidemark_protocol::wire::{Request, reply, request};
 use tidemark_protocol::{Reason, Refusal};
 
 use crate::share::{Charge, Share};
 
 /// What a request holds while it waits, roughly, beside its message and its entries.
 const WAITING_BYTES: u64 = 4 << 10;
-const ENTRY_BYTES: u64 = 128;
+/// What a request, and each of its stores, keys and ranges, takes once it is decoded, at most.
+const REQUEST_BYTES: u64 = 512;
+const ENTRY_BYTES: u64 = 256;
 
 pub(crate) type Answer = Result<reply::Body, Refusal>;
 
@@ -26,6 +28,7 @@ pub(crate) struct Refusals {
 pub(crate) struct Caller {
     /// What is started by way of this runs on the connection's thread.
     pub env: Env,
+    pub visit: Visit,
     pub pass: Pass,
     pub share: Arc<Share>,
     pub refusals: Arc<Refusals>,
@@ -62,6 +65,12 @@ impl Caller {
 
     pub fn charge_request(&self, entries: usize) -> Charge {
         self.share.charge(WAITING_BYTES + entries as u64 * ENTRY_BYTES)
+    }
+
+    /// Counts requests that are not yet started. Decoded, they may be far larger than their message.
+    pub fn hold(&self, requests: &[Request]) -> Buffer {
+        let size_bytes = |request: &Request| REQUEST_BYTES + request.entries() as u64 * ENTRY_BYTES;
+        self.visit.buffer(requests.iter().map(size_bytes).sum())
     }
 
     /// Counts an answer until the stream takes it. Rows that there is no room for are dropped,

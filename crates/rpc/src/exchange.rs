@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use prost::Message;
+use tidemark_access::Buffer;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply};
 use tidemark_protocol::{Reason, Refusal, TARGET_MESSAGE_BYTES};
@@ -42,7 +43,8 @@ pub(crate) fn exchange_with(
 ) -> BoxStream<'static, Replies> {
     let (finish, finished) = mpsc::unbounded_channel();
     let (requests, unread, message) = (Some(requests), Vec::new().into_iter(), Weak::new());
-    Exchange { env, session, caller, requests, unread, message, unanswered: 0, finish, finished }
+    let (held, unanswered) = (None, 0);
+    Exchange { env, session, caller, requests, unread, held, message, unanswered, finish, finished }
         .boxed()
 }
 
@@ -53,6 +55,8 @@ struct Exchange {
     requests: Option<BoxStream<'static, Requests>>,
     /// What is left of the last message.
     unread: std::vec::IntoIter<Request>,
+    /// For what is left of it while the caller takes no replies.
+    held: Option<Buffer>,
     /// For that message, while any of its requests waits.
     message: Weak<Charge>,
     /// Bounds the channel.
@@ -83,6 +87,7 @@ impl Exchange {
             if let Some(request) = self.unread.next() {
                 return Some(request);
             }
+            (self.unread, self.held) = Default::default();
             match self.requests.as_mut()?.poll_next_unpin(cx) {
                 Poll::Ready(Some(batch)) => {
                     (self.unread, self.message) = (batch.requests.into_iter(), Weak::new());
@@ -130,6 +135,9 @@ impl Stream for Exchange {
         {
             batch_bytes += reply.encoded_len();
             replies.push(reply);
+        }
+        if self.unread.len() > 0 && self.held.is_none() {
+            self.held = self.caller.as_ref().map(|caller| caller.hold(self.unread.as_slice()));
         }
         if !replies.is_empty() {
             Poll::Ready(Some(Replies { replies }))

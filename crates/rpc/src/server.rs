@@ -164,9 +164,11 @@ impl Server {
         let (buffer, revoked) = (visit.buffer(CALL_BYTES), self.env.spawn(pass.clone().revoked()));
         let (share, refusals) = (self.waiting.share(visit.party(&pass)), self.refusals);
         let (env, (message_bytes, was_denied)) = (self.env, Default::default());
-        let caller = Arc::new(Caller { env, pass, share, refusals, message_bytes, was_denied });
+        let inbound = visit.buffer(0);
+        let caller =
+            Arc::new(Caller { env, visit, pass, share, refusals, message_bytes, was_denied });
         call.extensions_mut().insert(caller.clone());
-        let call = call.map(|body| Inbound::new(body, caller, visit.buffer(0)));
+        let call = call.map(|body| Inbound::new(body, caller, inbound));
         let response = routes.oneshot(call).await?;
         Ok(response.map(|body| Body::new(Outbound::new(body, buffer, revoked))))
     }

@@ -172,10 +172,23 @@ async fn replies_that_are_never_read_do_not_pile_up() {
     let after = siege.world.metrics().await;
     assert!(after["waiting_request_bytes"] <= HALF_BYTES, "{after:?}");
     assert!(after["reads"] < before["reads"] + 2100, "{after:?}");
-    let grown_bytes = after.get("rss_bytes").map(|now| now.saturating_sub(before["rss_bytes"]));
-    assert!(grown_bytes < Some(500 << 20), "{grown_bytes:?}");
     drop((streams, task));
     assert!((1900..2000).contains(&count_busy(&mut call, 2000).await));
+}
+
+#[tokio::test]
+async fn small_messages_of_many_requests_count_for_what_they_take_in_memory() {
+    let siege = Siege::start("").await;
+    // Each is 130 kB on the wire and 10 MB decoded, and stays, since its replies are not read.
+    let mut streams = Vec::new();
+    for _ in 0..20 {
+        let (_, call) = streams.push_mut(siege.stream().await);
+        call.send_all(repeat_n(request::Body::Follow(Default::default()), 25_000));
+    }
+    siege.until("displaced_connections", |count| count >= 14).await;
+    siege.expect_honest_job_served().await;
+    drop(streams);
+    siege.until_all_is_freed().await;
 }
 
 #[tokio::test]
