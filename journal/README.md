@@ -11,6 +11,7 @@ Trust its ratios more than its times.
 | [baseline](baseline.md) | What did the first complete version do? Later ones are measured against it. |
 | [protocol](protocol.md) | What do drops, late requests and a second log do to the seven rules? |
 | [transport](transport.md) | What should a read cost on the wire? |
+| [access](access.md) | Who may come in, and how is a hostile caller kept from filling a node? |
 | [tail](tail.md) | How does an owner keep and find what it has written? |
 | [client-cache](client-cache.md) | What does a task cache, and how does that stay right? |
 | [worker-cpu](worker-cpu.md) | Where does a worker's time go, and what holds a replay back? |

@@ -87,7 +87,8 @@ pub struct Args {
     /// The most connections. When there are so many, the token that has most gives way
     #[arg(long, default_value = "4096", value_name = "N")]
     max_connections: NonZeroUsize,
-    /// The most that callers can make the node hold in buffers and waiting requests, beside --memory
+    /// The most that callers can make the node hold in buffers and waiting requests. The caches
+    /// make room for it as far as they can
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     caller_memory: ByteSize,
     #[command(flatten)]

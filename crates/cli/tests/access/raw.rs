@@ -36,8 +36,21 @@ impl Connection {
 
     /// Sends the headers only.
     pub async fn start(&self, path: &str) -> Call {
-        let mut head = hyper::Request::post(format!("https://localhost{path}"))
-            .header("content-type", "application/grpc");
+        self.send(hyper::Request::post(uri(path)).header("content-type", "application/grpc")).await
+    }
+
+    /// What a node's HTTP port has at `path`.
+    pub async fn page(&self, path: &str) -> String {
+        let (mut call, mut page) = (self.send(hyper::Request::get(uri(path))).await, Vec::new());
+        let body = call.admitted().await.unwrap();
+        while let Some(Ok(data)) = body.data().await {
+            let _ = body.flow_control().release_capacity(data.len());
+            page.extend(data);
+        }
+        String::from_utf8(page).unwrap()
+    }
+
+    async fn send(&self, mut head: hyper::http::request::Builder) -> Call {
         if let Some(token) = &self.token {
             head = head.header("authorization", format!("Bearer {}", token.reveal()));
         }
@@ -96,6 +109,10 @@ impl Call {
             self.received.extend(data);
         }
     }
+}
+
+fn uri(path: &str) -> String {
+    format!("https://localhost{path}")
 }
 
 fn code(headers: &HeaderMap) -> Option<Code> {

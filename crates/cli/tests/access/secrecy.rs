@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use tempfile::TempDir;
+use tidemark_access::Credentials;
 use tidemark_client::{Offset, Range, Timestamp};
 use tidemark_env::Env;
 use tidemark_harness::{BUCKET, ClusterSpec};
@@ -55,13 +56,20 @@ fn bad_requests(epoch: u64) -> Vec<request::Body> {
 
 impl World {
     /// All that a command prints.
-    async fn printed(&self, args: &str, credentials: &tidemark_access::Credentials) -> String {
+    async fn printed(&self, args: &str, credentials: &Credentials) -> String {
         let mut command = Command::new(BINARY);
         command.args(args.split(' ')).args(["--nodes", &self.address()]);
         command.args(["--logs", &self.cluster.logs[0].address().to_string()]);
         command.envs(tidemark_harness::variables(credentials)).env("TIDEMARK_LOG", "trace");
         let output = command.output().await.unwrap();
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into()
+    }
+
+    async fn pages(&self, credentials: &Credentials) -> [String; 2] {
+        let url = self.cluster.pages().await.unwrap().remove(0);
+        let port =
+            Connection::open(url["https://".len()..].trim_end_matches('/'), credentials).await;
+        [port.page("/metrics").await, port.page("/status.json").await]
     }
 
     async fn damage_files(&self) {
@@ -114,10 +122,13 @@ async fn no_key_value_or_token_appears_in_a_log_a_metric_or_an_error() {
     let report = wire::Report { partitions: true, history: true, ..Default::default() };
     let report = request::Body::Report(report);
     note(&peers(&world.admin()).call(&address, Lane::Bulk, report, PATIENCE).await.unwrap());
-    note(&(world.metrics().await, client.metrics()));
+    note(&(world.metrics().await, client.metrics(), world.pages(&wrong).await));
+    note(&world.pages(&world.admin()).await);
 
     said += &world.logs();
-    for sign in ["TRACE", "a request is denied", "does not know the token", "checksum", "FAILED"] {
+    let signs =
+        ["TRACE", "is denied", "not know the token", "checksum", "FAILED", "# TYPE", "served_by"];
+    for sign in signs {
         assert!(said.contains(sign), "nothing says {sign:?}");
     }
     let own = std::fs::read_to_string(world.secrets.path("node.token")).unwrap();
