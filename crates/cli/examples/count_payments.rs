@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use tidemark_client::{Client, Config, Range, Store, StoreSpec, TaskId, Timestamp};
+use tidemark_client::{Client, Config, Credentials, Range, Store, StoreSpec, TaskId, Timestamp};
 use tidemark_log::LogClient;
 
 const COUNTS: Store = Store(0);
@@ -14,7 +14,8 @@ const CARDS: [&str; 3] = ["amber", "blue", "coral"];
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let address = |index| std::env::args().nth(index).context("give NODE_ADDR and LOG_ADDR");
-    let client = Client::new(Config::new([address(1)?]));
+    let credentials = Credentials::from_env()?;
+    let client = Client::new(Config { credentials, ..Config::new([address(1)?]) });
     let log = Arc::new(LogClient::new([address(2)?]));
     let mut task = client.open(TaskId::new("count", 0)?, log, &[StoreSpec::new("counts")]).await?;
 
