@@ -141,6 +141,10 @@ impl Scales<'_> {
     }
 
     fn make_room(&mut self, mean_load: u64) {
+        // A holder is never overloaded for the sake of room. To even that out again would take a
+        // move to a crowded seat, where nothing gets warm.
+        let slack_percent = if self.side == Side::Holder { 0 } else { TOLERANCE_PERCENT };
+        let most_load = mean_load + mean_load * slack_percent / 100;
         let open = self.step.stripe.open.iter();
         let mut by_size: BTreeSet<_> = open.map(|&seat| (self.room.size(seat), seat)).collect();
         while let Some((_, from)) = by_size.pop_last().filter(|it| self.room.is_crowded(it.1)) {
@@ -150,7 +154,9 @@ impl Scales<'_> {
             let moves = roomiest.flat_map(|to| movable.iter().map(move |&number| (number, to)));
             let helps = |&(number, to): &(usize, u32)| {
                 let gap = self.room.size(from) - self.room.size(to);
-                (1..=gap / 2).contains(&self.size_moved(number, to))
+                let Usage { load, idle, .. } = self.usage[number];
+                let overloads = !idle && self.load(to) + load > most_load;
+                (1..=gap / 2).contains(&self.size_moved(number, to)) && !overloads
             };
             let gains = moves.filter(helps).filter_map(|(number, to)| {
                 Some((self.gain(number, from, to, mean_load)?, number, to))

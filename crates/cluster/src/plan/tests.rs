@@ -200,6 +200,28 @@ fn large_idle_tasks_are_spread_so_that_every_node_has_room_and_then_stay() {
 }
 
 #[test]
+fn a_node_that_joins_two_overfull_ones_is_never_given_more_than_its_share_of_the_load() {
+    let mut model = Model::new(2, 4096);
+    model.load(600);
+    model.sizes = model.loads.clone();
+    model.fill(160);
+    model.settle();
+    model.add(1);
+    let share = model.loads.iter().sum::<u64>() / 3;
+    for _ in 0..100 {
+        model.report();
+        // Nothing gets warm on a node that has no room.
+        let slots = &model.placement.slots;
+        let has_room = |&number: &u32| slots[number as usize].target() == Some(2);
+        model.leases.values_mut().for_each(|lease| lease.warm.retain(has_room));
+        model.plan();
+        let held = model.placement.held_by(2).map(|(number, _)| model.loads[number as usize]);
+        assert!(held.sum::<u64>() <= share * 115 / 100);
+    }
+    assert!(model.fullest_percent() <= 120);
+}
+
+#[test]
 fn while_all_nodes_have_room_to_spare_size_moves_nothing() {
     let [mut sized, mut weightless] = [20, 0].map(|percent| with_large_idle_tasks(8, percent));
     assert_eq!(sized.settle(), weightless.settle());
