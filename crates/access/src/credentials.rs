@@ -90,6 +90,11 @@ impl Dialer {
         Self { credentials, last: Mutex::default() }
     }
 
+    /// Whether it uses TLS.
+    pub fn has_tls(&self) -> bool {
+        self.credentials.tls.is_some()
+    }
+
     /// A connection to `address`, which is `host:port`, and the token to show on it.
     pub async fn dial(&self, address: &str) -> io::Result<(Socket, Option<Token>)> {
         let Prepared { token, connector } = self.prepared().await.map_err(io::Error::other)?;

@@ -94,11 +94,12 @@ impl Grant {
             Need::Nothing => return Ok(()),
             Need::Job(right, job) if self.covers(right, job) => return Ok(()),
             Need::Cluster(right) if self.covers_cluster(right) => return Ok(()),
-            Need::Job(right, job) => match Name::new(job) {
-                Ok(job) => Self { jobs: Jobs::One(job), right },
-                Err(invalid) => return Err(invalid.into()),
-            },
-            Need::Cluster(right) => Self { jobs: Jobs::All, right },
+            // The least right that this one request needs would not be what its caller is after.
+            Need::Job(_, job) if !self.covers(Right::Monitor, job) => {
+                format!("a token for job {}", Name::new(job)?)
+            }
+            Need::Job(right, _) => format!("`{right}`"),
+            Need::Cluster(right) => Self { jobs: Jobs::All, right }.to_string(),
         };
         Err(Refusal::new(Reason::Denied, format!("this needs {needed}, and the token has {self}")))
     }

@@ -2,12 +2,18 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tidemark_access::{ClientTls, Credentials, Gate, GateConfig, Identity, ServerTls};
+use tidemark_env::Env;
+use tidemark_protocol::wire::{self, request};
+use tidemark_rpc::{Grpc, Lane, Peers};
 
 /// Has no flag, since anyone on the machine can read a command line.
 const TOKEN_VARIABLE: &str = "TIDEMARK_TOKEN";
+const CALL_LIMIT: Duration = Duration::from_secs(10);
 
 /// What a command shows to nodes. Every command that calls one has these flags.
 #[derive(Clone, clap::Args)]
@@ -102,5 +108,13 @@ impl GateArgs {
              the keyring"
         );
         Ok((gate, credentials))
+    }
+}
+
+/// A certificate that other nodes do not accept would otherwise show only as cold standbys.
+pub async fn call_self(env: Env, network: Arc<Grpc>, address: String) {
+    let (peers, status) = (Peers::new(env, network), request::Body::Status(wire::Status {}));
+    if let Err(error) = peers.call(&address, Lane::Quick, status, CALL_LIMIT).await {
+        tracing::warn!("this node cannot call itself, so others may not be able to: {error}");
     }
 }

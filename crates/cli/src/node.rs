@@ -21,7 +21,7 @@ use tidemark_tree::{FileCache, Warmth};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::access::GateArgs;
+use crate::access::{GateArgs, call_self};
 use crate::signals::Signals;
 
 /// A node that starts during an outage waits this long for storage before it gives up.
@@ -255,10 +255,11 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let (listener, http) = (bind(args.listen).await?, bind(args.http()).await?);
     let (listening, page) = (listener.local_addr()?, args.page(http.local_addr()?, gate.has_tls()));
     let port = Port::new(env.clone(), network.clone());
-    let _showing = env.spawn(port.clone().serve(gate, http));
+    let _showing = env.spawn(port.clone().serve(gate.clone(), http));
     tracing::info!(%listening, page, version = env!("CARGO_PKG_VERSION"), "starting");
 
     let config = Config { page, ..args.config(listening) };
+    let check = call_self(env.clone(), network.clone(), config.cluster.address.clone());
     let node = tokio::select! {
         biased;
         () = signals.next() => return Ok(()),
@@ -267,6 +268,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let _serving = env.spawn(server.clone().serve(node.clone(), listener));
     node.add_metrics(move || server.metrics());
     port.attach(node.clone());
+    let _checking = gate.has_tls().then(|| env.spawn(check));
     let announce = async {
         node.joined().await;
         println!("listening on {listening}");

@@ -13,7 +13,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
     /// The address to serve on; port 0 picks a free one
-    #[arg(long, default_value = "127.0.0.1:7480", value_name = "ADDR")]
+    #[arg(long, default_value = "127.0.0.1:7470", value_name = "ADDR")]
     listen: SocketAddr,
     /// How long each request takes, as in 20ms..200ms [default: no delay]
     #[arg(long, value_name = "MIN..MAX")]

@@ -46,18 +46,29 @@ impl Grpc {
         let dialled = Env::system().timeout(CONNECT_LIMIT, self.0.dial(&address)).await;
         let dialled = dialled.map_err(|_| Broken::Lost("timed out while connecting".into()))?;
         let (socket, token) = dialled.map_err(|error| lost(&error))?;
-        let mut client = TidemarkClient::new(channel(endpoint, socket).await?)
-            .max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let channel = channel(endpoint, socket).await.map_err(|why| self.hinted(why))?;
+        let mut client = TidemarkClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut call = tonic::Request::new(requests);
         if let Some(bearer) = token.as_ref().and_then(bearer) {
             call.metadata_mut().insert("authorization", bearer);
         }
         let replies = client.exchange(call).await.map_err(|status| match status.code() {
             Code::Unauthenticated => Broken::Denied(status.message().into()),
-            _ => failed(&status),
+            Code::ResourceExhausted => failed(&status),
+            _ => self.hinted(failed(&status)),
         })?;
         // A token that is revoked later leaves calls under way, and the next stream may have a new one.
         Ok(replies.into_inner().map_err(|status| failed(&status)))
+    }
+
+    /// To a caller without TLS, a node that has it only seems to talk nonsense.
+    fn hinted(&self, broken: Broken) -> Broken {
+        match broken {
+            Broken::Lost(why) if !self.0.has_tls() => {
+                Broken::Lost(format!("{why} (if it uses TLS, give its certificate authority)"))
+            }
+            other => other,
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 use tonic_reflection::pb::v1::{ServerReflectionRequest, ServerReflectionResponse};
 
 use crate::raw::{CALL, Connection};
-use crate::{PATIENCE, STORE, World, partition, peers, read, reason, write};
+use crate::{PATIENCE, STORE, World, eventually, partition, peers, read, reason, write};
 
 /// Each token is named for its right, with `-all` if it is for all jobs and not just for `job`.
 const TOKENS: &str = "monitor read write admin monitor-all read-all write-all node-all admin-all";
@@ -276,6 +276,16 @@ async fn tls_keeps_out_plain_text_foreign_certificates_and_foreign_nodes() {
     }
     world.expect_served(&world.admin(), "job").await;
     world.until_standbys_are_warm().await;
+}
+
+#[tokio::test]
+async fn a_mistake_with_tls_is_named() {
+    let world = World::start(1, "--tls-server-name example.com").await;
+    let is_named = async || world.logs().contains("not valid for name \"example.com\"");
+    eventually("the node says what is wrong with its certificate", is_named).await;
+    let plain = peers(&Credentials { tls: None, ..world.admin() });
+    let error = plain.call(&world.address(), Lane::Quick, unpin(), PATIENCE).await.unwrap_err();
+    assert!(error.to_string().contains("if it uses TLS"), "{error}");
 }
 
 #[tokio::test]
