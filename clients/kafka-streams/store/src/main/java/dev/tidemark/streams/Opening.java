@@ -73,6 +73,9 @@ record Opening(
     var partition = worker.client.open(open.build(), counters);
     try {
       long applied = partition.offsets().committed();
+      if (found.getOwned() && lacksOnlyAMarker(applied, extent)) {
+        return new Feed(this, partition, extent, System.currentTimeMillis());
+      }
       check(applied, extent);
       long inStepMs = inStepAt(partition.incarnation(), applied, extent, found.getOwned());
       if (inStepMs != NEVER) {
@@ -85,6 +88,14 @@ record Opening(
     }
     partition.close();
     return null;
+  }
+
+  /**
+   * A job that stops leaves its last marker unsent, and retention may then empty a window
+   * changelog. The last offset of a log of transactions, all decided, can only have been a marker.
+   */
+  private boolean lacksOnlyAMarker(long applied, Extent extent) {
+    return applied + 1 == extent.start() && extent.start() == worker.log.writtenEnd(changelog);
   }
 
   private void check(long applied, Extent extent) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -139,6 +140,24 @@ class JobTest {
       awaitCount(second, "last", 1);
       var counts = Broker.committed(out).stream().filter(record -> record.key().equals("k2"));
       assertEquals("2", counts.reduce((earlier, later) -> later).orElseThrow().value());
+    }
+  }
+
+  @Test
+  void aNewInstanceGetsATaskWithoutWarmingUp() throws Exception {
+    Broker.ADMIN.createPartitions(Map.of(in, NewPartitions.increaseTo(2))).all().get();
+    // Each task's changelog is then longer than the lag that Streams accepts by default.
+    int records = 21_000;
+    try (var producer = Broker.producer(Map.of())) {
+      IntStream.range(0, records)
+          .forEach(at -> producer.send(new ProducerRecord<>(in, at % 2, "k" + at % 2, "v")));
+    }
+    Map<String, Object> settings = Map.of("statestore.cache.max.bytes", 0);
+    try (var first = new Instance(counts(), Instance.onTidemark(job, settings))) {
+      first.await("the input", () -> Broker.committed(out).size() == records);
+      try (var second = new Instance(counts(), Instance.onTidemark(job, settings))) {
+        second.await("an active task", () -> second.total("committed-offset") > 0);
+      }
     }
   }
 

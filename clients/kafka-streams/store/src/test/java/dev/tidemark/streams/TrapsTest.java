@@ -254,6 +254,18 @@ class TrapsTest {
   }
 
   @Test
+  void aChangelogThatExpiredWholeWhileTheJobWasStoppedLosesNothing() {
+    save("a", "1");
+    store.close();
+    log.start = log.writtenEnd(null);
+    var next = another();
+    next.start(newStore()).put("b", "2");
+    next.commit();
+    Dev.chill(next.partition());
+    assertEquals(2, next.partition().estimateRows());
+  }
+
+  @Test
   void aStoreThatMayHaveMissedAForgottenDeleteIsMadeAnew() {
     log.markerAgeMs = TWO_DAYS_MS;
     save("deleted", "1");
