@@ -61,6 +61,9 @@ final class Broker {
 
   static KafkaProducer<String, String> producer(Map<String, Object> more) {
     var config = config();
+    // A new partition may refuse the first batch and take the second, and then never take the
+    // first.
+    config.put("max.in.flight.requests.per.connection", 1);
     config.putAll(more);
     return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
   }
