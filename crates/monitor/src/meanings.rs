@@ -118,6 +118,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("merge_debt_bytes", "The input of the merges that are waiting or running."),
     ("metadata_bytes", "Memory in indexes and filters."),
     ("open_connections", "Connections that have been let in."),
+    ("overhead_bytes", "What the caches give up for the program and its allocator."),
     ("pinned_views", "Scans that are open."),
     ("row_cache_bytes", "Memory in the cache of rows."),
     ("rows", "The rows of all copies, replaced ones too."),
