@@ -26,6 +26,8 @@ Trust its ratios more than its times.
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
 | [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? |
+| [status](status.md) | What does an operator see, and what does that cost a read? |
+| [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? |
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? |
 | [chaos](chaos.md) | Do the promises hold on real processes and real machines? |

@@ -14,17 +14,17 @@ data:
   node.toml: |
     storage = "s3://CHANGE-ME/tidemark"
     listen = "0.0.0.0:7400"
-    memory = "12GiB"
-    cache-dir = "/cache/files"
-    cache-size = "450GiB"
-    log-format = "json"
+    memory = "14GiB"
+    cache_dir = "/cache/files"
+    cache_size = "450GiB"
+    log_format = "json"
     keyring = "/etc/tidemark/tokens/keyring.toml"
-    token-file = "/etc/tidemark/tokens/node.token"
-    tls-ca = "/etc/tidemark/tls/ca.crt"
-    tls-cert = "/etc/tidemark/tls/tls.crt"
-    tls-key = "/etc/tidemark/tls/tls.key"
+    token_file = "/etc/tidemark/tokens/node.token"
+    tls_ca = "/etc/tidemark/tls/ca.crt"
+    tls_cert = "/etc/tidemark/tls/tls.crt"
+    tls_key = "/etc/tidemark/tls/tls.key"
     # Nodes are called by their pods' addresses, and all show one certificate for this name.
-    tls-server-name = "tidemark"
+    tls_server_name = "tidemark"
 ---
 # Clients name tidemark:7400, and go on from there to the pods themselves.
 apiVersion: v1

@@ -11,7 +11,7 @@ Exit codes:
   0  done
   1  failed, or not confirmed
   2  the arguments are wrong
-  3  there is no such key, store or object
+  3  there is no such key, store, job or object
   4  a node or the storage did not answer in time: try again
   5  an object is damaged
   6  the token is missing, or does not allow this

@@ -35,7 +35,7 @@ const SILENCE: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Viewers share a survey for this long, so many of them cost the cluster no more than one.
 const SHARED_FOR: Duration = Duration::from_millis(500);
-const PARTITIONS_ON_THE_MAP: usize = 4096;
+const PARTITIONS_ON_THE_MAP: usize = 2048;
 /// The browser enforces that the page fetches nothing from elsewhere.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 const TEXT: &str = "text/plain; charset=utf-8";

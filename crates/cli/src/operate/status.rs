@@ -28,7 +28,11 @@ pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> 
     let detail = Detail { job, partitions, history: false };
     let overview = nodes.observer(PATIENCE)?.overview(&detail).await?;
     output.print(&overview, || text(&overview))?;
-    Ok(if overview.is_well() { ExitCode::SUCCESS } else { Exit::Unwell.into() })
+    Ok(match overview.is_well() {
+        false => Exit::Unwell.into(),
+        true if detail.job.is_some() && overview.jobs.is_empty() => Exit::Absent.into(),
+        true => ExitCode::SUCCESS,
+    })
 }
 
 /// The findings come last, where they stay on the screen.

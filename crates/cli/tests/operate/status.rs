@@ -38,6 +38,7 @@ async fn a_sound_cluster_shows_each_jobs_offsets_hits_standbys_and_cost() {
     let end = offsets[1];
     world.until_status(&format!("fraud * * {end} {end} 0 * * * * 1/1 *")).await;
     assert_eq!(world.until_status(WELL).await.code, 0);
+    world.run("status frodo").await.expect(3, "No node holds a partition of job frodo");
     let one = world.run("status fraud").await;
     assert!(one.out.contains("fraud/cards/0") && !one.out.contains("idle"), "{one:#?}");
 }
