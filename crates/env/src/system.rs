@@ -17,13 +17,14 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
-static FLUSH: LazyLock<Runtime> = LazyLock::new(|| threads("flush", 0));
-static MERGE: LazyLock<Runtime> = LazyLock::new(|| threads("merge", 10));
+static FLUSH: LazyLock<Runtime> = LazyLock::new(|| threads("flush", 2, 0));
+static MERGE: LazyLock<Runtime> = LazyLock::new(|| threads("merge", 4, 10));
 
-fn threads(name: &str, niceness: i32) -> Runtime {
+/// One thread for every `cores_each` cores.
+fn threads(name: &str, cores_each: usize, niceness: i32) -> Runtime {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     Builder::new_multi_thread()
-        .worker_threads(cores.div_ceil(4))
+        .worker_threads(cores.div_ceil(cores_each))
         .thread_name(name)
         .on_thread_start(move || {
             // Only Linux keeps a niceness for each thread. Running without one is harmless.

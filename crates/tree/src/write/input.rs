@@ -9,8 +9,9 @@ use crate::forest::Urgency;
 use crate::format::{Block, Packed, Place, key};
 use crate::version::Run;
 
-/// How many chunks are on their way while one is merged.
+/// How many chunks are on their way while one is merged, from the disk cache and from storage.
 const CHUNKS_AHEAD: usize = 2;
+const FAR_CHUNKS_AHEAD: usize = 5;
 
 /// GETs are scarce, so from storage a chunk is never smaller.
 const SMALLEST_GET_BYTES: u64 = 512 << 10;
@@ -99,7 +100,7 @@ impl Input {
     }
 
     pub async fn read_ahead(&mut self) -> Result<(), Error> {
-        while self.reads.len() <= CHUNKS_AHEAD {
+        while self.reads.len() <= FAR_CHUNKS_AHEAD {
             let Some(next) = self.unread.front() else {
                 let Some(file) = self.files.get(self.opened) else { break };
                 let metadata =
@@ -109,6 +110,9 @@ impl Input {
                 continue;
             };
             let is_near = self.files[self.opened - 1].is_on_disk();
+            if is_near && self.reads.len() > CHUNKS_AHEAD {
+                break;
+            }
             let least_bytes = if is_near { 0 } else { SMALLEST_GET_BYTES };
             let limit = u64::from(next.start) + self.chunk_bytes.max(least_bytes);
             let count = self.unread.partition_point(|place| u64::from(place.start) < limit);

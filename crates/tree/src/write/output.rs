@@ -77,7 +77,7 @@ pub struct Output<'a> {
 
 impl<'a> Output<'a> {
     /// The memory that it takes to write a run from `input_bytes`: three files that are being
-    /// uploaded, one for reading, and two for the one that is being built, with its filter.
+    /// uploaded, up to two for reading, and the one that is being built.
     pub fn buffer_bytes(forest: &Shared, input_bytes: u64) -> u64 {
         (2 * input_bytes).min(BUFFERED_FILES * forest.config.file_bytes as u64)
     }
