@@ -173,10 +173,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // For connections, and for the disk cache: the more files it keeps open, the fewer reads open one.
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let quarter = cores().div_ceil(4);
-    let upkeep = threads("upkeep", quarter)?;
+    // Large reads are spread over these, so one busy task's latency depends on their number.
+    let upkeep = threads("upkeep", cores().div_ceil(2))?;
     // Copying whole files would otherwise hold up reads.
-    let storage = threads("storage", quarter.div_ceil(2))?;
+    let storage = threads("storage", cores().div_ceil(8))?;
     let result = upkeep.block_on(serve(args, storage.block_on(async { Env::system() })));
     upkeep.shutdown_background();
     storage.shutdown_background();
