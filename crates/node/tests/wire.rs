@@ -210,6 +210,28 @@ async fn a_segment_larger_than_memory_shows_only_once_its_last_part_has_come() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_partition_that_fills_the_memory_is_refused_while_its_neighbour_is_not() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    let neighbour = Some(PartitionId::new("job", "other", 0).unwrap().to_wire());
+    let claim = Some(wire::open::Claim::LogEpoch(1));
+    let open = wire::Open { partition: neighbour.clone(), claim, ..Default::default() };
+    rig.description(request::Body::Open(open)).await.unwrap();
+    // It never yields, so no flush brings relief.
+    let fill = async {
+        let mut offset = 0;
+        while rig.append(segment(1, offset, offset + 1, &["a"], 500_000)).await.is_none() {
+            offset += 1;
+            assert!(offset < 64, "the node took more than its memory");
+        }
+        let small = wire::Append { partition: neighbour, ..segment(1, 0, 1, &["b"], 1000) };
+        assert_eq!(rig.append(small).await, None);
+        assert_eq!(rig.append(segment(1, offset, offset + 1, &["a"], 1)).await, Some(Reason::Busy));
+    };
+    tokio::task::unconstrained(fill).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pinned_view_stays_at_its_offset_until_it_is_left_idle() {
     let rig = Rig::new().await;
     rig.open(1, 0).await;
