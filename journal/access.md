@@ -57,6 +57,9 @@ that size. Only reading the process's memory under attack showed it; our own cou
 Going through the requests one by one found three more things that a mere reader could pile up: names of
 partitions that do not exist, listings of the bucket, and reports, which are made on the threads that flush.
 
+To see that the tests can fail, six defences were taken out at once: a right, the secrecy of the header, the
+end of revoked streams, and the limits on decoded requests, waiting requests and scans. The test of each failed.
+
 ## AWS profiles
 
 `object_store` knows AWS's variables and its metadata services, but not `~/.aws`. The `aws-config` crate does,

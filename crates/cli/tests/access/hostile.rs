@@ -104,7 +104,7 @@ async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
     let answers = join_all(watches.iter_mut().map(Call::next::<HealthCheckResponse>)).await;
     assert_eq!(answers.iter().filter(|answer| answer.is_ok()).count(), 4);
     join_all(sockets.into_iter().map(closed)).await;
-    watcher.ended.await;
+    tokio::time::timeout(PATIENCE, watcher.ended).await.expect("the node kept the connection");
     assert_eq!(siege.world.metric("stranger_connections").await, 0);
 }
 

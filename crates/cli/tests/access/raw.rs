@@ -10,6 +10,8 @@ use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire::{Request, Requests, request};
 use tonic::Code;
 
+use crate::PATIENCE;
+
 pub const EXCHANGE: &str = "/tidemark.v1.Tidemark/Exchange";
 pub const CALL: &str = "/tidemark.v1.Tidemark/Call";
 
@@ -94,6 +96,10 @@ impl Call {
 
     /// The next message, or how the call ended. A broken connection is `Unavailable`.
     pub async fn next<R: Message + Default>(&mut self) -> Result<R, Code> {
+        tokio::time::timeout(PATIENCE, self.receive()).await.expect("the node says nothing")
+    }
+
+    async fn receive<R: Message + Default>(&mut self) -> Result<R, Code> {
         loop {
             let len = self.received.get(1..5).map(|mut len| len.get_u32() as usize);
             if let Some(len) = len.filter(|len| self.received.len() >= 5 + len) {

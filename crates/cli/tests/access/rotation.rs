@@ -75,7 +75,7 @@ async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
     let late = framed(&Request { id: 1, body: Some(drop) });
     held_back.sending.send_data(late, true).unwrap();
     assert_eq!(held_back.next::<Reply>().await, Err(Code::Unauthenticated));
-    own.ended.await;
+    tokio::time::timeout(PATIENCE, own.ended).await.expect("the node kept the connection");
 
     bystander.send_all([request::Body::Status(wire::Status {})]);
     bystander.next::<Replies>().await.unwrap();
