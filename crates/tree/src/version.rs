@@ -118,7 +118,7 @@ impl Version {
         self.head.as_ref().map(|head| head.settings).unwrap_or_default()
     }
 
-    /// The runs that have changes of editions after `edition`. They are the youngest.
+    /// The oldest run that has changes of editions after `edition`, and all younger ones.
     pub fn runs_after(&self, edition: Edition) -> &[Arc<Run>] {
         &self.runs[self.runs.iter().take_while(|run| run.edition <= edition).count()..]
     }

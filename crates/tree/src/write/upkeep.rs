@@ -15,7 +15,7 @@ use super::{merge, policy};
 use crate::Error;
 use crate::file::File;
 use crate::forest::{Counter, Part};
-use crate::format::{FileId, FileInfo, MAX_RUNS};
+use crate::format::{Edition, FileId, FileInfo, MAX_RUNS};
 use crate::home::Home;
 use crate::version::{Run, Version};
 
@@ -222,12 +222,13 @@ impl Holder {
         let change = |base: &Version| {
             let mut upkeep = self.upkeep.lock();
             let merge = upkeep.merge(number)?;
-            let old = &merge.inputs[0];
-            let new = Run::new(files, old.shape.replaced_rows)?.of_edition(old.edition);
+            // It has changes of all the inputs now, and the merge may never end.
+            let (old, edition) = (&merge.inputs[0], latest_edition(&merge.inputs));
+            let new = Run::new(files, old.shape.replaced_rows)?.of_edition(edition);
             let mut next = base.next(base.head.clone(), base.runs.clone());
             *next.runs.iter_mut().find(|run| Arc::ptr_eq(run, old))? = new.clone();
-            if old.shape.tombstones > 0 {
-                next.purged = next.purged.max(old.edition);
+            if merge.inputs.iter().any(|run| run.shape.tombstones > 0) {
+                next.purged = next.purged.max(edition);
             }
             // Until the swap has ended, either may be the one in the tree.
             merge.staged = Some(std::mem::replace(&mut merge.inputs[0], new));
@@ -246,11 +247,16 @@ fn rewritten_rows(files: &[(FileId, u32)], merged: Option<&Run>) -> u64 {
     files.iter().filter(|(id, _)| !kept.contains(id)).map(|&(_, rows)| u64::from(rows)).sum()
 }
 
+/// Not always the youngest's, since one that a merge left half done has that merge's.
+fn latest_edition(runs: &[Arc<Run>]) -> Edition {
+    runs.iter().map(|run| run.edition).max().unwrap_or_default()
+}
+
 /// `base` with `merged` in place of `inputs`, unless those are gone.
 fn replace(base: &Version, inputs: &[Arc<Run>], merged: Option<Arc<Run>>) -> Option<Version> {
     let start = base.runs.iter().position(|run| Arc::ptr_eq(run, &inputs[0]))?;
     let mut runs = base.runs.clone();
-    let edition = inputs[inputs.len() - 1].edition;
+    let edition = latest_edition(inputs);
     let is_purge = merged.as_ref().map_or(0, |run| run.shape.tombstones)
         < inputs.iter().map(|run| run.shape.tombstones).sum();
     let purged = if is_purge { base.purged.max(edition) } else { base.purged };

@@ -97,6 +97,41 @@ async fn a_new_holder_loads_the_hot_set_and_catches_it_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_row_that_a_merge_removed_before_it_was_cut_short_does_not_come_back_with_the_hot_set() {
+    let (world, node, writer) = warm().await;
+    let hot_set = hot_set_part(&writer);
+    node.forest.limit_merges(Some(100_000));
+    let deletes = (0..300).chain((300..ROWS).step_by(100));
+    let deletes = deletes.map(|number| (key(number).into(), None, 0));
+    let changes = records(deletes.chain([(key(301).into(), Some(value(301).into()), 1)]));
+    let batch = writer.batch(changes, Timestamp::ZERO);
+    writer.publish(vec![batch], head(Settings::default())).await.unwrap();
+    let rows_before = node.metric("rows");
+    while node.metric("rows") == rows_before {
+        // Ranges over dead rows bring on a merge of the whole tree.
+        let snapshot = writer.snapshot().unwrap();
+        snapshot.page(&KeyRange::all(), Direction::Forward, 1, usize::MAX).await.unwrap();
+        world.env.sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(node.metric("runs"), 2);
+    drop((writer, node));
+
+    // The next holder merges the young runs alone, and drops the tombstones that hide nothing now.
+    let node = world.node(&Config { hot_set_age: HOT_SET_AGE * 10_000, ..small() }, None);
+    let writer = node.claim().await;
+    for first in 0..20 {
+        put(&writer, (1001 + 2 * first..ROWS).step_by(100)).await.unwrap();
+        world.settle().await;
+    }
+    assert_eq!(hot_set_part(&writer), hot_set);
+    drop((writer, node));
+
+    let writer = world.node(&small(), None).claim().await;
+    world.settle().await;
+    assert_eq!(writer.snapshot().unwrap().get(&key(0)).await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_loads_it_if_it_is_told_to_or_is_woken_or_inherits() {
     let (world, _node, writer) = warm().await;
     let news = writer.news().borrow().bytes.clone();
