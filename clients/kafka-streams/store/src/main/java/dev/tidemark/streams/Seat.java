@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Callback;
@@ -29,6 +30,8 @@ final class Seat {
   /** Streams has processed a poll's records long before this many more have come. */
   private static final int KEPT_POLLS = 4;
 
+  private static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   final Worker worker;
 
   /** Who this thread was in its group at the last poll. */
@@ -40,6 +43,7 @@ final class Seat {
   private volatile Thread thread;
   private long blockedSince;
   private boolean blocked;
+  private long quietUntil = System.nanoTime();
   private volatile long blockedNanos;
 
   Seat(Worker worker) {
@@ -95,7 +99,8 @@ final class Seat {
     long now = System.nanoTime();
     if (blocked) {
       blockedNanos += now - blockedSince;
-    } else if (full) {
+    } else if (full && now - quietUntil >= 0) {
+      quietUntil = now + WARN_EVERY_NANOS;
       LOG.warn("The tails are full: this thread takes no input until Tidemark has flushed them");
     }
     blocked = full;

@@ -2,6 +2,7 @@ package dev.tidemark.streams;
 
 import java.util.Properties;
 import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.processor.assignment.assignors.StickyTaskAssignor;
 
 /** Moves a Kafka Streams job's state to Tidemark. docs/kafka-streams.md is the guide. */
 public final class Tidemark {
@@ -24,8 +25,10 @@ public final class Tidemark {
       props.put(TidemarkConfig.CLIENT_SUPPLIER, theirs);
     }
     props.putIfAbsent(StreamsConfig.PROCESSING_GUARANTEE_CONFIG, StreamsConfig.EXACTLY_ONCE_V2);
-    // Any instance can take any task at once, so none needs warming up.
-    props.putIfAbsent(StreamsConfig.ACCEPTABLE_RECOVERY_LAG_CONFIG, Long.toString(Long.MAX_VALUE));
+    // Any instance can take any task at once, so none needs warming up. This assignor does none,
+    // and moves as few tasks as it can, so the others keep their caches.
+    props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, StickyTaskAssignor.class.getName());
+
     return props;
   }
 }
