@@ -45,8 +45,12 @@ final class Connection extends ClientCall.Listener<Replies> {
   Connection(String address, Credentials credentials) throws IOException {
     this.address = address;
     var headers = credentials.headers();
+    var builder = NettyChannelBuilder.forTarget("dns:///" + address, credentials.channel());
+    if (credentials.serverName() != null) {
+      builder.overrideAuthority(credentials.serverName());
+    }
     channel =
-        NettyChannelBuilder.forTarget("dns:///" + address, credentials.channel())
+        builder
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MS)
             // The shortest that gRPC for Java allows.
             .keepAliveTime(10, TimeUnit.SECONDS)

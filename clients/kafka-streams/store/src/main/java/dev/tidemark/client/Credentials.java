@@ -14,13 +14,15 @@ import java.nio.file.Path;
  *
  * @param authority the PEM certificates that nodes' certificates lead to. Without it there is no
  *     TLS.
+ * @param serverName the name in nodes' certificates, if it is not the host of their addresses
  * @param certificate the worker's own PEM chain, for nodes that ask for one
  * @param key its PEM key, in PKCS #8
  * @param token a file that holds a token
  */
-public record Credentials(Path authority, Path certificate, Path key, Path token) {
+public record Credentials(
+    Path authority, String serverName, Path certificate, Path key, Path token) {
   /** No TLS and no token. */
-  public static final Credentials NONE = new Credentials(null, null, null, null);
+  public static final Credentials NONE = new Credentials(null, null, null, null, null);
 
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);

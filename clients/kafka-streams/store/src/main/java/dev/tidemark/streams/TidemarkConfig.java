@@ -27,6 +27,7 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String PATIENCE_MS = "tidemark.patience.ms";
   public static final String CLIENT_SUPPLIER = "tidemark.client.supplier";
   public static final String TLS_CA_FILE = "tidemark.tls.ca.file";
+  public static final String TLS_SERVER_NAME = "tidemark.tls.server.name";
   public static final String TLS_CERTIFICATE_FILE = "tidemark.tls.certificate.file";
   public static final String TLS_KEY_FILE = "tidemark.tls.key.file";
   public static final String TOKEN_FILE = "tidemark.token.file";
@@ -55,6 +56,7 @@ public final class TidemarkConfig extends AbstractConfig {
               LOW,
               "Makes Kafka's clients.")
           .define(TLS_CA_FILE, Type.STRING, null, HIGH, "PEM certificates to trust. Turns TLS on.")
+          .define(TLS_SERVER_NAME, Type.STRING, null, LOW, "The name in nodes' certificates.")
           .define(TLS_CERTIFICATE_FILE, Type.STRING, null, LOW, "The worker's own PEM chain.")
           .define(TLS_KEY_FILE, Type.STRING, null, LOW, "Its PEM key.")
           .define(TOKEN_FILE, Type.STRING, null, HIGH, "Holds the job's token.");
@@ -80,7 +82,11 @@ public final class TidemarkConfig extends AbstractConfig {
   private Credentials credentials() {
     var files =
         new Credentials(
-            file(TLS_CA_FILE), file(TLS_CERTIFICATE_FILE), file(TLS_KEY_FILE), file(TOKEN_FILE));
+            file(TLS_CA_FILE),
+            getString(TLS_SERVER_NAME),
+            file(TLS_CERTIFICATE_FILE),
+            file(TLS_KEY_FILE),
+            file(TOKEN_FILE));
     if ((files.certificate() == null) != (files.key() == null)
         || (files.key() != null && files.authority() == null)) {
       throw new ConfigException(

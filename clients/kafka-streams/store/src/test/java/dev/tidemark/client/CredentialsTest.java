@@ -27,14 +27,24 @@ class CredentialsTest {
     return new Config(DEV.nodes(), 1 << 20, Duration.ofMillis(10), patience, credentials);
   }
 
+  private static Credentials credentials(String serverName, Path token) {
+    return new Credentials(
+        SECRETS.resolve("ca.pem"),
+        serverName,
+        SECRETS.resolve("client.pem"),
+        SECRETS.resolve("client.key"),
+        token);
+  }
+
   private static Config withToken(Path token) {
-    var files =
-        new Credentials(
-            SECRETS.resolve("ca.pem"),
-            SECRETS.resolve("client.pem"),
-            SECRETS.resolve("client.key"),
-            token);
-    return config(Dev.LIMIT, files);
+    return config(Dev.LIMIT, credentials(null, token));
+  }
+
+  @Test
+  void aNodesCertificateMustHaveTheNameThatIsAskedFor() {
+    var token = SECRETS.resolve("admin.token");
+    new Owner(config(Dev.LIMIT, credentials("localhost", token)), job).close();
+    refusal(config(Duration.ofSeconds(1), credentials("another", token)), job);
   }
 
   private Failure.Kind refusal(Config config, String job) {
@@ -83,7 +93,8 @@ class CredentialsTest {
   void nothingIsServedWithoutTlsOrWithoutACertificate() {
     var token = SECRETS.resolve("admin.token");
     for (var authority : new Path[] {null, SECRETS.resolve("ca.pem")}) {
-      refusal(config(Duration.ofSeconds(1), new Credentials(authority, null, null, token)), job);
+      refusal(
+          config(Duration.ofSeconds(1), new Credentials(authority, null, null, null, token)), job);
     }
   }
 }
