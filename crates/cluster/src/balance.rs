@@ -84,6 +84,7 @@ pub(crate) fn balance(side: Side, step: &Step, slots: &mut [Slot], usage: &[Usag
     }
     scales.empty_draining();
     if step.calm {
+        scales.takers.retain(|&(_, seat)| !step.strained[seat as usize]);
         let mean =
             open.iter().map(|&seat| scales.load(seat)).sum::<u64>() / open.len().max(1) as u64;
         scales.make_room(mean);

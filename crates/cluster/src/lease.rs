@@ -71,6 +71,9 @@ pub(crate) struct Lease {
     /// The slots whose tasks are loaded and do next to nothing, in order.
     #[prost(uint32, repeated, tag = "12")]
     pub idle: Vec<u32>,
+    /// Its GET budget is used up, as after a cold takeover. A warm-up would starve reads and merges.
+    #[prost(bool, tag = "13")]
+    pub strained: bool,
 }
 
 impl Lease {

@@ -22,6 +22,9 @@ const LINGER: Duration = Duration::from_secs(30);
 /// at different moments, so while load climbs everywhere the latest to report looks the heaviest.
 const CLIMB: f64 = 1.25;
 const STEADY_AFTER: Duration = Duration::from_secs(5);
+/// A member is strained once its GETs have waited in line for this long, until they have not for
+/// [`STEADY_AFTER`]. The warm-up for a few moves is over sooner.
+const STRAINED_AFTER: Duration = Duration::from_secs(2);
 /// A move goes ahead after this long, warm or not.
 const WARMING_PATIENCE: Duration = Duration::from_secs(300);
 
@@ -30,6 +33,8 @@ pub(crate) struct Meter {
     measured: Instant,
     work: BTreeMap<TaskId, u64>,
     gauges: BTreeMap<u32, Gauge>,
+    last_without_line: Instant,
+    strained_until: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +65,11 @@ impl Meter {
         tasks: Vec<TaskReport>,
     ) {
         let elapsed = now - std::mem::replace(&mut self.measured, now);
+        if !tasks.iter().any(|report| report.gets_wait) {
+            self.last_without_line = now;
+        } else if now - self.last_without_line >= STRAINED_AFTER || self.is_strained() {
+            self.strained_until = now + STEADY_AFTER;
+        }
         let mut by_slot = BTreeMap::<_, Vec<_>>::new();
         for report in &tasks {
             by_slot.entry(placement.slot_number(&report.task)).or_default().push(report);
@@ -94,6 +104,10 @@ impl Meter {
     pub fn sizes(&self) -> BTreeMap<u32, u64> {
         let in_use = self.gauges.iter().filter(|(_, gauge)| gauge.load > 0.0 && gauge.size > 0);
         in_use.map(|(&number, gauge)| (number, gauge.size)).collect()
+    }
+
+    pub fn is_strained(&self) -> bool {
+        self.measured < self.strained_until
     }
 
     pub fn idle(&self) -> Vec<u32> {

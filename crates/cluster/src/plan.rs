@@ -31,12 +31,14 @@ pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option
         return None;
     }
     let is_fit = |at: usize| reports.get(&seats[at].id).is_some_and(|report| !report.late);
+    let is_strained = |seat: &Seat| reports.get(&seat.id).is_some_and(|it| it.lease.strained);
     let seat_of: BTreeMap<_, _> = seats.iter().map(|seat| seat.id).zip(0..).collect();
     let step = Step {
         version: present.version.checked_add(1)?,
         seats: &seats,
         stripe: Stripe::new(&seats, is_fit),
         calm: (0..seats.len()).all(is_fit),
+        strained: seats.iter().map(is_strained).collect(),
         renumbered: present.seats.iter().map(|seat| seat_of.get(&seat.id).copied()).collect(),
     };
     let leases: Vec<_> =
@@ -82,6 +84,8 @@ pub(crate) struct Step<'a> {
     pub stripe: Stripe<'a>,
     /// No member is late. Otherwise the members may be about to change, and evening out can wait.
     pub calm: bool,
+    /// For each seat, whether it is to be spared moves that can wait.
+    pub strained: Vec<bool>,
     /// The next position of each present seat, unless it has left.
     renumbered: Vec<Option<u32>>,
 }

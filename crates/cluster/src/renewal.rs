@@ -84,6 +84,7 @@ impl Life<'_> {
             loads: self.meter.loads(),
             sizes: self.meter.sizes(),
             idle: self.meter.idle(),
+            strained: self.meter.is_strained(),
             warm: self.meter.warm(),
             unsteady: self.meter.unsteady(),
         }

@@ -29,6 +29,8 @@ pub struct TaskReport {
     pub work: u64,
     /// How much of [`NODE_ROOM`] a copy of it needs: of memory or of disk, whichever is more.
     pub size: u64,
+    /// Whether its node's GETs are waiting in line at this moment.
+    pub gets_wait: bool,
     /// Those of [`Member::followers`](crate::Member::followers) that have caught up with all its
     /// partitions.
     pub warm_on: Vec<String>,

@@ -65,6 +65,23 @@ async fn a_death_is_evened_out_where_the_stripe_has_a_seam() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn strained_survivors_rest_until_a_fresh_node_can_relieve_them() {
+    let mut world = World::new(0);
+    world.slots = 256;
+    world.start(4);
+    world.run(5).await;
+    world.open(24);
+    world.run(5).await;
+    world.nodes.remove(0);
+    world.nodes.iter_mut().for_each(|node| node.gets_wait = true);
+    world.run(60).await;
+    assert!(world.held() != [8; 3] && world.held().iter().sum::<usize>() == 24);
+    world.start(1);
+    world.run(30).await;
+    assert!(world.held()[3] >= 5, "{:?}", world.held());
+}
+
+#[tokio::test(start_paused = true)]
 async fn restarting_every_node_costs_one_lease() {
     for seed in 0..10 {
         let mut world = World::running(seed, 4, 24).await;

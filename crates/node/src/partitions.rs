@@ -126,6 +126,7 @@ impl Tenant for Partitions {
                         task: partition.id.task.clone(),
                         work,
                         size: needs[0].max(needs[1]),
+                        gets_wait: partition.tree.gets_wait(),
                         warm_on: state.followers.keys().filter(|it| is_warm(it)).cloned().collect(),
                     });
                 }

@@ -115,6 +115,11 @@ impl Tree {
         self.0.home.standing.has_place()
     }
 
+    /// Whether the node's GET budget is used up at this moment.
+    pub fn gets_wait(&self) -> bool {
+        self.0.home.forest.gets.has_line()
+    }
+
     /// Starts to warm it as a claim would, since reads have no other copy to go to. This lasts until
     /// a holder is heard from.
     pub fn wake(&self) {

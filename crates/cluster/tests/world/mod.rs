@@ -66,6 +66,7 @@ pub struct Node {
     pub member: Arc<Member>,
     pub link: Arc<Link>,
     pub paused: watch::Sender<bool>,
+    pub gets_wait: bool,
     reports: Arc<Reports>,
 }
 
@@ -126,7 +127,7 @@ impl World {
         let storage = Storage::new(env.clone(), link.clone());
         let config = Config { slots: self.slots, ..Config::new(address.clone()) };
         let member = Arc::new(Member::join(env, storage, config, reports.clone()));
-        self.nodes.push(Node { address, member, link, paused, reports });
+        self.nodes.push(Node { address, member, link, paused, gets_wait: false, reports });
     }
 
     pub fn open(&mut self, tasks: u32) {
@@ -175,7 +176,7 @@ impl World {
             let (holder, warm_on) = (witness.route(&task).holder, witness.followers(&task));
             let work = done.get(&(holder.clone(), index)).unwrap_or(&0) + rate;
             let (reports, load) = held.entry(holder).or_default();
-            reports.push(TaskReport { task, work, size: 0, warm_on });
+            reports.push(TaskReport { task, work, size: 0, gets_wait: false, warm_on });
             *load += rate;
         }
         let hand_out = |node: &Node| {
@@ -257,6 +258,7 @@ impl Task {
             task: self.id.clone(),
             work: self.work,
             size: 0,
+            gets_wait: node.gets_wait,
             warm_on,
         });
     }

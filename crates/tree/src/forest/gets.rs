@@ -98,6 +98,10 @@ impl GetBudget {
         turn.await.map_err(|_| Error::Unavailable("the node is stopping".into()))
     }
 
+    pub fn has_line(&self) -> bool {
+        self.state.lock().is_serving
+    }
+
     /// Whether reads or their warm-up are waiting, so that a needless GET would be at their cost.
     pub fn is_scarce(&self) -> bool {
         let state = self.state.lock();

@@ -25,6 +25,7 @@ impl Tenant for Busy {
         let report = |task: TaskId| TaskReport {
             work: elapsed_ms << task.index,
             size: elapsed_ms << task.index,
+            gets_wait: false,
             warm_on: ADDRESSES.map(String::from).into(),
             task,
         };
