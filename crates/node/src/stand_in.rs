@@ -55,7 +55,8 @@ impl Partition {
         if self.tree.is_awake() {
             return Ok(());
         }
-        let insists = self.cold_reads.lock().note(context.env.now());
+        // While GETs are scarce, owners insist because their holders are waiting for theirs too.
+        let insists = self.cold_reads.lock().note(context.env.now()) && !self.tree.gets_wait();
         context.cold_read.notify_one();
         if insists || matches!(context.member.role(&self.id.task), Role::Holder(_)) {
             return Ok(());

@@ -66,6 +66,7 @@ pub struct Memory {
     pub metadata_crowded: Notify,
     metadata_shares: [f64; 2],
     unflushed_eighths: (u64, u64),
+    has_disk: bool,
     row_eighths: u64,
     pub budget_bytes: u64,
     held_bytes: [AtomicU64; 6],
@@ -94,6 +95,7 @@ impl Memory {
             } else {
                 UNFLUSHED_EIGHTHS
             },
+            has_disk,
             row_eighths: if has_disk { ROW_EIGHTHS_WITH_DISK } else { ROW_EIGHTHS },
             budget_bytes,
             held_bytes: Default::default(),
@@ -142,12 +144,21 @@ impl Memory {
 
     /// The most that cached rows may take.
     pub fn row_room_bytes(&self) -> u64 {
-        self.cache_room_bytes() / 8 * self.row_eighths
+        self.calm_row_room_bytes().min(self.cache_room_bytes())
     }
 
-    /// Whether the caches have nothing left to give up.
+    /// The same, once the buffers have gone. They come and go within a second, and without a disk
+    /// cache each row that they displaced would cost a GET. So they displace blocks first.
+    pub fn calm_row_room_bytes(&self) -> u64 {
+        let buffer_bytes = if self.has_disk { 0 } else { self.held_bytes(Purpose::Buffers) };
+        (self.cache_room_bytes() + buffer_bytes) / 8 * self.row_eighths
+    }
+
+    /// Whether the caches have nothing left to give up, or little but rows that only GETs bring back.
     pub fn is_short(&self) -> bool {
-        self.cache_room_bytes() < self.budget_bytes / STEPS
+        let dear_bytes = if self.has_disk { 0 } else { self.held_bytes(Purpose::ProvenRows) };
+        let margin_bytes = self.budget_bytes / STEPS + dear_bytes / 2;
+        self.cache_room_bytes() < dear_bytes + margin_bytes
     }
 
     fn cache_room_bytes(&self) -> u64 {

@@ -53,8 +53,9 @@ impl RowCaches {
 
     /// How much more can be proven before something else that is proven has to go.
     pub(super) fn proven_room_bytes(&self) -> u64 {
-        let room_bytes = self.memory.row_room_bytes();
-        (room_bytes - room_bytes / LEAST_PROBATION_PART)
+        let calm_bytes = self.memory.calm_row_room_bytes();
+        let room_bytes = calm_bytes - calm_bytes / LEAST_PROBATION_PART;
+        (room_bytes.min(self.memory.row_room_bytes()))
             .saturating_sub(self.memory.held_bytes(Purpose::ProvenRows))
     }
 
@@ -74,16 +75,25 @@ impl RowCaches {
     }
 
     fn is_crowded(&self) -> bool {
-        let (held, room_bytes) = (self.held_bytes(), self.memory.row_room_bytes());
-        limits(held, room_bytes - room_bytes / SLACK_PART) != held
+        let held = self.held_bytes();
+        self.limits(held, 1) != held
+    }
+
+    /// How much of each shelf may stay, with this many times the slack. What buffers take comes out of
+    /// probation first.
+    fn limits(&self, held: [u64; 2], slacks: u64) -> [u64; 2] {
+        let rooms = [self.memory.calm_row_room_bytes(), self.memory.row_room_bytes()];
+        let [calm_bytes, room_bytes] = rooms.map(|bytes| bytes - slacks * bytes / SLACK_PART);
+        let [probation, proven] = limits(held, calm_bytes);
+        let proven = proven.min(room_bytes);
+        [probation.min(room_bytes - proven), proven]
     }
 
     pub(super) async fn make_room(&self) {
         if !self.is_crowded() {
             return;
         }
-        let room_bytes = self.memory.row_room_bytes();
-        let limits = limits(self.held_bytes(), room_bytes - 2 * room_bytes / SLACK_PART);
+        let limits = self.limits(self.held_bytes(), 2);
         for (shelf, purpose) in SHELVES {
             let excess_bytes =
                 self.memory.held_bytes(purpose).saturating_sub(limits[shelf as usize]);
@@ -126,7 +136,6 @@ pub async fn keep_room(caches: Arc<RowCaches>) {
     }
 }
 
-/// How much of each shelf may stay.
 fn limits([probation, proven]: [u64; 2], room_bytes: u64) -> [u64; 2] {
     let (least, most) = (room_bytes / LEAST_PROBATION_PART, room_bytes / MOST_PROBATION_PART);
     let probation = probation.min(room_bytes.saturating_sub(proven).clamp(least, most));

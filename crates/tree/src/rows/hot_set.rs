@@ -13,7 +13,7 @@ use tidemark_protocol::Generation;
 
 use super::Answer;
 use super::keeper::{is_worth_catching_up, read_in_order};
-use super::table::{Origin, Shelf};
+use super::table::{Origin, Shelf, Table};
 use crate::Error;
 use crate::file::File;
 use crate::forest::{Counter, Urgency};
@@ -27,6 +27,8 @@ const MAX_PARTS: usize = 32;
 const NEW_PART: u64 = 4;
 /// or once the runs that it lacks are this many times as large.
 const BEHIND_RATIO: u64 = 4;
+/// It is saved early once the proven answers have grown by this part.
+const GROWTH_PART: u64 = 8;
 const ANSWERS_PER_TURN: usize = 256;
 
 #[derive(Clone)]
@@ -66,8 +68,18 @@ impl HotSet {
         is_worth_catching_up(version, self.edition, self.size_bytes())
     }
 
+    /// Whether the table has much that no hot set has, as after a start. Growth ends, so to save it
+    /// early costs few PUTs. Beside a disk cache it can wait.
+    pub fn is_outgrown(home: &Home) -> bool {
+        let has_grown = |table: &mut Table| {
+            let least_bytes = table.saved_bytes + table.saved_bytes / GROWTH_PART;
+            table.shelf_bytes[Shelf::Proven as usize] > least_bytes
+        };
+        home.forest.disk.is_none() && home.rows.with_table(has_grown)
+    }
+
     /// What to save in place of the hot set of `version`, if that is worth its PUTs.
-    pub fn draft(version: &Version, is_for_heir: bool) -> Option<Draft> {
+    pub fn draft(version: &Version, is_urgent: bool) -> Option<Draft> {
         let (rows, config) = (&version.home.rows, &version.home.forest.config);
         let _keeping = rows.keeping.try_lock().ok().filter(|_| !rows.is_filling())?;
         let is_recent =
@@ -77,14 +89,14 @@ impl HotSet {
             let proven_bytes = table.shelf_bytes[Shelf::Proven as usize];
             // A node that is still cold must not replace what a warm one has saved.
             let is_better = |recent_bytes| {
-                let least_new_bytes = if is_for_heir { 1 } else { proven_bytes / NEW_PART };
+                let least_new_bytes = if is_urgent { 1 } else { proven_bytes / NEW_PART };
                 table.newly_proven_bytes >= least_new_bytes && proven_bytes >= recent_bytes
             };
             // Anything under a block is no dearer to miss than to load.
             let is_tiny = proven_bytes < config.block_bytes as u64;
             let is_due = recent_bytes.is_none_or(is_better) && table.through == version.edition;
             (is_due && (!is_tiny || version.hot_set.is_some())).then(|| {
-                table.newly_proven_bytes = 0;
+                (table.newly_proven_bytes, table.saved_bytes) = (0, proven_bytes);
                 let answers = table.proven().filter(|_| !is_tiny);
                 Draft { edition: table.through, parts: cut(answers, config.file_bytes / 4 + 1) }
             })
@@ -118,6 +130,7 @@ impl HotSet {
                     for (question, answer) in answers {
                         table.insert(question, answer, Origin::HotSet);
                     }
+                    table.saved_bytes = table.shelf_bytes[Shelf::Proven as usize];
                 });
                 forest.rows.make_room().await;
                 yield_now().await;

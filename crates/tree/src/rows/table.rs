@@ -58,6 +58,8 @@ pub struct Table {
     pub now: u32,
     /// How much has been proven since this was last reset.
     pub newly_proven_bytes: u64,
+    /// How much was proven when the hot set was last saved or loaded.
+    pub saved_bytes: u64,
     /// The kinds of answer that it has ever had. No other needs to be looked for.
     has_rows: bool,
     has_pages: [bool; 2],

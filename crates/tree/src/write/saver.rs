@@ -12,6 +12,8 @@ use crate::forest::Purpose;
 use crate::rows::{Draft, HotSet};
 use crate::version::Version;
 
+/// How often in a wait the saver looks whether the hot set has been outgrown.
+const STEPS: u32 = 8;
 /// A move waits no longer for a new hot set.
 const HEIR_WAIT: Duration = Duration::from_secs(5);
 
@@ -22,15 +24,22 @@ impl Holder {
         loop {
             let is_time = async {
                 home.rows.changed.notified().await;
-                forest.env.sleep(forest.env.jitter(forest.config.hot_set_age)).await;
+                let step = forest.env.jitter(forest.config.hot_set_age) / STEPS;
+                for _ in 0..STEPS {
+                    forest.env.sleep(step).await;
+                    if HotSet::is_outgrown(home) {
+                        return true;
+                    }
+                }
+                false
             };
-            let is_for_heir = tokio::select! {
+            let (is_for_heir, is_urgent) = tokio::select! {
                 biased;
-                () = self.heir_waits.notified() => true,
-                () = is_time => false,
+                () = self.heir_waits.notified() => (true, true),
+                is_outgrown = is_time => (false, is_outgrown),
             };
             // Not at the priority of merges, since it takes a lock that reads need.
-            let save = forest.env.spawn_on(Pool::Flush, self.clone().save_hot_set(is_for_heir));
+            let save = forest.env.spawn_on(Pool::Flush, self.clone().save_hot_set(is_urgent));
             if save.await.is_err() {
                 return;
             }
@@ -51,14 +60,14 @@ impl Holder {
         }
     }
 
-    async fn save_hot_set(self: Arc<Self>, is_for_heir: bool) -> Result<(), Error> {
+    async fn save_hot_set(self: Arc<Self>, is_urgent: bool) -> Result<(), Error> {
         let (home, forest) = (&self.home, &self.home.forest);
         let incarnation = |version: &Version| {
             version.head.as_ref().filter(|head| !head.dropped).map(|head| head.incarnation)
         };
         let version = self.version();
         let Some(drafted_in) = incarnation(&version) else { return Ok(()) };
-        let Some(draft) = HotSet::draft(&version, is_for_heir) else { return Ok(()) };
+        let Some(draft) = HotSet::draft(&version, is_urgent) else { return Ok(()) };
         drop(version);
         let mut hot_set = HotSet { edition: draft.edition, parts: Vec::new() };
         for answers in draft.parts {

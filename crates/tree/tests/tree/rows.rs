@@ -183,6 +183,16 @@ async fn an_heir_gets_the_rows_that_became_hot_since_the_last_save() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hot_set_that_has_been_outgrown_is_saved_early() {
+    let (world, node, _writer) = warm().await;
+    for _ in 0..2 {
+        read(&node, (25..ROWS).step_by(250)).await;
+    }
+    world.env.sleep(HOT_SET_AGE / 4).await;
+    assert_eq!(node.metric("hot_sets_saved"), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_hot_set_is_only_a_cold_start() {
     let (world, _node, writer) = warm().await;
     let (path, files) = (hot_set_part(&writer), writer.snapshot().unwrap().files().count());
