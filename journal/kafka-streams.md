@@ -28,7 +28,7 @@ read. Opening again at each gap would be simpler, and would let any zombie cause
 
 ## Who may open
 
-The confirmation of rule 1 is that the group still has this thread's member id. The producer cannot
+The confirmation of rule 1 is that the group still has this thread's member id, and the thread the task. The producer cannot
 give one without offsets to commit, and the assignment is empty during a rebalance, while the list of
 members is not.
 
@@ -77,6 +77,8 @@ without pointers would be the next step.
   that. The sticky assignor does neither.
 - **A store may say that it is closed** while Streams looks it over at the start. That killed any
   instance with RocksDB's folders left, and only the migration test had one.
+- **Being in the group is enough to open.** An open that is under way when its task is given up would fence the
+  next owner. Of six faults put in by hand the tests caught five, and the sixth led to this.
 - **RocksDB is a perfect oracle.** With keys that extend others by a zero, its key ranges lose windows.
   Read backwards, the record cache above either store shows deleted rows. The random test steps around both.
 - **Any order of keys will do**, as the interface says. The record cache merges on RocksDB's order, so

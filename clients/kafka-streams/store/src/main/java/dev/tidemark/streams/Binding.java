@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.errors.InvalidStateStoreException;
@@ -78,10 +79,15 @@ final class Binding {
   }
 
   private synchronized void open(boolean promotion) {
-    var plan = new Opening(seat.worker, spec, id, changelog, seat.member, counters);
+
     long until = restored;
     promoted = promotion;
     var attempt = new CompletableFuture<Feed>();
+    var member = seat.member;
+    // A task leaves a member only when that is thrown out of the group, or has given it up.
+    BooleanSupplier isOwner =
+        () -> seat.worker.log.hasMember(member) && !attempt.isDone() && isActive();
+    var plan = new Opening(seat.worker, spec, id, changelog, isOwner, counters);
     opening = attempt;
     seat.worker.opener.execute(() -> run(plan, promotion ? until : -1, attempt));
   }

@@ -10,6 +10,7 @@ import dev.tidemark.client.Wire;
 import dev.tidemark.streams.Log.Extent;
 import dev.tidemark.streams.Log.Mark;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +21,7 @@ record Opening(
     Spec spec,
     Wire.Partition id,
     TopicPartition changelog,
-    String member,
+    BooleanSupplier isOwner,
     Counters counters) {
   private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
   private static final long NEVER = Long.MIN_VALUE;
@@ -30,8 +31,8 @@ record Opening(
     for (var backoff = new Backoff(); ; backoff.pause()) {
       var extent = worker.log.extent(changelog);
       var found = worker.client.describe(id);
-      if (!worker.log.hasMember(member)) {
-        throw new Failure(Kind.FENCED, "this thread is no longer in the job's group");
+      if (!isOwner.getAsBoolean()) {
+        throw new Failure(Kind.FENCED, "this thread no longer has the task");
       }
       try {
         var feed = attempt(found, extent);
@@ -50,9 +51,8 @@ record Opening(
 
   /**
    * The store issues its next epoch on condition that it has issued none since it was {@code
-   * found}. This thread was the owner after that, since a task leaves a member only on the member's
-   * own thread or when it is thrown out. Otherwise a zombie that opens late would win. Gives null
-   * if the store had to be dropped.
+   * found}, and this thread was the owner after that. Otherwise a zombie that opens late would win.
+   * Gives null if the store had to be dropped.
    */
   private Feed attempt(Wire.Description found, Extent extent) {
     var topic = ByteBuffer.allocate(2 * Long.BYTES);

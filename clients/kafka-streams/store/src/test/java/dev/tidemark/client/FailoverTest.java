@@ -34,6 +34,26 @@ class FailoverTest {
   }
 
   @Test
+  void theHolderHearsThatTheTailsAreFullWhileStorageIsAway() {
+    var job = Dev.newJob();
+    try (var dev = new Dev("--nodes=1", "--", "--threads=2");
+        var owner = new Owner(dev.config(1 << 16), job)) {
+      dev.signalStorage("STOP");
+      owner.put("k", "v".repeat(1 << 16)).commit();
+      var report = Wire.Report.newBuilder().setJob(job).setPartitions(true);
+      Dev.await(
+          "the report",
+          () -> {
+            var reply =
+                owner.partition.router.call(
+                    Wire.Request.newBuilder().setReport(report), Dev.LIMIT.toNanos());
+            return reply.getReport().getPartitionsList().stream()
+                .anyMatch(held -> held.getHealth().getFullTails() > 0);
+          });
+    }
+  }
+
+  @Test
   void anIdleOwnerSendsItsTailAgainWhenItsHolderDies() {
     var job = Dev.newJob();
     try (var dev = new Dev("--nodes=2", "--", "--threads=2", "--flush-age=600s");

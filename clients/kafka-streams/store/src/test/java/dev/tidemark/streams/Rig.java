@@ -38,7 +38,7 @@ public final class Rig implements AutoCloseable {
   final MemoryLog.Writer writer;
   final Producer<byte[], byte[]> producer;
   final Seat seat;
-  TaskType role = TaskType.ACTIVE;
+  volatile TaskType role = TaskType.ACTIVE;
   InternalMockProcessorContext<?, ?> mock;
 
   private StateStore root;

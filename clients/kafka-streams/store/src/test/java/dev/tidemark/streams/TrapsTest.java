@@ -164,6 +164,14 @@ class TrapsTest {
   }
 
   @Test
+  void anOpenThatIsUnderWayWhenItsTaskIsGivenUpFencesNobody() {
+    var leaving = another();
+    log.afterConfirm = () -> leaving.role = TaskType.STANDBY;
+    leaving.start(newStore());
+    assertEquals(1, described().getEpoch());
+  }
+
+  @Test
   void aZombieThatOpensLateLoses() {
     var zombie = another();
     var owner = another();
@@ -175,7 +183,13 @@ class TrapsTest {
     var id = Wire.Partition.newBuilder().setJob(rig.job).setStore("s").build();
     var spec = new Spec("s", Layout.KEY_VALUE, false, 0);
     var opening =
-        new Opening(zombie.seat.worker, spec, id, null, zombie.seat.member, new Counters());
+        new Opening(
+            zombie.seat.worker,
+            spec,
+            id,
+            null,
+            () -> log.hasMember(zombie.seat.member),
+            new Counters());
     assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, opening::run).kind());
     assertEquals(2, described().getEpoch());
   }
