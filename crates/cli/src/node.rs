@@ -62,6 +62,9 @@ pub struct Args {
     /// Flush a partition once this much is unflushed
     #[arg(long, default_value = "16MiB", value_name = "SIZE")]
     flush_size: ByteSize,
+    /// The largest file in storage. A small --memory lowers it
+    #[arg(long, default_value = "32MiB", value_name = "SIZE")]
+    file_size: ByteSize,
     /// Flush a partition at the latest this long after a segment
     #[arg(long, default_value = "60s", value_parser = parse_duration, value_name = "TIME")]
     flush_age: Duration,
@@ -108,6 +111,7 @@ enum Standby {
 impl Args {
     fn check(&self) -> anyhow::Result<()> {
         ensure!(self.memory >= ByteSize::mib(1), "--memory must be at least 1MiB");
+        ensure!(self.file_size >= ByteSize::kib(4), "--file-size must be at least 4KiB");
         ensure!(self.flush_size.as_u64() > 0, "--flush-size must be above zero");
         ensure!(self.lease >= Duration::from_millis(100), "--lease must be at least 100ms");
         ensure!(
@@ -151,6 +155,7 @@ impl Args {
         let mut config =
             Config::new(self.advertise.clone().unwrap_or_else(|| listening.to_string()));
         config.flush_bytes = self.flush_size.as_u64();
+        config.tree.file_bytes = self.file_size.as_u64().min(u32::MAX.into()) as usize;
         config.flush_age = self.flush_age;
         config.cluster.lease = self.lease;
         config.cluster.slots = self.slots;

@@ -17,7 +17,8 @@ pub(crate) const NODES: usize = 3;
 pub(crate) const LEASE: Duration = Duration::from_secs(2);
 
 /// Small enough that flushes, merges, evictions and deletions happen all the time.
-const NODE_ARGS: &str = "--flush-size 128KiB --flush-age 2s --delete-grace 2s --threads 2";
+const NODE_ARGS: &str =
+    "--file-size 16KiB --flush-size 128KiB --flush-age 2s --delete-grace 2s --threads 2";
 
 /// Each run deals out all of these, and its seed decides which meet in one node.
 const MEMORIES_MIB: [u64; NODES] = [2, 8, 64];
