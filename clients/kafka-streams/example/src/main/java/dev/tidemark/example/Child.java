@@ -80,6 +80,12 @@ final class Child {
     return text.substring(0, text.lastIndexOf('\n') + 1);
   }
 
+  /** Prints its first warnings, which may explain a bad result. */
+  void showTroubles() throws IOException {
+    var troubles = output().lines().filter(line -> line.matches(".* (WARN|ERROR) .*"));
+    troubles.limit(3).forEach(line -> System.out.println("  " + line));
+  }
+
   boolean isAlive() {
     return process.isAlive();
   }

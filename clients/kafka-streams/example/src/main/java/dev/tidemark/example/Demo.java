@@ -19,7 +19,12 @@ final class Demo {
       System.out.printf("The processes' logs are in %s.%n", site.dir);
       site.create(Instance.INPUT, PARTITIONS, Map.of());
       site.create(Fraud.output(JOB), PARTITIONS, Map.of());
-      try (var feed = new Feed(site.kafka, Instance.INPUT, 100_000, 10, System.nanoTime())) {
+      try (var feed =
+          new Feed(
+              site.kafka,
+              Instance.INPUT,
+              new Feed.Shape(100_000, false, EVENTS_PER_SECOND),
+              System.nanoTime())) {
         feed.flow(EVENTS_PER_SECOND);
         tour(site);
       }

@@ -9,19 +9,18 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Makes up events. The cards' popularity follows Zipf's law. One event in ten is a login, one in
- * ten is late, and one in twenty is a repeat.
+ * Makes up events. One in ten is a login and one in twenty a repeat, and where time is slow enough
+ * to show it, one in ten is late.
  */
 final class Feed implements AutoCloseable {
   private static final int MOST_STEPS_LATE = 30;
 
   private final KafkaProducer<String, String> producer;
   private final String topic;
-  private final int cards;
-  private final int stepMs;
+  private final Shape shape;
   private final SplittableRandom random;
 
-  /** Event time runs faster than the clock, and a broker takes nothing from the future. */
+  /** Event time may run faster than the clock, and a broker takes nothing from the future. */
   private final long startMs = System.currentTimeMillis() - Duration.ofHours(20).toMillis();
 
   private final Made[] recent = new Made[MOST_STEPS_LATE];
@@ -32,13 +31,18 @@ final class Feed implements AutoCloseable {
 
   private record Made(String card, Event event, long timeMs) {}
 
-  /** Event time moves by {@code stepMs} with each event. */
-  Feed(String kafka, String topic, int cards, int stepMs, long seed) {
+  /**
+   * The cards' popularity follows Zipf's law, unless it {@code isEven}. A second of event time has
+   * {@code perSecond} events. A benchmark keeps that near its real rate, or RocksDB would spend its
+   * time making and dropping the segments of its window stores.
+   */
+  record Shape(int cards, boolean isEven, int perSecond) {}
+
+  Feed(String kafka, String topic, Shape shape, long seed) {
     Map<String, Object> config = Map.of("bootstrap.servers", kafka, "batch.size", 1 << 17);
     this.producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
     this.topic = topic;
-    this.cards = cards;
-    this.stepMs = stepMs;
+    this.shape = shape;
     this.random = new SplittableRandom(seed);
   }
 
@@ -78,13 +82,22 @@ final class Feed implements AutoCloseable {
       recent[slot] = null;
       return made;
     }
-    // No two events have the same time: see "Duplicates" in docs/kafka-rows.md.
+    // No two have the same time, if there is room: see "Duplicates" in docs/kafka-rows.md.
+    int stepMs = Math.max(1, 1000 / shape.perSecond);
     int late = random.nextInt(10) == 0 ? random.nextInt(Math.min(stepMs, MOST_STEPS_LATE)) : 0;
     boolean isPayment = random.nextInt(10) > 0;
     String id = Long.toHexString(random.nextLong());
     Event event = new Event(isPayment, id, isPayment ? random.nextInt(1, 50_000) : 0);
-    long rank = (long) Math.pow(cards + 1, random.nextDouble());
-    return recent[slot] = new Made(card(rank), event, startMs + (count - late) * stepMs + late);
+    long timeMs = startMs + (count - late) * 1000 / shape.perSecond + late;
+    return recent[slot] = new Made(card(rank(isPayment)), event, timeMs);
+  }
+
+  /** Nobody logs in to the very busiest cards, or the join would write little else. */
+  private long rank(boolean isPayment) {
+    double first = isPayment ? 1 : Math.max(1, shape.cards / 20_000);
+    double last = shape.cards + 1;
+    double draw = random.nextDouble();
+    return (long) (shape.isEven ? 1 + draw * shape.cards : first * Math.pow(last / first, draw));
   }
 
   @Override

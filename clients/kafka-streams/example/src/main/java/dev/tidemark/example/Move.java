@@ -43,7 +43,12 @@ final class Move {
       bench.fill(cards);
       var seconds =
           Map.of(Engine.ROCKSDB, new ArrayList<Double>(), Engine.TIDEMARK, new ArrayList<Double>());
-      try (var feed = new Feed(site.kafka, Instance.INPUT, cards, 10, System.nanoTime())) {
+      try (var feed =
+          new Feed(
+              site.kafka,
+              Instance.INPUT,
+              new Feed.Shape(cards, false, EVENTS_PER_SECOND),
+              System.nanoTime())) {
         feed.flow(EVENTS_PER_SECOND);
         System.out.println(
             "store      ready after   committed after   the process's start to ready");
@@ -117,6 +122,7 @@ final class Move {
     } else {
       instance.stop();
     }
+    instance.showTroubles();
     site.wipe(name);
     return (readyMs - assignedMs) / 1e3;
   }

@@ -5,13 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * How many events a second the job commits on RocksDB and on Tidemark. Each run is a new job that
  * works off the same backlog, and is timed over the same events once it is warm.
  */
 final class Throughput {
+  private static final int EVENT_TIME_RATE = 25_000;
+
   private final Site site;
   private final String properties;
   private final int events;
@@ -33,14 +34,16 @@ final class Throughput {
   static void run(List<String> words) throws Exception {
     var options =
         new Options(
-            words, "dir", "runs", "events", "warm-up", "cards", "threads", "only", "java", "node");
+            words, "dir", "runs", "events", "warm-up", "cards", "keys", "threads", "only", "java",
+            "node");
     var plan = Site.Plan.timed(options, "--cache-dir {dir} --cache-size 2GiB");
     try (var site = new Site(Site.folder(options), true, plan)) {
       var bench = new Throughput(site, options);
       site.create(Instance.INPUT, 4, Map.of());
+      boolean isEven = options.find("keys").orElse("uneven").equals("even");
+      var shape = new Feed.Shape(options.number("cards", 1_000_000), isEven, EVENT_TIME_RATE);
       long seed = System.nanoTime();
-      try (var feed =
-          new Feed(site.kafka, Instance.INPUT, options.number("cards", 1_000_000), 10, seed)) {
+      try (var feed = new Feed(site.kafka, Instance.INPUT, shape, seed)) {
         // No task runs dry before the end of the timed part.
         feed.send(bench.events + bench.events / 2);
       }
@@ -69,14 +72,7 @@ final class Throughput {
     Reading from = read(job, instance, warmUp);
     Reading to = read(job, instance, events);
     instance.stop();
-    System.out.print(
-        instance
-            .output()
-            .lines()
-            .filter(line -> line.contains("WARN") || line.contains("ERROR"))
-            .limit(5)
-            .map(line -> "  " + line + "\n")
-            .collect(Collectors.joining()));
+    instance.showTroubles();
     site.wipe(job);
     Set<String> topics = site.admin.listTopics().names().get();
     site.admin

@@ -34,7 +34,9 @@ final class Trial implements AutoCloseable {
     site.create(Fraud.output(REFERENCE), 1, Map.of());
     long seed = Long.getLong("tidemark.seed", System.nanoTime());
     System.out.println("seed " + seed + "; the logs are in " + site.dir.toAbsolutePath());
-    feed = new Feed(site.kafka, Instance.INPUT, 5000, 100, seed).flow(EVENTS_PER_SECOND);
+    feed =
+        new Feed(site.kafka, Instance.INPUT, new Feed.Shape(5000, false, 10), seed)
+            .flow(EVENTS_PER_SECOND);
   }
 
   /** Starts an instance, and waits until it has a task running. */
