@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use serde_json::json;
 use tidemark_client::{Client, Config};
 use tidemark_kafka::{Importer, Outcome, Progress, Source, Wanted};
@@ -16,9 +17,6 @@ use tokio::task::JoinSet;
 use crate::access::CallerArgs;
 use crate::kafka::Kafka;
 use crate::terminal::Output;
-
-/// Twice the nodes' usual flush, so that a flush does not hold up the reading.
-const TAIL_BYTES: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 #[command(mut_arg("kafka", |kafka| kafka.required(true)))]
@@ -43,6 +41,9 @@ pub struct Args {
     /// How many partitions to fill at once
     #[arg(long, default_value = "8", value_name = "N")]
     parallel: NonZeroUsize,
+    /// The memory for what those have read and is not durable yet. With less, they wait for flushes
+    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
+    memory: ByteSize,
     #[command(flatten)]
     caller: CallerArgs,
 }
@@ -60,9 +61,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let log = args.kafka.connect()?.context("--kafka is needed")?;
     let sources = log.sources(job, &args.stores).await?;
     ensure!(!sources.is_empty(), "Kafka has no changelogs of a job named {job}");
+    let partitions: usize = sources.iter().map(|source| source.partitions.len()).sum();
+    let tail_bytes = args.memory.as_u64() / partitions.clamp(1, args.parallel.get()) as u64;
     let credentials = args.caller.credentials()?;
-    let client =
-        Client::new(Config { credentials, tail_bytes: TAIL_BYTES, ..Config::new(args.nodes) });
+    let client = Client::new(Config { credentials, tail_bytes, ..Config::new(args.nodes) });
     let importer = Arc::new(Importer::new(client, log, job, args.parallel)?);
     let (mut imports, mut meter) = (JoinSet::new(), Meter::new());
     for source in sources {

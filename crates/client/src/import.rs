@@ -28,7 +28,9 @@ impl Client {
         let target = Target { id: partition.clone(), settings, extent: extent.clone() };
         let store = target.open(&self.0, Claim::Import(wire::Done {})).await?;
         let router = self.0.router(&partition.task);
-        let owner = Arc::new(Owner::new(self.0.clone(), router, vec![store], None));
+        let mut owner = Owner::new(self.0.clone(), router, vec![store], None);
+        owner.is_import = true;
+        let owner = Arc::new(owner);
         Ok(Import { _senders: sender::start(&owner), changelog: extent.id.clone(), owner })
     }
 

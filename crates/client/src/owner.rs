@@ -21,6 +21,8 @@ pub(crate) struct Owner {
     pub(crate) router: Arc<Router>,
     pub(crate) stores: Vec<Opened>,
     pub(crate) state: Mutex<State>,
+    /// An import reads as fast as it can, so its tail is meant to be full.
+    pub(crate) is_import: bool,
     /// Wakes whoever waits in [`Owner::until`].
     changed: Notify,
 }
@@ -61,7 +63,14 @@ impl Owner {
         let (stores, partitions) = stores.into_iter().unzip();
         let prefetched = Prefetched::new(client.env.random());
         let state = State { partitions, position, unanswered: 0, prefetched, failure: None };
-        Self { client, router, stores, state: Mutex::new(state), changed: Notify::new() }
+        Self {
+            client,
+            router,
+            stores,
+            state: Mutex::new(state),
+            is_import: false,
+            changed: Notify::new(),
+        }
     }
 
     /// The state, unless the task has failed.
@@ -146,7 +155,7 @@ impl Owner {
             if let Ok(outcome) = outcome {
                 return outcome;
             }
-            if !std::mem::replace(&mut said, true) {
+            if !std::mem::replace(&mut said, true) && !self.is_import {
                 let task = &self.router.task;
                 tracing::warn!(%task, "the tail is full: waiting for the store to flush");
             }
