@@ -30,6 +30,7 @@ final class Broker {
     }
     KafkaRaftServer server = new KafkaRaftServer(KafkaConfig.fromProps(properties), Time.SYSTEM);
     server.startup();
+    Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown));
     System.out.println("listening on " + address);
     server.awaitShutdown();
   }

@@ -40,7 +40,7 @@ final class Fraud {
     return job + "-scores";
   }
 
-  static Topology topology(String job, String input, boolean inTidemark) {
+  static Topology topology(String job, String input, boolean inTidemark, boolean hasSprees) {
     StreamsBuilder builder = new StreamsBuilder();
     builder.addStateStore(
         Stores.windowStoreBuilder(seen(inTidemark), Serdes.String(), Serdes.Integer()));
@@ -64,12 +64,14 @@ final class Fraud {
         .toStream()
         .map((window, tally) -> score("minute", window, tally))
         .to(output(job));
-    byCard
-        .windowedBy(SessionWindows.ofInactivityGapAndGrace(Duration.ofSeconds(30), GRACE))
-        .aggregate(() -> Tally.EMPTY, add, (card, a, b) -> a.merge(b), tallies("sprees"))
-        .toStream()
-        .map((window, tally) -> score("spree", window, tally))
-        .to(output(job));
+    if (hasSprees) {
+      byCard
+          .windowedBy(SessionWindows.ofInactivityGapAndGrace(Duration.ofSeconds(30), GRACE))
+          .aggregate(() -> Tally.EMPTY, add, (card, a, b) -> a.merge(b), tallies("sprees"))
+          .toStream()
+          .map((window, tally) -> score("spree", window, tally))
+          .to(output(job));
+    }
     payments
         .join(
             logins,

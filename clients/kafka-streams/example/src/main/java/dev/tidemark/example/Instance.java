@@ -20,7 +20,8 @@ final class Instance {
   private Instance() {}
 
   static void run(List<String> words) throws InterruptedException {
-    var options = new Options(words, "job", "kafka", "nodes", "input", "fail-one-commit-in");
+    var options =
+        new Options(words, "job", "kafka", "nodes", "input", "sessions", "fail-one-commit-in");
     String job = options.text("job");
     var props = new Properties();
     props.put(StreamsConfig.APPLICATION_ID_CONFIG, job);
@@ -38,7 +39,9 @@ final class Instance {
     Optional<String> nodes = options.find("nodes");
     nodes.ifPresent(addresses -> Tidemark.configure(props, addresses));
 
-    var topology = Fraud.topology(job, options.find("input").orElse(INPUT), nodes.isPresent());
+    boolean hasSprees = options.find("sessions").orElse("yes").equals("yes");
+    var topology =
+        Fraud.topology(job, options.find("input").orElse(INPUT), nodes.isPresent(), hasSprees);
     var streams = new KafkaStreams(topology, props);
     streams.setUncaughtExceptionHandler(
         error -> {

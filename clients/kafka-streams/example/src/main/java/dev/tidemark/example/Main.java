@@ -9,8 +9,8 @@ public final class Main {
       """
       demo [--dir DIR]
           Runs the job with a broker and a store, and takes it from RocksDB to Tidemark.
-      throughput [--runs 3] [--events 1500000] [--warm-up 500000] [--cards 1000000]
-                 [--keys uneven|even] [--threads 2]
+      throughput [--runs 3] [--events 750000] [--warm-up 250000] [--cards 1000000]
+                 [--keys uneven|even] [--sessions yes|no] [--threads 2]
           Times the job on RocksDB and on Tidemark.
       move [--runs 3] [--megabytes 5000] [--by stop|kill]
           Times a large task's move to a new instance, on Tidemark and on RocksDB.

@@ -38,7 +38,7 @@ final class Move {
   static void run(List<String> words) throws Exception {
     var options = new Options(words, "dir", "runs", "megabytes", "by", "only", "java", "node");
     int cards = (int) (options.number("megabytes", 5000) * 1_000_000L / ROW_BYTES);
-    try (var site = new Site(Site.folder(options), true, Site.Plan.timed(options, ""))) {
+    try (var site = new Site(Site.folder(options), Site.Plan.timed(options, ""))) {
       var bench = new Move(site, options);
       bench.fill(cards);
       var seconds =

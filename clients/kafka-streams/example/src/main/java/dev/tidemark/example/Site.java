@@ -2,7 +2,6 @@ package dev.tidemark.example;
 
 import static java.util.stream.Collectors.toMap;
 
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -24,7 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** A broker, a store and a job's instances, as processes on this machine. */
 final class Site implements AutoCloseable {
-  private static final String LISTENING = "listening on ";
+  static final String LISTENING = "listening on ";
 
   /** Starts sooner and takes less of a small machine, but is slower in the end. */
   private static final String FRUGAL = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
@@ -46,23 +45,23 @@ final class Site implements AutoCloseable {
 
   final Path dir;
   final String kafka;
+  final Child broker;
   final Admin admin;
   final List<Child> nodes = new ArrayList<>();
   private final List<String> nodeAddresses = new ArrayList<>();
   private final List<Child> children = new CopyOnWriteArrayList<>();
   private final Plan plan;
-  private final boolean isTemporary;
 
-  /**
-   * In a new folder within {@code parent}, which is deleted in the end if it {@code isTemporary}.
-   */
-  Site(Path parent, boolean isTemporary, Plan plan) throws Exception {
+  /** Whether its folder outlasts it, for finding out why a test has failed. */
+  volatile boolean isKept;
+
+  /** In a new folder within {@code parent}. */
+  Site(Path parent, Plan plan) throws Exception {
     this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
-    this.isTemporary = isTemporary;
     this.plan = plan;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     kafka = "127.0.0.1:" + Broker.freePort();
-    Child broker =
+    broker =
         example(
             "broker", plan.brokerJava, "broker --dir {dir} --listen " + kafka + " " + plan.broker);
     String s3 = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3).await(LISTENING);
@@ -179,7 +178,6 @@ final class Site implements AutoCloseable {
     }
   }
 
-  /** The processes' logs are kept, unless the site is temporary. */
   @Override
   public synchronized void close() {
     if (admin != null) {
@@ -188,11 +186,8 @@ final class Site implements AutoCloseable {
     for (int last = children.size() - 1; last >= 0; last--) {
       children.get(last).kill();
     }
-    if (isTemporary) {
+    if (!isKept) {
       wipe("");
-    } else {
-      Stream.of(dir.toFile().listFiles(File::isDirectory))
-          .forEach(folder -> wipe(folder.getName()));
     }
   }
 }

@@ -26,18 +26,32 @@ final class Throughput {
   private Throughput(Site site, Options options) {
     this.site = site;
     properties =
-        "num.stream.threads=" + options.number("threads", 2) + " " + options.propertyWords();
-    events = options.number("events", 1_500_000);
+        "--sessions %s num.stream.threads=%d %s"
+            .formatted(
+                options.find("sessions").orElse("yes"),
+                options.number("threads", 2),
+                options.propertyWords());
+    events = options.number("events", 750_000);
     warmUp = options.number("warm-up", events / 3);
   }
 
   static void run(List<String> words) throws Exception {
     var options =
         new Options(
-            words, "dir", "runs", "events", "warm-up", "cards", "keys", "threads", "only", "java",
+            words,
+            "dir",
+            "runs",
+            "events",
+            "warm-up",
+            "cards",
+            "keys",
+            "sessions",
+            "threads",
+            "only",
+            "java",
             "node");
     var plan = Site.Plan.timed(options, "--cache-dir {dir} --cache-size 2GiB");
-    try (var site = new Site(Site.folder(options), true, plan)) {
+    try (var site = new Site(Site.folder(options), plan)) {
       var bench = new Throughput(site, options);
       site.create(Instance.INPUT, 4, Map.of());
       boolean isEven = options.find("keys").orElse("uneven").equals("even");

@@ -50,6 +50,12 @@ class FaultTest {
       }
       trial.catchUp("all nodes were killed");
 
+      // Killed, a lone broker can lose a transaction's marker: see journal/kafka-example.md.
+      trial.site.broker.stop();
+      trial.site.broker.start();
+      trial.site.broker.await(Site.LISTENING, 1);
+      trial.catchUp("the broker was restarted");
+
       leaveWithAFailedCommit(trial, added);
       trial.catchUp("a commit failed at close");
       var failures = Stream.of(FailingCommits.Failure.values()).map(Enum::name).toList();
@@ -62,6 +68,7 @@ class FaultTest {
       trial.assertVerified();
       var deaths = trial.said(Instance.DIED).stream().filter(why -> why.contains("Tidemark"));
       assertEquals(List.of(), deaths.toList());
+      trial.site.isKept = false;
     }
   }
 

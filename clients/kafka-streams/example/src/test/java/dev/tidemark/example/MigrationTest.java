@@ -38,6 +38,7 @@ class MigrationTest {
       for (Child instance : instances) {
         assertFalse(instance.output().contains("It is dropped"), "an import was thrown away");
       }
+      trial.site.isKept = false;
     }
   }
 

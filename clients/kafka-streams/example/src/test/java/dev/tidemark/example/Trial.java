@@ -16,6 +16,10 @@ final class Trial implements AutoCloseable {
   static final int TASKS = 4;
 
   private static final String REFERENCE = "reference";
+
+  /** For trying others, as in {@code -Dtidemark.properties=num.standby.replicas=1}. */
+  private static final String PROPERTIES = System.getProperty("tidemark.properties", "");
+
   private static final int EVENTS_PER_SECOND = 300;
 
   /** Kafka notices dead instances sooner, and the nodes flush and merge all the time. */
@@ -24,11 +28,12 @@ final class Trial implements AutoCloseable {
           "transaction.abort.timed.out.transaction.cleanup.interval.ms=1000",
           "--memory 32MiB --flush-size 64KiB --flush-age 5s --lease 2s --threads 1");
 
-  final Site site = new Site(Path.of("target", "trials"), false, PLAN);
+  final Site site = new Site(Path.of("target", "trials"), PLAN);
   private final List<Child> instances = new ArrayList<>();
   private final Feed feed;
 
   Trial() throws Exception {
+    site.isKept = true;
     site.create(Instance.INPUT, TASKS, Map.of());
     site.create(Fraud.output(JOB), 1, Map.of());
     site.create(Fraud.output(REFERENCE), 1, Map.of());
@@ -47,7 +52,7 @@ final class Trial implements AutoCloseable {
   }
 
   Child start(String name, boolean inTidemark, String more) throws Exception {
-    instances.add(site.instance(name, JOB, inTidemark, more));
+    instances.add(site.instance(name, JOB, inTidemark, more + " " + PROPERTIES));
     return instances.get(instances.size() - 1);
   }
 
