@@ -13,6 +13,8 @@ import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 public final class Clients extends DefaultKafkaClientSupplier {
   static final String ASSIGNED = "assigned at ";
 
+  static volatile boolean isRebalanceDue;
+
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
     return FailingCommits.oneIn > 0 ? new FailingCommits(config) : super.getProducer(config);
@@ -33,6 +35,10 @@ public final class Clients extends DefaultKafkaClientSupplier {
 
     @Override
     public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+      if (isRebalanceDue) {
+        isRebalanceDue = false;
+        enforceRebalance();
+      }
       long began = System.currentTimeMillis();
       var records = super.poll(timeout);
       if (!hasTasks && !assignment().isEmpty()) {

@@ -25,6 +25,9 @@ final class FailingCommits extends KafkaProducer<byte[], byte[]> {
   /** One commit in this many fails. 0: none does. */
   static volatile int oneIn;
 
+  /** Whether each failure is followed at once by a rebalance. */
+  static volatile boolean rebalances;
+
   static volatile boolean isClosing;
 
   /** Each kind takes its turn. */
@@ -71,6 +74,7 @@ final class FailingCommits extends KafkaProducer<byte[], byte[]> {
       abortTransaction();
     }
     System.out.println(SAYS + failure);
+    Clients.isRebalanceDue = rebalances;
     throw switch (failure) {
       case ABORTED, ABORTED_AT_CLOSE -> new ProducerFencedException("on purpose");
       case NEVER_SENT, ANSWER_LOST -> new TimeoutException("on purpose");

@@ -21,7 +21,8 @@ final class Instance {
 
   static void run(List<String> words) throws InterruptedException {
     var options =
-        new Options(words, "job", "kafka", "nodes", "input", "sessions", "fail-one-commit-in");
+        new Options(
+            words, "job", "kafka", "nodes", "input", "sessions", "fail-one-commit-in", "then");
     String job = options.text("job");
     var props = new Properties();
     props.put(StreamsConfig.APPLICATION_ID_CONFIG, job);
@@ -34,6 +35,7 @@ final class Instance {
     props.put("heartbeat.interval.ms", "500");
     props.putAll(options.properties());
     FailingCommits.oneIn = options.number("fail-one-commit-in", 0);
+    FailingCommits.rebalances = options.find("then").orElse("").equals("rebalance");
 
     // This is all that the DSL's stores need.
     Optional<String> nodes = options.find("nodes");

@@ -34,6 +34,8 @@ final class Outlet extends Wrapper<Producer<byte[], byte[]>> {
       case "commitTransaction" -> commit(seat);
       case "abortTransaction", "close" -> {
         seat.lose("its transaction was aborted");
+        // Streams closes a producer when it gives up all of the thread's tasks.
+        seat.mustRejoin = !method.getName().equals("close");
         forward(method, args);
       }
       default -> {
@@ -49,6 +51,7 @@ final class Outlet extends Wrapper<Producer<byte[], byte[]>> {
       inner.commitTransaction();
     } catch (RuntimeException | Error e) {
       seat.lose("its commit failed, or its outcome is unknown");
+      seat.mustRejoin = true;
       throw e;
     }
     seat.committed();

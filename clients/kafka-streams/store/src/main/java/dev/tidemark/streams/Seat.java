@@ -37,6 +37,13 @@ final class Seat {
   /** Who this thread was in its group at the last poll. */
   volatile String member = "";
 
+  /**
+   * A transaction has failed, and the thread has kept its partitions. Streams 4.4.0 revives their
+   * tasks, but if the next poll ends a rebalance it forgets to go back to the committed offsets,
+   * and skips input. Giving the tasks up makes it go back.
+   */
+  boolean mustRejoin;
+
   private final List<Binding> bindings = new CopyOnWriteArrayList<>();
   private volatile Map<TopicPartition, Binding> byChangelog = Map.of();
   private final Deque<ConsumerRecords<byte[], byte[]>> polls = new ArrayDeque<>();
@@ -82,6 +89,11 @@ final class Seat {
 
   /** Whether the thread may take more input. Throws if its tasks must be opened again. */
   boolean admitsInput() {
+    if (mustRejoin) {
+      mustRejoin = false;
+      throw Binding.forStreams(
+          new Failure(Failure.Kind.REOPEN, "a transaction has failed"), "the thread's tasks");
+    }
     boolean opening = false;
     for (var binding : bindings) {
       opening |= binding.review();
