@@ -95,7 +95,10 @@ final class Child {
   }
 
   void kill() {
-    process.destroyForcibly().onExit().join();
+    process.destroyForcibly();
+    while (isAlive()) {
+      Wait.pause(Duration.ofMillis(5));
+    }
   }
 
   /** Sends SIGTERM, and waits until it has ended. */
