@@ -157,7 +157,8 @@ impl Scales<'_> {
                 let gap = self.room.size(from) - self.room.size(to);
                 let Usage { load, idle, .. } = self.usage[number];
                 let overloads = !idle && self.load(to) + load > most_load;
-                (1..=gap / 2).contains(&self.size_moved(number, to)) && !overloads
+                (self.room.least_step..=gap / 2).contains(&self.size_moved(number, to))
+                    && !overloads
             };
             let gains = moves.filter(helps).filter_map(|(number, to)| {
                 Some((self.gain(number, from, to, mean_load)?, number, to))

@@ -12,7 +12,7 @@ use crate::TaskReport;
 use crate::placement::{Move, Placement, Slot};
 
 /// What a task weighs for being loaded, in work a second. So idle tasks spread out too.
-pub(crate) const TASK_LOAD: u64 = 100;
+pub(crate) const TASK_LOAD: u64 = 10;
 const SMOOTHING: Duration = Duration::from_secs(10);
 const SHORTEST_SPAN: Duration = Duration::from_millis(100);
 /// A slot keeps its load this long with no task loaded. Otherwise a new holder would call it unused

@@ -17,6 +17,8 @@ pub(crate) struct Room {
     /// As they will be once all moves are over.
     sizes: Vec<u64>,
     mean: u64,
+    /// It would take too many moves to make room with slots that are smaller than this.
+    pub least_step: u64,
 }
 
 impl Room {
@@ -26,7 +28,10 @@ impl Room {
             let copies = [Side::Holder, Side::Standby].map(|side| side.seat(slot));
             copies.into_iter().flatten().for_each(|seat| sizes[seat as usize] += usage.size);
         }
-        Self { mean: sizes.iter().sum::<u64>() / open.len().max(1) as u64, sizes }
+        let mean = sizes.iter().sum::<u64>() / open.len().max(1) as u64;
+        let in_use = usage.iter().filter(|usage| usage.size > 0).count().max(1) as u64;
+        let least_step = (usage.iter().map(|usage| usage.size).sum::<u64>() / in_use / 2).max(1);
+        Self { sizes, mean, least_step }
     }
 
     pub fn size(&self, seat: u32) -> u64 {

@@ -222,6 +222,24 @@ fn a_node_that_joins_two_overfull_ones_is_never_given_more_than_its_share_of_the
 }
 
 #[test]
+fn as_trees_swell_and_shrink_room_is_not_made_by_moving_many_small_idle_tasks() {
+    let mut model = Model::new(32, 5040);
+    model.load(600);
+    model.sizes = model.loads.iter().map(|load| (*load).max(80)).collect();
+    model.loads[600..].fill(TASK_LOAD);
+    model.fill(90);
+    let holders = |model: &Model| Vec::from_iter(model.placement.slots.iter().map(|it| it.holder));
+    let (usual, before) = (model.sizes.clone(), holders(&model));
+    for _ in 0..20 {
+        model.sizes = usual.iter().map(|size| size * model.random.u64(80..=120) / 100).collect();
+        model.settle();
+    }
+    model.assert_even(125);
+    let moved = before.iter().zip(holders(&model)).skip(600).filter(|(was, is)| *was != is).count();
+    assert_eq!(moved, 0);
+}
+
+#[test]
 fn while_all_nodes_have_room_to_spare_size_moves_nothing() {
     let [mut sized, mut weightless] = [20, 0].map(|percent| with_large_idle_tasks(8, percent));
     assert_eq!(sized.settle(), weightless.settle());
