@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidemark_env::Env;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Lookups that take longer than this are taken to wait for object storage.
 const GRACE: Duration = Duration::from_millis(50);
@@ -16,21 +16,28 @@ const GRACE: Duration = Duration::from_millis(50);
 const LOOKUP_BYTES: u64 = 4 << 10;
 /// They may hold this part of the node's memory.
 const MEMORY_PART: u64 = 4;
+/// So many lookups or more wait for a turn to start, or there would be no bound on those that are
+/// in their grace.
+const MANY_LOOKUPS: usize = 48;
+/// Turns are for this part of the room's size, and for the second once it is half full.
+const TURN_PARTS: [u32; 2] = [2, 8];
 
 pub(crate) struct WaitingRoom {
     places: Semaphore,
+    turns: Semaphore,
     size: u32,
 }
 
 impl WaitingRoom {
     pub fn new(memory_bytes: u64) -> Self {
         let size = (memory_bytes / MEMORY_PART / LOOKUP_BYTES).clamp(1, 1 << 24) as u32;
-        Self { places: Semaphore::new(size as usize), size }
+        Self { places: Semaphore::new(size as usize), turns: Semaphore::new(size as usize), size }
     }
 
     /// Runs `count` lookups, unless they have to wait and there is no room for them.
     pub async fn run<F: Future>(&self, env: &Env, count: usize, lookups: F) -> Option<F::Output> {
         let mut lookups = pin!(lookups);
+        let turn = if count < MANY_LOOKUPS { None } else { self.turn(count).await };
         if let Some(found) = lookups.as_mut().now_or_never() {
             return Some(found);
         }
@@ -38,7 +45,14 @@ impl WaitingRoom {
             return Some(found);
         }
         let _places = self.places.try_acquire_many(self.size.min(count as u32)).ok()?;
+        drop(turn);
         Some(lookups.await)
+    }
+
+    async fn turn(&self, count: usize) -> Option<SemaphorePermit<'_>> {
+        let is_crowded = self.places.available_permits() < self.size as usize / 2;
+        let price = count as u32 * TURN_PARTS[usize::from(is_crowded)];
+        self.turns.acquire_many(price.min(self.size)).await.ok()
     }
 }
 
@@ -53,5 +67,16 @@ mod tests {
         let outcomes = tokio::join!(biased; run(70, 9), run(70, 9), run(30, 9), run(70, 1));
         assert_eq!(outcomes, (Some(()), None, Some(()), Some(())));
         assert_eq!(run(1000, 9).await, Some(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_large_reads_starts_no_more_than_the_room_and_half_again() {
+        let (env, room) = (Env::seeded(1), WaitingRoom::new(1000 * MEMORY_PART * LOOKUP_BYTES));
+        let started = Semaphore::new(1500);
+        let lookups = || async {
+            let _memory = started.try_acquire_many(50).expect("too many have started");
+            env.sleep(GRACE * 20).await;
+        };
+        futures::future::join_all((0..200).map(|_| room.run(&env, 50, lookups()))).await;
     }
 }

@@ -214,9 +214,11 @@ async fn write_part(
     for held in batches.iter().filter_map(held) {
         entries.extend(held.entries().map(|(_, it)| it).filter(|it| keys.contains(it.key)));
     }
+    // A flush in parts is a backfill's, whose blocks would push out those that other trees read.
+    let is_hot = keys == KeyRange::all();
     let mut output = Output::new(holder, rules, Cause::Flush, size_bytes);
     for index in latest_by_key(&entries) {
-        if output.push(entries[index], true) {
+        if output.push(entries[index], is_hot) {
             output.pause().await?;
         }
     }

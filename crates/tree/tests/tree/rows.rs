@@ -283,11 +283,25 @@ async fn change(random: &mut Rng, writer: &Writer, head: &mut Head, model: &mut 
 
 #[tokio::test(start_paused = true)]
 async fn cached_answers_are_right_for_every_snapshot_of_every_copy() {
+    let (hits, loads) = run_histories(0..60, Config::default().file_bytes).await;
+    assert!(hits > 100_000 && loads > 100, "{hits} hits, {loads} loads");
+}
+
+/// With a file for each block, every merge goes in stages, and takeovers cut many of them short.
+#[tokio::test(start_paused = true)]
+async fn cached_answers_are_right_after_merges_that_were_cut_short() {
+    let (hits, loads) = run_histories(0..150, 1).await;
+    assert!(hits > 10_000 && loads > 10, "{hits} hits, {loads} loads");
+}
+
+/// Gives how many answers came from a table, and how many hot sets were loaded.
+async fn run_histories(seeds: std::ops::Range<u64>, file_bytes: usize) -> (u64, u64) {
     let (mut hits, mut loads) = (0, 0);
-    for seed in 0..60 {
+    for seed in seeds {
         let (world, random) = (World::new(seed), &mut Rng::with_seed(seed));
         let (hot_set_age, delete_grace) = (Duration::from_millis(300), Duration::from_secs(3600));
         let config = Config { block_bytes: 64, hot_set_age, delete_grace, ..Config::default() };
+        let config = Config { file_bytes, ..config };
         let (mut holder, mut standby) = (world.node(&config, None), world.node(&config, None));
         let mut head =
             head(Settings { retention_ms: [0, 60][seed as usize % 2], prefix: Prefix::Bytes(1) });
@@ -319,5 +333,5 @@ async fn cached_answers_are_right_for_every_snapshot_of_every_copy() {
             }
         }
     }
-    assert!(hits > 100_000 && loads > 100, "{hits} hits, {loads} loads");
+    (hits, loads)
 }
