@@ -103,7 +103,7 @@ async fn a_row_that_a_merge_removed_before_it_was_cut_short_does_not_come_back_w
     node.forest.limit_merges(Some(100_000));
     let deletes = (0..300).chain((300..ROWS).step_by(100));
     let deletes = deletes.map(|number| (key(number).into(), None, 0));
-    let changes = records(deletes.chain([(key(301).into(), Some(value(301).into()), 1)]));
+    let changes = records(deletes.chain([(key(301).into(), Some(value(301)), 1)]));
     let batch = writer.batch(changes, Timestamp::ZERO);
     writer.publish(vec![batch], head(Settings::default())).await.unwrap();
     let rows_before = node.metric("rows");
