@@ -14,7 +14,7 @@ Trust its ratios more than its times.
 | [access](access.md) | Who may come in, and how is a hostile caller kept from filling a node? |
 | [tail](tail.md) | How does an owner keep and find what it has written? |
 | [client-cache](client-cache.md) | What does a task cache, and how does that stay right? |
-| [worker-cpu](worker-cpu.md) | Where does a worker's time go, and what holds a replay back? |
+| [worker-cpu](worker-cpu.md) | Where does a worker's time go? |
 | [node-cpu](node-cpu.md) | Where does a node's time go? |
 | [serving-threads](serving-threads.md) | Which thread answers a request? |
 | [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? |
@@ -22,6 +22,9 @@ Trust its ratios more than its times.
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? |
 | [merge-policy](merge-policy.md) | Which runs are merged, and when? |
 | [compaction-debt](compaction-debt.md) | What do held merges, and one very large task, do to reads? |
+| [memory](memory.md) | Where does resident memory go, and what keeps it within the budget? |
+| [outage](outage.md) | What does a node send while storage is away? |
+| [replay](replay.md) | How fast can one partition be filled, and who pays for it? |
 | [cold-cache](cold-cache.md) | Rows or blocks, and how does a cold node spare storage? |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
 | [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |

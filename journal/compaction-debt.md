@@ -2,7 +2,7 @@
 
 Each figure is one run, on 8 cores of a machine with a load of over 100, with disk caches on tmpfs. The
 runs are shorter than the scenarios: 110 s with the limit from second 10, and 50 to 80 s for `deep`.
-No run had a wrong answer or a lost update. Neither scenario has been run at its full size here.
+No run had a wrong answer or a lost update. [A second pass](#the-second-pass) has later figures.
 
 ## `compaction-debt`
 
@@ -51,3 +51,37 @@ it keeps up. Two changes came of it:
   with two such threads, the median fell from 9.7 to 7.6 ms, for 7% more CPU.
 
 Having the job prefetch its next batch while it processes one would overlap the two. That is not tried.
+
+## The second pass
+
+The machine was again busy, with a load of 40 to 100. No run had a wrong answer or lost an update.
+
+| `compaction-debt`, 8 cores | limit lasts | most runs | issued read p99, worst 5 s | backlog gone | most resident |
+| --- | --- | --- | --- | --- | --- |
+| scale 0.1, 300 tasks | 30 s | 12 | 6.1 ms | 4 s | 261 MB |
+| scale 0.08, 240 tasks | 60 s | 12 | **52 ms** | 29 s | 252 MB |
+| scale 0.1, 300 tasks, cores full before the limit | 60 s | 12 | **255 ms** | 24 s | 282 MB |
+
+**The read target is still missed.** The slow seconds come late in the minute and just after it, when the
+nodes take a third more CPU than at rest and the 8 cores are nearly full. Reads have up to 12 runs to look
+into, and flushes at the cap rewrite at the priority of reads. Their shares were not measured.
+
+Debt does not grow in `peak`. Over five stretches of 40 s at scale 0.08 its mean was 11, 14, 11, 22 and
+10 MB, and its least was zero in each. It counts running merges, so with more trees it is never zero, and
+`debt_growth_bytes` then compares two samples of noise.
+
+| `deep` | cores | rate held | read p99 in a usual second | most runs | amplification | metadata a row | move |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 MB, at 1,000 payments/s | 8 | | | | | | 0.50, 0.30 s |
+| 3.3 GB | 8 | 100% | 10 ms and up | 10 | 3.65 | 2.57 | 0.82 s |
+| 4.9 GB | 8 | 100% | 10 to 20 ms | 10 | 3.02 | 2.49 | 0.71 s |
+| 33 GB, with a disk cache of 36 | 16, shared at a load of 80 | **82%** | **far behind** | 12 | 5.77 | 2.37 | 0.56 s |
+
+- **A move costs the same at any size.** It is a flush and a few requests.
+- **The worker is no longer the limit.** It takes 9 µs a payment, a third of a core. So the job does not
+  prefetch its next batch. The node takes about 20 µs, and a tick's batch is answered in 2 to 3 ms of its 4.
+  Any delay then queues up. Large reads now spread over half the cores, where it was a quarter.
+- The seconds at 50 to 60 ms are probably aborts: the task runs 100 ms of input again, once in 20 s.
+- The run at 33 GB kept up for a minute, with seconds at 8 and 13 ms, and fell behind as the machine filled.
+  It used 1.3 cores, and made no GET for a miss. We take it to have waited for CPU, but **it has not been
+  run on a quiet machine.** Storage held 27.7 GB for 32.7 GB of rows.

@@ -79,7 +79,8 @@ They are freed now, and a later profile found 161 MB alive and 405 MB resident.
 The rest is the allocator's, and does not grow with the budget. On 32 cores a budget of 64 MiB had
 360 MB resident, and one of 500 MB had 260 to 320 MB more than it counted. Without huge pages the
 360 MB were 293, and with a purge delay of 25 ms as well 270, for 13 to 19% more CPU on the nodes. We
-kept the CPU. So `--memory` bounds what is alive, and a machine needs about 300 MB on top.
+kept the CPU. So `--memory` bounds what is alive, and a machine needed about 300 MB on top.
+[memory](memory.md) has what came of it.
 
 ## A check that was wrong
 

@@ -99,9 +99,22 @@ blocks. Reads of a standby are not counted.
 ## Space
 
 At rest the model stays at 1.80 times the live data, and at 1.87 when merges take time. That leaves out
-files in their grace period and a running merge's output. **While one overwritten tree is merged whole it
-takes up to 2.8 times.** Over many trees that evens out. A merge that swaps in its output piece by piece
-would remove it, and is not built.
+files in their grace period and a running merge's output. While one overwritten tree was merged whole, it
+took up to 2.8 times.
+
+So a long merge now swaps in its output in up to 32 stages, each in place of the files of the oldest input
+that it has passed. The younger inputs stay whole until the end, and only repeat what the output has, so
+the format is unchanged and no place is needed. A test holds such a merge to under twice the live data.
+Giving the output a run of its own would have freed the younger inputs too. But a file that straddles the
+cut would then bring back a row whose tombstone had gone.
+
+**The first version could give a wrong answer.** A stage kept the oldest run's edition. If the merge was cut
+short, a later one dropped the tombstones, which hid nothing by then. A cache or a hot set that was behind
+then had nothing to tell it of the delete, and the row came back. It was found by reading, after the random
+tests and the simulation had passed: their files were too large for many stages. A stage now takes the latest
+edition of its inputs. `cached_answers_are_right_after_merges_that_were_cut_short` has a file for each
+block, and without the fix fails at its 126th seed. With it, 1,200 seeds pass. The simulation still
+reaches only about 35 stages in 200 seeds.
 
 ## Debt
 
@@ -110,8 +123,8 @@ nobody. The partition's segments are then held back as if by a limit of 512 MB/s
 16 MB in that run. So pressure follows the work that a partition causes. An earlier rule halved it with
 each flush, and would in the end have stopped a tree that flushes a kilobyte.
 
-Merges queue in four lanes by size. Those have 5/16 of the memory budget, flushes a quarter and merges at
-the cap an eighth. Files shrink with the budget, down to 1 MiB, so that the largest merge fits its lane.
+Merges queue in four lanes by size. Those have 5/16 of the memory budget, flushes an eighth and merges at
+the cap another. Files shrink with the budget, down to 1 MiB, so that the largest merge fits its lane.
 [compaction-debt](compaction-debt.md) has the scenario.
 
 ## Wrong guesses

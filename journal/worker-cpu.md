@@ -75,6 +75,8 @@ jemalloc gains; and a build guided by a profile.
 
 ## Replay
 
+This is the first pass; [replay](replay.md) has the second.
+
 `cargo run --release --example replay_rate target/release/tidemark 128MiB 256MiB` replays 4 million
 records of 200 bytes into an empty partition that has a standby, with storage at 20 to 200 ms and
 100 MB/s a request. **The aim of 500,000 records a second is missed.**

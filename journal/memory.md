@@ -1,0 +1,68 @@
+# Resident memory
+
+**The problem.** `--memory` bounded what the trees count. A node's resident size was 300 MB more, 2.7
+times the budget in `compaction-debt`, and ten times after all nodes were wiped.
+
+Each figure is one run on 8 cores of a busy machine, with disk caches on tmpfs.
+
+## Where it went
+
+| what | size | now |
+| --- | --- | --- |
+| mimalloc's pages for each thread and size | up to 300 MB | jemalloc, with two arenas |
+| HTTP connections to storage, each keeping the buffer of its longest answer | 62 MB | long ranges have a pool of their own: 13 MB |
+| shares of the budget that added up to twice of it | 12% over, after an outage | they give way to each other |
+| reads that had started, and were not yet found to be waiting | 2.6 GB on a cold node | large reads wait for a turn |
+| a partition's own tasks and files' descriptions | about 20 kB a copy | measured, with all the rest |
+
+HTTP/2's windows, which we suspected, came to under 10 MB.
+
+## The allocator
+
+Four nodes of one run of `peak` each had another allocator, a budget of 107 MiB, and the threads of a
+32-core machine.
+
+| allocator | resident beyond the budget, MiB | ms of CPU for 1,000 disk reads |
+| --- | --- | --- |
+| mimalloc | 280 | 52 |
+| mimalloc, purged every 50 ms | 305 | |
+| the same without huge pages | 165 | |
+| mimalloc, and glibc from 2 KiB up | 120 | |
+| mimalloc, and jemalloc from 1 KiB up | 73 | 56 |
+| jemalloc | 73 | 53 |
+| **jemalloc with huge pages** | 80 | 56 |
+| jemalloc that purges within a second | 45 | |
+
+Purging does nothing for mimalloc, since its pages are partly used and not free. The nodes' loads
+differed, so the last column is good to about a tenth. Whole runs of `peak --scale 0.08` in turn gave
+14,631 and 13,878 payments a core-second with mimalloc, and 13,780 and 16,407 with jemalloc. In those,
+mimalloc's nodes had given up their caches to stay within 256 MiB. So **no cost in CPU shows, and one of
+5% could hide in that.** Huge pages are kept for the workers' sake ([worker-cpu](worker-cpu.md)).
+
+## Measuring the rest
+
+Counting every buffer in every library would never end. So a node reads its resident size every 50 ms,
+and takes what the trees did not count out of their budget, up to a third. Close to the limit it also
+has the allocator give back its free pages. Below 256 MiB the limit is 256 MiB, since the rest comes to
+100 to 140 MB with a thousand or two partitions.
+
+Caches give way first. Then unflushed segments shrink from three eighths of the budget to a quarter, and
+fewer flushes, merges and downloads run at once. A partition is refused once it holds four times the
+room that is still free, so the largest are refused first and leave some for the others.
+
+**Wrong guess:** that unflushed segments could shrink to an eighth. Flushes became so small that there
+were 2,800 PUTs a second, and amplification was 4.8.
+
+| scenario | budget | most resident, before | now |
+| --- | --- | --- | --- |
+| `deep`, 5 GB | 300 MB | | 292 |
+| `deep`, 33 GB | 2,000 MB | | 1,927 |
+| `compaction-debt`, scale 0.1, 300 tasks | 150 MB, so a limit of 268 | | 261, and 282 when overloaded |
+| `outage`, scale 0.2, 600 tasks: at rest | 300 MB | 515 | 350 |
+| without storage | | 715 | 400, and 482 as it returns |
+| after the wipe | | 2,991 with all else in place | 844 |
+
+**It is not a hard bound.** In `outage` metadata takes 45% of the budget and the rest another 45%, and
+unflushed segments keep their quarter. After the wipe, reads that wait hold more than the 4 kB each that
+they are counted for. At full scale on separate machines that came to 1.76 times the budget, before large
+reads had to wait for a turn.

@@ -1,0 +1,43 @@
+# Filling one partition
+
+The aim is 500,000 records a second, for a replay or a bulk load. **It is missed.**
+
+```
+cargo run --release --example replay_rate target/release/tidemark
+```
+
+That puts 4 million records of 200 bytes into a partition with a standby, with storage at 20 to 200 ms and
+100 MB/s a request. The nodes have 1 GiB and no disk cache. Eight other tasks read from them meanwhile.
+Runs are on 8 cores of a busy machine.
+
+| thousands of records a second | before | now |
+| --- | --- | --- |
+| replay, until open returns | 306, 288, 328, 299 | 477, 417, 526, 450, 421, 479 |
+| the same, until durable | | 430, 360, 427, 411, 357, 397 |
+| bulk load, until committed | | 340, 333, 376, 329, 361, 360 |
+
+- A flush of 32 MiB or more is split by key into up to 8 parts, which are sorted, packed and uploaded side by side.
+- While an owner replays it reads nothing, so its floor does not wait for the standby. A bulk load's does,
+  which is the difference between the two.
+- A merge has three uploads under way, and reads further ahead when its input is not on the disk.
+
+**The bottleneck is the tail, divided by the time of two flushes.** A record waits for the flush before its
+own, and then for its own. Each takes 0.5 to 0.6 s, of which 0.35 s are the upload and the swap. So a tail
+of 128 MiB turns over every 1.1 to 1.2 s. A larger `tail_bytes` is the way to go faster.
+
+Flushes that overlap would shorten that, and were not built. They would make seven runs a second, where a
+merge takes half a second at least, so the tree would be at its cap within two.
+
+Over a long time merges are the limit. `deep`'s preload, of three stores with a disk cache, took in 60 GB of
+log at about 70 MB a second.
+
+## The neighbours
+
+| their read p99, ms | at rest | replay | bulk load |
+| --- | --- | --- | --- |
+| at first | 0.3 to 0.4 | 98, 119, 116 | 170, 151, 185 |
+| now | 0.4 to 0.5 | 4.6, 6.4, 1.3 | **111, 172**, 8.0 |
+
+We expected them to wait for threads. They waited for storage: without a disk cache each flush puts its blocks
+in memory, and the backfill's pushed theirs out. A flush in parts now keeps none. **A load whose flushes stay under
+32 MiB still does that**, to blocks that have been read only once. Beside a disk cache no flush keeps any.
