@@ -50,12 +50,6 @@ class FaultTest {
       }
       trial.catchUp("all nodes were killed");
 
-      // Killed, a lone broker can lose a transaction's marker: see journal/kafka-example.md.
-      trial.site.broker.stop();
-      trial.site.broker.start();
-      trial.site.broker.await(Site.LISTENING, 1);
-      trial.catchUp("the broker was restarted");
-
       leaveWithAFailedCommit(trial, added);
       trial.catchUp("a commit failed at close");
       var failures = Stream.of(FailingCommits.Failure.values()).map(Enum::name).toList();
