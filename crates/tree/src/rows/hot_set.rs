@@ -27,8 +27,9 @@ const MAX_PARTS: usize = 32;
 const NEW_PART: u64 = 4;
 /// or once the runs that it lacks are this many times as large.
 const BEHIND_RATIO: u64 = 4;
-/// It is saved early once the proven answers have grown by this part.
-const GROWTH_PART: u64 = 8;
+/// It is saved early once the proven answers have grown by this part. Each that it lacks costs the
+/// next holder a GET for every run.
+const GROWTH_PART: u64 = 64;
 const ANSWERS_PER_TURN: usize = 256;
 
 #[derive(Clone)]
