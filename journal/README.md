@@ -32,6 +32,7 @@ Trust its ratios more than its times.
 | [failover](failover.md) | What does it take for no task to notice a move or a death? |
 | [status](status.md) | What does an operator see, and what does that cost a read? |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? |
+| [room](room.md) | What gives way when the survivors cannot hold all their copies? |
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? |
 | [chaos](chaos.md) | Do the promises hold on real processes and real machines? |

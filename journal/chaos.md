@@ -208,6 +208,9 @@ slots still has more time than at first, and the benchmark still excuses a succe
 | After seed 9120, the simulation waits until each partition is written again before its owners go idle. | Almost. The old form was wrong: an owner with no tail is silent, so it cannot know of a drop. Every check stays. But a partition that was never dropped now gets that write too, so none goes from the faults to the last checks unwritten. Waiting only for dropped ones would keep that case, and it now does that. |
 | A scenario that freezes a worker keeps three workers at any scale. | Yes. Tasks need two others to move between. |
 
+Since then `failover` and `rolling-restart` have [their first forms](room.md) again, the test of 256
+slots its 15 s, and the test of a cold start its bound of 150 GETs.
+
 ## Wrong guesses
 
 - The first run reported records that nobody had submitted. The fault was the checker's. When the

@@ -21,7 +21,7 @@ in 30 s. Blocks could not hold the working set even before the kill, in 220 MB o
 needed 67 MB. They are in [alternatives/hot-blocks.patch](alternatives/hot-blocks.patch), a first
 version that was not tuned.
 
-## The target on latency is missed
+## At first the target on latency was missed
 
 The target is a p99 under 10 ms within 15 s. Read p99 in ms, for each second after the kill:
 
@@ -36,6 +36,40 @@ The target is a p99 under 10 ms within 15 s. Read p99 in ms, for each second aft
   partitions to even out the survivors. Their warm-up, the new metadata and the merges that were put
   off share a budget that is already full. A planner that rests after a failure is the thing to try.
 - State was 7.4 times the memory that held rows at the worst moment, and not 8.
+
+## Meeting it
+
+Later runs, with `tidemark bench cold-cache --scale 0.1` on 8 cores of their own. These are all that were
+made. Each kept under 420 GET/s, and none had a wrong answer.
+
+| change | memory | seed | p99 under 10 ms again after |
+| --- | --- | --- | --- |
+| hedged GETs | 4,000 MB; state was 7.1 times memory | 1 | 11 s |
+| less memory, so that it is 8.8 to 9.1 | 3,400 MB | 2 | **never: the job collapsed** |
+| strained nodes take no moves | | 2 | **never: it collapsed** |
+| buffers spare proven rows; a hot set is saved once it has grown by an eighth | | 2, 3 | 13 s; **not within 30 s** |
+| the same, once it has grown by a 64th | | 3, 4 | 14 s, 14 s |
+
+The margin is thin. The takeover is over after 9 s, but strays keep close to 1% of payments slow at all
+times, so some seconds pass 10 ms before the kill too. It has not run with 2,400 tasks.
+
+- **Hedges.** The first of three GETs comes after 65 ms on average, and one alone after 110. A hedge at
+  the usual 95th percentile would gain nothing where latency is spread evenly. So while misses are rare
+  and latency varies widely, all three go at once. They have a quarter of the budget at most.
+- **Rows that are lost stay lost.** A page costs a GET for each run, so a node that lacks a few thousand
+  spends its whole budget on them. Merges starve, and their runs and buffers take more rows.
+  One collapse began with the buffers of the takeover's flushes, which evicted a quarter of a node's
+  rows within two seconds. Now buffers displace blocks and unproven rows first, and the lanes narrow
+  before they reach the rest.
+- **Some partitions had no hot set yet,** a minute after their start, and others lacked the last tenth.
+  One that grows is now saved within seconds. The job went from 323 to 390 PUTs a second.
+- **The planner** was our first suspect, and resting it did not prevent the collapse. A fixed rest would
+  also leave a dead node's load uneven where nothing is cold. A node whose GETs have been in line for 2 s
+  takes no move for the sake of balance, but a fresh node can relieve it.
+- **The final scan** began each page with single blocks of each run. A long page now asks for its likely
+  part of each run in one GET, and the scan ends in under two minutes.
+- **Reads raced the hot set.** In the small test they made 50 to 146 GETs in 6 runs, and once 160, against
+  a bound of 150. Now they give it 250 ms, and the blocks that bring it up to date are kept: 12 to 66 in 18 runs.
 
 ## How an answer stays right
 

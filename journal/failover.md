@@ -62,13 +62,14 @@ The first moments after a kill or a freeze were fine from the start. The trouble
 ## Room is part of the design
 
 With `peak`'s four nodes and sizes, losing two left no room for the filters. The nodes spent their time
-loading and evicting them, stopped answering, and did not recover before the run ended. That is still
-unfixed: the scenario now has 8 nodes and 4 GB, so that three quarters survive.
+loading and evicting them, stopped answering, and did not recover before the run ended. The scenario was
+given 8 nodes and 4 GB, and the runs above are of that form. [Later](room.md) the store was fixed, and the
+first form restored.
 
 With disks for 1.8 times the two copies (76 GB at full scale), tasks paused for 600 ms after the frozen
 node came back. Moves hold a third copy for a while, and the planner evens out load, not bytes. With
 128 GB and fix 5, which came together, the pause was 36 ms. `rolling-restart` went from 606 to 182 ms
-in the same way. A move to a node whose disk stays full still goes ahead after 10 s, partly cold.
+in the same way.
 
 ## Memory
 

@@ -93,7 +93,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("hot_sets_loaded", "Hot sets read from storage."),
     ("hot_sets_saved", "Hot sets written to storage."),
     ("merged_bytes", "Written by merges."),
-    ("metadata_evictions", "Files whose index and filters had to leave memory."),
+    ("metadata_evictions", "Files of held partitions whose filters had no room in memory."),
     ("miss_gets", "GETs that a read waited for."),
     ("opens", "Opens by owners."),
     ("reads", "Keys and ranges read."),
