@@ -22,7 +22,7 @@ const TAKERS_TRIED: usize = 4;
 pub(crate) struct Usage {
     pub load: u64,
     pub size: u64,
-    /// To move it would relieve nobody, so it moves only to where fewer are idle.
+    /// To move it would relieve nobody, so it moves only to where far fewer are idle.
     pub idle: bool,
     /// Only a steady slot is moved for the sake of balance.
     pub steady: bool,
@@ -190,7 +190,8 @@ impl Scales<'_> {
     /// The slot whose move would best even out the loads of the two.
     fn lighten(&self, from: u32, to: u32, mean_load: u64) -> Option<usize> {
         let most = (self.load(from) - self.load(to)) * self.side.max_step_percent() / 100;
-        let spreads_idle = self.accounts[from as usize].idle > self.accounts[to as usize].idle + 1;
+        let [crowd, few] = [from, to].map(|seat| self.accounts[seat as usize].idle);
+        let spreads_idle = crowd > few + few / 2 + 1;
         let fits = |&number: &usize| {
             let Usage { load, idle, .. } = self.usage[number];
             load <= most
