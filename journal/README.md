@@ -36,5 +36,6 @@ Trust its ratios more than its times.
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? |
 | [chaos](chaos.md) | Do the promises hold on real processes and real machines? |
+| [audit](audit.md) | Do they hold for a Kafka Streams job? |
 | [simulation](simulation.md) | Do they hold in histories too rare for that, and can the checks fail? |
 | [fuzzing](fuzzing.md) | What did bad bytes find? |

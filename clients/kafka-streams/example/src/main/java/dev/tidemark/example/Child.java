@@ -24,6 +24,7 @@ final class Child {
   private final ProcessBuilder builder;
   private final Path log;
   private volatile Process process;
+  private int starts;
 
   Child(List<String> command, Path log) throws Exception {
     this.log = log;
@@ -35,6 +36,11 @@ final class Child {
 
   void start() throws Exception {
     process = PARENT.submit(builder::start).get();
+    starts++;
+  }
+
+  int starts() {
+    return starts;
   }
 
   /** The rest of each line that starts with {@code start}. */

@@ -1,6 +1,7 @@
 package dev.tidemark.example;
 
 import dev.tidemark.streams.Tidemark;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -22,7 +23,15 @@ final class Instance {
   static void run(List<String> words) throws InterruptedException {
     var options =
         new Options(
-            words, "job", "kafka", "nodes", "input", "sessions", "fail-one-commit-in", "then");
+            words,
+            "job",
+            "kafka",
+            "nodes",
+            "input",
+            "sessions",
+            "probe",
+            "fail-one-commit-in",
+            "then");
     String job = options.text("job");
     var props = new Properties();
     props.put(StreamsConfig.APPLICATION_ID_CONFIG, job);
@@ -42,8 +51,9 @@ final class Instance {
     nodes.ifPresent(addresses -> Tidemark.configure(props, addresses));
 
     boolean hasSprees = options.find("sessions").orElse("yes").equals("yes");
-    var topology =
-        Fraud.topology(job, options.find("input").orElse(INPUT), nodes.isPresent(), hasSprees);
+    String input = options.find("input").orElse(INPUT);
+    var probe = options.find("probe").map(dir -> Probe.topology(Path.of(dir), nodes.isPresent()));
+    var topology = probe.orElseGet(() -> Fraud.topology(job, input, nodes.isPresent(), hasSprees));
     var streams = new KafkaStreams(topology, props);
     streams.setUncaughtExceptionHandler(
         error -> {

@@ -16,6 +16,11 @@ public final class Main {
           Times a large task's move to a new instance, on Tidemark and on RocksDB.
           Both also take [--dir DIR] [--only rocksdb|tidemark] [--java 'FLAGS'] [--node 'FLAGS'],
           and [PROPERTY=VALUE...] for Streams.
+      audit [--seed 1] [--seconds 300] [--rate 2000] [--tasks 4] [--value-bytes 150]
+            [--instances 3] [--faults KIND,...] [--fail-one-commit-in 150] [--node 'FLAGS']
+            [--import-seconds 0] [--dir DIR] [PROPERTY=VALUE...]
+          Records a job's calls to its stores under faults, and checks every answer. With
+          --import-seconds, it first runs on RocksDB for that long while an import follows.
       instance --job NAME --kafka ADDR [--nodes ADDR,...] [--input TOPIC] [PROPERTY=VALUE...]
           Runs one instance of the job: on Tidemark with --nodes, and otherwise on RocksDB.
       broker --dir DIR [--listen ADDR] [--also-listen PROTOCOL://ADDR] [PROPERTY=VALUE...]
@@ -33,6 +38,7 @@ public final class Main {
         case "demo" -> Demo.run(rest);
         case "throughput" -> Throughput.run(rest);
         case "move" -> Move.run(rest);
+        case "audit" -> Audit.run(rest);
         case "instance" -> Instance.run(rest);
         case "broker" -> Broker.run(rest);
         case "help", "--help" -> System.out.print(HELP);

@@ -45,8 +45,9 @@ final class Site implements AutoCloseable {
 
   final Path dir;
   final String kafka;
-  final Child broker;
   final Admin admin;
+  final Child broker;
+  final Child storage;
   final List<Child> nodes = new ArrayList<>();
   private final List<String> nodeAddresses = new ArrayList<>();
   private final List<Child> children = new CopyOnWriteArrayList<>();
@@ -64,7 +65,8 @@ final class Site implements AutoCloseable {
     broker =
         example(
             "broker", plan.brokerJava, "broker --dir {dir} --listen " + kafka + " " + plan.broker);
-    String s3 = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3).await(LISTENING);
+    storage = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3);
+    String s3 = storage.await(LISTENING);
     URI bucket = URI.create("http://" + s3 + "/tidemark");
     HttpRequest create =
         HttpRequest.newBuilder(bucket).PUT(HttpRequest.BodyPublishers.noBody()).build();

@@ -1,0 +1,303 @@
+package dev.tidemark.example;
+
+import dev.tidemark.example.Call.Store;
+import dev.tidemark.example.Nemesis.Fault;
+import dev.tidemark.example.Outsider.Read;
+import dev.tidemark.example.Verdict.Promise;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/** Runs the probe under faults, and gathers each task's history. */
+final class Audit implements AutoCloseable {
+  static final String LATENCY = "0ms..20ms";
+
+  static final String[] OPTIONS =
+      ("seed seconds import-seconds rate tasks value-bytes instances faults"
+              + " fail-one-commit-in node dir")
+          .split(" ");
+
+  /** Kafka notices dead instances sooner, and keeps every record, for the check. */
+  private static final String BROKER =
+      "transaction.abort.timed.out.transaction.cleanup.interval.ms=500"
+          + " group.min.session.timeout.ms=1000 log.cleaner.min.compaction.lag.ms=864000000";
+
+  /** Small enough that flushes, merges, evictions and deletions happen all the time. */
+  private static final String NODE =
+      "--memory 4MiB --cache-dir {dir} --cache-size 16MiB --flush-size 256KiB --flush-age 2s"
+          + " --delete-grace 2s --lease 2s --threads 2";
+
+  /** Tails fill within seconds, and caches evict. */
+  private static final String INSTANCE =
+      "tidemark.memory.bytes=3000000 tidemark.patience.ms=4000"
+          + " session.timeout.ms=3000 transaction.timeout.ms=6000";
+
+  /** What Streams' thread dies of when two commits in a row time out. */
+  private static final String KAFKAS_OWN = "to transaction while in state";
+
+  final Verdict verdict = new Verdict();
+  final int tasks;
+  private final int rate;
+  private final Options options;
+  private final Site site;
+  private final Path lives;
+  private final Inputs inputs;
+  private final Outsider outsider;
+  private final SplittableRandom random;
+  private final List<Child> instances = new ArrayList<>();
+  private final Map<Child, Integer> deaths = new HashMap<>();
+  private final List<Read> reads = new ArrayList<>();
+  private final Map<TopicPartition, Long> durables = new HashMap<>();
+  private final List<Map<Store, Changelog>> logs = new ArrayList<>();
+
+  Audit(Options options) throws Exception {
+    this.options = options;
+    tasks = options.number("tasks", 4);
+    rate = options.number("rate", 2000);
+    random = new SplittableRandom(options.number("seed", 1));
+    var small = Site.Plan.small(BROKER, options.find("node").orElse(NODE));
+    var plan =
+        new Site.Plan(
+            small.java(), small.brokerJava(), BROKER, "--latency " + LATENCY, 3, small.node());
+    site = new Site(Site.folder(options), plan);
+    site.isKept = true;
+    System.out.println("the logs are in " + site.dir.toAbsolutePath());
+    lives = Files.createDirectory(site.dir.resolve("lives"));
+    site.create(Instance.INPUT, tasks, Map.of());
+    inputs = new Inputs(site, tasks, options.number("value-bytes", 150), random.nextLong());
+    outsider = new Outsider(site.nodeAddresses());
+  }
+
+  static void run(List<String> words) throws Exception {
+    try (var audit = new Audit(new Options(words, OPTIONS))) {
+      audit.play();
+      audit.recover();
+      for (int task = 0; task < audit.tasks; task++) {
+        audit.history(task).check(audit.verdict);
+      }
+      System.out.println(audit.verdict);
+      if (!audit.verdict.broken().isEmpty()) {
+        throw new IllegalStateException("a promise is broken: see " + audit.site.dir);
+      }
+      audit.site.isKept = false;
+    }
+  }
+
+  /** Runs the job on Tidemark, perhaps after a time on RocksDB with an import following it. */
+  void play() throws Exception {
+    int importSeconds = options.number("import-seconds", 0);
+    int count = options.number("instances", 3);
+    for (int i = 0; i < count; i++) {
+      instances.add(start(i, importSeconds == 0));
+    }
+    inputs.tick(rate);
+    catchUp();
+    if (importSeconds > 0) {
+      Child importer = site.operate("import " + Probe.JOB + " --follow");
+      strike(importSeconds);
+      for (int i = 0; i < count; i++) {
+        instances.get(i).kill();
+        instances.set(i, start(i, true));
+        inputs.tick(rate);
+      }
+      catchUp();
+      importer.result();
+      verdict.count("outside reads during the import", reads.size());
+    }
+    strike(options.number("seconds", 300));
+  }
+
+  private Child start(int index, boolean inTidemark) throws Exception {
+    // On RocksDB, Streams itself skips input after a commit that times out.
+    int failing = inTidemark ? options.number("fail-one-commit-in", 150) : 0;
+    String words =
+        "--probe %s --fail-one-commit-in %d %s num.stream.threads=%d %s"
+            .formatted(lives, failing, INSTANCE, 1 + index % 2, options.propertyWords());
+    return site.instance("instance-" + index, Probe.JOB, inTidemark, words);
+  }
+
+  /** Keeps input, outside reads and faults going side by side. */
+  private void strike(int seconds) throws Exception {
+    long until = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    var names = options.find("faults").map(all -> Stream.of(all.toUpperCase().split(",")));
+    var kinds =
+        names.map(all -> all.map(Fault::valueOf)).orElse(Stream.of(Fault.values())).toList();
+    var work = new ArrayList<Callable<Void>>();
+    var striking = new CountDownLatch(2);
+    for (boolean ofInstances : List.of(true, false)) {
+      var nemesis = new Nemesis(site, instances, random.nextLong());
+      var own = kinds.stream().filter(kind -> kind.isOfInstances() == ofInstances).toList();
+      work.add(
+          () -> {
+            try {
+              nemesis.strike(own, until, verdict);
+              return null;
+            } finally {
+              striking.countDown();
+            }
+          });
+    }
+    for (Chore chore : List.<Chore>of(() -> inputs.tick(rate), this::readFromOutside)) {
+      work.add(
+          () -> {
+            while (striking.getCount() > 0) {
+              chore.run();
+            }
+            return null;
+          });
+    }
+    var threads = Executors.newCachedThreadPool();
+    for (var done : threads.invokeAll(work)) {
+      done.get();
+    }
+    threads.shutdown();
+  }
+
+  /**
+   * A thread that dies of two commits in a row that time out never lets go of its tasks, since
+   * Kafka's producer does not close. So its instance is restarted, as an operator would.
+   */
+  private void catchUp() throws Exception {
+    Wait.until(
+        "all input to be committed; see " + site.dir,
+        () -> {
+          for (Child instance : instances) {
+            int died = instance.said(Instance.DIED).size();
+            if (died > deaths.getOrDefault(instance, 0)) {
+              deaths.put(instance, died);
+              instance.kill();
+              instance.start();
+            }
+          }
+          return site.committed(Probe.JOB) >= inputs.count();
+        });
+  }
+
+  private interface Chore {
+    void run() throws Exception;
+  }
+
+  /** Names no offset, or the end of what is committed, which the store must wait for. */
+  private void readFromOutside() throws Exception {
+    Store store = Store.values()[random.nextInt(Store.values().length)];
+    int task = random.nextInt(tasks);
+    var partition = new TopicPartition(store.changelog(), task);
+    long atLeast = 0;
+    if (random.nextInt(4) == 0) {
+      var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+      var ends = site.admin.listOffsets(Map.of(partition, OffsetSpec.latest()), committed);
+      // Less the marker.
+      atLeast = Math.max(0, ends.partitionResult(partition).get().offset() - 1);
+    }
+    String start = Call.key(random);
+    outsider
+        .read(store, task, atLeast, start, random.nextBoolean(), 1 + random.nextInt(40))
+        .ifPresentOrElse(reads::add, () -> verdict.count("outside reads refused", 1));
+    durable(store, task);
+    if (random.nextInt(20) == 0) {
+      outsider.watch(verdict);
+    }
+    Wait.pause(Duration.ofMillis(10));
+  }
+
+  private long durable(Store store, int task) {
+    var partition = new TopicPartition(store.changelog(), task);
+    long before = durables.getOrDefault(partition, 0L);
+    long now = outsider.durable(store, task).orElse(before);
+    if (now < before) {
+      String how = "%s was durable to %d, and then to %d".formatted(partition, before, now);
+      verdict.violate(Promise.SAVED, how);
+    }
+    durables.put(partition, now);
+    return now;
+  }
+
+  /** All input is committed, and outlives the nodes: first with idle owners, and then with none. */
+  void recover() throws Exception {
+    say("the faults have ended");
+    catchUp();
+    say("all input is committed");
+    Nemesis.wipeNodes(site);
+    for (int task = 0; task < tasks; task++) {
+      logs.add(new EnumMap<>(Store.class));
+      for (Store store : Store.values()) {
+        var log = Changelog.read(site.kafka, store, task);
+        logs.get(task).put(store, log);
+        int same = task;
+        Wait.until(
+            store + "/" + task + " to be durable", () -> durable(store, same) >= log.lastOffset());
+      }
+    }
+    say("all is durable");
+    for (Child instance : instances) {
+      instance.kill();
+      instance.said(FailingCommits.SAYS).forEach(how -> verdict.count("commit " + how, 1));
+      for (String line : instance.said(Probe.COUNTED)) {
+        verdict.count("client " + line.split(" ")[0], Long.parseLong(line.split(" ")[1]));
+      }
+      for (String why : instance.said(Instance.DIED)) {
+        verdict.count("threads that died", 1);
+        if (!why.contains(KAFKAS_OWN)) {
+          verdict.violate(Promise.RECOVERS, "a thread has died of " + why);
+        }
+      }
+    }
+    Nemesis.wipeNodes(site);
+    for (int task = 0; task < tasks; task++) {
+      for (Store store : Store.values()) {
+        readAll(store, task);
+      }
+    }
+    say("all rows are read");
+  }
+
+  private void readAll(Store store, int task) throws Exception {
+    long end = logs.get(task).get(store).lastOffset();
+    for (String next = ""; next != null; ) {
+      String start = next;
+      Wait.until(
+          "a page of " + store + "/" + task,
+          () -> outsider.read(store, task, end, start, false, 2000).map(reads::add).isPresent());
+      Read page = reads.get(reads.size() - 1);
+      var last = page.rows().keySet().stream().reduce((earlier, later) -> later);
+      next = last.map(key -> key + "00").orElse(null);
+    }
+  }
+
+  History history(int task) throws Exception {
+    var own = reads.stream().filter(read -> read.task() == task).toList();
+    var whole = new EnumMap<Store, Changelog>(Store.class);
+    for (Store store : Store.values()) {
+      // Markers may have come since, and the store may have passed them.
+      Changelog log = logs.get(task).get(store);
+      whole.put(store, new Changelog(log.entries(), site.ends(store.changelog()).get(task)));
+    }
+    return new History(inputs.times(task), whole, History.lives(lives, task), own);
+  }
+
+  private static void say(String what) {
+    System.out.printf("%tT.%<tL %s%n", System.currentTimeMillis(), what);
+  }
+
+  @Override
+  public void close() {
+    try (site;
+        outsider) {
+      inputs.close();
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.tidemark.example;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** Strikes with one fault after another, and ends each before the next. Two of these overlap. */
+final class Nemesis {
+  enum Fault {
+    INSTANCE_KILL,
+    INSTANCE_STOP,
+    INSTANCE_LEAVES_AND_JOINS,
+    INSTANCE_WIPED,
+    NODE_KILL,
+    NODE_STOP,
+    NODE_WIPED,
+    NODE_OLD_DISK,
+    NODE_DRAIN,
+    EVERY_NODE_WIPED,
+    EVERY_NODE_STOP,
+    STORAGE_DOWN,
+    STORAGE_STOP,
+    STORAGE_FAILS_AT_RANDOM,
+    BROKER_STOP;
+
+    boolean isOfInstances() {
+      return name().startsWith("INSTANCE");
+    }
+  }
+
+  private final Site site;
+  private final List<Child> instances;
+  private final Random random;
+
+  Nemesis(Site site, List<Child> instances, long seed) {
+    this.site = site;
+    this.instances = instances;
+    this.random = new Random(seed);
+  }
+
+  /** Goes through the kinds in a random order, again and again. */
+  void strike(List<Fault> kinds, long untilNanos, Verdict verdict) throws Exception {
+    var deck = new ArrayList<Fault>();
+    while (System.nanoTime() < untilNanos && !kinds.isEmpty()) {
+      if (deck.isEmpty()) {
+        deck.addAll(kinds);
+        Collections.shuffle(deck, random);
+      }
+      Fault fault = deck.remove(0);
+      int victim = random.nextInt((fault.isOfInstances() ? instances : site.nodes).size());
+      System.out.printf("%tT.%<tL %s %d%n", System.currentTimeMillis(), fault, victim);
+      strike(fault, victim);
+      verdict.count("fault " + fault, 1);
+      if (System.nanoTime() < untilNanos) {
+        // A task takes longer to move than a partition does.
+        pause(fault.isOfInstances() ? 6 : 1, fault.isOfInstances() ? 14 : 6);
+      }
+    }
+  }
+
+  private void strike(Fault fault, int index) throws Exception {
+    Child victim = (fault.isOfInstances() ? instances : site.nodes).get(index);
+    String name = (fault.isOfInstances() ? "instance-" : "node-") + index;
+    switch (fault) {
+      case INSTANCE_KILL, NODE_KILL -> {
+        victim.kill();
+        pause(0, 4);
+        victim.start();
+      }
+      case INSTANCE_WIPED, NODE_WIPED -> {
+        victim.kill();
+        site.wipe(name);
+        victim.start();
+      }
+      case INSTANCE_LEAVES_AND_JOINS, NODE_DRAIN -> {
+        victim.stop();
+        pause(0, 3);
+        victim.start();
+      }
+      // Mostly for long enough that its tasks get new owners, who write.
+      case INSTANCE_STOP -> freeze(List.of(victim), 5, 25);
+      case NODE_STOP -> freeze(List.of(victim), 1, 6);
+      // Mostly for longer than a read will wait.
+      case EVERY_NODE_STOP -> freeze(site.nodes, 3, 10);
+      case STORAGE_STOP -> freeze(List.of(site.storage), 1, 8);
+      case BROKER_STOP -> freeze(List.of(site.broker), 1, 4);
+      case NODE_OLD_DISK -> restoreOldDisk(victim, name);
+      case EVERY_NODE_WIPED -> wipeNodes(site);
+      case STORAGE_DOWN -> failStorage(1);
+      case STORAGE_FAILS_AT_RANDOM -> failStorage(0.3);
+    }
+    if (!fault.isOfInstances()) {
+      // A node refuses to start while storage is away, and that may be the next fault.
+      awaitNodes(site);
+    }
+  }
+
+  static void wipeNodes(Site site) throws Exception {
+    site.nodes.forEach(Child::kill);
+    for (int i = 0; i < site.nodes.size(); i++) {
+      site.wipe("node-" + i);
+      site.nodes.get(i).start();
+    }
+    awaitNodes(site);
+  }
+
+  /** Fails if one has ended by itself. */
+  private static void awaitNodes(Site site) throws Exception {
+    for (Child node : site.nodes) {
+      node.await(Site.LISTENING, node.starts() - 1);
+      if (!node.isAlive()) {
+        throw new IllegalStateException("a node has ended by itself; see " + site.dir);
+      }
+    }
+  }
+
+  private void restoreOldDisk(Child node, String name) throws Exception {
+    String disk = site.dir.resolve(name).toString();
+    new ProcessBuilder("cp", "-a", disk, disk + ".old").start().waitFor();
+    pause(2, 5);
+    node.kill();
+    site.wipe(name);
+    Files.move(Path.of(disk + ".old"), Path.of(disk));
+    node.start();
+  }
+
+  private void freeze(List<Child> victims, int leastSeconds, int mostSeconds) throws Exception {
+    for (Child victim : victims) {
+      victim.signal("STOP");
+    }
+    pause(leastSeconds, mostSeconds);
+    for (Child victim : victims) {
+      victim.signal("CONT");
+    }
+  }
+
+  private void failStorage(double rate) throws Exception {
+    setErrorRate(rate);
+    pause(2, 10);
+    setErrorRate(0);
+  }
+
+  private void setErrorRate(double rate) throws Exception {
+    var faults = URI.create("http://" + site.storage.await(Site.LISTENING) + "/_control/faults");
+    String json = "{\"latency\": \"%s\", \"error_rate\": %s}".formatted(Audit.LATENCY, rate);
+    var request = HttpRequest.newBuilder(faults).PUT(HttpRequest.BodyPublishers.ofString(json));
+    var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    var reply = client.send(request.build(), BodyHandlers.ofString());
+    if (reply.statusCode() >= 300) {
+      throw new IllegalStateException("storage has refused the fault: " + reply.body());
+    }
+  }
+
+  private void pause(int leastSeconds, int mostSeconds) {
+    Wait.pause(Duration.ofMillis(random.nextInt(leastSeconds * 1000, mostSeconds * 1000)));
+  }
+}

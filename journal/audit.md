@@ -1,0 +1,62 @@
+# The audit of a Kafka Streams job
+
+## The problem
+
+The Java client has its own tail, cache and prefetch, and learns of commits by wrapping Streams'
+producer. [Chaos](chaos.md) runs none of that. The example's fault test compares committed output
+with RocksDB's, so it misses a wrong answer in a transaction that aborts, or one that changes no score.
+
+So `scripts/kafka-example audit` records every call that a job makes, and checks each. It was written
+from the documents, the schema and Kafka's interfaces. The client's code was first read after that,
+to explain a finding.
+
+## What is the truth
+
+The options that were turned down were reasoned about, not built.
+
+- **The same calls on RocksDB, in the same task.** Both would share whatever Streams gets wrong, and
+  they differ on expired windows after a restart.
+- **The offset at which the client says that it opened.** That takes the store's word.
+- **The input's offset (chosen).** Streams commits an input with its writes. Each input has its own
+  timestamp, which its changelog records inherit. So a task that begins at some input must see the
+  committed writes of all earlier ones, and no others. A superseded task gets no allowance.
+
+Every input first writes a mark, which tells which life of the task has committed it. The changelog
+must hold one mark for each input, and just the writes that those lives recorded. Each life draws its
+own calls, so doing an aborted transaction again does not cover up what it left.
+
+The price is that Streams' own record cache must be off, and the changelogs are not compacted.
+
+## That it can fail
+
+`AuditTest` spoils a small history in nine ways, and each must break only its own promise. We also
+built a client that takes a failed commit for a good one. In 15 s and two aborts, it gave 113 wrong
+answers, to tasks and to outside readers.
+
+## What it found
+
+**Kafka Streams 4.4.0 loses input.** In seed 3, one task's changelog lacked 628 inputs whose offsets
+were committed. No read was wrong. Seeds 11 and 23, with more failing commits, showed the same, and so did
+one of two runs on RocksDB alone. After a commit times out, Streams revives the task and means to seek
+back. If a rebalance comes first, it makes the task anew and forgets to. GUARD
+
+**Two timeouts in a row can hang a thread.** In seed 13 the commit that Streams tried again timed out
+too. Streams then wrote outside a transaction, the thread died, and Kafka's producer never closed. The
+stack shows no wait of Tidemark's. The timeouts are made up, so a real producer may not do this. The
+audit restarts such an instance. A thread that dies of anything else is a violation.
+
+## The runs
+
+Release builds, on a machine whose load was three to seven times its cores. Before the guard:
+
+| seed | what | seconds | calls | outside reads | violations |
+| --- | --- | --- | --- | --- | --- |
+| 1 | | 25 | 355,014 | 1,603 | 0 |
+| 2 | | 200 | 820,266 | 5,495 | 0 |
+| 3 | standbys | 200 | 913,958 | 6,407 | lost input |
+| 11, 12, 13 | one commit in 20 fails | 70 | | | lost input; 0; the hang |
+| 23, 24 | one in 10 fails; standbys | 80 | | | lost input; 0 |
+| 31 | one task, values of 12 KB | 150 | 68,706 | 2,336 | 0 |
+| 51 | 70 s on RocksDB with an import, then a switch | 70 | 182,667 | 2,270 | 0 |
+
+AFTER
