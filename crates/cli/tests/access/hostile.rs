@@ -172,6 +172,8 @@ async fn replies_that_are_never_read_do_not_pile_up() {
     let after = siege.world.metrics().await;
     assert!(after["waiting_request_bytes"] <= HALF_BYTES, "{after:?}");
     assert!(after["reads"] < before["reads"] + 2100, "{after:?}");
+    let grown_bytes = after.get("rss_bytes").map(|now| now.saturating_sub(before["rss_bytes"]));
+    assert!(grown_bytes < Some(500 << 20), "{grown_bytes:?}");
     drop((streams, task));
     assert!((1900..2000).contains(&count_busy(&mut call, 2000).await));
 }

@@ -69,6 +69,9 @@ async fn a_long_scan_outlasts_the_drain_of_its_holder() {
         let left =
             async || Some(()).filter(|()| holder.unwrap().log_end().contains("gave up")).ok_or(());
         eventually("the holder has left the cluster", left).await;
+        task.put(Store(0), &key(99), b"later", Timestamp::ZERO).unwrap();
+        task.commit(2).await.unwrap();
+        task.flush().await.unwrap();
         rows.try_collect::<Vec<_>>().await.unwrap()
     };
     let (status, rows) = tokio::join!(holder.unwrap().terminate(PATIENCE), scan);

@@ -267,13 +267,14 @@ impl History {
         self.take_over().await;
         self.zombies.clear();
         self.world.settle().await;
+        // It may have a new hot set written.
+        self.read().await;
+        self.world.settle().await;
         let snapshot = self.writer.snapshot().unwrap();
         assert!(snapshot.runs() <= 8);
         assert_eq!(snapshot.verify().await, Ok(self.world.files().await.len() as u64));
         assert_eq!(snapshot.stored_bytes(), self.world.stored_bytes().await);
         assert_eq!(self.node.metric("merge_debt_bytes"), 0);
-        // Last, since it may have a new hot set written.
-        self.read().await;
     }
 }
 
