@@ -38,7 +38,8 @@ answers, to tasks and to outside readers.
 **Kafka Streams 4.4.0 loses input.** In seed 3, one task's changelog lacked 628 inputs whose offsets
 were committed. No read was wrong. Seeds 11 and 23, with more failing commits, showed the same, and so did
 one of two runs on RocksDB alone. After a commit times out, Streams revives the task and means to seek
-back. If a rebalance comes first, it makes the task anew and forgets to. GUARD
+back. If a rebalance comes first, it makes the task anew and forgets to.
+The client now guards against that: after a failed transaction, the thread gives up its tasks and joins again.
 
 **Two timeouts in a row can hang a thread.** In seed 13 the commit that Streams tried again timed out
 too. Streams then wrote outside a transaction, the thread died, and Kafka's producer never closed. The
@@ -59,4 +60,18 @@ Release builds, on a machine whose load was three to seven times its cores. Befo
 | 31 | one task, values of 12 KB | 150 | 68,706 | 2,336 | 0 |
 | 51 | 70 s on RocksDB with an import, then a switch | 70 | 182,667 | 2,270 | 0 |
 
-AFTER
+With the guard:
+
+| seed | what | seconds | calls | outside reads | violations |
+| --- | --- | --- | --- | --- | --- |
+| 61 | as 23; 37 commits timed out | 120 | 77,246 | 1,299 | 0 |
+| 62 | as 23; 37 commits timed out | 120 | 64,158 | 1,214 | 0 |
+| 63 | standbys; files of 16 KiB | 150 | 206,550 | 1,412 | 0 |
+| 71 | commit fdfc1b8; 15 s of import first | 50 | 294,059 | 1,882 | 0 |
+
+A seed fixes the input and the order of the faults, but not the calls. This is the form that lost input:
+
+```sh
+scripts/kafka-example audit --seed 23 --seconds 80 --rate 600 --fail-one-commit-in 10 \
+    --faults instance_leaves_and_joins num.standby.replicas=1
+```

@@ -177,6 +177,32 @@ Both forms of `failover` ran once on 8 cores, with `--scale 0.1 --tasks 200 --ra
 | `failover-tight.toml` | 889 ms | 729 ms | not during the freeze, and 38 s after it; filters were evicted | the pause and the p99 |
 | `failover` | 28 ms | 8.6 ms | at once | state was 6.9 times memory, not 8 |
 
+## With TLS, staged merges and many tasks
+
+Release builds from 405eb2a on, side by side on a machine whose load was three to seven times its
+cores. From seed 303 on, the caches were on a real disk. No run is left out.
+
+| seed | how | seconds | faults | operations | violations |
+| --- | --- | --- | --- | --- | --- |
+| 301 | | 300 | 84 | 9,287,691 | 0 |
+| 302 | `--secure` | 300 | 75 | 7,175,904 | 0 |
+| 303 | `--secure --tasks 120 --rate 120000` | 240 | 54 | 9,501,310 | the search for orphans |
+| 304 | files of 16 KiB; 9 kinds of fault | 200 | 47 | 3,239,746 | 0 |
+| 305 | files of 16 KiB; `--secure` | 300 | 68 | 5,186,406 | 0 |
+| 303 | as before, with that search changed | 240 | 54 | 8,568,047 | 0 |
+| 306 | commit fdfc1b8; `--secure --tasks 36` | 90 | 32 | 3,639,443 | 0 |
+
+In seed 303, a partition named 8 files and storage held 8, but 632 bytes apart. We take that for a hot
+set that was replaced between the two looks, though we did not trace it. [The review](#tests-that-were-changed-after-they-failed)
+has the change to that step.
+
+With 12 tasks, seeds 301 and 302 never evicted a filter. With 120, nodes did so in 132 seconds. Small files
+are what brings on merges in stages and flushes in parts, so all runs now have them. No counter shows
+those, nor a connection that moves between threads, so we cannot say how often they came about.
+
+Seed 304 ran on a build in which an old hot set could bring back a deleted row, after a merge was cut
+short. It did not catch that. The bug was found by reading, and the tree's own tests guard it.
+
 ## Tests that were changed after they failed
 
 Each was read by someone who did not change it. Most were changed before their first commit, so the
@@ -208,8 +234,36 @@ slots still has more time than at first, and the benchmark still excuses a succe
 | After seed 9120, the simulation waits until each partition is written again before its owners go idle. | Almost. The old form was wrong: an owner with no tail is silent, so it cannot know of a drop. Every check stays. But a partition that was never dropped now gets that write too, so none goes from the faults to the last checks unwritten. Waiting only for dropped ones would keep that case, and it now does that. |
 | A scenario that freezes a worker keeps three workers at any scale. | Yes. Tasks need two others to move between. |
 
-Since then `failover` and `rolling-restart` have [their first forms](room.md) again, the test of 256
-slots its 15 s, and the test of a cold start its bound of 150 GETs.
+A third review read each change to a test or a scenario from commit 8d31e98 to 85c9bc4. First, what
+the earlier ones had found weaker:
+
+| test | restored? |
+| --- | --- |
+| `a_death_is_evened_out_where_the_stripe_has_a_seam` | Yes. It has 256 slots and 15 s again. |
+| `cold_nodes_take_over_from_saved_hot_sets` | Yes. It allows under 150 GETs again, and its scenario never changed. |
+| `failover`, `rolling-restart` | Yes. Both have [their first forms](room.md) again, so `failover-tight.toml` is gone. |
+| The benchmark excuses a stale owner during its successor's replay. | No. Chaos and the simulation still cover that. |
+
+| change | as strict? |
+| --- | --- |
+| `cold-cache` went from 4000 MB of memory to 3400. | Stricter. |
+| The tree's model test read last, after it had counted the files. | Not quite. A hot set that this read left as an orphan would have passed. It now reads, settles and then counts, with the same seeds. |
+| `replies_that_are_never_read_do_not_pile_up` lost its bound on resident memory, with no note. | No. The rest trusts the node's own count. The bound is back, and passed 5 times of 5. |
+| `a_long_scan_outlasts_the_drain_of_its_holder` lost its write in mid-scan, with no note. | No. The new holder no longer wrote while the old one served the scan. The write is back, and passed 13 times of 13. |
+| The benchmark's liar spoils one row each time that it is read, and not just once. | Almost. It is still one byte of one row, but a check that looked at only some reads could now pass. The reason, that a slow answer is dropped unseen, was never traced. |
+| In an outage that hangs, the S3 stand-in reads a request's body first, and drops it if its caller gives up. | Almost. Such puts used to land after the outage. Late puts remain a fault of their own, in chaos and in the simulation. |
+| The disks of the tree's tests and of the simulation evict unwanted files first. | Yes. The real one does too, and the simulation must now reach seven more situations. |
+| `OracleTest` flushes Streams' own cache before it reads backwards, and leaves out prefixes that end in `ff`. | No, but Kafka's own stores fail those cases. The audit has both, with that cache off. |
+| `reads_that_wait_are_bounded_however_often_their_caller_comes_back` waits for a last reply, and not for counters. | Stricter: over 20,000 must be refused, where one did. |
+| The Java tests' input producer has one request in flight. | Yes. No store takes part in that. |
+| `FaultTest` gained a restart of the broker, and lost it again after it hung. A kill had failed before that. | No. It is as strict as at first, but nothing replaces that step. Its author saw the lone broker lose markers with RocksDB alone after a kill, but ran no such control for a clean restart, and knows no cause. The audit only pauses the broker. |
+| All the others | Yes. They add cases, or follow a change of an interface. |
+
+The reviewer made one other change. Chaos's search for orphans listed the
+bucket once, and then verified each partition in turn. With 360 partitions, some hot set was always
+replaced in between, or so it seems: see seed 303 above. A retry now goes on from the partition that
+differed. Each must still match exactly, within the same patience. Someone else read that change,
+and found it as strict for each partition.
 
 ## Wrong guesses
 
