@@ -29,6 +29,8 @@ Trust its ratios more than its times.
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
 | [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
 | [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? |
+| [kafka-import](kafka-import.md) | When may an import go on from a log that forgets its deletes? |
+| [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB, and what did that find? |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? |
 | [status](status.md) | What does an operator see, and what does that cost a read? |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? |

@@ -12,11 +12,14 @@ class RevivalTest {
   @Test
   void aRebalanceRightAfterACommitHasTimedOutSkipsNoInput() throws Exception {
     try (var trial = new Trial()) {
-      trial.join("alone", true, "--fail-one-commit-in 10 --then rebalance " + EAGER);
+      Child faulty = trial.join("alone", true, "--fail-one-commit-in 10 --then rebalance " + EAGER);
       String timeout = FailingCommits.Failure.NEVER_SENT.name();
       Wait.until(
           "timeouts", () -> Collections.frequency(trial.said(FailingCommits.SAYS), timeout) >= 3);
-      trial.site.await(Trial.JOB, 500);
+      trial.site.await(Trial.JOB, trial.site.committed(Trial.JOB) + 1);
+      faulty.stop();
+      trial.start("calm", true, "statestore.cache.max.bytes=0");
+      trial.site.await(Trial.JOB, 8000);
 
       List<Scores> scores = trial.finish();
       scores.get(1).assertSameAs(scores.get(0));
