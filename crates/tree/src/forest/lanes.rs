@@ -35,7 +35,8 @@ pub fn fitting_file_bytes(config: &Config) -> usize {
 pub struct Lane {
     room: Arc<Semaphore>,
     units: u32,
-    memory: Arc<Memory>,
+    /// `None` for a lane that keeps its width while memory is short.
+    memory: Option<Arc<Memory>>,
     /// Held by the first in line, so that it is weighed when its turn comes.
     front: Mutex<()>,
 }
@@ -45,13 +46,19 @@ impl Lane {
     pub fn new(memory: &Arc<Memory>, part: u64) -> Self {
         let units = (memory.budget_bytes / part / UNIT_BYTES).clamp(1, 1 << 24) as u32;
         let room = Arc::new(Semaphore::new(units as usize));
-        Self { room, units, memory: memory.clone(), front: Mutex::default() }
+        Self { room, units, memory: Some(memory.clone()), front: Mutex::default() }
+    }
+
+    /// One for merges. Holding those back adds runs, whose filters take the memory that was saved.
+    fn for_merges(memory: &Arc<Memory>, part: u64) -> Self {
+        Self { memory: None, ..Self::new(memory, part) }
     }
 
     pub async fn enter(&self, bytes: u64) -> OwnedSemaphorePermit {
         let _front = self.front.lock().await;
         // Together the lanes have more than the budget can spare when all are full.
-        let bytes = if self.memory.is_short() { bytes * SCARCITY } else { bytes };
+        let is_short = self.memory.as_ref().is_some_and(|memory| memory.is_short());
+        let bytes = if is_short { bytes * SCARCITY } else { bytes };
         let entered = self.room.clone().acquire_many_owned(self.units_for(bytes));
         entered.await.expect("a lane is never closed")
     }
@@ -78,7 +85,7 @@ impl MergeQueue {
     pub fn new(env: Env, config: &Config, memory: &Arc<Memory>) -> Self {
         Self {
             env,
-            lanes: LANE_PARTS.map(|part| Lane::new(memory, part)),
+            lanes: LANE_PARTS.map(|part| Lane::for_merges(memory, part)),
             file_bytes: config.file_bytes as u64,
             bytes_per_s: watch::Sender::new(None),
             paid: Mutex::default(),
