@@ -18,6 +18,7 @@ Trust its ratios more than its times.
 | [node-cpu](node-cpu.md) | Where does a node's time go? |
 | [serving-threads](serving-threads.md) | Which thread answers a request? |
 | [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? |
+| [scaling-out](scaling-out.md) | What breaks on 50 machines, and how does the planner weigh size against load? |
 | [file-format](file-format.md) | How do index and filters fit 3 bytes a row? |
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? |
 | [merge-policy](merge-policy.md) | Which runs are merged, and when? |
