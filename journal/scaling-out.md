@@ -62,8 +62,8 @@ to 107% of the mean. All nodes are taken to be alike: a mixed cluster is filled 
   load pass swapped some slots back. In `failover`, a node that came back empty beside two full ones sat at
   167% of the mean load for 35 s: nothing gets warm on a full node. No holder is overloaded for room now.
 - We blamed the moves in `many` on the size pass, and kept it from moving small slots. The idle tasks'
-  requests fell only from 60,685 to 41,058 a minute, and the first run, with no size pass, had had a burst at the same
-  second. It comes when the nodes begin to refuse segments for lack of memory, which makes their loads swing.
+  requests fell only from 60,685 to 41,058 a minute, and the first run, with no size pass, had a burst at about the
+  same second. In the later runs it comes as nodes refuse segments for lack of memory, which may make their loads swing.
 - The hosts were said to carry 100 MB/s between a pair, so four nodes seemed too few for the peak. One
   machine took in 500 MB/s from many peers. What the tunnels cost was latency.
 - Under overload, the rate of commits looked the same for each node at 4 and at 32. But the tails were
