@@ -47,7 +47,7 @@ has the allocator give back its free pages. Below 256 MiB the limit is 256 MiB, 
 100 to 140 MB with a thousand or two partitions.
 
 Caches give way first. Then unflushed segments shrink from three eighths of the budget to a quarter, and
-fewer flushes, merges and downloads run at once. A partition is refused once it holds four times the
+fewer flushes and downloads run at once. A partition is refused once it holds four times the
 room that is still free, so the largest are refused first and leave some for the others.
 
 **Wrong guess:** that unflushed segments could shrink to an eighth. Flushes became so small that there
@@ -66,3 +66,21 @@ were 2,800 PUTs a second, and amplification was 4.8.
 unflushed segments keep their quarter. After the wipe, reads that wait hold more than the 4 kB each that
 they are counted for. At full scale on separate machines that came to 1.76 times the budget, before large
 reads had to wait for a turn.
+
+## Merges keep their width
+
+At first, fewer merges ran while memory was short, too. The comparison with the baseline then showed debt that
+grew by 460 to 684 MB in 20 s at half the peak, with trees at 12 runs. A node at full scale showed why. Of its
+750 MB, metadata took 330, the uncounted rest 250, and unflushed segments 187. So memory was always short,
+and merges always had a third of their lanes.
+
+| all 32 GB, half the rate, one run each | debt on a node | most runs |
+| --- | --- | --- |
+| merges give way (stopped early, and disturbed by a build) | 1.0 to 1.1 GB | 12 |
+| merges keep their width | 12 to 22 MB at the end; it fell during the run | 11 |
+
+What this adds to resident memory in `compaction-debt` and `outage` has not been measured. The lanes bound it
+at a fifth of the budget.
+
+**Wrong guess.** We took a shortage to be a passing state. At the benchmark's sizes it is the usual one, since
+they were chosen when `--memory` left out what is not counted.
