@@ -14,7 +14,8 @@ data:
   node.toml: |
     storage = "s3://CHANGE-ME/tidemark"
     listen = "0.0.0.0:7400"
-    memory = "14GiB"
+    memory = "12GiB"
+    memory_limit = "14GiB"
     cache_dir = "/cache/files"
     cache_size = "450GiB"
     log_format = "json"

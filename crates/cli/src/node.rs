@@ -49,10 +49,14 @@ pub struct Args {
     /// port 7480 if that has 7400, or else any free one]
     #[arg(long, value_name = "ADDR")]
     http: Option<SocketAddr>,
-    /// The most resident memory: unflushed segments, indexes, filters, merges and caches fit in what
-    /// the program leaves of it. With less than 256MiB, the process may still take that much
+    /// The budget for unflushed segments, indexes, filters, merges and caches. The program and its
+    /// allocator take more on top
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     memory: ByteSize,
+    /// The resident size at which caches give way, by up to a third of --memory. Set it below a
+    /// container's limit [default: twice --memory, and at least 256MiB above it]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
     /// A folder for the disk cache [default: no disk cache]
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
@@ -111,6 +115,7 @@ enum Standby {
 impl Args {
     fn check(&self) -> anyhow::Result<()> {
         ensure!(self.memory >= ByteSize::mib(1), "--memory must be at least 1MiB");
+        ensure!(self.memory_limit() >= self.memory, "--memory-limit must be at least --memory");
         ensure!(self.file_size >= ByteSize::kib(4), "--file-size must be at least 4KiB");
         ensure!(self.flush_size.as_u64() > 0, "--flush-size must be above zero");
         ensure!(self.lease >= Duration::from_millis(100), "--lease must be at least 100ms");
@@ -141,6 +146,10 @@ impl Args {
             None => bound.to_string(),
         };
         format!("http{}://{address}/", if has_tls { "s" } else { "" })
+    }
+
+    fn memory_limit(&self) -> ByteSize {
+        self.memory_limit.unwrap_or_else(|| crate::resident::default_limit(self.memory))
     }
 
     fn limits(&self) -> Limits {
@@ -290,7 +299,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         () = announce => {}
         () = node.drained() => {}
         () = obey => {}
-        never = crate::resident::keep_within(args.memory, &env, &node) => match never {},
+        never = crate::resident::keep_within(args.memory_limit(), &env, &node) => match never {},
     }
     Ok(())
 }

@@ -1,7 +1,8 @@
-//! Keeps a node's resident memory within `--memory`.
+//! Keeps a node's resident memory within `--memory-limit`.
 //!
 //! The trees count what they hold. The rest is the program itself, connections, requests under way
-//! and the allocator's gaps. That is measured, and taken out of the trees' budget.
+//! and the allocator's gaps. That is measured. Once the sum reaches the limit, it is taken out of the
+//! trees' budget.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -12,16 +13,22 @@ use tidemark_node::Node;
 
 use crate::allocator;
 
-/// A smaller budget would be mostly overhead, so it bounds only what the trees count.
-const LEAST_LIMIT: ByteSize = ByteSize::mib(256);
+/// What is not counted comes to nearly this, however small the budget.
+const LEAST_SLACK: ByteSize = ByteSize::mib(256);
 /// Left free for what is allocated between two looks.
 const MARGIN_PART: u64 = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Pages that are given back have to be faulted in again, and huge ones are broken up.
 const PURGE_EVERY: Duration = Duration::from_millis(500);
 
-pub async fn keep_within(budget: ByteSize, env: &Env, node: &Node) -> Infallible {
-    let limit_bytes = budget.max(LEAST_LIMIT).as_u64();
+/// A limit that only an overload reaches. At one that is always reached, a node that must take over
+/// from another has no room left to do it in.
+pub fn default_limit(budget: ByteSize) -> ByteSize {
+    ByteSize(budget.as_u64().saturating_add(budget.max(LEAST_SLACK).as_u64()))
+}
+
+pub async fn keep_within(limit: ByteSize, env: &Env, node: &Node) -> Infallible {
+    let limit_bytes = limit.as_u64();
     let (margin_bytes, mut next_purge) = (limit_bytes / MARGIN_PART, env.now());
     while let Some(mut resident_bytes) = env.resident_bytes() {
         if resident_bytes > limit_bytes - margin_bytes / 2 && env.now() >= next_purge {
