@@ -203,6 +203,32 @@ those, nor a connection that moves between threads, so we cannot say how often t
 Seed 304 ran on a build in which an old hot set could bring back a deleted row, after a merge was cut
 short. It did not catch that. The bug was found by reading, and the tree's own tests guard it.
 
+## On the frozen code
+
+A release build of commit 440b83e, checked by someone who wrote none of it. Each seed ran once. The
+first four ran side by side, on a machine whose load was twice its cores. Chaos had `--patience 90s`.
+
+| seed | how | seconds | faults | operations | violations |
+| --- | --- | --- | --- | --- | --- |
+| 7101 | `--rate 60000` | 300 | 66 | 6,894,678 | 0 |
+| 7102 | `--secure --tasks 120` | 240 | 56 | 12,367,511 | 0 |
+| 7103 | [the audit](audit.md) | 300 | 60, and 26 failed commits | 1,543,604 calls, 8,629 outside reads | 0 |
+| 7104 | the audit, with `--import-seconds 70 num.standby.replicas=1` | 70 and 150 | 42, and 8 failed commits | 490,903 calls, 4,570 outside reads | a thread died |
+| 7105 | `--rate 60000`, on seven machines | 240 | 77, and 19 from outside | 11,632,014 | 0 |
+
+Seed 7104 failed, though no answer was wrong and no input lost. An instance that was still on RocksDB
+was paused for 7 s, and its transactions time out after 6. The broker aborted one, and answered its
+commit with `InvalidTxnStateException`, which Streams takes as fatal. The thread was replaced. No store
+of Tidemark's was in that process yet, but we know of nothing that would spare one that has them.
+The audit is unchanged, so it can fail that way again.
+
+In seed 7102, the search for orphans took 64 of its 90 s.
+
+In seed 7105, power went twice under the log, twice under storage, 3 times under a node and once under
+all nodes. There were 7 cuts, 4 of them one-way, and 3 pauses of up to 30 s. One node of four was
+destroyed. `verify` passed, and again after all machines had lost power and the nodes' disks were
+wiped: 18 partitions agreed with the log, and 18 had been trimmed.
+
 ## Tests that were changed after they failed
 
 Each was read by someone who did not change it. Most were changed before their first commit, so the
@@ -264,6 +290,20 @@ bucket once, and then verified each partition in turn. With 360 partitions, some
 replaced in between, or so it seems: see seed 303 above. A retry now goes on from the partition that
 differed. Each must still match exactly, within the same patience. Someone else read that change,
 and found it as strict for each partition.
+
+A fourth review read the changes from 85c9bc4 to 440b83e, and the broker's restart again. No scenario changed.
+
+| change | as strict? |
+| --- | --- |
+| `FaultTest` lost its restart of the broker. | No. Nothing replaces it, so no test restarts a broker under a job. But the step was wrong, since no store could pass it reliably: see below. A restart while no transaction is ending might replace it. |
+| `RevivalTest` ends its faults after three timeouts and a commit, and then runs calmly to 8,000 events. It had no note. | Almost. The comparison is the same, but fewer commits may fail. The old form was wrong: in one run of two, even RocksDB's output was too short to compare. With the guard taken out, the new form failed in only one run of two, so it is a weak test. |
+| Three checks were put back, and the audit's nodes got small files. | Yes, or stricter. |
+
+The missing control was run with 16 plain producers that commit and abort in turn, on Kafka's own
+`kafka.Kafka`, with no class of Tidemark's. In 8 clean restarts, 2 of 6,313 confirmed commits were
+lost in whole or in part, and 2 aborted transactions showed as committed. The example's launcher gave 2 and 6.
+While it shuts down, the broker finds no leader for a marker, logs that the partitions are "likely
+deleted already", and skips it. It logged that for each of the four producers. Kills were not tried.
 
 ## Wrong guesses
 

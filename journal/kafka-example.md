@@ -20,7 +20,8 @@ A client that was changed to send after a failed commit fails the test.
 - **A lone broker that restarts can lose a transaction's markers**, killed or stopped cleanly. Its segment
   files then show a producer's records of one epoch followed by those of a later one. Either the next marker
   decides both, or none comes and every restore waits for ever. After kills we saw it with no Tidemark code
-  running. We did not find its cause, and did not try a replicated cluster. It breaks what every promise assumes
+  running. In a clean stop, [the broker skips them](chaos.md#tests-that-were-changed-after-they-failed). We did not
+  find the cause after a kill, and did not try a replicated cluster. It breaks what every promise assumes
   of the log, so the fault test leaves the broker alone. The import's test kills it between transactions.
 
 Before the guard, two runs of the fault test lacked payments, one with a killed broker and one with
