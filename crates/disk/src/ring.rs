@@ -114,6 +114,10 @@ impl Ring {
     }
 
     fn push(&mut self, source: &Source, request: Request, file: Arc<File>) {
+        // A disk that has fallen behind has no time for reads that nobody waits for any more.
+        if request.answer.is_closed() {
+            return;
+        }
         let mut buffer = source.buffer(request.range.clone());
         let number = self.vacant.pop().expect("a request is taken only when there is room");
         let (offset, stretch) = (buffer.offset, buffer.stretch());
