@@ -67,6 +67,26 @@ unflushed segments keep their quarter. After the wipe, reads that wait hold more
 they are counted for. At full scale on separate machines that came to 1.76 times the budget, before large
 reads had to wait for a turn.
 
+## A limit of its own
+
+The design above kept the process within `--memory` itself. At full scale, what is not counted came to 250 to 500 MB
+on a node, so it always took its whole third. The same scenarios on separate machines, one run each:
+
+| | before | with caches giving way at `--memory` |
+| --- | --- | --- |
+| resident over budget: `compaction-debt`, `outage` | 2.1, 2.9 | 1.5, 1.8 |
+| `cold-cache`: share of the rate held | all | 35% |
+| `failover`: the longest pause | 2.6 s | 12.6 s |
+| `outage`: caught up after the wipe | about 60 s | 94 s |
+
+Other changes lie between those builds too. But the memory target was missed either way, and a node with no slack
+cannot take over from another. So `--memory` is again the budget of what is counted, and caches give way at
+`--memory-limit`, which is twice that unless it is set. On one machine at full scale, `cold-cache` then held its rate again.
+For the other side, set `--memory-limit` to `--memory`.
+
+**Wrong guess.** Raising `--memory` by the missing third did not cure `cold-cache`, and we took that for a second
+cause. But the overhead had grown to a third of the larger budget, and the cached rows were still a fifth fewer.
+
 ## Merges keep their width
 
 At first, fewer merges ran while memory was short, too. The comparison with the baseline then showed debt that
@@ -82,5 +102,4 @@ and merges always had a third of their lanes.
 What this adds to resident memory in `compaction-debt` and `outage` has not been measured. The lanes bound it
 at a fifth of the budget.
 
-**Wrong guess.** We took a shortage to be a passing state. At the benchmark's sizes it is the usual one, since
-they were chosen when `--memory` left out what is not counted.
+**Wrong guess.** We took a shortage to be a passing state. At the benchmark's sizes it was the usual one.
