@@ -207,6 +207,7 @@ short. It did not catch that. The bug was found by reading, and the tree's own t
 
 A release build of commit 440b83e, checked by someone who wrote none of it. Each seed ran once. The
 first four ran side by side, on a machine whose load was twice its cores. Chaos had `--patience 90s`.
+Two fixes came after that, to the limit on memory and to the disk's reads. Only the last two seeds have them.
 
 | seed | how | seconds | faults | operations | violations |
 | --- | --- | --- | --- | --- | --- |
@@ -215,6 +216,8 @@ first four ran side by side, on a machine whose load was twice its cores. Chaos 
 | 7103 | [the audit](audit.md) | 300 | 60, and 26 failed commits | 1,543,604 calls, 8,629 outside reads | 0 |
 | 7104 | the audit, with `--import-seconds 70 num.standby.replicas=1` | 70 and 150 | 42, and 8 failed commits | 490,903 calls, 4,570 outside reads | a thread died |
 | 7105 | `--rate 60000`, on seven machines | 240 | 77, and 19 from outside | 11,632,014 | 0 |
+| 7106 | commit 773931f; `--rate 60000` | 120 | 36 | 3,630,615 | 0 |
+| 7107 | commit 773931f; the audit | 120 | 23, and 20 failed commits | 1,197,740 calls, 5,755 outside reads | 0 |
 
 Seed 7104 failed, though no answer was wrong and no input lost. An instance that was still on RocksDB
 was paused for 7 s, and its transactions time out after 6. The broker aborted one, and answered its
