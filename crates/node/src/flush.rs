@@ -1,6 +1,8 @@
 //! When a holding's segments go to object storage.
 
-use tidemark_env::Instant;
+use std::time::Duration;
+
+use tidemark_env::{Env, Instant};
 use tidemark_tree::Error;
 
 use crate::holding::{Holding, LONGEST_WAIT, State};
@@ -13,11 +15,25 @@ pub(crate) struct Schedule {
     pub waiting_bytes: u64,
     /// The size of the flush that is under way.
     pub flushing_bytes: Option<u64>,
-    /// A timer has been set since the last open or claim.
-    pub is_scattered: bool,
+    /// When the last flush started.
+    began: Option<Instant>,
+    /// Its own moment in each span of the flush age, as a share of that.
+    phase: f64,
 }
 
 impl Schedule {
+    pub fn new(env: &Env) -> Self {
+        Self { phase: env.random() as f64 / u64::MAX as f64, ..Self::default() }
+    }
+
+    /// When to flush what comes `now`. Whatever makes partitions flush together, an outage or a job's
+    /// start, each goes back to its own moment. That is passed over if it would make a tiny run.
+    fn deadline(&self, now: Instant, age: Duration, rest: Duration) -> Instant {
+        let spans = (now - Instant::default()).div_duration_f64(age.max(Duration::from_nanos(1)));
+        let moment = now + age.mul_f64((self.phase - spans.fract()).rem_euclid(1.0));
+        self.began.map_or(moment, |began| moment.max(began + rest))
+    }
+
     pub fn unflushed_bytes(&self) -> u64 {
         self.waiting_bytes + self.flushing_bytes.unwrap_or(0)
     }
@@ -31,14 +47,8 @@ impl Holding {
         if state.schedule.waiting_bytes >= config.flush_bytes {
             self.flush_now(state);
         } else if state.schedule.due.is_none() {
-            // Partitions that were opened together must not flush together ever after. So the first
-            // wait is anywhere up to the age, and the later ones vary a little.
-            let half = config.flush_age / 2;
-            let wait = match std::mem::replace(&mut state.schedule.is_scattered, true) {
-                false => env.jitter(config.flush_age).saturating_sub(half) * 2,
-                true => half + env.jitter(half),
-            };
-            state.schedule.due = Some(env.now() + wait);
+            let age = config.flush_age;
+            state.schedule.due = Some(state.schedule.deadline(env.now(), age, env.jitter(age)));
             self.flush_wanted.notify_one();
         }
     }
@@ -96,16 +106,16 @@ impl Holding {
     }
 
     async fn flush(&self) -> Result<(), Error> {
+        let began = self.context.env.now();
         let started = {
             let mut state = self.state();
             let started = state.ledger.start_flush();
             let flushing_bytes = started.as_ref().map(|_| state.schedule.waiting_bytes);
-            state.schedule =
-                Schedule { due: None, waiting_bytes: 0, flushing_bytes, ..state.schedule };
+            let (began, phase) = (Some(began), state.schedule.phase);
+            state.schedule = Schedule { due: None, waiting_bytes: 0, flushing_bytes, began, phase };
             started
         };
         let Some((batches, head)) = started else { return Ok(()) };
-        let began = self.context.env.now();
         self.writer.publish(batches, head.clone()).await?;
 
         let mut state = self.state();
@@ -122,5 +132,28 @@ impl Holding {
         self.changed.notify_waiters();
         self.context.counters.flushes.add(1);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AGE: Duration = Duration::from_secs(60);
+
+    #[tokio::test(start_paused = true)]
+    async fn partitions_that_were_flushed_together_spread_out_again() {
+        let (env, mut tenths) = (Env::seeded(1), [0; 10]);
+        for _ in 0..1000 {
+            let (mut schedule, mut now) = (Schedule::new(&env), Instant::at(AGE));
+            for _ in 0..4 {
+                schedule.began = Some(now);
+                let due = schedule.deadline(now + AGE / 100, AGE, env.jitter(AGE));
+                assert!((now + AGE / 2..=now + AGE / 100 + AGE).contains(&due));
+                now = due;
+            }
+            tenths[(now - Instant::default()).as_secs() as usize % 60 / 6] += 1;
+        }
+        assert!(tenths.iter().all(|count| (60..140).contains(count)), "{tenths:?}");
     }
 }

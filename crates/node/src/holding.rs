@@ -70,7 +70,7 @@ impl Holding {
         let head = writer.snapshot().map(|snapshot| snapshot.head().clone()).unwrap_or_default();
         let state = Mutex::new(State {
             floor: Floor::new(head.offset, context.config.standby_patience),
-            schedule: Schedule::default(),
+            schedule: Schedule::new(&context.env),
             floor_told: head.offset,
             ledger: Ledger::new(head),
             replay_end: Offset::ZERO,
@@ -209,7 +209,6 @@ impl Holding {
         if head != *state.ledger.applied() {
             state.ledger.begin(head);
             state.upload = None;
-            state.schedule.is_scattered = false;
             self.changed.notify_waiters();
         }
         self.flush_now(state);
