@@ -5,6 +5,7 @@
 //! the two cannot undo each other's moves.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use crate::meter::TASK_LOAD;
 use crate::placement::{Move, Phase, Slot};
@@ -15,6 +16,9 @@ use crate::room::Room;
 const MAX_MOVES_TO_A_SEAT: usize = 16;
 /// Two seats are even while their loads differ by less than this share of the mean.
 const TOLERANCE_PERCENT: u64 = 15;
+/// They are also even while both are within these shares of the mean. Among many seats, noise alone
+/// would always set some two further apart than the tolerance.
+const AT_REST_PERCENT: RangeInclusive<u64> = 80..=112;
 /// How many of the lightest seats are tried, when the very lightest has no room.
 const TAKERS_TRIED: usize = 4;
 
@@ -175,8 +179,11 @@ impl Scales<'_> {
         let open = self.step.stripe.open.iter();
         let mut givers: BTreeSet<_> = open.map(|&seat| (self.load(seat), seat)).collect();
         let tolerance = (mean * TOLERANCE_PERCENT / 100).max(TASK_LOAD);
+        let is_off = |load: u64| !AT_REST_PERCENT.contains(&(load * 100 / mean.max(1)));
         while let Some((heavy, from)) = givers.pop_last() {
-            let is_light = |&&(light, _): &&(u64, u32)| light < mean && light + tolerance < heavy;
+            let is_light = |&&(light, _): &&(u64, u32)| {
+                light < mean && light + tolerance < heavy && (is_off(heavy) || is_off(light))
+            };
             let mut lightest = self.takers.iter().take(TAKERS_TRIED).take_while(is_light);
             let found = lightest.find_map(|&(_, to)| Some((self.lighten(from, to, mean)?, to)));
             if let Some((number, to)) = found {

@@ -144,6 +144,21 @@ fn noise_in_the_load_does_not_keep_slots_moving() {
 }
 
 #[test]
+fn noise_moves_little_even_among_many_nodes_with_few_tasks_each() {
+    let mut model = Model::new(32, 5040);
+    model.load(600);
+    model.settle();
+    let (steady, mut moves) = (model.loads.clone(), 0);
+    for _ in 0..100 {
+        model.loads = steady.iter().map(|load| load * model.random.u64(80..=120) / 100).collect();
+        model.settle();
+        moves += model.moves;
+    }
+    model.assert_even(120);
+    assert!(moves <= 50, "{moves} moves");
+}
+
+#[test]
 fn a_node_with_the_busy_tasks_ends_up_with_fewer() {
     let mut model = Model::new(4, 4096);
     (0..600).for_each(|task| model.loads[task] = if task % 4 == 0 { 8000 } else { 1000 });
