@@ -19,6 +19,8 @@ const WATCH_AFTER: Duration = Duration::from_millis(250);
 const WATCH_WAIT: Duration = Duration::from_secs(3);
 /// Lets the task read and write between the steps of a long trim.
 const TRIM_PAUSE: Duration = Duration::from_millis(2);
+/// A busy holder has room again once a flush has ended, which takes two requests to storage.
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const CALL_LIMIT: Duration = Duration::from_secs(15);
 
 /// Starts a sender for each of the owner's stores.
@@ -83,6 +85,8 @@ impl Sender {
                     }
                     if reason(&error) == Some(Reason::Busy) {
                         self.owner.lock()?.partitions[self.store].tail.turned_away();
+                        let env = &self.owner.client.env;
+                        env.sleep(env.jitter(BUSY_PAUSE)).await;
                     }
                     tracing::debug!(partition = %self.opened().id, %error, "the tail will try again");
                     Box::pin(self.owner.router.recover(&error, &mut backoff)).await;

@@ -22,7 +22,7 @@ use crate::partition::Partition;
 /// A holder that takes this long over an answer from memory is taken to be gone.
 const PROBE_LIMIT: Duration = Duration::from_millis(500);
 /// The same, while a read waits to hear it.
-const READ_PROBE_LIMIT: Duration = Duration::from_millis(100);
+const READ_PROBE_LIMIT: Duration = Duration::from_millis(50);
 /// What such a read found holds for this long, which is until the copies are awake.
 const SILENCE_LASTS: Duration = Duration::from_millis(700);
 const PAUSE: Duration = Duration::from_millis(100);
@@ -58,17 +58,22 @@ impl Partition {
         // While GETs are scarce, owners insist because their holders are waiting for theirs too.
         let insists = self.cold_reads.lock().note(context.env.now()) && !self.tree.gets_wait();
         context.cold_read.notify_one();
-        if insists || matches!(context.member.role(&self.id.task), Role::Holder(_)) {
+        let role = context.member.role(&self.id.task);
+        if insists || matches!(role, Role::Holder(_)) {
             return Ok(());
+        }
+        // The owner has seen a newer placement, so the holder that this node would ask is an old one.
+        if role == Role::None && self.tree.snapshot().is_none() {
+            return Err(Refusal::new(Reason::Unavailable, "this node has no copy yet"));
         }
         if context.config.tree.warmth == Warmth::None {
             let why = "this standby is cold, and the holder may be alive";
             return Err(Refusal::new(Reason::Unavailable, why));
         }
-        if self.tree.has_place() { Ok(()) } else { Box::pin(self.defer_if_heard(context)).await }
+        if self.tree.has_files() { Ok(()) } else { Box::pin(self.defer_if_heard(context)).await }
     }
 
-    /// For a copy that lacks room for its files. Of a silent holder's reads, only the first wait.
+    /// For a copy that lacks files. Of a silent holder's reads, only the first wait.
     async fn defer_if_heard(&self, context: &Context) -> Result<(), Refusal> {
         let holder = context.member.route(&self.id.task).holder;
         let is_recent = |found: &Instant| context.env.now() - *found < SILENCE_LASTS;

@@ -110,9 +110,9 @@ impl Tree {
         self.0.is_awake.load(Relaxed)
     }
 
-    /// False for a standby that keeps no files, because the disk cache is full of others.
-    pub fn has_place(&self) -> bool {
-        self.0.home.standing.has_place()
+    /// False for a standby that the disk cache has no place for, or that has files to download yet.
+    pub fn has_files(&self) -> bool {
+        self.0.home.standing.has_place() && self.0.warming.lock().lacks_since.is_none()
     }
 
     /// Whether the node's GET budget is used up at this moment.

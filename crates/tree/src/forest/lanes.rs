@@ -49,8 +49,9 @@ impl Lane {
         Self { room, units, memory: Some(memory.clone()), front: Mutex::default() }
     }
 
-    /// One for merges. Holding those back adds runs, whose filters take the memory that was saved.
-    fn for_merges(memory: &Arc<Memory>, part: u64) -> Self {
+    /// One that keeps its width. Flushes free more memory than they take, and to hold merges back
+    /// adds runs, whose filters take what was saved.
+    pub fn steady(memory: &Arc<Memory>, part: u64) -> Self {
         Self { memory: None, ..Self::new(memory, part) }
     }
 
@@ -85,7 +86,7 @@ impl MergeQueue {
     pub fn new(env: Env, config: &Config, memory: &Arc<Memory>) -> Self {
         Self {
             env,
-            lanes: LANE_PARTS.map(|part| Lane::for_merges(memory, part)),
+            lanes: LANE_PARTS.map(|part| Lane::steady(memory, part)),
             file_bytes: config.file_bytes as u64,
             bytes_per_s: watch::Sender::new(None),
             paid: Mutex::default(),

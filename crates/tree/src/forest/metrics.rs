@@ -25,6 +25,7 @@ pub enum Counter {
     BackgroundGets,
     MetadataEvictions,
     FailedMerges,
+    ReclaimingMerges,
     RowHits,
     RowMisses,
     HotSetsSaved,
@@ -32,7 +33,7 @@ pub enum Counter {
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 15] = [
+const NAMES: [&str; 16] = [
     "flushed_bytes",
     "merged_bytes",
     "cache_hits",
@@ -44,6 +45,7 @@ const NAMES: [&str; 15] = [
     "background_gets",
     "metadata_evictions",
     "failed_merges",
+    "reclaiming_merges",
     "row_hits",
     "row_misses",
     "hot_sets_saved",
@@ -154,6 +156,7 @@ pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
         ("running_merges", forest.merges.running.value()),
         ("metadata_bytes", forest.memory.held_bytes(Purpose::Metadata)),
         ("evicted_filter_bytes", unfiltered.map(|file| u64::from(file.info.metadata_bytes)).sum()),
+        ("disk_wanted_bytes", forest.disk_room.size_bytes.value()),
         ("unplaced_standbys", forest.disk_room.shut_out()),
         ("unflushed_bytes", forest.memory.held_bytes(Purpose::Unflushed)),
         ("buffer_bytes", forest.memory.held_bytes(Purpose::Buffers)),

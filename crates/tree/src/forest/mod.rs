@@ -27,7 +27,7 @@ pub use self::metrics::Hits;
 pub(crate) use self::metrics::{Counter, Counters, Part};
 use self::metrics::{Gauge, JobCounters};
 use self::places::DiskRoom;
-pub(crate) use self::places::{Standing, review_places};
+pub(crate) use self::places::{Bargain, Standing, bargain, review_places};
 pub(crate) use self::reaper::LANDING;
 use self::reaper::Reaper;
 pub(crate) use self::registry::Registry;
@@ -94,7 +94,7 @@ impl Forest {
             hedges: Hedges::new(config.gets_per_s),
             span_bytes: Gauge::default(),
             merges: MergeQueue::new(env.clone(), &config, &memory),
-            flushes: Lane::new(&memory, 8),
+            flushes: Lane::steady(&memory, 8),
             overflows: Lane::new(&memory, 8),
             warming: WarmingLanes::new(&memory),
             reaper: Reaper::new(env.clone(), storage.clone(), config.delete_grace),

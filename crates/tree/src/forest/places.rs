@@ -2,6 +2,7 @@
 //!
 //! Those that reads come to always have. Standbys share the rest, each with all its files or with
 //! none: were all of them to lack a few, none would be warm, and they would evict each other's.
+//! Before it comes to that, merges shed dead rows sooner than they otherwise would.
 
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,12 +18,21 @@ use super::Shared;
 use super::metrics::{Gauge, Part};
 
 /// This part of the disk is left for what is written between two reviews.
-const SLACK_PART: u64 = 32;
+const SLACK_PART: u64 = 64;
 const REVIEW_PAUSE: Duration = Duration::from_millis(250);
 /// A standby without a place is weighed as if it were this much larger, or two would take turns.
 const NEWCOMER_HANDICAP: u64 = 3;
 /// Heat is the count of reads over about this long.
 const HEAT_SPAN: Duration = Duration::from_secs(60);
+/// Merges start to reclaim room once the files would fill the first share of the disk, and are at
+/// their keenest from the second. Beyond the third, no merge would make them fit.
+const FULLNESS: [f64; 3] = [0.85, 0.95, 1.25];
+/// At the first two of those, such a merge must free this share of what it reads.
+const FREED_SHARES: [f64; 2] = [0.5, 0.2];
+/// It must also free this part of the disk, or it is not worth its requests.
+const LEAST_FREED_PART: u64 = 1 << 16;
+/// None is started while merges have this part of the disk to read, since those may free enough.
+const MOST_DEBT_PART: u64 = 64;
 
 /// A tree's claim to the node's memory and disk.
 #[derive(Default)]
@@ -79,7 +89,7 @@ impl Standing {
 #[derive(Default)]
 pub struct DiskRoom {
     /// What all open files would take.
-    size_bytes: Gauge,
+    pub size_bytes: Gauge,
     /// How many trees had no place after the last review. Held during one.
     shut_out: Mutex<u64>,
     changed: Arc<Notify>,
@@ -110,6 +120,27 @@ impl DiskRoom {
             }
         }
     }
+}
+
+/// What a merge must free to be worth starting for the sake of room alone.
+#[derive(Clone, Copy)]
+pub struct Bargain {
+    /// Of what it reads.
+    pub share: f64,
+    pub least_bytes: u64,
+}
+
+/// `None` unless the disk is nearly full. A holder's dead rows fill its standbys' disks too, which
+/// the planner keeps about as full as its own.
+pub fn bargain(forest: &Shared) -> Option<Bargain> {
+    let capacity_bytes = forest.disk.as_ref()?.capacity_bytes();
+    let fullness = forest.disk_room.size_bytes.value() as f64 / capacity_bytes as f64;
+    let ([start, keenest, hopeless], [most, least]) = (FULLNESS, FREED_SHARES);
+    let keenness = ((fullness - start) / (keenest - start)).min(1.0);
+    let share = most + (least - most) * keenness;
+    let is_due = (start..hopeless).contains(&fullness)
+        && forest.merges.debt_bytes.value() <= capacity_bytes / MOST_DEBT_PART;
+    is_due.then_some(Bargain { share, least_bytes: capacity_bytes / LEAST_FREED_PART + 1 })
 }
 
 pub fn review_places(forest: &Shared) {

@@ -122,7 +122,7 @@ async fn flush(
                 _ => {
                     let _room = forest
                         .overflows
-                        .enter(Output::buffer_bytes(forest, input_bytes(group)))
+                        .enter(Output::buffer_bytes(forest, Cause::Overflow, input_bytes(group)))
                         .await;
                     merge(&holder, group.to_vec(), rules, Cause::Overflow).await?
                 }
@@ -209,7 +209,7 @@ async fn write_part(
     rules: &Rules,
 ) -> Result<Option<Arc<Run>>, Error> {
     let forest = &holder.home.forest;
-    let _room = forest.flushes.enter(Output::buffer_bytes(forest, size_bytes)).await;
+    let _room = forest.flushes.enter(Output::buffer_bytes(forest, Cause::Flush, size_bytes)).await;
     let mut entries = Vec::new();
     for held in batches.iter().filter_map(held) {
         entries.extend(held.entries().map(|(_, it)| it).filter(|it| keys.contains(it.key)));

@@ -77,9 +77,10 @@ pub struct Output<'a> {
 
 impl<'a> Output<'a> {
     /// The memory that it takes to write a run from `input_bytes`: three files that are being
-    /// uploaded, up to two for reading, and the one that is being built.
-    pub fn buffer_bytes(forest: &Shared, input_bytes: u64) -> u64 {
-        (2 * input_bytes).min(BUFFERED_FILES * forest.config.file_bytes as u64)
+    /// uploaded, up to two for reading, and the one that is being built. A flush reads nothing.
+    pub fn buffer_bytes(forest: &Shared, cause: Cause, input_bytes: u64) -> u64 {
+        let copies = if let Cause::Flush = cause { 1 } else { 2 };
+        (copies * input_bytes).min(BUFFERED_FILES * forest.config.file_bytes as u64)
     }
 
     pub fn new(holder: &'a Holder, rules: &'a Rules, cause: Cause, input_bytes: u64) -> Self {
@@ -98,7 +99,7 @@ impl<'a> Output<'a> {
             files: Vec::new(),
             _buffers: forest
                 .memory
-                .charge(Purpose::Buffers, Self::buffer_bytes(forest, input_bytes)),
+                .charge(Purpose::Buffers, Self::buffer_bytes(forest, cause, input_bytes)),
         }
     }
 

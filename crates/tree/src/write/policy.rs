@@ -3,7 +3,7 @@
 //! The base is the binomial schedule, which rewrites least for a bounded number of runs. It is
 //! stated in sizes rather than in counts of flushes, so it fits any tree that it is given. Two
 //! rules on top keep space under twice the live data, one spares rows that will soon expire, and
-//! one purges dead rows that slow ranges down.
+//! one purges dead rows that slow ranges down. [`reclaim`] is for a node whose disk is filling up.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidemark_protocol::{Settings, Timestamp};
 
 use super::traffic::Traffic;
+use crate::forest::Bargain;
 use crate::format::MAX_RUNS;
 
 /// A tree at rest has no more runs.
@@ -65,9 +66,7 @@ pub fn choose(
     let (oldest, weights) = (runs.first()?, weights(runs));
     let shorten = |start| shorten(start, &weights, traffic.intake());
     let total = |of: fn(&Shape) -> u64| runs.iter().map(of).fold(0, u64::saturating_add);
-    let dies_of_age = settings.retention_ms != 0
-        && total(|run| run.replaced_rows.saturating_add(run.tombstones))
-            <= total(|run| run.rows) / 16;
+    let dies_of_age = settings.retention_ms != 0 && !is_overwritten(runs);
 
     let has_dead_rows = |run: &Shape| run.tombstones > 0 || settings.expired(run.oldest, now);
     if busy == 0 && traffic.pays_for_purge(total(|run| run.rows)) && runs.iter().any(has_dead_rows)
@@ -100,6 +99,33 @@ pub fn choose(
     let places = if busy == 0 { target } else { (target + 1).min(MAX_RUNS - 2).max(busy + 1) };
     (runs.len() > places)
         .then(|| shorten(first + ripest(&runs[first..], places - first, flush_bytes)))
+}
+
+/// A merge into the oldest of `runs` that is likely to be as good a `bargain`, or better.
+pub fn reclaim(
+    runs: &[Shape],
+    settings: Settings,
+    now: Timestamp,
+    traffic: &Traffic,
+    bargain: Bargain,
+) -> Option<Range<usize>> {
+    let runs = &runs[..runs.len().min(MAX_RUNS - 1)];
+    let (expired, weights) = (expired_bytes(runs.first()?, settings, now), weights(runs));
+    let pays = |freed_bytes: f64, read_bytes: f64| {
+        freed_bytes >= (bargain.share * read_bytes).max(bargain.least_bytes as f64)
+    };
+    let younger: f64 = weights[1..].iter().sum();
+    let replaced = younger.min(weights[0] - expired);
+    if is_overwritten(runs) && pays(replaced + expired, weights[0] + younger) {
+        return Some(shorten(0, &weights, traffic.intake()));
+    }
+    pays(expired, runs[0].bytes as f64).then_some(0..1)
+}
+
+/// Whether merges have been finding that newer rows replace older ones.
+fn is_overwritten(runs: &[Shape]) -> bool {
+    let total = |of: fn(&Shape) -> u64| runs.iter().map(of).fold(0, u64::saturating_add);
+    total(|run| run.replaced_rows.saturating_add(run.tombstones)) > total(|run| run.rows) / 16
 }
 
 /// A tombstone is small, but stands for a dead row, and takes that row from the live ones.

@@ -14,7 +14,7 @@ use super::traffic::Traffic;
 use super::{merge, policy};
 use crate::Error;
 use crate::file::File;
-use crate::forest::{Counter, Part};
+use crate::forest::{Counter, Part, bargain};
 use crate::format::{Edition, FileId, FileInfo, MAX_RUNS};
 use crate::home::Home;
 use crate::version::{Run, Version};
@@ -139,11 +139,15 @@ impl Holder {
             let is_busy = |run: &Arc<Run>| upkeep.is_taken(run) || upkeep.is_quarantined(run);
             let last_busy = version.runs.iter().take(MAX_RUNS - 1).rposition(is_busy);
             let busy = last_busy.map_or(0, |index| index + 1);
-            let Some(choice) =
-                policy::choose(&shapes, busy, head.settings, head.stream_time, &upkeep.traffic)
-            else {
-                return;
+            let (settings, now, traffic) = (head.settings, head.stream_time, &upkeep.traffic);
+            let reclaim = || {
+                let bargain = bargain(&self.home.forest).filter(|_| busy == 0)?;
+                let choice = policy::reclaim(&shapes, settings, now, traffic, bargain)?;
+                self.home.count(Counter::ReclaimingMerges, 1);
+                Some(choice)
             };
+            let choose = || policy::choose(&shapes, busy, settings, now, traffic);
+            let Some(choice) = reclaim().or_else(choose) else { return };
             let rules = Rules::new(head, Some(&version.runs[..choice.start]));
             let inputs = version.runs[choice].to_vec();
             upkeep.merges_started += 1;
@@ -195,8 +199,8 @@ impl Holder {
         if !inputs.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()) {
             forest.gets.lull().await;
         }
-        let room =
-            forest.merges.enter(input_bytes, Output::buffer_bytes(forest, input_bytes)).await;
+        let buffer_bytes = Output::buffer_bytes(forest, Cause::Merge(number), input_bytes);
+        let room = forest.merges.enter(input_bytes, buffer_bytes).await;
         let began = forest.env.now();
         let _running = forest.merges.running.add(1);
         let files = inputs.iter().flat_map(|run| &run.files);

@@ -19,6 +19,8 @@ struct Load {
     unevenness: f64,
     /// Merges write this many flushes' worth between two flushes. 0: they take no time.
     speed: f64,
+    /// The disk is so full that a merge is worth it if it frees this share. 0: there is room.
+    bargain: f64,
 }
 
 #[derive(Debug, Default)]
@@ -103,13 +105,19 @@ impl Simulation {
         }
     }
 
+    fn choice(&self) -> Option<Range<usize>> {
+        let settings = Settings { retention_ms: self.load.retention, prefix: Prefix::NONE };
+        let (shapes, now) = (self.shapes(), Timestamp(self.now()));
+        let bargain = Bargain { share: self.load.bargain, least_bytes: 1 };
+        let for_room = reclaim(&shapes, settings, now, &self.traffic, bargain);
+        let for_room = for_room.filter(|_| bargain.share > 0.0 && self.busy() == 0);
+        for_room.or_else(|| choose(&shapes, self.busy(), settings, now, &self.traffic))
+    }
+
     /// Spends `budget` bytes on merges, the smallest first.
     fn merge(&mut self, mut budget: f64) {
-        let settings = Settings { retention_ms: self.load.retention, prefix: Prefix::NONE };
         loop {
-            while let Some(runs) =
-                choose(&self.shapes(), self.busy(), settings, Timestamp(self.now()), &self.traffic)
-            {
+            while let Some(runs) = self.choice() {
                 let span = self.runs[runs.start].0.start..self.runs[runs.end - 1].0.end;
                 self.merges.push((span.clone(), self.bytes(&self.live(span)), self.now()));
             }
@@ -197,6 +205,19 @@ fn rows_that_die_of_age_are_rewritten_less() {
     let load = Load { flushes: 400, flush_bytes: 16e6, ..Load::default() };
     let expiring = simulate(Load { retention: 40, ..load }).amplification;
     assert!(expiring < 3.0 && expiring < simulate(Load { key_space: 40.0, ..load }).amplification);
+}
+
+#[test]
+fn for_the_sake_of_room_dead_rows_go_sooner_and_a_tree_without_any_is_left_alone() {
+    for load in [40, 300].into_iter().flat_map(loads_of) {
+        let [usual, keen] = [0.0, 0.2].map(|bargain| simulate(Load { bargain, ..load }));
+        if load.retention == 0 && load.key_space == 0.0 {
+            assert_eq!(keen.amplification, usual.amplification);
+        } else {
+            assert!(keen.most_space < usual.most_space.min(1.35));
+            assert!(keen.amplification < usual.amplification + 4.5);
+        }
+    }
 }
 
 #[test]
