@@ -92,6 +92,11 @@ impl Member {
         role(&view, task) == Role::Holder(tenure) && self.lease_runs(&view)
     }
 
+    /// The number of the task's slot, once there is a placement. A slot's tasks move together.
+    pub fn slot(&self, task: &TaskId) -> Option<u32> {
+        self.shared.view.read().placement.slot_number(task)
+    }
+
     /// Where the task lives, and a few members.
     pub fn route(&self, task: &TaskId) -> wire::Route {
         let placement = self.shared.view.read().placement.clone();

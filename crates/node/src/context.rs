@@ -95,6 +95,7 @@ pub(crate) struct Counters {
     pub claims: Counter,
     pub salvages: Counter,
     pub flushes: Counter,
+    pub left_behind: Counter,
 }
 
 impl Context {
@@ -150,6 +151,7 @@ impl Context {
             ("claims", counters.claims.get()),
             ("salvages", counters.salvages.get()),
             ("flushes", counters.flushes.get()),
+            ("copies_left_behind", counters.left_behind.get()),
         ];
         let metrics = own.into_iter().chain(self.forest.metrics()).chain(self.env.metrics());
         let metrics = metrics.chain(self.more_metrics.get().into_iter().flat_map(|more| more()));

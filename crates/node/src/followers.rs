@@ -36,15 +36,14 @@ impl Holding {
                             == (named_heir.as_ref() == Some(address))
                 };
                 feeds.retain(|address, _| stays(address));
+                self.state().followers.retain(|address, _| stays(address));
+                if followers.first() != named.first() {
+                    self.give_up_on_standby(&mut self.state());
+                }
                 for address in &followers {
                     let feed =
                         || self.clone().feed(address.clone(), heir.as_ref() == Some(address));
                     feeds.entry(address.clone()).or_insert_with(|| context.env.spawn(feed()));
-                }
-                let mut state = self.state();
-                state.followers.retain(|address, _| stays(address));
-                if followers.first() != named.first() {
-                    self.give_up_on_standby(&mut state);
                 }
                 (named, named_heir) = (followers, heir);
             }
@@ -75,6 +74,7 @@ impl Holding {
 
     async fn feed(self: Arc<Self>, address: String, inherits: bool) {
         let context = &self.context;
+        self.stay_behind(&address).await;
         if inherits {
             self.writer.save_hot_set().await;
         }
@@ -106,6 +106,19 @@ impl Holding {
                 changed = news.changed() => if changed.is_err() { return },
                 () = context.env.sleep(ASK_AGAIN_AFTER), if !warm => {}
             }
+        }
+    }
+
+    /// Completes once the partition is not dormant. Until then, no move waits for it.
+    async fn stay_behind(&self, address: &str) {
+        let is_dormant = || self.context.partitions.is_dormant(&self.id);
+        if is_dormant() {
+            self.context.counters.left_behind.add(1);
+            self.state().followers.insert(address.to_owned(), true);
+            while is_dormant() {
+                self.context.env.sleep(ASK_AGAIN_AFTER).await;
+            }
+            self.state().followers.remove(address);
         }
     }
 

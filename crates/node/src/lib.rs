@@ -7,6 +7,7 @@
 mod blanks;
 mod catalog;
 mod context;
+mod dormancy;
 mod floor;
 mod flush;
 mod followers;

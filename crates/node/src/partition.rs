@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_cluster::{Role, Tenure};
+use tidemark_env::Instant;
 use tidemark_protocol::{Incarnation, Offset, PartitionId, Reason, Refusal};
 use tidemark_tree::{Error, Snapshot, Tree};
 
@@ -25,6 +26,10 @@ pub(crate) struct Partition {
     pub vitals: Arc<Vitals>,
     /// Set by each request, and cleared by upkeep.
     pub used: AtomicBool,
+    /// When upkeep last found that set.
+    pub last_used: Mutex<Instant>,
+    /// As of the last [review](crate::dormancy).
+    pub dormant: AtomicBool,
     pub cold_reads: Mutex<ColdReads>,
     /// A holding is kept alive by its own task.
     holding: Mutex<Weak<Holding>>,
@@ -41,12 +46,17 @@ pub(crate) enum IfDamaged {
 
 impl Partition {
     pub fn new(id: PartitionId, tree: Tree) -> Self {
-        let (work, used, cold_reads, holding, claiming) = Default::default();
-        Self { id, tree, work, vitals: Arc::default(), used, cold_reads, holding, claiming }
+        let (work, vitals, used, last_used, dormant, cold_reads, holding, claiming) =
+            Default::default();
+        Self { id, tree, work, vitals, used, last_used, dormant, cold_reads, holding, claiming }
     }
 
     pub fn note_use(&self) {
         self.used.store(true, Relaxed);
+    }
+
+    pub fn is_dormant(&self) -> bool {
+        self.dormant.load(Relaxed) && !self.used.load(Relaxed)
     }
 
     pub fn holding(&self) -> Option<Arc<Holding>> {

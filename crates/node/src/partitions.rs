@@ -69,6 +69,14 @@ impl Partitions {
         self.find(forest, &partition.job, &partition.store, partition.task)
     }
 
+    /// Asking is no use of the partition.
+    pub fn is_dormant(&self, id: &PartitionId) -> bool {
+        let jobs = self.jobs.read();
+        let stores = jobs.get(&id.task.job).and_then(|tasks| tasks.get(&id.task.index));
+        stores.is_some_and(|stores| stores.iter().all(|partition| partition.is_dormant()))
+    }
+
+    /// In order of their tasks.
     pub fn all(&self) -> Vec<Arc<Partition>> {
         self.jobs.read().values().flat_map(Tasks::values).flatten().cloned().collect()
     }

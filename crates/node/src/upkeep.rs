@@ -14,7 +14,7 @@ use crate::context::{Context, Life};
 use crate::ingest::CROWDED_SHARE;
 use crate::ledger::exists;
 use crate::partition::{IfDamaged, Partition};
-use crate::{history, stand_in};
+use crate::{dormancy, history, stand_in};
 
 const CLAIM_EVERY: Duration = Duration::from_secs(10);
 /// A copy that has moved away takes room from those that move in, for up to twice this long.
@@ -46,7 +46,8 @@ async fn promote(context: &Arc<Context>) {
         let mut due = context.partitions.all();
         due.retain(|partition| {
             let given = matches!(context.member.role(&partition.id.task), Role::Holder(_));
-            given && partition.holding().is_none() && partition.tree.snapshot().is_some()
+            let is_due = given && partition.holding().is_none() && !partition.is_dormant();
+            is_due && partition.tree.snapshot().is_some()
         });
         // A claim that fails is tried again by the next request, or the next round.
         let claim = |partition: Arc<Partition>| async move {
@@ -73,11 +74,15 @@ async fn forget_unused(context: &Context) {
                 }
             };
             let used = partition.used.swap(false, Relaxed);
+            if used {
+                *partition.last_used.lock() = context.env.now();
+            }
             if !wanted && (used || !context.partitions.forget(&partition)) {
                 blanks.add(&partition.id.task.job);
             }
         }
         *context.partitions.blanks.lock() = blanks;
+        dormancy::review(context, &context.partitions.all());
     }
 }
 
@@ -107,6 +112,7 @@ async fn relieve_memory(context: &Context) {
 async fn drain(context: &Context) {
     context.reached(Life::Draining).await;
     tracing::info!("draining");
+    dormancy::review(context, &context.partitions.all());
     let holdings = context.partitions.all().into_iter().filter_map(|partition| partition.holding());
     let flushes = futures::future::join_all(
         holdings.map(|holding| async move { holding.flush_applied().await }),

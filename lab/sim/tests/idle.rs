@@ -2,29 +2,20 @@
 //!
 //! The allocator counts for the whole process, so this file has one test.
 
+mod rig;
+
 use std::alloc::System;
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::BoxStream;
-use parking_lot::Mutex;
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
-use tidemark_client::{
-    Changelog, Client, Config, Extent, LogError, Ownership, Producer, Store, StoreSpec, Task,
-};
+use tidemark_client::{Client, Config};
 use tidemark_env::Env;
-use tidemark_node::Node;
-use tidemark_protocol::wire::{Replies, Requests};
-use tidemark_protocol::{
-    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, TaskId, Timestamp,
-};
-use tidemark_rpc::{Broken, Network, Service, exchange};
 use tidemark_storage::{Cloud, Storage};
+
+use self::rig::{Wires, busy_once};
 
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -32,99 +23,6 @@ static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 const TASKS: u32 = 60;
 const NODES: [&str; 2] = ["first", "second"];
 const QUIET_AFTER: Duration = Duration::from_secs(600);
-
-/// Delivers at once, and counts the messages of clients and nodes alike.
-struct Wires {
-    env: Env,
-    nodes: Mutex<BTreeMap<String, Node>>,
-    messages: Arc<AtomicU64>,
-}
-
-impl Wires {
-    async fn start(self: &Arc<Self>, address: &str, storage: &Storage) {
-        let mut config = tidemark_node::Config::new(address.into());
-        config.tree.memory_bytes = 5 << 20;
-        let node = Node::start(self.env.clone(), storage.clone(), None, self.clone(), config);
-        let node = node.await.unwrap();
-        self.nodes.lock().insert(address.into(), node);
-        self.env.sleep(Duration::from_secs(10)).await;
-    }
-}
-
-impl Network for Wires {
-    fn connect(
-        &self,
-        address: &str,
-        requests: BoxStream<'static, Requests>,
-    ) -> BoxStream<'static, Result<Replies, Broken>> {
-        let (session, messages) = (self.nodes.lock()[address].session(), self.messages.clone());
-        let requests = requests.inspect(move |_| _ = messages.fetch_add(1, Relaxed));
-        exchange(self.env.clone(), session, requests.boxed()).map(Ok).boxed()
-    }
-}
-
-/// Confirms everything and keeps nothing. As a producer, it is the end of its one partition.
-struct Log(Offset);
-
-#[async_trait]
-impl Changelog for Log {
-    async fn fence(&self, _: &TaskId, _: &[Name]) -> Result<Ownership, LogError> {
-        let (id, start) = (ChangelogId::default(), self.0);
-        let extents = vec![Extent { id, intact_from: start, replay_from: Some(start), end: start }];
-        let (producer, epoch) = (Box::new(Self(start)), Some(LogEpoch(1)));
-        Ok(Ownership { producer, epoch, position: None, extents })
-    }
-
-    async fn extent(&self, _: &PartitionId) -> Result<Extent, LogError> {
-        unreachable!("nothing is replayed")
-    }
-
-    async fn read(
-        &self,
-        _: &PartitionId,
-        _: Offset,
-        _: Offset,
-        _: usize,
-    ) -> Result<Segment, LogError> {
-        unreachable!("nothing is replayed")
-    }
-}
-
-#[async_trait]
-impl Producer for Log {
-    async fn send(&mut self, _: usize, records: Records) -> Result<(), LogError> {
-        self.0.0 += records.len() as u64;
-        Ok(())
-    }
-
-    async fn commit(&mut self, _: u64) -> Result<Vec<Offset>, LogError> {
-        Ok(vec![self.0])
-    }
-
-    async fn abort(&mut self) -> Result<Vec<Offset>, LogError> {
-        unreachable!("nothing aborts")
-    }
-
-    async fn confirm(&mut self) -> Result<(), LogError> {
-        Ok(())
-    }
-}
-
-/// Has a busy spell, with several flushes and some reads, and leaves its last records unflushed.
-async fn busy_once(client: &Client, index: u32) -> Task {
-    let (id, stores) = (TaskId::new("job", index).unwrap(), [StoreSpec::new("store")]);
-    let mut task = client.open(id, Arc::new(Log(Offset(0))), &stores).await.unwrap();
-    for round in 0..6u8 {
-        task.flush().await.unwrap();
-        task.get(Store(0), &[0, round]).await.unwrap();
-        for row in 0..500u16 {
-            let key = [&[round][..], &row.to_be_bytes()].concat();
-            task.put(Store(0), &key, &[round; 100], Timestamp(1)).unwrap();
-        }
-        task.commit(round.into()).await.unwrap();
-    }
-    task
-}
 
 /// The heap, but for the files in the bucket and the nodes' metadata and caches.
 async fn other_bytes(client: &Client, storage: &Storage) -> i64 {
@@ -148,8 +46,7 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     let (storage, meter) = storage.metered(|path| path.split('/').next());
-    let (nodes, messages) = Default::default();
-    let wires = Arc::new(Wires { env: env.clone(), nodes, messages });
+    let wires = Wires::new(&env, 5040);
     for address in NODES {
         wires.start(address, &storage).await;
     }
@@ -158,7 +55,9 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     // The first half fills the caches, so that the second shows what a partition adds.
     let (mut tasks, mut sizes_bytes) = (Vec::new(), Vec::new());
     for first in [0, TASKS] {
-        tasks.extend(join_all((first..first + TASKS).map(|index| busy_once(&client, index))).await);
+        tasks.extend(
+            join_all((first..first + TASKS).map(|index| busy_once(&client, "job", index))).await,
+        );
         env.sleep(QUIET_AFTER).await;
         assert!(meter.take_requests().contains_key("files") && wires.messages.swap(0, Relaxed) > 0);
         env.sleep(QUIET_AFTER).await;
@@ -171,7 +70,7 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     println!("owner, holder and standby together: {each_bytes} bytes");
     assert!(loaded == tasks.len() as u64 && (0..64_000).contains(&each_bytes));
 
-    // A move is the one thing that costs an idle partition requests. It leaves its standby level.
+    // A move of its own slot is the one thing that costs an idle partition requests. It leaves its standby level.
     wires.start("third", &storage).await;
     env.sleep(QUIET_AFTER).await;
     for address in [NODES[0], NODES[1], "third"] {

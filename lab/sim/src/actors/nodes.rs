@@ -14,11 +14,13 @@ use crate::plan::{MAX_NODES, address};
 use crate::world::World;
 
 /// A node's metric, and the situation in which it rises.
-const CACHE_METRICS: [(&str, &str); 4] = [
+const CACHE_METRICS: [(&str, &str); 6] = [
     ("hedged_gets", "GET hedged"),
     ("hot_sets_loaded", "hot set loaded"),
     ("evicted_filter_bytes", "holder without its filters"),
     ("unplaced_standbys", "standby without a place on disk"),
+    ("reclaiming_merges", "merge for the sake of room"),
+    ("copies_left_behind", "dormant task left behind"),
 ];
 
 /// The machines that nodes may run on.
