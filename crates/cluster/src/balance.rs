@@ -5,7 +5,7 @@
 //! the two cannot undo each other's moves.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 use crate::meter::TASK_LOAD;
 use crate::placement::{Move, Phase, Slot};
@@ -18,7 +18,7 @@ const MAX_MOVES_TO_A_SEAT: usize = 16;
 const TOLERANCE_PERCENT: u64 = 15;
 /// They are also even while both are within these shares of the mean. Among many seats, noise alone
 /// would always set some two further apart than the tolerance.
-const AT_REST_PERCENT: RangeInclusive<u64> = 80..=112;
+const AT_REST_PERCENT: Range<u64> = 80..112;
 /// How many of the lightest seats are tried, when the very lightest has no room.
 const TAKERS_TRIED: usize = 4;
 
