@@ -46,6 +46,8 @@ struct Warming {
     /// The files of the holder's last news. What they have loaded outlives a cancelled `follow`.
     expected: Vec<Arc<File>>,
     task: Option<Spawned<()>>,
+    /// When a holder last asked, it had all the files that it is going to download.
+    has_files: bool,
     /// Since when the disk cache has lacked some of its files.
     lacks_since: Option<Instant>,
     rows_task: Option<Spawned<()>>,
@@ -112,7 +114,7 @@ impl Tree {
 
     /// False for a standby that the disk cache has no place for, or that has files to download yet.
     pub fn has_files(&self) -> bool {
-        self.0.home.standing.has_place() && self.0.warming.lock().lacks_since.is_none()
+        self.0.home.standing.has_place() && self.0.warming.lock().has_files
     }
 
     /// Whether the node's GET budget is used up at this moment.
@@ -195,13 +197,12 @@ impl Tree {
     pub fn is_warm(&self) -> bool {
         let forest = &self.0.home.forest;
         let downloads = self.is_awake() || forest.config.warmth == Warmth::Everything;
-        let Some(version) = self.0.version().filter(|_| downloads && forest.disk.is_some()) else {
-            return true;
-        };
-        let mut missing =
-            version.files().filter(|file| file.info.has_blocks() && !file.is_on_disk()).peekable();
+        let version = self.0.version().filter(|_| downloads && forest.disk.is_some());
+        let files = version.iter().flat_map(|version| version.files());
+        let mut missing = files.filter(|it| it.info.has_blocks() && !it.is_on_disk()).peekable();
         let (now, mut warming) = (forest.env.now(), self.0.warming.lock());
-        if missing.peek().is_none() {
+        warming.has_files = missing.peek().is_none();
+        if warming.has_files {
             warming.lacks_since = None;
             return true;
         }

@@ -119,11 +119,12 @@ async fn a_full_disk_keeps_what_is_held_and_the_standby_that_is_read_most() {
 #[tokio::test(start_paused = true)]
 async fn a_nearly_full_disk_has_merges_shed_dead_rows_unless_that_is_hopeless() {
     let most_stored = async |disk_bytes: u64| {
-        let node = World::new(1).node(&config(1 << 30), Some(Disk::new(disk_bytes)));
+        let world = World::new(1);
+        let node = world.node(&config(1 << 30), Some(Disk::new(disk_bytes)));
         let (writer, mut most_bytes) = (node.claim().await, 0);
         for (round, stride) in [1, 1].into_iter().chain([10; 30]).enumerate() {
             put(&writer, (round as u64 % stride..ROWS).step_by(stride as usize)).await.unwrap();
-            tokio::time::sleep(Duration::from_secs(5)).await;
+            world.env.sleep(Duration::from_secs(5)).await;
             most_bytes = most_bytes.max(node.metric("stored_bytes"));
         }
         assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len() as u64, ROWS);
