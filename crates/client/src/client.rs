@@ -28,7 +28,7 @@ pub(crate) struct Shared {
     pub(crate) config: Config,
     pub(crate) cache: Arc<Cache>,
     pub(crate) metrics: Metrics,
-    pub(crate) slow_hedges: Semaphore,
+    pub(crate) slow_hedges: Arc<Semaphore>,
     nodes: Arc<Nodes>,
     routers: Mutex<BTreeMap<TaskId, Arc<Router>>>,
 }
@@ -79,7 +79,7 @@ impl Client {
         Self(Arc::new(Shared {
             cache: Arc::new(Cache::new(config.cache_bytes, env.random())),
             metrics: Metrics::default(),
-            slow_hedges: Semaphore::new(MAX_SLOW_HEDGES),
+            slow_hedges: Semaphore::new(MAX_SLOW_HEDGES).into(),
             nodes: Arc::new(Nodes::new(env.clone(), network, config.seeds.clone())),
             routers: Mutex::default(),
             env,

@@ -10,10 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, Refusal};
 use tidemark_rpc::{CallError, Lane};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::client::Shared;
 use crate::error::{is_final, reason};
@@ -24,8 +25,28 @@ use crate::router::{DOUBT_AFTER, Route, Router};
 const SLOW_ROUNDS: u32 = 12;
 /// The most such hedges that a client has under way.
 pub(crate) const MAX_SLOW_HEDGES: usize = 2;
+/// One that was in vain keeps its place for this many times as long as it ran, up to a limit. Nodes
+/// that are slow from overload would otherwise get each large read twice.
+const VAIN_HEDGE_RATIO: u32 = 16;
+const LONGEST_VAIN_HEDGE: Duration = Duration::from_secs(8);
 /// How long a node that failed a probe is left alone.
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
+
+/// A place among the [`MAX_SLOW_HEDGES`].
+struct SlowHedge<'a> {
+    env: &'a Env,
+    began: Instant,
+    /// `None` once the hedge has brought the answer.
+    place: Option<OwnedSemaphorePermit>,
+}
+
+impl Drop for SlowHedge<'_> {
+    fn drop(&mut self) {
+        let Some(place) = self.place.take() else { return };
+        let rest = ((self.env.now() - self.began) * VAIN_HEDGE_RATIO).min(LONGEST_VAIN_HEDGE);
+        self.env.detach(self.env.sleep(rest).map(|()| drop(place)));
+    }
+}
 
 /// One try at one read.
 pub(crate) struct Attempt<'a, R> {
@@ -116,17 +137,19 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
             let second = second?;
             let trust = self.trust(first);
             let turn = async {
-                let permit = self.overdue(first, seen, trust).await;
-                waited.store(if permit.is_none() { trust } else { 0 }, Relaxed);
-                permit
+                let place = self.overdue(first, seen, trust).await;
+                waited.store(if place.is_none() { trust } else { 0 }, Relaxed);
+                place
             };
-            let _permit = tokio::select! {
+            let place = tokio::select! {
                 biased;
-                permit = turn => permit,
+                place = turn => place,
                 () = self.holder_is_back(route, second) => None,
             };
             self.client.metrics.hedged_reads.add(1);
-            self.ask(route, second).await.ok()
+            let env = &self.client.env;
+            let mut slow = SlowHedge { env, began: env.now(), place };
+            self.ask(route, second).await.ok().inspect(|_| slow.place = None)
         };
         tokio::select! {
             biased;
@@ -151,13 +174,13 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
     }
 
     /// Completes once it is time to turn from `node`, whose count of replies stood at `seen` when
-    /// it was asked. Gives a permit if the node is alive and merely slow.
+    /// it was asked. Gives a place if the node is alive and merely slow.
     async fn overdue(
         &self,
         node: &Arc<Node>,
         mut seen: u64,
         trust: u32,
-    ) -> Option<SemaphorePermit<'_>> {
+    ) -> Option<OwnedSemaphorePermit> {
         let (env, hedge_after) = (&self.client.env, self.client.config.hedge_after);
         let mut rounds = 0;
         loop {
@@ -171,9 +194,9 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
             }
             rounds += 1;
             if rounds > SLOW_ROUNDS
-                && let Ok(permit) = self.client.slow_hedges.try_acquire()
+                && let Ok(place) = self.client.slow_hedges.clone().try_acquire_owned()
             {
-                return Some(permit);
+                return Some(place);
             }
             seen = node.replies();
             env.sleep(hedge_after.saturating_mul(rounds.min(4))).await;

@@ -2,7 +2,8 @@
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
 //! one has been, the next goes by way of prefetches, which outlive it: a caller that keeps dropping
-//! and repeating a slow read still gets its answers.
+//! and repeating a slow read still gets its answers. So does a large read, which is the likeliest to
+//! be slow, and to name a key twice.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -14,6 +15,8 @@ use crate::{Answer, Error, Query, Range, Row, Rows, Store, prefetch};
 /// Each further page of a range is this much longer than the last, so that a long stretch of
 /// deleted or expired rows takes few round trips.
 const PAGE_GROWTH: usize = 4;
+/// A read that needs a node for this many queries is large.
+const LARGE_READ_QUERIES: usize = 512;
 
 /// A query that needs a node, or needs more from one.
 struct Want<'a> {
@@ -92,7 +95,8 @@ impl<'a> Read<'a> {
                 Query::Range(..) => Answer::Range(Rows::default()),
             });
         }
-        let prefetches = last_was_dropped || !state.prefetched.is_empty();
+        let prefetches =
+            last_was_dropped || wants.len() >= LARGE_READ_QUERIES || !state.prefetched.is_empty();
         Ok(Self { owner, queries, prefetches, answers, wants })
     }
 

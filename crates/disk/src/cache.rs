@@ -88,6 +88,10 @@ impl FileCache for DiskCache {
         self.shelf.index.read().get(Key::of(path)).is_some()
     }
 
+    fn is_busy(&self) -> bool {
+        self.reader.is_busy()
+    }
+
     fn capacity_bytes(&self) -> u64 {
         self.writer.limit_bytes()
     }

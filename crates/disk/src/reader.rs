@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::buffer::{Buffer, PAGE_BYTES};
 use crate::cache::{Shelf, start_thread};
@@ -21,6 +21,9 @@ use crate::watchdog::Watchdog;
 
 /// Past this, object storage would have answered.
 const DEADLINE: Duration = Duration::from_millis(250);
+/// Enough for a disk's full rate. More would fill the device's queue, where they starve its writes,
+/// and where each read that finds no place takes a thread of the kernel's.
+const READS_AT_ONCE: usize = 96;
 const MAX_QUEUED: usize = 16_384;
 const POOL_THREADS: usize = 32;
 #[cfg(target_os = "linux")]
@@ -41,6 +44,7 @@ pub(crate) enum Way {
 
 pub(crate) struct Reader {
     source: Arc<Source>,
+    places: Semaphore,
     /// `None` when reading inline.
     pool: Option<SyncSender<Request>>,
     #[cfg(target_os = "linux")]
@@ -75,10 +79,15 @@ impl Reader {
         let pool = (way != Way::Inline).then(|| start_pool(&source)).transpose()?;
         Ok(Self {
             source,
+            places: Semaphore::new(READS_AT_ONCE),
             pool,
             #[cfg(target_os = "linux")]
             rings: (way == Way::Ring).then(Default::default),
         })
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.places.available_permits() == 0
     }
 
     pub async fn read(&self, entry: Arc<Entry>, range: Range<u64>) -> Option<Bytes> {
@@ -86,11 +95,15 @@ impl Reader {
         if self.source.watchdog.is_hung() {
             return None;
         }
-        let (size_bytes, (answer, answered)) = (range.end - range.start, oneshot::channel());
-        self.try_ring(Request { entry, range, answer })
-            .or_else(|request| pool.try_send(request))
-            .ok()?;
-        self.source.watchdog.wait(size_bytes, answered).await?
+        let size_bytes = range.end - range.start;
+        let read = async {
+            let (_place, (answer, answered)) = (self.places.acquire().await, oneshot::channel());
+            self.try_ring(Request { entry, range, answer })
+                .or_else(|request| pool.try_send(request))
+                .ok()?;
+            answered.await.ok()?
+        };
+        self.source.watchdog.wait(size_bytes, read).await?
     }
 
     /// Opening a file may block, and a long read is slow to submit. Both are left to the pool.

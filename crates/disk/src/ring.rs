@@ -21,7 +21,7 @@ use tokio::sync::mpsc::{Receiver, Sender, channel};
 use crate::buffer::Buffer;
 use crate::reader::{Request, Source};
 
-const MAX_IN_FLIGHT: usize = 256;
+const MAX_IN_FLIGHT: usize = 128;
 const RESUBMIT_AFTER: Duration = Duration::from_millis(1);
 const MAX_QUEUED: usize = 16_384;
 
@@ -77,7 +77,9 @@ struct Flight {
 impl Ring {
     /// Must be on a Tokio runtime that does I/O.
     fn new(source: &Arc<Source>) -> io::Result<Self> {
-        let ring = IoUring::new(MAX_IN_FLIGHT as u32)?;
+        // The thread looks for completions between its tasks, so they need not interrupt it.
+        let ring = IoUring::builder().setup_coop_taskrun().build(MAX_IN_FLIGHT as u32);
+        let ring = ring.or_else(|_| IoUring::new(MAX_IN_FLIGHT as u32))?;
         // SAFETY: a ring owns its descriptor, and neither closes nor changes it while it lives.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
         let flights = (0..MAX_IN_FLIGHT).map(|_| None).collect();

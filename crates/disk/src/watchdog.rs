@@ -1,15 +1,19 @@
 //! A deadline for requests to the disk, which stops asking a disk that has hung.
 
+use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
 const SLOWEST_BYTES_PER_S: f64 = 20e6;
 /// A hung disk is left alone for this many deadlines, or until it finishes something.
 const REST_DEADLINES: u32 = 10;
+/// A disk that finishes this many requests within a deadline is only busy, and object storage could
+/// not take its place. A request waits for it longer, up to a number of deadlines.
+const BUSY_REQUESTS: u64 = 256;
+const BUSY_DEADLINES: u32 = 8;
 
 pub(crate) struct Watchdog {
     deadline: Duration,
@@ -35,12 +39,18 @@ impl Watchdog {
     }
 
     /// The answer to a request for `size_bytes`, if one comes in time.
-    pub async fn wait<T>(&self, size_bytes: u64, answer: oneshot::Receiver<T>) -> Option<T> {
-        let before = self.finished.load(Relaxed);
+    pub async fn wait<F: Future>(&self, size_bytes: u64, answer: F) -> Option<F::Output> {
         let limit =
             self.deadline + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
-        if let Ok(answer) = tokio::time::timeout(limit, answer).await {
-            return answer.ok();
+        let (mut answer, mut before) = (pin!(answer), 0);
+        for _ in 0..BUSY_DEADLINES {
+            before = self.finished.load(Relaxed);
+            if let Ok(answer) = tokio::time::timeout(limit, &mut answer).await {
+                return Some(answer);
+            }
+            if self.finished.load(Relaxed) - before < BUSY_REQUESTS {
+                break;
+            }
         }
         if self.finished.load(Relaxed) == before {
             *self.rest_ends.lock() = Instant::now() + self.deadline * REST_DEADLINES;
@@ -49,5 +59,34 @@ impl Watchdog {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    const DEADLINE: Duration = Duration::from_millis(250);
+
+    /// Whether a request gets its answer from a disk that finishes `others` in each of the `deadlines` before it.
+    async fn is_answered(others: u64, deadlines: u32) -> bool {
+        let (watchdog, (sender, answer)) = (Watchdog::new(DEADLINE), oneshot::channel());
+        let disk = async {
+            for _ in 0..2 * deadlines {
+                (0..others / 2).for_each(|_| watchdog.note_progress());
+                tokio::time::sleep(DEADLINE / 2).await;
+            }
+            _ = sender.send(());
+        };
+        tokio::join!(biased; watchdog.wait(0, answer), disk).0.is_some()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_disk_is_waited_for_longer_than_a_slow_one_but_not_for_ever() {
+        assert!(is_answered(1000, 3).await);
+        assert!(!is_answered(10, 3).await);
+        assert!(!is_answered(1000, 30).await);
     }
 }

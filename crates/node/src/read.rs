@@ -156,13 +156,15 @@ async fn answer(
     loop {
         let round = &queries[done..queries.len().min(done + round_len)];
         let results = async {
-            if queries.len() < SPREAD_QUERIES {
+            if queries.len() < SPREAD_QUERIES || context.forest.disk_is_busy() {
                 find_all(|index| &sources[index].snapshot, round, page_bytes).await
             } else {
                 Box::pin(spread(context, sources, round, page_bytes)).await
             }
         };
-        let Some(results) = context.waiting.run(&context.env, round.len(), results).await else {
+        let disk_is_busy = || context.forest.disk_is_busy();
+        let results = context.waiting.run(&context.env, round.len(), disk_is_busy, results);
+        let Some(results) = results.await else {
             context.counters.busy_reads.add(1);
             let crowded =
                 Error::Unavailable("too many reads are waiting for object storage".into());

@@ -10,8 +10,10 @@ use futures::FutureExt;
 use tidemark_env::Env;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Lookups that take longer than this are taken to wait for object storage.
+/// Lookups that take longer than this are taken to wait for object storage, unless the disk is busy.
+/// To turn them away then would waste what the disk has done for them, just when it is scarce.
 const GRACE: Duration = Duration::from_millis(50);
+const MAX_GRACES: u32 = 40;
 /// What one lookup holds while it waits, roughly.
 const LOOKUP_BYTES: u64 = 4 << 10;
 /// They may hold this part of the node's memory.
@@ -35,14 +37,25 @@ impl WaitingRoom {
     }
 
     /// Runs `count` lookups, unless they have to wait and there is no room for them.
-    pub async fn run<F: Future>(&self, env: &Env, count: usize, lookups: F) -> Option<F::Output> {
+    pub async fn run<F: Future>(
+        &self,
+        env: &Env,
+        count: usize,
+        disk_is_busy: impl Fn() -> bool,
+        lookups: F,
+    ) -> Option<F::Output> {
         let mut lookups = pin!(lookups);
         let turn = if count < MANY_LOOKUPS { None } else { self.turn(count).await };
         if let Some(found) = lookups.as_mut().now_or_never() {
             return Some(found);
         }
-        if let Ok(found) = env.timeout(GRACE, lookups.as_mut()).await {
-            return Some(found);
+        for _ in 0..MAX_GRACES {
+            if let Ok(found) = env.timeout(GRACE, lookups.as_mut()).await {
+                return Some(found);
+            }
+            if !disk_is_busy() {
+                break;
+            }
         }
         let _places = self.places.try_acquire_many(self.size.min(count as u32)).ok()?;
         drop(turn);
@@ -63,10 +76,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_full_room_turns_away_only_lookups_that_wait_long() {
         let (env, room) = (Env::seeded(1), WaitingRoom::new(100 * MEMORY_PART * LOOKUP_BYTES));
-        let run = |count, graces| room.run(&env, count, env.sleep(GRACE * graces / 2));
+        let run = |count, graces| room.run(&env, count, || false, env.sleep(GRACE * graces / 2));
         let outcomes = tokio::join!(biased; run(70, 9), run(70, 9), run(30, 9), run(70, 1));
         assert_eq!(outcomes, (Some(()), None, Some(()), Some(())));
         assert_eq!(run(1000, 9).await, Some(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lookups_that_wait_for_a_busy_disk_take_turns_and_are_not_turned_away() {
+        let (env, room) = (Env::seeded(1), WaitingRoom::new(100 * MEMORY_PART * LOOKUP_BYTES));
+        let run = |_| room.run(&env, 70, || true, async { env.sleep(GRACE * 9).await });
+        assert_eq!(futures::future::join_all((0..5).map(run)).await, [Some(()); 5]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -77,6 +97,6 @@ mod tests {
             let _memory = started.try_acquire_many(50).expect("too many have started");
             env.sleep(GRACE * 20).await;
         };
-        futures::future::join_all((0..200).map(|_| room.run(&env, 50, lookups()))).await;
+        futures::future::join_all((0..200).map(|_| room.run(&env, 50, || false, lookups()))).await;
     }
 }

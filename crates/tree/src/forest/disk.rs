@@ -13,6 +13,10 @@ pub trait FileCache: Send + Sync + 'static {
     async fn insert(&self, path: &str, bytes: Bytes);
     /// Whether the file is cached.
     fn contains(&self, path: &str) -> bool;
+    /// Whether reads are queueing for it.
+    fn is_busy(&self) -> bool {
+        false
+    }
     /// How much fits in all.
     fn capacity_bytes(&self) -> u64;
     /// How much more fits without evicting a file that is wanted.

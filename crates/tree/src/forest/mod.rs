@@ -114,6 +114,11 @@ impl Forest {
         Tree::new(Arc::new(Home::new(self.0.clone(), partition)))
     }
 
+    /// Whether reads are queueing for the disk cache.
+    pub fn disk_is_busy(&self) -> bool {
+        self.0.disk.as_ref().is_some_and(|disk| disk.is_busy())
+    }
+
     /// Memory held by all live [`Batch`](crate::Batch)es, as a share of what the budget allows
     /// them. May pass 1.
     pub fn unflushed_share(&self) -> f64 {
