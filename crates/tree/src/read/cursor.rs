@@ -113,6 +113,8 @@ pub struct Cursor<'a> {
     /// What is left of the range in the batch, or in the block at hand.
     rows: Range<usize>,
     source: Source<'a>,
+    /// A guess at how many rows of the range it has in all.
+    pub likely_rows: usize,
 }
 
 enum Source<'a> {
@@ -142,10 +144,11 @@ struct Files<'a> {
 impl<'a> Cursor<'a> {
     pub fn in_memory(held: &'a Held, query: &Query<'_>) -> Option<Self> {
         let rows = query.within(held.slots().len(), |key| held.slots_below(key));
-        (!rows.is_empty()).then_some(Self { rows, source: Source::Memory(held) })
+        (!rows.is_empty()).then_some(Self { rows, source: Source::Memory(held), likely_rows: 0 })
     }
 
-    pub fn in_files(run: &'a Run, query: &Query<'_>) -> Option<Self> {
+    /// The range is likely to have one in every `spacing` rows.
+    pub fn in_files(run: &'a Run, query: &Query<'_>, spacing: u64) -> Option<Self> {
         let files = Some(run.files_in(query.range)).filter(|files| !files.is_empty())?;
         let source = Source::Files(Files {
             files,
@@ -158,7 +161,7 @@ impl<'a> Cursor<'a> {
             blocks_passed: 0,
             likely_bytes: (query.share * run.shape.bytes as f64) as u32,
         });
-        Some(Self { rows: 0..0, source })
+        Some(Self { rows: 0..0, source, likely_rows: (run.shape.rows / spacing).max(1) as usize })
     }
 
     /// The row that it is at.

@@ -25,13 +25,12 @@ pub struct Scan<'a> {
     open: Indexes,
     /// Those that have yet to find their next row, youngest first.
     waiting: Indexes,
-    loads: usize,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(query: &'a Query<'a>, cursors: Vec<Cursor<'a>>) -> Self {
         let waiting = (0..cursors.len()).collect();
-        Self { query, cursors, open: Indexes::new(), waiting, loads: 0 }
+        Self { query, cursors, open: Indexes::new(), waiting }
     }
 
     pub async fn page(
@@ -43,7 +42,7 @@ impl<'a> Scan<'a> {
         let (mut page, mut dead_rows) = (PageBuilder::new(max_rows, max_bytes), 0);
         for step in 1.. {
             while let Some(stalled) = self.open_contenders() {
-                self.load(stalled).await?;
+                self.load(stalled, page.rows_left).await?;
             }
             let Some(next) = self.open.pop() else { break };
             let entry = self.cursors[next].entry(self.query);
@@ -126,17 +125,17 @@ impl<'a> Scan<'a> {
 
     /// Loads for a stalled cursor, and at the same time for older ones that may be needed next.
     /// From storage that is all of them, while GETs are plenty. From disk, where a wait is short and a needless read costs
-    /// as much as the rest of the page, it is few at first.
-    async fn load(&mut self, mut position: usize) -> Result<(), Error> {
+    /// as much as the rest of the page, it is as many as are likely to have `rows`.
+    async fn load(&mut self, mut position: usize, rows: usize) -> Result<(), Error> {
         let (query, first) = (self.query, self.waiting[position]);
-        self.loads += 1;
         let frugal = self.cursors[first].loads_frugally(query);
-        let most = if frugal { self.loads.div_ceil(2) } else { usize::MAX };
+        let mut likely_rows = self.cursors[first].likely_rows;
         let mut stalled = Indexes::from_slice(&[first]);
         position += 1;
-        while position < self.waiting.len() && stalled.len() < most {
+        while position < self.waiting.len() && !(frugal && likely_rows >= rows) {
             if self.seek(position) == Stand::Stalled {
                 stalled.push(self.waiting[position]);
+                likely_rows += self.cursors[self.waiting[position]].likely_rows;
                 position += 1;
             }
         }

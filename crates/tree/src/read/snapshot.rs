@@ -164,11 +164,12 @@ impl Snapshot {
                 query.prefix_in(info).is_none_or(|hash| metadata.may_hold_prefix(hash))
             },
         );
+        let spacing = spacing(&self.version.runs, &runs);
         let mut cursors = Vec::with_capacity(self.batches().len() + runs.len());
         let layers = Layers { batches: self.batches(), spilled: &[], runs: &runs };
         cursors.extend(layers.filter_map(|layer| match layer {
             Layer::Held(held) => Cursor::in_memory(held, &query),
-            Layer::Run(run) => Cursor::in_files(run, &query),
+            Layer::Run(run) => Cursor::in_files(run, &query, spacing),
         }));
         match Scan::new(&query, cursors).page(max_rows, max_bytes, &self.version.home.waste).await {
             Err(error) => Err(Box::pin(self.explain(error)).await),
@@ -338,6 +339,14 @@ fn sift<'a, F: Iterator<Item = &'a Arc<File>>>(
     });
     let verdicts: SmallVec<[bool; MAX_RUNS]> = verdicts.collect();
     probes.iter().zip(verdicts).filter_map(|((run, ..), passes)| passes.then_some(*run)).collect()
+}
+
+/// A guess at how rare a prefix's rows are, as one in so many, given which of `all` runs have any.
+/// They are rarer than in the largest run that has none, and a prefix that every run has may be hot.
+fn spacing(all: &[Arc<Run>], having: &[&Run]) -> u64 {
+    let lacking =
+        all.iter().filter(|run| !having.iter().any(|other| std::ptr::eq(*other, &***run)));
+    lacking.map(|run| run.shape.rows).max().unwrap_or(1).max(1)
 }
 
 /// Youngest first.
