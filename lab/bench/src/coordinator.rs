@@ -57,6 +57,7 @@ pub async fn run(
         run.preload().await?;
         run.settle().await?;
         run.warm().await?;
+        run.seat().await?;
         let rate = scenario.workload.payments_per_s as f64 * scenario.load;
         step(format!("Running {rate:.0} payments a second, and checking every read."));
         run.load().await?;
@@ -196,6 +197,23 @@ impl<'a> Run<'a> {
             self.attend(Instant::now() + POLL).await?;
             ensure!(began.elapsed() < STUCK, "the working set cannot be read");
             self.status(format!("{} tasks have read their working set", self.crew.ready_tasks()));
+        }
+        Ok(())
+    }
+
+    /// Does what a job's assignor would that knows where tasks live.
+    async fn seat(&mut self) -> Result<()> {
+        if !self.scenario.workers.by_holder || self.scenario.embedding.is_some() {
+            return Ok(());
+        }
+        let (began, mut holders) = (Instant::now(), Vec::new());
+        for task in &self.tasks {
+            holders.push(self.client.locate(task).await?.holder);
+        }
+        self.crew.seat_by(&holders).await?;
+        while !self.crew.all_are_open() {
+            self.attend(Instant::now() + POLL).await?;
+            ensure!(began.elapsed() < STUCK, "tasks cannot be opened on their new workers");
         }
         Ok(())
     }

@@ -91,6 +91,25 @@ impl<'a> Crew<'a> {
         self.tell_all(Order::Warm).await
     }
 
+    /// Deals the tasks out again, as many to each worker, so that those of one holder are together.
+    pub async fn seat_by(&mut self, holders: &[String]) -> Result<()> {
+        let mut order: Vec<_> = (0..self.tasks.len()).collect();
+        order.sort_by_key(|&task| (&holders[task], self.tasks[task].worker));
+        for (place, task) in order.into_iter().enumerate() {
+            let (old, new) = (self.tasks[task].worker, place * self.members.len() / holders.len());
+            if new != old {
+                (self.tasks[task].worker, self.tasks[task].opened_at) = (new, None);
+                self.members[old].orders.send(&Order::Release(task as u32)).await?;
+                self.members[new].orders.send(&Order::Take(task as u32)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn all_are_open(&self) -> bool {
+        self.tasks.iter().all(|task| task.opened_at.is_some())
+    }
+
     pub fn ready_tasks(&self) -> usize {
         self.tasks.iter().filter(|task| task.ready).count()
     }

@@ -89,6 +89,9 @@ pub(crate) struct Workers {
     pub cache: ByteSize,
     /// The most for each task.
     pub tail: ByteSize,
+    /// Before the load starts, tasks that have the same holder are put on the same workers.
+    #[serde(default)]
+    pub by_holder: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
