@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
@@ -19,6 +19,7 @@ use crate::system::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
 /// Larger writes cost less CPU, but reads wait behind them.
 const WRITE_BYTES: usize = 1 << 20;
 const MAX_OPEN_FILES: u64 = 1 << 17;
+const READS_PER_NOTED_USE: u64 = 16;
 /// A node that was just killed may take a moment to let go of the folder.
 const LOCK_ATTEMPTS: u32 = 20;
 const LOCK_PAUSE: Duration = Duration::from_millis(50);
@@ -77,7 +78,14 @@ impl Folder {
 
     /// The file, if it is open already. This never blocks.
     pub fn opened(&self, entry: &Entry) -> Option<Arc<File>> {
-        self.open_files.get(&entry.name)
+        // Now and then a read goes the long way, so that the file counts as used.
+        let is_noted = entry.reads.load(Relaxed).is_multiple_of(READS_PER_NOTED_USE);
+        let file = if is_noted { None } else { entry.opened.lock().upgrade() };
+        file.or_else(|| {
+            let file = self.open_files.get(&entry.name)?;
+            *entry.opened.lock() = Arc::downgrade(&file);
+            Some(file)
+        })
     }
 
     pub fn open(&self, entry: &Entry) -> io::Result<Arc<File>> {

@@ -1,10 +1,12 @@
 //! What is cached, and what goes next. No I/O.
 
-use std::sync::Arc;
+use std::fs::File;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 
 use indexmap::{IndexMap, IndexSet};
+use parking_lot::Mutex;
 
 use crate::buffer::PAGE_BYTES;
 use crate::name::{Key, Name};
@@ -20,6 +22,8 @@ pub(crate) struct Entry {
     added_at: u64,
     pub reads: AtomicU64,
     pub removed: AtomicBool,
+    /// A short cut to the file, for as long as the folder keeps it open.
+    pub opened: Mutex<Weak<File>>,
 }
 
 #[derive(Default)]
@@ -49,8 +53,8 @@ impl Index {
         self.remove(name.key);
         self.used_bytes += footprint_bytes(name.size_bytes);
         self.written_bytes += footprint_bytes(name.size_bytes);
-        let (reads, removed) = Default::default();
-        let entry = Entry { name, added_at: self.written_bytes, reads, removed };
+        let (reads, removed, opened) = Default::default();
+        let entry = Entry { name, added_at: self.written_bytes, reads, removed, opened };
         self.entries.insert(name.key, Arc::new(entry));
     }
 

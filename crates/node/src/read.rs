@@ -1,17 +1,16 @@
 //! A read's way through a node: find each store's state, read from it, fill a reply.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
-use smallvec::SmallVec;
+use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use tidemark_protocol::{
     Direction, Epoch, Incarnation, Invalid, KeyRange, MAX_KEY_BYTES, MAX_READS_PER_REQUEST, Offset,
     Page, PartitionId, Reason, Refusal, TARGET_MESSAGE_BYTES, wire,
 };
-use tidemark_tree::{Error, Snapshot};
+use tidemark_tree::{Error, Row, Snapshot};
 
 use crate::context::Context;
 use crate::holding::LONGEST_WAIT;
@@ -124,6 +123,10 @@ impl<'a> Query<'a> {
     fn key(self) -> Option<&'a Bytes> {
         if let Self::Key(key) = self { Some(key) } else { None }
     }
+
+    fn range(self) -> Option<&'a wire::Range> {
+        if let Self::Range(range) = self { Some(range) } else { None }
+    }
 }
 
 enum Found {
@@ -190,39 +193,72 @@ async fn answer(
     }
 }
 
-/// Runs `queries` side by side. Their futures are large and mostly ready at once, so each is done,
-/// and its memory free for the next, before that is made. A key that the filters rule out needs none.
+/// Runs `queries` side by side. A key that the filters rule out needs no future.
 async fn find_all<'a>(
     snapshot: impl Fn(usize) -> &'a Snapshot,
-    queries: &[(usize, Query<'_>)],
+    queries: &[(usize, Query<'a>)],
     page_bytes: usize,
 ) -> Vec<Result<Found, Error>> {
-    let absent = || Ok(Found::Lookup(wire::Lookup::default()));
-    let (mut results, mut waiting) = (Vec::with_capacity(queries.len()), Vec::new());
+    let ranges: Vec<_> =
+        queries.iter().filter_map(|(_, query)| query.range()).map(keys_of).collect();
+    let (mut ranges, mut findings) = (ranges.iter(), Findings::with_capacity(queries.len()));
     for queries in queries.chunk_by(|left, right| left.0 == right.0) {
         let snapshot = snapshot(queries[0].0);
-        let keys = queries.iter().map_while(|(_, query)| query.key());
-        let may_hold = snapshot.may_hold(&keys.collect::<SmallVec<[_; 32]>>());
-        for (index, &(_, query)) in queries.iter().enumerate() {
-            if may_hold.get(index) == Some(&false) {
-                results.push(absent());
-                continue;
-            }
-            let mut future = Box::pin(find(snapshot, query, page_bytes));
-            match futures::poll!(&mut future) {
-                Poll::Ready(result) => results.push(result),
-                Poll::Pending => {
-                    waiting.push((results.len(), future));
-                    results.push(absent());
-                }
+        for get in snapshot.gets(queries.iter().filter_map(|(_, query)| query.key())) {
+            if get.is_absent() {
+                findings.results.push(Ok(Found::ABSENT));
+            } else {
+                findings.start(get.row().map_ok(Found::of_row));
             }
         }
+        let asked = queries.iter().filter_map(|(_, query)| query.range());
+        for (walk, range) in snapshot.walks(ranges.by_ref().take(asked.clone().count())).zip(asked)
+        {
+            let direction = if range.reverse { Direction::Reverse } else { Direction::Forward };
+            let max_rows = match range.limit {
+                0 => MAX_PAGE_ROWS,
+                limit => MAX_PAGE_ROWS.min(limit as usize),
+            };
+            findings.start(walk.page(direction, max_rows, page_bytes).map_ok(Found::Page));
+        }
     }
-    let (places, waiting): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
-    for (place, result) in places.into_iter().zip(join_all(waiting).await) {
-        results[place] = result;
+    findings.finish().await
+}
+
+fn keys_of(range: &wire::Range) -> KeyRange {
+    KeyRange { start: range.start.clone(), end: range.end.clone() }
+}
+
+/// The results of a round, in order.
+struct Findings<'a> {
+    results: Vec<Result<Found, Error>>,
+    /// Those that have yet to come, each with its place among the results.
+    waiting: Vec<(usize, BoxFuture<'a, Result<Found, Error>>)>,
+}
+
+impl<'a> Findings<'a> {
+    fn with_capacity(count: usize) -> Self {
+        Self { results: Vec::with_capacity(count), waiting: Vec::new() }
     }
-    results
+
+    /// These futures are large and mostly ready at once. So each is done, and its memory free for
+    /// the next, before that is made.
+    fn start(&mut self, find: impl Future<Output = Result<Found, Error>> + Send + 'a) {
+        let mut find = find.boxed();
+        let found = find.as_mut().now_or_never();
+        if found.is_none() {
+            self.waiting.push((self.results.len(), find));
+        }
+        self.results.push(found.unwrap_or(Ok(Found::ABSENT)));
+    }
+
+    async fn finish(mut self) -> Vec<Result<Found, Error>> {
+        let (places, waiting): (Vec<_>, Vec<_>) = self.waiting.into_iter().unzip();
+        for (place, result) in places.into_iter().zip(join_all(waiting).await) {
+            self.results[place] = result;
+        }
+        self.results
+    }
 }
 
 /// Shares a round out among the node's threads, or one thread's speed would bound a busy task's.
@@ -253,28 +289,14 @@ async fn spread(
     join_all(started).await.into_iter().flatten().collect()
 }
 
-async fn find(snapshot: &Snapshot, query: Query<'_>, page_bytes: usize) -> Result<Found, Error> {
-    match query {
-        Query::Key(key) => {
-            let row = snapshot.get(key).await?;
-            let lookup =
-                row.map(|row| wire::Lookup { value: Some(row.value), written_ms: row.written.0 });
-            Ok(Found::Lookup(lookup.unwrap_or_default()))
-        }
-        Query::Range(range) => {
-            let keys = KeyRange { start: range.start.clone(), end: range.end.clone() };
-            let direction = if range.reverse { Direction::Reverse } else { Direction::Forward };
-            let max_rows = if range.limit == 0 {
-                MAX_PAGE_ROWS
-            } else {
-                MAX_PAGE_ROWS.min(range.limit as usize)
-            };
-            snapshot.page(&keys, direction, max_rows, page_bytes).await.map(Found::Page)
-        }
-    }
-}
-
 impl Found {
+    const ABSENT: Self = Self::Lookup(wire::Lookup { value: None, written_ms: 0 });
+
+    fn of_row(row: Option<Row>) -> Self {
+        let lookup = |row: Row| wire::Lookup { value: Some(row.value), written_ms: row.written.0 };
+        row.map(lookup).map_or(Self::ABSENT, Self::Lookup)
+    }
+
     fn size_bytes(&self) -> usize {
         FRAMING_BYTES
             + match self {

@@ -15,6 +15,9 @@ use tonic_prost::ProstEncoder;
 use crate::wire::{Replies, Reply, Request, Requests, request};
 use crate::{Invalid, MAX_ENTRIES_PER_MESSAGE};
 
+/// A buffer of this size is worth keeping for the next message.
+const SMALL_MESSAGE_BYTES: usize = 32 << 10;
+
 /// A message that is sent by itself.
 pub trait Parcel: Message + Default + 'static {
     /// How many entries the encoded message holds. `None` if it is malformed.
@@ -109,7 +112,7 @@ impl<E: Parcel, D: Parcel> tonic::codec::Codec for Codec<E, D> {
 #[derive(Default)]
 pub(crate) struct Unpacker<D> {
     /// A stream's buffer grows to its largest message, and is used again whenever nothing refers to
-    /// it. Holding on to the last message makes the stream move on to a small one, and free it.
+    /// it. Holding on to a large message makes the stream move on to a small one, and free it.
     last: Bytes,
     item: PhantomData<D>,
 }
@@ -119,10 +122,10 @@ impl<D: Parcel> Decoder for Unpacker<D> {
     type Error = Status;
 
     fn decode(&mut self, bytes: &mut DecodeBuf<'_>) -> Result<Option<D>, Status> {
-        self.last = bytes.copy_to_bytes(bytes.remaining());
-        D::unpack(self.last.clone())
-            .map(Some)
-            .map_err(|why| Status::invalid_argument(why.to_string()))
+        let message = bytes.copy_to_bytes(bytes.remaining());
+        self.last =
+            if message.len() > SMALL_MESSAGE_BYTES { message.clone() } else { Bytes::new() };
+        D::unpack(message).map(Some).map_err(|why| Status::invalid_argument(why.to_string()))
     }
 }
 

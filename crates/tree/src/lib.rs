@@ -37,6 +37,6 @@ pub use crate::forest::{FileCache, Forest, Hits};
 pub use crate::head::Head;
 pub use crate::home::{job_of, partition_of};
 pub use crate::outline::{FileOutline, Outline};
-pub use crate::read::{Page, Row, Snapshot};
+pub use crate::read::{Get, Page, Row, Snapshot, Walk};
 pub use crate::tree::Tree;
 pub use crate::write::{News, Writer};

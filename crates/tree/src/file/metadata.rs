@@ -42,6 +42,8 @@ impl Deref for Resident {
     }
 }
 
+/// The first two fields share a cache line.
+#[repr(C, align(16))]
 pub(super) struct Residence {
     resident: ArcSwapOption<Resident>,
     /// Zero from a use until the next sweep.
@@ -70,9 +72,14 @@ impl File {
         self.residence.resident.load().as_ref().is_some_and(|resident| resident.has_filters)
     }
 
+    /// Whether its metadata has not been used since the last sweep.
+    pub fn is_idle(&self) -> bool {
+        self.residence.idle_sweeps.load(Relaxed) != 0
+    }
+
     /// Its metadata, if that is in memory.
     pub fn metadata(&self) -> Guard<Option<Arc<Resident>>> {
-        if self.residence.idle_sweeps.load(Relaxed) != 0 {
+        if self.is_idle() {
             self.note_use();
         }
         self.residence.resident.load()
@@ -160,7 +167,7 @@ impl File {
 
     /// Whether reads come to it, or are about to.
     fn is_needed(&self) -> bool {
-        self.home.standing.is_served() || self.residence.idle_sweeps.load(Relaxed) == 0
+        self.home.standing.is_served() || !self.is_idle()
     }
 
     /// Keeps metadata that came along with the rest of the file, as far as there is room.

@@ -90,6 +90,7 @@ fn distinct(mut hashes: Vec<u64>) -> Option<Vec<u64>> {
 }
 
 impl Filter {
+    #[inline]
     pub fn may_hold(&self, hash: u64) -> bool {
         match self {
             Self::Open => true,

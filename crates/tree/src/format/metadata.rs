@@ -88,10 +88,12 @@ impl Metadata {
         passes.then(|| self.index.block_of(key))
     }
 
+    #[inline]
     pub fn may_hold_key(&self, hash: u64) -> bool {
         self.keys.may_hold(hash)
     }
 
+    #[inline]
     pub fn may_hold_prefix(&self, hash: u64) -> bool {
         self.prefixes.may_hold(hash)
     }

@@ -297,9 +297,11 @@ impl<'a> Files<'a> {
         }
         let resident = file.metadata();
         let metadata = resident.as_ref().or(self.metadata.as_ref()).ok_or(Stand::Stalled)?;
-        let has_prefix =
-            query.prefix_in(&file.info).is_none_or(|hash| metadata.may_hold_prefix(hash));
-        if !has_prefix || !metadata.overlaps(query.range) {
+        let may_have_rows = match query.prefix_in(&file.info) {
+            Some(hash) => metadata.may_hold_prefix(hash),
+            None => metadata.overlaps(query.range),
+        };
+        if !may_have_rows {
             return Ok(None);
         }
         let place = match query.direction {

@@ -2,13 +2,14 @@
 
 mod cursor;
 mod scan;
+mod sieve;
 mod snapshot;
 
 use bytes::Bytes;
 pub use tidemark_protocol::Page;
 use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
 
-pub use self::snapshot::Snapshot;
+pub use self::snapshot::{Get, Snapshot, Walk};
 
 /// A live row.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,21 +4,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, TryFutureExt};
-use smallvec::{SmallVec, smallvec};
 use tidemark_env::Pool;
 use tidemark_protocol::{Direction, Generation, KeyRange, Timestamp};
 
 use super::cursor::{Cursor, Query};
 use super::scan::Scan;
+use super::sieve::{RunSet, Several, sift};
 use crate::batch::{Contents, Held};
 use crate::file::{File, Resident};
 use crate::forest::{Counter, Urgency};
-use crate::format::{Entry, FileInfo, MAX_RUNS, Metadata, key};
+use crate::format::{Entry, key};
 use crate::rows::{Answer, Question};
 use crate::version::{Run, Version};
 use crate::{Batch, Error, Head, Page, Row, Tree};
 
-const USUAL_KEYS: usize = 32;
 const FILES_VERIFIED_AT_ONCE: usize = 4;
 
 /// A partition's state at one offset. While it lives, this node deletes none of its files.
@@ -85,36 +84,8 @@ impl Snapshot {
 
     /// One row, unless it is absent, deleted or expired.
     pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
-        match self.find(key).await {
-            Err(error) => Err(Box::pin(self.explain(error)).await),
-            found => found,
-        }
-    }
-
-    /// For each of `keys`, false if the filters at hand show that it has no row. A probe is three
-    /// cache misses, and here those of many keys overlap.
-    pub fn may_hold(&self, keys: &[&Bytes]) -> SmallVec<[bool; USUAL_KEYS]> {
-        let mut verdicts = smallvec![!self.batches().is_empty(); keys.len()];
-        if keys.is_empty() || !self.batches().is_empty() {
-            return verdicts;
-        }
-        self.version.home.rows.note_get();
-        let hashes: SmallVec<[u64; USUAL_KEYS]> = keys.iter().map(|key| key::hash(key)).collect();
-        for run in &self.version.runs {
-            if let [file] = &run.files[..] {
-                let Some(metadata) = &*file.metadata() else { return smallvec![true; keys.len()] };
-                for (verdict, &hash) in verdicts.iter_mut().zip(&hashes) {
-                    *verdict |= metadata.may_hold_key(hash);
-                }
-                continue;
-            }
-            for ((verdict, &hash), key) in verdicts.iter_mut().zip(&hashes).zip(keys) {
-                for file in run.files_for(key) {
-                    *verdict |= file.metadata().as_ref().is_none_or(|it| it.may_hold_key(hash));
-                }
-            }
-        }
-        verdicts
+        let get = self.gets([key]).next().expect("there is one for each key");
+        get.row().await
     }
 
     /// The first live rows of `range`. It stops at `max_rows`, or once it has `max_bytes`.
@@ -125,56 +96,53 @@ impl Snapshot {
         max_rows: usize,
         max_bytes: usize,
     ) -> Result<Page, Error> {
-        if range.is_empty() || max_rows == 0 {
-            return Ok(Page::default());
-        }
-        let (settings, version) = (self.head().settings, &*self.version);
-        let prefix = settings.prefix.of_range(range);
-        let scan = || self.scan(range, direction, max_rows, max_bytes);
-        let Some(prefix) = prefix.filter(|_| self.is_durable()) else { return scan().await };
-        let question = Question::page(key::hash(prefix), direction);
-        let cached = |answer: Answer| {
-            answer.page((range, direction), (max_rows, max_bytes), (settings, self.now))
-        };
-        let read = pin!(async {
-            let page = scan().await?;
-            let answer = || Answer::of_page(range, direction, max_rows, &page);
-            version.home.rows.admit(question, version.edition, answer);
-            Ok(page)
-        });
-        self.cached_or(question, cached, read).await
+        let walk = self.walks([range]).next().expect("there is one for each range");
+        walk.page(direction, max_rows, max_bytes).await
     }
 
-    async fn scan(
-        &self,
-        range: &KeyRange,
-        direction: Direction,
-        max_rows: usize,
-        max_bytes: usize,
-    ) -> Result<Page, Error> {
-        let query = Query::new(range, direction, self.head().settings, self.now).limited(
-            &self.version.runs,
-            max_rows,
-            max_bytes,
-        );
-        let runs = sift(
-            &self.version.runs,
-            |run| run.files_in(range).iter(),
-            |info, metadata| {
-                query.prefix_in(info).is_none_or(|hash| metadata.may_hold_prefix(hash))
-            },
-        );
-        let spacing = spacing(&self.version.runs, &runs);
-        let mut cursors = Vec::with_capacity(self.batches().len() + runs.len());
-        let layers = Layers { batches: self.batches(), spilled: &[], runs: &runs };
-        cursors.extend(layers.filter_map(|layer| match layer {
-            Layer::Held(held) => Cursor::in_memory(held, &query),
-            Layer::Run(run) => Cursor::in_files(run, &query, spacing),
-        }));
-        match Scan::new(&query, cursors).page(max_rows, max_bytes, &self.version.home.waste).await {
-            Err(error) => Err(Box::pin(self.explain(error)).await),
-            page => page,
+    /// Begins to look up each of `keys`. Together that costs far less than one by one.
+    pub fn gets<'a>(
+        &'a self,
+        keys: impl IntoIterator<Item = &'a Bytes>,
+    ) -> impl Iterator<Item = Get<'a>> {
+        let keys: Several<_> = keys.into_iter().map(|key| (key, key::hash(key))).collect();
+        if !keys.is_empty() {
+            self.version.home.rows.note_get();
         }
+        let sets = sift(
+            &self.version.runs,
+            &keys,
+            |run, (key, _)| run.files_for(key),
+            |_, metadata, &(_, hash)| metadata.may_hold_key(hash),
+        );
+        keys.into_iter().zip(sets).map(|((key, hash), runs)| Get {
+            snapshot: self,
+            key,
+            hash,
+            runs,
+        })
+    }
+
+    /// As [`Snapshot::gets`], for ranges.
+    pub fn walks<'a>(
+        &'a self,
+        ranges: impl IntoIterator<Item = &'a KeyRange>,
+    ) -> impl Iterator<Item = Walk<'a>> {
+        let prefix = self.head().settings.prefix;
+        let hashed = |range| (range, prefix.of_range(range).map(key::hash));
+        let ranges: Several<_> = ranges.into_iter().map(hashed).collect();
+        let within = ranges.iter().filter_map(|&(range, hash)| Some((range, hash?)));
+        let sets = sift(
+            &self.version.runs,
+            &within.collect::<Several<_>>(),
+            |run, (range, _)| run.files_in(range).iter(),
+            |info, metadata, &(_, hash)| (info.prefix() != prefix) | metadata.may_hold_prefix(hash),
+        );
+        let mut sets = sets.into_iter();
+        ranges.into_iter().map(move |(range, prefix_hash)| {
+            let runs = prefix_hash.and_then(|_| sets.next()).unwrap_or(RunSet::ALL);
+            Walk { snapshot: self, range, prefix_hash, runs }
+        })
     }
 
     /// Reads every file from object storage, past the caches, and checks all of it. Returns how many
@@ -227,46 +195,17 @@ impl Snapshot {
         }
     }
 
-    async fn find(&self, key: &Bytes) -> Result<Option<Row>, Error> {
-        let (hash, settings, version) = (key::hash(key), self.head().settings, &*self.version);
-        let row = |entry: Entry<'_>, bytes: &Bytes| {
-            let value = entry.value.filter(|_| !settings.expired(entry.written, self.now))?;
-            Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
-        };
-        if !self.batches().is_empty()
-            && let Some(found) = self.search(self.batches(), &[], key, hash, row).await?
-        {
-            return Ok(found);
-        }
-        let (rows, question) = (&version.home.rows, Question::row(hash));
-        rows.note_get();
-        let cached = |answer: Answer| {
-            let (entry, bytes) = answer.is_of(key).then(|| answer.entry())?;
-            Some(row(entry, bytes))
-        };
-        // An absent key is not kept, since the filters answer for it.
-        let keep = |entry: Entry<'_>, bytes: &Bytes| {
-            // An expired row may not be the youngest: files that have expired are passed over.
-            if !settings.expired(entry.written, self.now) {
-                rows.admit(question, version.edition, || Answer::of_row(entry));
-            }
-            row(entry, bytes)
-        };
-        let read = pin!(self.search(&[], &version.runs, key, hash, keep).map_ok(Option::flatten));
-        self.cached_or(question, cached, read).await
-    }
-
     /// What `found` makes of the key's youngest row or tombstone, and of what that is a slice of.
     async fn search<T>(
         &self,
         batches: &[Batch],
-        runs: &[Arc<Run>],
+        runs: RunSet,
         key: &[u8],
         hash: u64,
         found: impl Fn(Entry<'_>, &Bytes) -> T,
     ) -> Result<Option<T>, Error> {
         let settings = self.head().settings;
-        let runs = sift(runs, |run| run.files_for(key), |_, metadata| metadata.may_hold_key(hash));
+        let runs = runs.of(&self.version.runs);
         for layer in (Layers { batches, spilled: &[], runs: &runs }) {
             let run = match layer {
                 Layer::Run(run) => run,
@@ -321,32 +260,122 @@ impl Snapshot {
     }
 }
 
-/// `runs`, less those that a filter at hand rules out. A probe is three cache
-/// misses, so all are made in one tight loop, where they overlap.
-fn sift<'a, F: Iterator<Item = &'a Arc<File>>>(
-    runs: &'a [Arc<Run>],
-    files: impl Fn(&'a Run) -> F,
-    passes: impl Fn(&FileInfo, &Metadata) -> bool,
-) -> SmallVec<[&'a Run; MAX_RUNS]> {
-    let mut probes = SmallVec::<[_; MAX_RUNS]>::new();
-    for run in runs {
-        let mut files = files(run);
-        let Some(file) = files.next() else { continue };
-        probes.push((&**run, &file.info, files.next().is_none().then(|| file.metadata())));
-    }
-    let verdicts = probes.iter().map(|(_, info, metadata)| {
-        metadata.as_ref().and_then(|it| it.as_ref()).is_none_or(|it| passes(info, it))
-    });
-    let verdicts: SmallVec<[bool; MAX_RUNS]> = verdicts.collect();
-    probes.iter().zip(verdicts).filter_map(|((run, ..), passes)| passes.then_some(*run)).collect()
+/// A key of which it is known which runs may have it.
+pub struct Get<'a> {
+    snapshot: &'a Snapshot,
+    key: &'a Bytes,
+    hash: u64,
+    runs: RunSet,
 }
 
-/// A guess at how rare a prefix's rows are, as one in so many, given which of `all` runs have any.
-/// They are rarer than in the largest run that has none, and a prefix that every run has may be hot.
-fn spacing(all: &[Arc<Run>], having: &[&Run]) -> u64 {
-    let lacking =
-        all.iter().filter(|run| !having.iter().any(|other| std::ptr::eq(*other, &***run)));
-    lacking.map(|run| run.shape.rows).max().unwrap_or(1).max(1)
+impl Get<'_> {
+    /// Whether it is certain to have no row.
+    pub fn is_absent(&self) -> bool {
+        self.runs.is_empty() && self.snapshot.batches().is_empty()
+    }
+
+    /// See [`Snapshot::get`].
+    pub async fn row(self) -> Result<Option<Row>, Error> {
+        match self.find().await {
+            Err(error) => Err(Box::pin(self.snapshot.explain(error)).await),
+            found => found,
+        }
+    }
+
+    async fn find(&self) -> Result<Option<Row>, Error> {
+        let Self { snapshot, key, hash, runs } = *self;
+        let (settings, version, now) = (snapshot.head().settings, &*snapshot.version, snapshot.now);
+        let row = |entry: Entry<'_>, bytes: &Bytes| {
+            let value = entry.value.filter(|_| !settings.expired(entry.written, now))?;
+            Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
+        };
+        if let batches @ [_, ..] = snapshot.batches()
+            && let Some(found) = snapshot.search(batches, RunSet::NONE, key, hash, row).await?
+        {
+            return Ok(found);
+        }
+        let (rows, question) = (&version.home.rows, Question::row(hash));
+        let cached = |answer: Answer| {
+            let (entry, bytes) = answer.is_of(key).then(|| answer.entry())?;
+            Some(row(entry, bytes))
+        };
+        // An absent key is not kept, since the filters answer for it.
+        let keep = |entry: Entry<'_>, bytes: &Bytes| {
+            // An expired row may not be the youngest: files that have expired are passed over.
+            if !settings.expired(entry.written, now) {
+                rows.admit(question, version.edition, || Answer::of_row(entry));
+            }
+            row(entry, bytes)
+        };
+        let read = pin!(snapshot.search(&[], runs, key, hash, keep).map_ok(Option::flatten));
+        snapshot.cached_or(question, cached, read).await
+    }
+}
+
+/// A range of which it is known which runs may have rows in it.
+pub struct Walk<'a> {
+    snapshot: &'a Snapshot,
+    range: &'a KeyRange,
+    /// Of the prefix that the whole range shares, if it does.
+    prefix_hash: Option<u64>,
+    runs: RunSet,
+}
+
+impl Walk<'_> {
+    /// See [`Snapshot::page`].
+    pub async fn page(
+        self,
+        direction: Direction,
+        max_rows: usize,
+        max_bytes: usize,
+    ) -> Result<Page, Error> {
+        let Self { snapshot, range, .. } = self;
+        let has_none = self.runs.is_empty() && snapshot.batches().is_empty();
+        if has_none || range.is_empty() || max_rows == 0 {
+            return Ok(Page::default());
+        }
+        let (settings, version) = (snapshot.head().settings, &*snapshot.version);
+        let question = self.prefix_hash.filter(|_| snapshot.is_durable());
+        let question = question.map(|hash| Question::page(hash, direction));
+        let read = pin!(async {
+            let page = self.scan(direction, max_rows, max_bytes).await?;
+            if let Some(question) = question {
+                let answer = || Answer::of_page(range, direction, max_rows, &page);
+                version.home.rows.admit(question, version.edition, answer);
+            }
+            Ok(page)
+        });
+        let Some(question) = question else { return read.await };
+        let cached = |answer: Answer| {
+            answer.page((range, direction), (max_rows, max_bytes), (settings, snapshot.now))
+        };
+        snapshot.cached_or(question, cached, read).await
+    }
+
+    async fn scan(
+        &self,
+        direction: Direction,
+        max_rows: usize,
+        max_bytes: usize,
+    ) -> Result<Page, Error> {
+        let (snapshot, version) = (self.snapshot, &*self.snapshot.version);
+        let query = Query::new(self.range, direction, snapshot.head().settings, snapshot.now);
+        let query = query.limited(&version.runs, max_rows, max_bytes);
+        let cursors = {
+            let (runs, spacing) = (self.runs.of(&version.runs), self.runs.spacing(&version.runs));
+            let mut cursors = Vec::with_capacity(snapshot.batches().len() + runs.len());
+            let layers = Layers { batches: snapshot.batches(), spilled: &[], runs: &runs };
+            cursors.extend(layers.filter_map(|layer| match layer {
+                Layer::Held(held) => Cursor::in_memory(held, &query),
+                Layer::Run(run) => Cursor::in_files(run, &query, spacing),
+            }));
+            cursors
+        };
+        match Scan::new(&query, cursors).page(max_rows, max_bytes, &version.home.waste).await {
+            Err(error) => Err(Box::pin(snapshot.explain(error)).await),
+            page => page,
+        }
+    }
 }
 
 /// Youngest first.
