@@ -201,6 +201,19 @@ async fn when_all_nodes_are_slow_reads_soon_stop_going_to_two() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_that_are_alive_and_overloaded_get_few_reads_twice() {
+    const QUEUE: Duration = Duration::from_secs(1);
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(|_, body| if is_read(body) { Cue::ReplyLate(QUEUE) } else { Cue::Serve });
+    for key in 0..100 {
+        get(&mut task, &key.to_string()).await;
+    }
+    let twice = world.nodes.reads(SECOND);
+    assert!((1..25).contains(&twice), "{twice}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_at_a_cold_standby_returns_to_a_holder_that_answers_again() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
