@@ -109,7 +109,6 @@ const COUNTERS: &[(&str, &str)] = &[
 #[rustfmt::skip]
 const GAUGES: &[(&str, &str)] = &[
     ("buffer_bytes", "Memory in the buffers of flushes, merges and downloads."),
-    ("overhead_bytes", "Memory that is set aside for what the process holds and nothing counts."),
     ("busy_threads", "Threads that are in use for requests."),
     ("cache_bytes", "Memory in the caches of rows and blocks."),
     ("cold_standby_partitions", "Held partitions whose floor does not wait for a standby."),

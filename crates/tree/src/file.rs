@@ -16,13 +16,13 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use self::metadata::Residence;
 pub use self::metadata::{Resident, keep_metadata_room};
-use crate::Error;
 use crate::error::Problem;
 use crate::flight::Flight;
 use crate::forest::{Counter, Part, Purpose, Urgency};
 use crate::format::{Block, FileInfo, Metadata, Packed, Place};
 use crate::home::Home;
 use crate::misses::Misses;
+use crate::{Error, warmer};
 
 /// A file is downloaded whole once reads have sent a GET for each this much of it.
 const BYTES_PER_MISS: u64 = 256 << 10;
@@ -167,10 +167,17 @@ impl File {
         Packed::check(sealed, self.info.id().seed(place.start))?.unpack()
     }
 
+    /// Waits until the node's budget allows for one GET. A read's goes behind downloads if the file
+    /// is due for one, which ends all its misses for the same turn.
+    async fn turn(&self, urgency: Urgency) -> Result<(), Error> {
+        let is_cold = urgency == Urgency::Read && warmer::is_due(self);
+        self.home.turn(if is_cold { Urgency::ColdRead } else { urgency }).await
+    }
+
     async fn stand_in_line(self: Arc<Self>) {
         let forest = &self.home.forest;
         loop {
-            let turn = self.home.turn(Urgency::Read).await;
+            let turn = self.turn(Urgency::Read).await;
             let room_bytes = forest.config.memory_bytes / SPANS_PART;
             let span_bytes =
                 room_bytes.saturating_sub(forest.span_bytes.value()).min(MAX_SPAN_BYTES);
@@ -196,6 +203,11 @@ impl File {
             Ok(()) => self.read_storage(start.into()..end.into(), Urgency::Read, Ok).await,
             Err(error) => Err(error),
         };
+        self.answer(places, start, &bytes);
+    }
+
+    /// Gives reads the blocks that they wait for, out of `bytes`, which begin at `start`.
+    fn answer(&self, places: Vec<Place>, start: u32, bytes: &Result<Bytes, Error>) {
         for place in places {
             let block = bytes.clone().and_then(|bytes| {
                 let sealed =
@@ -254,9 +266,16 @@ impl File {
             }
             if !file.has_filters() {
                 let metadata = Metadata::parse(info, &bytes.slice(info.blocks_bytes as usize..));
-                file.offer_metadata(metadata.map_err(|problem| file.damaged(problem))?);
+                let metadata = metadata.map_err(|problem| file.damaged(problem))?;
+                // It may come faster than the filters of standbys are swept out of its way.
+                match file.home.standing.is_served() {
+                    true => file.keep_metadata(metadata),
+                    false => file.offer_metadata(metadata),
+                }
             }
-            file.keep_on_disk(bytes).await;
+            file.keep_on_disk(bytes.clone()).await;
+            let missed = file.block_loads.lock().take_all();
+            file.answer(missed, 0, &Ok(bytes));
             Ok(())
         };
         self.download.join(&self.home.forest.env, load).await
@@ -281,7 +300,7 @@ impl File {
         if let Some(parsed) = self.read_disk(range.clone(), &parse).await {
             return Ok(parsed);
         }
-        self.home.turn(urgency).await?;
+        self.turn(urgency).await?;
         self.read_storage(range, urgency, parse).await
     }
 

@@ -57,6 +57,16 @@ impl Misses {
         (places, self.is_in_line)
     }
 
+    /// All the blocks that no GET has been sent for, now that the whole file has come.
+    pub fn take_all(&mut self) -> Vec<Place> {
+        let unsent = self.blocks.values_mut().filter(|miss| !miss.is_sent);
+        let take = |miss: &mut Miss| {
+            miss.is_sent = true;
+            miss.place
+        };
+        unsent.map(take).collect()
+    }
+
     pub fn answer(&mut self, place: Place, block: &Result<Block, Error>) {
         let miss = self.blocks.remove(&place.number).expect("only wanted blocks are fetched");
         miss.waiters.into_iter().for_each(|waiter| _ = waiter.send(block.clone()));

@@ -206,7 +206,7 @@ impl Tree {
             warming.lacks_since = None;
             return true;
         }
-        now - *warming.lacks_since.get_or_insert(now) >= ROOM_WAIT && !missing.any(warmer::is_due)
+        now - *warming.lacks_since.get_or_insert(now) >= ROOM_WAIT && !missing.any(|file| warmer::is_due(file))
     }
 
     /// Becomes the holder: raises the manifest's generation, which fences earlier holders.
@@ -340,8 +340,10 @@ impl Local {
         let urgency =
             if self.is_awake.load(Relaxed) { Urgency::Warming } else { Urgency::Background };
         self.warming.lock().task = Some(self.home.forest.env.spawn(async move {
-            // Rows come first, and bring the metadata of the youngest runs along.
-            home.rows.filled().await;
+            // Without a disk to fill, rows come first. They bring the youngest runs' metadata along.
+            if home.forest.disk.is_none() || urgency == Urgency::Background {
+                home.rows.filled().await;
+            }
             let _ = match pace {
                 Pace::Reads => home.persist(|| warmer::warm(&home, &files, urgency)).await,
                 Pace::Standby => home.persist(|| warmer::recruit(&home, &files)).await,

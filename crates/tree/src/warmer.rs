@@ -17,6 +17,8 @@ use crate::{Error, Warmth};
 /// How many of one tree's files are loaded at once.
 const METADATA_LOADS: usize = 64;
 const DOWNLOADS: usize = 8;
+/// Lanes admit in turn. So with this many in line, trees become warm one by one, and not all at the end.
+const REFILL_DOWNLOADS: usize = 64;
 /// A standby waits no longer for downloads, since the owner's floor waits for the standby.
 pub const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 /// How many trees a node starts to stand by for at once, and how long another waits for its turn.
@@ -38,6 +40,8 @@ pub struct WarmingLanes {
     pub metadata: Lane,
     /// Downloads that a standby or reads are waiting for.
     pub wanted: Lane,
+    /// All the files of trees that reads come to. It is wide, since they wait for little else.
+    refill: Lane,
     /// Downloads that only fill the disk cache.
     bulk: Lane,
     /// Hot sets, and the files that bring them up to date.
@@ -55,6 +59,7 @@ impl WarmingLanes {
         Self {
             metadata: lane(32),
             wanted: lane(16),
+            refill: lane(4),
             bulk: lane(8),
             rows: lane(16),
             saving: lane(64),
@@ -69,18 +74,22 @@ pub fn handles<'a>(files: impl IntoIterator<Item = &'a Arc<File>>) -> Vec<Weak<F
     files.into_iter().map(Arc::downgrade).collect()
 }
 
-/// Loads all metadata, then the files themselves in order, each as far as there is room.
+/// Downloads the files in order and loads all metadata, each as far as there is room.
 pub async fn warm(home: &Home, files: &[Weak<File>], urgency: Urgency) -> Result<(), Error> {
-    load_all_metadata(files, urgency).await?;
-    if home.forest.disk.is_some() {
-        let lane = &home.forest.warming.bulk;
-        run(files.iter().map(|file| download(file, lane, urgency)).collect(), DOWNLOADS).await?;
+    load_lone_metadata(files, urgency).await?;
+    if home.forest.disk.is_none() {
+        return Ok(());
     }
-    Ok(())
+    let lanes = &home.forest.warming;
+    let (lane, at_once) = match urgency {
+        Urgency::Background => (&lanes.bulk, DOWNLOADS),
+        _ => (&lanes.refill, REFILL_DOWNLOADS),
+    };
+    run(files.iter().map(|file| download(file, lane, urgency)).collect(), at_once).await?;
+    load_all_metadata(files, urgency).await
 }
 
-/// As [`warm`], for a standby that is new, or lacks files. No read is waiting, so it goes slowly, and spends no GET on the
-/// metadata of a file that it is going to download.
+/// As [`warm`], for a standby that is new, or lacks files. No read is waiting, so it goes slowly.
 pub async fn recruit(home: &Home, files: &[Weak<File>]) -> Result<(), Error> {
     let (forest, lanes) = (&home.forest, &home.forest.warming);
     let downloads = |file: &Arc<File>| forest.config.warmth == Warmth::Everything && is_due(file);
@@ -121,8 +130,15 @@ pub async fn catch_up(home: &Home, files: Vec<Arc<File>>, warmth: Warmth) -> Res
     load_all_metadata(&files, Urgency::Background).await
 }
 
+/// That of the files which are not going to be downloaded. A read that cannot wait for one of the
+/// others loads what it needs.
+pub async fn load_lone_metadata(files: &[Weak<File>], urgency: Urgency) -> Result<(), Error> {
+    let lone = files.iter().filter(|file| file.upgrade().is_some_and(|file| !is_due(&file)));
+    load_all_metadata(&lone.cloned().collect::<Vec<_>>(), urgency).await
+}
+
 /// As far as there is room.
-pub async fn load_all_metadata(files: &[Weak<File>], urgency: Urgency) -> Result<(), Error> {
+async fn load_all_metadata(files: &[Weak<File>], urgency: Urgency) -> Result<(), Error> {
     run(files.iter().map(|file| load_metadata(file, urgency)).collect(), METADATA_LOADS).await
 }
 
@@ -179,7 +195,7 @@ fn lacks_metadata(file: &File) -> bool {
 }
 
 /// Whether the file should be in the disk cache, and is not.
-pub fn is_due(file: &Arc<File>) -> bool {
+pub fn is_due(file: &File) -> bool {
     let (disk, size_bytes) = (file.home.forest.disk.as_ref(), file.info.size_bytes());
     disk.is_some_and(|disk| !disk.contains(&file.path) && disk.free_bytes() >= size_bytes)
         && file.home.standing.has_place()
@@ -187,11 +203,10 @@ pub fn is_due(file: &Arc<File>) -> bool {
 }
 
 async fn download(file: &Weak<File>, lane: &Lane, urgency: Urgency) -> Result<(), Error> {
-    let Some(size_bytes) = file.upgrade().filter(is_due).map(|file| file.info.size_bytes()) else {
-        return Ok(());
-    };
+    let due = || file.upgrade().filter(|file| is_due(file));
+    let Some(size_bytes) = due().map(|file| file.info.size_bytes()) else { return Ok(()) };
     let room = lane.enter(size_bytes).await;
-    let Some(file) = file.upgrade().filter(is_due) else { return Ok(()) };
+    let Some(file) = due() else { return Ok(()) };
     Box::pin(fetch(&file, room, urgency)).await
 }
 

@@ -110,6 +110,15 @@ impl File {
         if let Some(metadata) = self.residence.resident.load_full() {
             return Ok(metadata);
         }
+        // Very many reads may be waiting above, so their futures must be small.
+        Box::pin(self.fetch_metadata(urgency, has_turn)).await
+    }
+
+    async fn fetch_metadata(
+        self: &Arc<Self>,
+        urgency: Urgency,
+        has_turn: bool,
+    ) -> Result<Arc<Resident>, Error> {
         let file = self.clone();
         let load = async move {
             file.residence.coming.notify_waiters();
@@ -151,7 +160,7 @@ impl File {
         tokio::select! {
             biased;
             () = coming => Ok(false),
-            turn = self.home.turn(urgency) => turn.map(|()| true),
+            turn = Box::pin(self.turn(urgency)) => turn.map(|()| true),
         }
     }
 
@@ -177,7 +186,7 @@ impl File {
         }
     }
 
-    /// For a file that was just written. Its filters are young, and so worth more than others.
+    /// Whether there is room or not: the next sweep makes some. A new file's filters are worth most.
     pub fn keep_metadata(&self, metadata: Metadata) {
         self.keep(metadata, true);
     }

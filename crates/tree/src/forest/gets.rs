@@ -24,7 +24,7 @@ pub enum Urgency {
     Read,
     /// The warm-up of a tree that reads are waiting for. One such GET answers very many.
     Warming,
-    /// A read that a warm-up may answer first.
+    /// A read that a warm-up or a download may answer first.
     ColdRead,
     Background,
 }

@@ -241,7 +241,8 @@ impl Snapshot {
     async fn load_metadata(&self, file: &Arc<File>, key: &[u8]) -> Result<Arc<Resident>, Error> {
         let mut loads = vec![file.load_metadata(Urgency::Read)];
         for run in &self.version.runs {
-            loads.extend(run.files_for(key).next().map(|file| file.load_metadata(Urgency::Read)));
+            let other = run.files_for(key).next().filter(|other| !other.has_metadata());
+            loads.extend(other.map(|other| other.load_metadata(Urgency::Read)));
         }
         join_all(loads).await.swap_remove(0)
     }

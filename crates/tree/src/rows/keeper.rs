@@ -113,7 +113,7 @@ pub async fn keep_rows(tree: Weak<Local>, filling: Filling, urgency: Urgency) {
             // What the disk cache has is warm enough.
             if hot_set.is_usable(&version) && !version.files().all(|file| file.is_on_disk()) {
                 let older = version.files_up_to(hot_set.edition);
-                let _ = warmer::load_all_metadata(&warmer::handles(older), urgency).await;
+                let _ = warmer::load_lone_metadata(&warmer::handles(older), urgency).await;
                 let loaded = hot_set.load(&version, urgency).await;
                 report(
                     &version.home,

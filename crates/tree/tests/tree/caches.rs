@@ -319,6 +319,21 @@ async fn the_disk_cache_fills_by_itself_and_serves_after_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_empty_disk_is_refilled_with_one_get_a_file_ahead_of_the_misses_that_this_ends() {
+    let config = Config { gets_per_s: 100, file_bytes: 16 << 10, ..Config::default() };
+    let world = filled(10_000, &config).await;
+    let node = world.node(&config, Some(Disk::new(1 << 30)));
+    let snapshot = node.claim().await.snapshot().unwrap();
+    let get = async |number| snapshot.get(&key(number)).await.unwrap().unwrap().value;
+    let numbers = || (0..20_000).step_by(20);
+    assert!(join_all(numbers().map(get)).await.into_iter().eq(numbers().map(value)));
+    world.settle().await;
+    let files = world.files().await.len() as u64;
+    assert_eq!(node.metric("background_gets"), files);
+    assert!(files > 50 && node.metric("miss_gets") < files / 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn metadata_that_does_not_fit_is_evicted_and_loaded_again() {
     let config = Config { memory_bytes: 30_000, file_bytes: 40_000, ..Config::default() };
     let world = filled(20_000, &config).await;
