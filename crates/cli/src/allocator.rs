@@ -7,9 +7,9 @@ use std::ptr::null_mut;
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Each arena has free pages of its own, so there are few. The buffers of whole files are used
-/// again like any others.
+/// again like any others. Large allocations, filters above all, get no extra page to stagger them.
 #[cfg(target_os = "linux")]
-const OPTIONS: &std::ffi::CStr = c"narenas:2,oversize_threshold:0,thp:always";
+const OPTIONS: &std::ffi::CStr = c"narenas:2,oversize_threshold:0,cache_oblivious:false,thp:always";
 
 /// RocksDB has jemalloc built without a prefix to its names.
 #[cfg(target_os = "linux")]
