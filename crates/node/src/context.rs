@@ -96,6 +96,7 @@ pub(crate) struct Counters {
     pub salvages: Counter,
     pub flushes: Counter,
     pub left_behind: Counter,
+    pub overlapped_flushes: Counter,
 }
 
 impl Context {
@@ -152,6 +153,7 @@ impl Context {
             ("salvages", counters.salvages.get()),
             ("flushes", counters.flushes.get()),
             ("copies_left_behind", counters.left_behind.get()),
+            ("overlapped_flushes", counters.overlapped_flushes.get()),
         ];
         let metrics = own.into_iter().chain(self.forest.metrics()).chain(self.env.metrics());
         let metrics = metrics.chain(self.more_metrics.get().into_iter().flat_map(|more| more()));

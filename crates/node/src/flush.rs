@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use tidemark_env::{Env, Instant};
-use tidemark_tree::Error;
+use tidemark_env::{Env, Instant, Spawned};
+use tidemark_tree::{Batch, Error, Head};
 
 use crate::holding::{Holding, LONGEST_WAIT, State};
+
+/// A flush starts beside another once it is this many times the usual size.
+const OVERLAP_RATIO: u64 = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Schedule {
@@ -13,12 +16,21 @@ pub(crate) struct Schedule {
     due: Option<Instant>,
     /// Applied, and waiting for the next flush.
     pub waiting_bytes: u64,
-    /// The size of the flush that is under way.
+    /// The size of the flushes that are under way.
     pub flushing_bytes: Option<u64>,
     /// When the last flush started.
     began: Option<Instant>,
     /// Its own moment in each span of the flush age, as a share of that.
     phase: f64,
+}
+
+struct Flush {
+    batches: Vec<Batch>,
+    /// In place of them, if they are being written already.
+    ahead: Option<Spawned<Result<Batch, Error>>>,
+    head: Head,
+    size_bytes: u64,
+    began: Instant,
 }
 
 impl Schedule {
@@ -97,7 +109,7 @@ impl Holding {
                     let _ = env.timeout(wake - now, self.flush_wanted.notified()).await;
                 }
                 Some(_) => {
-                    if let Err(error) = self.flush().await {
+                    if let Err(error) = Box::pin(self.flush()).await {
                         return error;
                     }
                 }
@@ -106,20 +118,59 @@ impl Holding {
     }
 
     async fn flush(&self) -> Result<(), Error> {
+        let mut next = self.start_flush(&mut self.state());
+        while let Some(flush) = next.take() {
+            let start_next = async {
+                next = Some(self.overlap().await);
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                finished = self.finish_flush(flush) => finished?,
+                () = start_next => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn start_flush(&self, state: &mut State) -> Option<Flush> {
+        let size_bytes = std::mem::take(&mut state.schedule.waiting_bytes);
         let began = self.context.env.now();
-        let started = {
-            let mut state = self.state();
-            let started = state.ledger.start_flush();
-            let flushing_bytes = started.as_ref().map(|_| state.schedule.waiting_bytes);
-            let (began, phase) = (Some(began), state.schedule.phase);
-            state.schedule = Schedule { due: None, waiting_bytes: 0, flushing_bytes, began, phase };
-            started
-        };
-        let Some((batches, head)) = started else { return Ok(()) };
+        (state.schedule.due, state.schedule.began) = (None, Some(began));
+        let (batches, head) = state.ledger.start_flush()?;
+        *state.schedule.flushing_bytes.get_or_insert(0) += size_bytes;
+        Some(Flush { batches, ahead: None, head, size_bytes, began })
+    }
+
+    /// Starts the next flush beside the one at hand, if it grows large. Its owner would otherwise wait
+    /// for both in turn, with a full tail.
+    async fn overlap(&self) -> Flush {
+        let least_bytes = self.context.config.flush_bytes.saturating_mul(OVERLAP_RATIO);
+        loop {
+            {
+                let mut state = self.state();
+                if state.schedule.waiting_bytes >= least_bytes
+                    && state.ledger.is_settled()
+                    && self.writer.has_places_to_spare()
+                    && let Some(mut flush) = self.start_flush(&mut state)
+                {
+                    flush.ahead = Some(self.writer.write_ahead(std::mem::take(&mut flush.batches)));
+                    self.context.counters.overlapped_flushes.add(1);
+                    return flush;
+                }
+            }
+            self.flush_wanted.notified().await;
+        }
+    }
+
+    async fn finish_flush(&self, flush: Flush) -> Result<(), Error> {
+        let Flush { mut batches, ahead, head, size_bytes, began } = flush;
+        if let Some(ahead) = ahead {
+            batches = vec![ahead.await?];
+        }
         self.writer.publish(batches, head.clone()).await?;
 
-        let mut state = self.state();
-        let (size_bytes, took) = (state.schedule.flushing_bytes, self.context.env.now() - began);
+        let (mut state, took) = (self.state(), self.context.env.now() - began);
         tracing::debug!(partition = %self.id, size_bytes, ?took, "flushed");
         state.floor.flushed(head.offset, self.context.env.now());
         // An owner reads nothing until its replay ends, so its floor need not wait for the standby.
@@ -127,7 +178,8 @@ impl Holding {
             state.floor.standby_lost();
         }
         state.ledger.finish_flush(head);
-        state.schedule.flushing_bytes = None;
+        let all_bytes = state.schedule.flushing_bytes.take();
+        state.schedule.flushing_bytes = all_bytes.map(|all| all - size_bytes).filter(|&it| it > 0);
         self.floor_waits.notify_one();
         self.changed.notify_waiters();
         self.context.counters.flushes.add(1);

@@ -1,5 +1,7 @@
 //! Which segments a partition accepts, and what its next manifest must say. No I/O.
 
+use std::collections::VecDeque;
+
 use tidemark_protocol::{Epoch, Offset, Reason, Refusal, Timestamp};
 use tidemark_tree::Head;
 
@@ -11,8 +13,8 @@ pub(crate) struct Ledger<B> {
     applied: Head,
     /// The records between the two, oldest first.
     unflushed: Vec<B>,
-    /// How many of those a flush is writing.
-    flushing: usize,
+    /// How many of those each flush that is under way is writing, oldest first.
+    flushing: VecDeque<usize>,
 }
 
 /// Whether the head is of a partition that was opened and not dropped since.
@@ -23,7 +25,7 @@ pub(crate) fn exists(head: &Head) -> bool {
 impl<B: Clone> Ledger<B> {
     /// A partition with no manifest has the default head.
     pub fn new(durable: Head) -> Self {
-        Self { applied: durable.clone(), durable, unflushed: Vec::new(), flushing: 0 }
+        Self { applied: durable.clone(), durable, unflushed: Vec::new(), flushing: VecDeque::new() }
     }
 
     pub fn durable(&self) -> &Head {
@@ -101,23 +103,29 @@ impl<B: Clone> Ledger<B> {
         assert!(head.epoch >= self.applied.epoch, "the epoch went back");
         if head.dropped {
             self.unflushed.clear();
-            self.flushing = 0;
+            self.flushing.iter_mut().for_each(|count| *count = 0);
         }
         self.applied = head;
     }
 
-    /// What to publish now, if anything has changed.
+    /// What to publish after the flushes that are under way, if anything has changed.
     pub fn start_flush(&mut self) -> Option<(Vec<B>, Head)> {
-        assert_eq!(self.flushing, 0, "two flushes at once");
-        self.flushing = self.unflushed.len();
-        (self.applied != self.durable).then(|| (self.unflushed.clone(), self.applied.clone()))
+        assert!(
+            self.flushing.is_empty() || self.is_settled(),
+            "an open or a drop overlaps a flush"
+        );
+        (self.applied != self.durable).then(|| {
+            let batches = self.unflushed[self.flushing.iter().sum()..].to_vec();
+            self.flushing.push_back(batches.len());
+            (batches, self.applied.clone())
+        })
     }
 
-    /// The head from [`Ledger::start_flush`] is in the manifest.
+    /// The oldest head from [`Ledger::start_flush`] is in the manifest.
     pub fn finish_flush(&mut self, head: Head) {
         let made_anew = head.dropped || head.incarnation != self.durable.incarnation;
         assert!(made_anew || head.offset >= self.durable.offset, "the durable offset went back");
-        self.unflushed.drain(..std::mem::take(&mut self.flushing));
+        self.unflushed.drain(..self.flushing.pop_front().expect("a flush is under way"));
         self.durable = head;
     }
 }
@@ -171,6 +179,22 @@ mod tests {
         ledger.finish_flush(head);
         assert_eq!((batches, ledger.durable().offset), (vec!["a"], Offset(12)));
         assert_eq!((ledger.unflushed(), ledger.applied().offset), (&["b"][..], Offset(15)));
+    }
+
+    #[test]
+    fn flushes_that_overlap_have_each_segment_once() {
+        let mut ledger = ledger();
+        ledger.apply(["a"], Offset(12), Timestamp(1));
+        let first = ledger.start_flush().unwrap();
+        ledger.apply(["b", "c"], Offset(15), Timestamp(2));
+        let second = ledger.start_flush().unwrap();
+        ledger.apply(["d"], Offset(16), Timestamp(2));
+        assert_eq!((first.0, second.0), (vec!["a"], vec!["b", "c"]));
+        ledger.finish_flush(first.1);
+        assert_eq!(ledger.unflushed(), ["b", "c", "d"]);
+        let third = ledger.start_flush().unwrap();
+        ledger.finish_flush(second.1);
+        assert_eq!((third.0, ledger.durable().offset), (vec!["d"], Offset(15)));
     }
 
     #[test]

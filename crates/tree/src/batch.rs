@@ -21,6 +21,8 @@ pub(crate) enum Contents {
         /// Later holders take the files for orphans.
         generation: Generation,
         size_bytes: u64,
+        /// What they were written from, if that is still in memory.
+        kept: Option<Vec<Batch>>,
     },
 }
 
@@ -30,6 +32,14 @@ impl Batch {
         match &*self.0 {
             Contents::Held(held) => held.bytes().len() as u64,
             Contents::Spilled { size_bytes, .. } => *size_bytes,
+        }
+    }
+
+    /// The same records, in memory if they can be had there.
+    pub(crate) fn nearest(&self) -> &[Self] {
+        match &*self.0 {
+            Contents::Spilled { kept: Some(kept), .. } => kept,
+            _ => std::slice::from_ref(self),
         }
     }
 }

@@ -9,6 +9,8 @@ pub struct Config {
     pub file_bytes: usize,
     /// A block is closed once it is this large, before compression.
     pub block_bytes: usize,
+    /// A merge swaps in its output so far once that is this many files, or more if it is very long.
+    pub stage_files: u64,
     /// How long a dead file stays, for the sake of copies that still read it.
     pub delete_grace: Duration,
     /// The most GETs a second for files and manifests.
@@ -25,6 +27,7 @@ impl Default for Config {
             memory_bytes: 1 << 30,
             file_bytes: 32 << 20,
             block_bytes: 4 << 10,
+            stage_files: 8,
             delete_grace: Duration::from_secs(10),
             gets_per_s: 1000,
             hot_set_age: Duration::from_secs(360),

@@ -16,6 +16,8 @@ pub(crate) enum Moment {
     Committed,
     /// A node is about to write a merge's output.
     Merging,
+    /// A merge has swapped in a part of its output, and its node has not heard so yet.
+    Staged,
     /// A node is about to swap a manifest.
     Swapping,
     /// A node is about to delete files.

@@ -112,6 +112,9 @@ impl Storm {
 
 /// Injects the plan's faults, and returns once the last has mended.
 pub(crate) async fn rage(world: &Arc<World>) {
+    if [KillNode, StaleHolder].iter().any(|fault| world.plan.faults.contains(fault)) {
+        world.nature.detach(cut_merges_short(world.clone(), world.storm.prolong()));
+    }
     while world.executor.now() < world.plan.storm {
         world.sleep(world.dice.up_to(world.plan.fault_gap)).await;
         let chosen = FAULTS.iter().filter(|(fault, _)| world.plan.faults.contains(fault));
@@ -376,4 +379,16 @@ async fn stale_holder(world: &World) -> Option<()> {
     }
     world.sleep(world.dice.millis(0..15_000)).await;
     Some(())
+}
+
+/// Leaves merges half done for the next holder. Their moments are too few for a fault to wait for one.
+async fn cut_merges_short(world: Arc<World>, _storm: Arc<()>) {
+    while world.executor.now() < world.plan.storm {
+        let Some(holder) = ambush(&world, Moment::Staged, None).await else { continue };
+        world.trace.count("holder stopped with a merge half done");
+        match world.dice.one_in(2) {
+            true => crash(&world, holder.process.clone()).await,
+            false => world.sleep(world.dice.millis(5_000..10_000)).await,
+        }
+    }
 }

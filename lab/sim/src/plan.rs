@@ -138,6 +138,7 @@ fn node_config(dice: &Dice, huge_values: bool) -> tidemark_node::Config {
     config.tree.memory_bytes =
         dice.pick(&[64 << 10, 1 << 20, 64 << 20]) + if huge_values { 2 << 20 } else { 0 };
     config.tree.file_bytes = dice.pick(&[600, 4 << 10, 1 << 20]);
+    config.tree.stage_files = 1;
     config.tree.block_bytes = dice.pick(&[64, 400, 4 << 10]);
     config.tree.delete_grace = millis(&[0, 1_000, 10_000]);
     config.tree.gets_per_s = dice.pick(&[100, 1_000]);

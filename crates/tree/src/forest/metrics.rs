@@ -26,6 +26,7 @@ pub enum Counter {
     MetadataEvictions,
     FailedMerges,
     ReclaimingMerges,
+    MergeStages,
     RowHits,
     RowMisses,
     HotSetsSaved,
@@ -33,7 +34,7 @@ pub enum Counter {
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 16] = [
+const NAMES: [&str; 17] = [
     "flushed_bytes",
     "merged_bytes",
     "cache_hits",
@@ -46,6 +47,7 @@ const NAMES: [&str; 16] = [
     "metadata_evictions",
     "failed_merges",
     "reclaiming_merges",
+    "merge_stages",
     "row_hits",
     "row_misses",
     "hot_sets_saved",

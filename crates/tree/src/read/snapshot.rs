@@ -54,6 +54,11 @@ impl Snapshot {
         self.version.runs.len()
     }
 
+    /// Whether a merge has swapped in a part of its output, so that younger runs repeat some rows.
+    pub fn is_half_merged(&self) -> bool {
+        !self.version.runs.is_sorted_by(|older, younger| older.edition < younger.edition)
+    }
+
     /// The paths of its files, the hot set's included.
     pub fn files(&self) -> impl Iterator<Item = &str> {
         self.version.objects().map(|file| file.path.as_str())
@@ -131,6 +136,9 @@ impl Snapshot {
         let prefix = self.head().settings.prefix;
         let hashed = |range| (range, prefix.of_range(range).map(key::hash));
         let ranges: Several<_> = ranges.into_iter().map(hashed).collect();
+        if !ranges.is_empty() {
+            self.version.home.rows.note_page();
+        }
         let within = ranges.iter().filter_map(|&(range, hash)| Some((range, hash?)));
         let sets = sift(
             &self.version.runs,

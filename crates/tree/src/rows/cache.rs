@@ -27,6 +27,7 @@ pub struct RowCache {
     filled: Notify,
     /// Keys are looked up, so one that is written may well be read soon.
     pub(super) has_gets: AtomicBool,
+    has_pages: AtomicBool,
     /// A read has gone to storage since the last flush.
     pub has_missed: AtomicBool,
     offers: AtomicU32,
@@ -48,6 +49,7 @@ impl RowCache {
             is_filling: AtomicBool::default(),
             filled: Notify::new(),
             has_gets: AtomicBool::default(),
+            has_pages: AtomicBool::default(),
             has_missed: AtomicBool::default(),
             offers: AtomicU32::default(),
             changed: Notify::new(),
@@ -58,6 +60,17 @@ impl RowCache {
         if !self.has_gets.load(Relaxed) {
             self.has_gets.store(true, Relaxed);
         }
+    }
+
+    pub fn note_page(&self) {
+        if !self.has_pages.load(Relaxed) {
+            self.has_pages.store(true, Relaxed);
+        }
+    }
+
+    /// Whether anybody has read this copy.
+    pub fn is_read(&self) -> bool {
+        self.has_gets.load(Relaxed) || self.has_pages.load(Relaxed)
     }
 
     /// An answer that is right for `edition`.

@@ -25,13 +25,14 @@ const PART_BYTES: u64 = 16 << 20;
 const MOST_PARTS: u64 = 8;
 const SAMPLES_PER_PART: usize = 64;
 
-pub async fn spill(holder: Arc<Holder>, batches: Vec<Batch>) -> Result<Batch, Error> {
+pub async fn spill(holder: Arc<Holder>, batches: Vec<Batch>, keeps: bool) -> Result<Batch, Error> {
     // The head that it will be published under is not known, so no row can be dropped.
     let mut head = holder.version().head.clone().unwrap_or_default();
     head.stream_time = Timestamp::ZERO;
     let runs = write_runs(&holder, &batches, &Rules::new(&head, None)).await?;
     let size_bytes = batches.iter().map(Batch::size_bytes).sum();
-    Ok(Batch(Arc::new(Contents::Spilled { runs, generation: holder.generation, size_bytes })))
+    let (generation, kept) = (holder.generation, keeps.then_some(batches));
+    Ok(Batch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept })))
 }
 
 pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> Result<(), Error> {
@@ -72,6 +73,7 @@ pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> R
     let swapped = holder.swap(change).await;
     holder.upkeep.lock().end_flush();
     swapped?;
+    let batches = batches.iter().flat_map(Batch::nearest).cloned().collect();
     if afresh || !absorb(holder.version(), before, batches).await {
         holder.tree.keep_rows(Urgency::Warming);
     }

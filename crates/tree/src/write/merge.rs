@@ -18,9 +18,8 @@ use crate::version::Run;
 /// An input reads at least this part of a file at a time, unless that is very little.
 const MOST_CHUNKS_PER_FILE: u64 = 64;
 const SMALLEST_CHUNK_BYTES: u64 = 32 << 10;
-/// A stage is this part of the input, and no fewer files than this.
+/// A stage is at least this part of the input.
 const STAGES: u64 = 32;
-const FEWEST_STAGE_FILES: u64 = 8;
 
 pub fn input_bytes(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.shape.bytes).sum()
@@ -75,8 +74,8 @@ pub async fn merge(
     rules: &Rules,
     cause: Cause,
 ) -> Result<Option<Arc<Run>>, Error> {
-    let (total_bytes, file_bytes) =
-        (input_bytes(&runs), holder.home.forest.config.file_bytes as u64);
+    let config = &holder.home.forest.config;
+    let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
     let mut output = Output::new(holder, rules, cause, total_bytes);
     let mut inputs = open(runs, rules, file_bytes, cause).await?;
     let mut fronts = Vec::with_capacity(inputs.len());
@@ -84,7 +83,7 @@ pub async fn merge(
         fronts.extend(input.next().await?.map(|block| Front::new(rank, block)));
         settle(&mut fronts);
     }
-    let stage_bytes = (total_bytes / STAGES).max(FEWEST_STAGE_FILES * file_bytes);
+    let stage_bytes = (total_bytes / STAGES).max(config.stage_files * file_bytes);
     let mut stage_end_bytes = stage_bytes;
     let (mut is_hidden, mut replaced_rows) = (false, 0);
     while let Some((front, others)) = fronts.split_last_mut() {

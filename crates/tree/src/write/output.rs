@@ -10,12 +10,15 @@ use super::holder::Holder;
 use crate::file::File;
 use crate::forest::{BUFFERED_FILES, Charge, Counter, Purpose, Shared};
 use crate::format::{Built, Entry, FileBuilder, FileId, key};
+use crate::home::Home;
 use crate::version::Run;
 use crate::{Error, Head};
 
 const UPLOADS_AT_ONCE: usize = 3;
 /// Other work gets its turn after this many bytes of rows.
 const STEP_BYTES: usize = 256 << 10;
+/// A tree that nobody reads adds blocks to the cache only while that holds less than this part of memory.
+const UNREAD_PART: u64 = 8;
 
 /// Which rows a new run can do without.
 #[derive(Clone)]
@@ -64,7 +67,6 @@ pub struct Output<'a> {
     cause: Cause,
     expected_bytes: u64,
     written_bytes: u64,
-    /// With a disk cache, a new block is cheap to read when it is wanted.
     keeps_hot_blocks: bool,
     builder: Option<FileBuilder>,
     step_bytes: usize,
@@ -91,7 +93,7 @@ impl<'a> Output<'a> {
             cause,
             expected_bytes: input_bytes,
             written_bytes: 0,
-            keeps_hot_blocks: forest.disk.is_none(),
+            keeps_hot_blocks: keeps_hot_blocks(&holder.home),
             builder: None,
             step_bytes: 0,
             paced_bytes: 0,
@@ -212,6 +214,7 @@ impl<'a> Output<'a> {
         file.set_doomed(true);
         file.keep_metadata(metadata);
         hot.into_iter().for_each(|(number, block)| file.keep_block(number, block));
+        self.keeps_hot_blocks = keeps_hot_blocks(home);
         let is_flush = matches!(self.cause, Cause::Flush);
         let counter = if is_flush { Counter::FlushedBytes } else { Counter::MergedBytes };
         self.uploads.push_back(home.forest.env.spawn_on(self.cause.pool(), async move {
@@ -222,4 +225,12 @@ impl<'a> Output<'a> {
         }));
         Ok(())
     }
+}
+
+/// With a disk cache, a new block is cheap to read when it is wanted. And a bulk load's blocks, which
+/// its merges would spread to all their output, must not push out those that other trees read.
+fn keeps_hot_blocks(home: &Home) -> bool {
+    let memory = &home.forest.memory;
+    home.forest.disk.is_none()
+        && (home.rows.is_read() || memory.blocks.weight() < memory.budget_bytes / UNREAD_PART)
 }

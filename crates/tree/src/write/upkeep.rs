@@ -239,6 +239,7 @@ impl Holder {
             Some(next)
         };
         self.swap(change).await?;
+        self.home.count(Counter::MergeStages, 1);
         let _old = self.upkeep.lock().merge(number).and_then(|merge| merge.staged.take());
         Ok(())
     }

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_env::Pool;
+use tidemark_env::{Pool, Spawned};
 use tidemark_protocol::{Generation, Offset, Records, Timestamp};
 use tokio::sync::watch;
 
@@ -54,8 +54,19 @@ impl Writer {
     /// yet, so that a segment may be larger than memory. If the result is dropped unpublished, its
     /// files are deleted.
     pub async fn spill(&self, batches: Vec<Batch>) -> Result<Batch, Error> {
-        let spill = flush::spill(self.0.clone(), batches);
+        let spill = flush::spill(self.0.clone(), batches, false);
         self.0.home.forest.env.spawn_on(Pool::Flush, spill).await
+    }
+
+    /// Starts to write the run of a later [`Writer::publish`], which then has only to swap it in.
+    /// The head's settings and incarnation must not change in between.
+    pub fn write_ahead(&self, batches: Vec<Batch>) -> Spawned<Result<Batch, Error>> {
+        self.0.home.forest.env.spawn_on(Pool::Flush, flush::spill(self.0.clone(), batches, true))
+    }
+
+    /// Whether two more runs would leave it short of its cap, where a flush is merged into the last.
+    pub fn has_places_to_spare(&self) -> bool {
+        self.0.version().runs.len() + 2 < MAX_RUNS
     }
 
     /// Writes `batches`, oldest first, and swaps in a manifest with them and `head`. A head that is

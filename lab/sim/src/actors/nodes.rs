@@ -14,7 +14,8 @@ use crate::plan::{MAX_NODES, address};
 use crate::world::World;
 
 /// A node's metric, and the situation in which it rises.
-const CACHE_METRICS: [(&str, &str); 6] = [
+const CACHE_METRICS: [(&str, &str); 7] = [
+    ("overlapped_flushes", "flush beside another"),
     ("hedged_gets", "GET hedged"),
     ("hot_sets_loaded", "hot set loaded"),
     ("evicted_filter_bytes", "holder without its filters"),

@@ -8,6 +8,7 @@ use tidemark_protocol::{Direction, Generation, KeyRange};
 use tidemark_storage::Storage;
 use tidemark_tree::{Config, Error, Forest, Head, Snapshot};
 
+use crate::ambush::Moment;
 use crate::machine::{Clock, Executor, Host, Process};
 use crate::plan::Partition;
 use crate::world::World;
@@ -22,6 +23,7 @@ pub(crate) struct Manifest {
     path: String,
     files: Vec<String>,
     hot_set: Vec<String>,
+    is_half_merged: bool,
 }
 
 /// The partition that an object or a folder belongs to.
@@ -40,7 +42,8 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
         let (head, generation) = (snapshot.head().clone(), snapshot.generation());
         let files = snapshot.files().map(str::to_owned).collect();
         let hot_set = snapshot.hot_set_files().map(str::to_owned).collect();
-        Ok((Manifest { head, generation, path: path.to_owned(), files, hot_set }, snapshot.runs()))
+        let (path, is_half_merged) = (path.to_owned(), snapshot.is_half_merged());
+        Ok((Manifest { head, generation, path, files, hot_set, is_half_merged }, snapshot.runs()))
     });
     let mut ledger = world.ledgers.of(partition);
     let (new, runs) = match read {
@@ -71,10 +74,16 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
         }
         world.trace.count(new.change_from(old));
     }
+    let is_stage =
+        new.is_half_merged && ledger.manifest.as_ref().is_some_and(|it| !it.is_half_merged);
     ledger.durable_offsets.insert(new.head.offset);
     (ledger.manifest, ledger.holder) = (Some(new), Some(node.clone()));
     drop(ledger);
-    if world.dice.one_in(AUDIT_ONE_IN) {
+    if is_stage {
+        world.trace.count("merge half done");
+        world.ambushes.spring(Moment::Staged, node, partition.task);
+    }
+    if world.dice.one_in(AUDIT_ONE_IN) || is_stage {
         audit(world, partition);
     }
 }
