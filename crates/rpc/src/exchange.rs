@@ -7,15 +7,15 @@ use std::task::{Context, Poll, Waker};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
-use prost::Message;
 use tidemark_access::Buffer;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply};
-use tidemark_protocol::{Reason, Refusal, TARGET_MESSAGE_BYTES};
+use tidemark_protocol::{Reason, Refusal};
 use tokio::sync::mpsc;
 
 use crate::Session;
 use crate::caller::{Answer, Caller};
+use crate::outbox::Outbox;
 use crate::share::Charge;
 
 /// The most requests or replies in one message.
@@ -43,9 +43,21 @@ pub(crate) fn exchange_with(
 ) -> BoxStream<'static, Replies> {
     let (finish, finished) = mpsc::unbounded_channel();
     let (requests, unread, message) = (Some(requests), Vec::new().into_iter(), Weak::new());
-    let (held, unanswered) = (None, 0);
-    Exchange { env, session, caller, requests, unread, held, message, unanswered, finish, finished }
-        .boxed()
+    let (held, unanswered, outbox) = (None, 0, Outbox::default());
+    Exchange {
+        env,
+        session,
+        caller,
+        requests,
+        unread,
+        held,
+        message,
+        unanswered,
+        finish,
+        finished,
+        outbox,
+    }
+    .boxed()
 }
 
 struct Exchange {
@@ -63,6 +75,7 @@ struct Exchange {
     unanswered: usize,
     finish: mpsc::UnboundedSender<(Reply, Option<Charge>)>,
     finished: mpsc::UnboundedReceiver<(Reply, Option<Charge>)>,
+    outbox: Outbox,
 }
 
 impl Exchange {
@@ -90,6 +103,7 @@ impl Exchange {
             (self.unread, self.held) = Default::default();
             match self.requests.as_mut()?.poll_next_unpin(cx) {
                 Poll::Ready(Some(batch)) => {
+                    self.outbox.expect(&batch.requests);
                     (self.unread, self.message) = (batch.requests.into_iter(), Weak::new());
                 }
                 Poll::Ready(None) => self.requests = None,
@@ -128,19 +142,17 @@ impl Stream for Exchange {
     type Item = Replies;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Replies>> {
-        let (mut replies, mut batch_bytes) = (Vec::new(), 0);
-        while batch_bytes < TARGET_MESSAGE_BYTES
-            && replies.len() < MAX_BATCH_LEN
+        while !self.outbox.is_full()
             && let Some(reply) = self.next_reply(cx)
         {
-            batch_bytes += reply.encoded_len();
-            replies.push(reply);
+            self.outbox.push(reply);
         }
         if self.unread.len() > 0 && self.held.is_none() {
             self.held = self.caller.as_ref().map(|caller| caller.hold(self.unread.as_slice()));
         }
-        if !replies.is_empty() {
-            Poll::Ready(Some(Replies { replies }))
+        let Self { outbox, env, .. } = &mut *self;
+        if let Some(replies) = outbox.take(env, cx) {
+            Poll::Ready(Some(replies))
         } else if self.requests.is_none() && self.unanswered == 0 {
             Poll::Ready(None)
         } else {

@@ -10,6 +10,7 @@ mod caller;
 mod connection;
 mod exchange;
 mod grpc;
+mod outbox;
 mod packing;
 mod peers;
 mod server;

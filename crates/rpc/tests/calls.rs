@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, StreamExt, stream};
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{MAX_MESSAGE_BYTES, Reason, Refusal};
-use tidemark_rpc::{CallError, Grpc, Lane, Peers, Service, Session, serve};
+use tidemark_rpc::{CallError, Grpc, Lane, Peers, Service, Session, exchange, serve};
 use tokio::net::TcpListener;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -108,4 +108,44 @@ async fn reads_of_many_empty_keys_never_add_up_to_a_message_that_the_node_reject
     for reply in join_all([4096; 100].into_iter().chain([1 << 20]).map(read)).await {
         assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
     }
+}
+
+/// Answers a read after giving way as often as its task's number says.
+struct Reads;
+
+impl Session for Reads {
+    fn answer(
+        self: Arc<Self>,
+        body: request::Body,
+    ) -> BoxFuture<'static, Result<reply::Body, Refusal>> {
+        let request::Body::Read(read) = body else { panic!("only reads are sent") };
+        async move {
+            match read.task {
+                SILENT => std::future::pending().await,
+                turns => {
+                    for _ in 0..turns {
+                        tidemark_env::yield_now().await;
+                    }
+                }
+            }
+            Ok(reply::Body::Answers(wire::Answers::default()))
+        }
+        .boxed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_came_together_leave_together_unless_one_is_slow() {
+    let first_reply_len = async |tasks: [u32; 3]| {
+        let read = |(id, task)| {
+            let body = request::Body::Read(wire::Read { task, ..Default::default() });
+            wire::Request { id, body: Some(body) }
+        };
+        let requests = wire::Requests { requests: (1..).zip(tasks).map(read).collect() };
+        let mut replies =
+            exchange(Env::seeded(1), Arc::new(Reads), stream::iter([requests]).boxed());
+        replies.next().await.unwrap().replies.len()
+    };
+    assert_eq!(first_reply_len([0, 5, 500]).await, 3);
+    assert_eq!(first_reply_len([0, 5, SILENT]).await, 2);
 }
