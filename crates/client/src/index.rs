@@ -28,6 +28,16 @@ pub(crate) struct Index {
     shape: Shape,
 }
 
+/// How far the removal of the oldest batches has come. It is only a hint: what it passes over is
+/// left for [`Index::remove_before`].
+#[derive(Default)]
+pub(crate) struct Sweep {
+    bucket: usize,
+    key: Box<[u8]>,
+    /// The most groups that it has seen.
+    groups: usize,
+}
+
 enum Shape {
     Hashed(HashTable<Group>),
     Ordered {
@@ -78,6 +88,16 @@ impl Group {
                 self.slots[..last].binary_search_by(|&slot| batches.key(slot).cmp(key))
             }
         }
+    }
+
+    /// Says whether any slot is left.
+    fn remove_before(&mut self, batch: u32, removed: &mut Vec<Slot>) -> bool {
+        self.slots.retain(|slot| {
+            let leaves = slot.is_before(batch);
+            removed.extend(leaves.then_some(*slot));
+            !leaves
+        });
+        !self.slots.is_empty()
     }
 
     fn within(&self, keys: &KeyRange, prefix: &[u8], batches: &Batches) -> &[Slot] {
@@ -197,28 +217,53 @@ impl Index {
         }
     }
 
-    /// Removes the slots of the batches before `batch`, and gives them with the keys of each prefix
-    /// together and ascending. A trim takes most of a tail, so one sweep beats a lookup for each.
-    pub(crate) fn remove_before(&mut self, batch: u32, batches: &Batches) -> Vec<Slot> {
+    /// Removes about `count` more of the slots of the batches before `batch`, or fewer if the sweep
+    /// has come to its end. A trim takes most of a tail, so a sweep beats a lookup for each.
+    pub(crate) fn sweep(&mut self, sweep: &mut Sweep, batch: u32, count: usize) -> Vec<Slot> {
         let mut removed = Vec::new();
-        let mut keep = |slot: &mut Slot| {
-            let leaves = slot.is_before(batch);
-            removed.extend(leaves.then_some(*slot));
-            !leaves
-        };
         match &mut self.shape {
             Shape::Hashed(groups) => {
-                let len_before = groups.len();
-                groups.retain(|group| {
-                    group.slots.retain(&mut keep);
-                    !group.slots.is_empty()
-                });
+                sweep.groups = sweep.groups.max(groups.len());
+                while removed.len() < count && sweep.bucket < groups.num_buckets() {
+                    if let Ok(mut entry) = groups.get_bucket_entry(sweep.bucket)
+                        && !entry.get_mut().remove_before(batch, &mut removed)
+                    {
+                        entry.remove();
+                    }
+                    sweep.bucket += 1;
+                }
+            }
+            Shape::Ordered { slots, .. } => {
+                let old = slots.extract_if(sweep.key.clone().., |_, slot| slot.is_before(batch));
+                for (key, slot) in old.take(count) {
+                    sweep.key = key;
+                    removed.push(slot);
+                }
+            }
+        }
+        removed
+    }
+
+    /// Ends `sweep`, by removing all slots that are left of the batches before `batch`. Both give
+    /// the keys of each prefix together and ascending.
+    pub(crate) fn remove_before(
+        &mut self,
+        sweep: &Sweep,
+        batch: u32,
+        batches: &Batches,
+    ) -> Vec<Slot> {
+        let mut removed = Vec::new();
+        match &mut self.shape {
+            Shape::Hashed(groups) => {
+                let len_before = groups.len().max(sweep.groups);
+                groups.retain(|group| group.remove_before(batch, &mut removed));
                 // A busy store will fill the same room again; an idle one gives it all back.
                 let room = if groups.is_empty() { 0 } else { len_before };
                 groups.shrink_to(room, |group| widen(group.hash));
             }
             Shape::Ordered { slots, needed } => {
-                slots.retain(|_, slot| keep(slot));
+                let old = slots.extract_if(.., |_, slot| slot.is_before(batch));
+                removed.extend(old.map(|(_, slot)| slot));
                 if !std::mem::take(needed) {
                     let slots = std::mem::take(slots);
                     self.shape = Shape::Hashed(HashTable::new());

@@ -6,12 +6,14 @@ use std::collections::VecDeque;
 use tidemark_protocol::{Invalid, Record, Records, RecordsBuilder, Settings, Timestamp};
 
 use crate::Range;
-use crate::index::Index;
+use crate::index::{Index, Sweep};
 use crate::rows::USUAL_ROWS;
 use crate::version::{Version, warm};
 
 /// How much of a record is fetched from memory ahead of a range that will copy it.
 const WARM_BYTES: usize = 256;
+/// A trim takes this many steps at most, and the second number once the next one is due.
+const MAX_TRIM_STEPS: [usize; 2] = [128, 8];
 
 /// Where a record lies, and when it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +95,16 @@ pub(crate) struct Overlay {
     undo: Undo,
     /// The size of the last batch, as a guess at the next.
     usual_bytes: usize,
+    /// How many batches are below the floor, beyond those of `trim`.
+    due: usize,
+    trim: Option<Trim>,
+}
+
+/// The oldest batches, while they leave.
+struct Trim {
+    count: usize,
+    records: usize,
+    sweep: Sweep,
 }
 
 struct Undo {
@@ -108,7 +120,15 @@ impl Overlay {
         // The numbers wrap around early on, so that the tests see it happen.
         let batches = Batches { first: u32::MAX - 2, ..Batches::default() };
         let undo = Undo { batch: batches.first, time, hidden: Vec::new() };
-        Self { batches, index: Index::new(settings.prefix, seed), time, undo, usual_bytes: 0 }
+        Self {
+            batches,
+            index: Index::new(settings.prefix, seed),
+            time,
+            undo,
+            usual_bytes: 0,
+            due: 0,
+            trim: None,
+        }
     }
 
     /// Stream time, the open transaction included.
@@ -199,21 +219,40 @@ impl Overlay {
         slots.map(|slot| batches.version(slot))
     }
 
-    /// How many records the oldest `count` batches have.
-    pub(crate) fn records_in(&self, count: usize) -> usize {
-        self.batches.sealed.range(..count).map(Records::len).sum()
+    /// The next `count` batches are below the floor.
+    pub(crate) fn release(&mut self, count: usize) {
+        self.due += count;
     }
 
-    /// Forgets the oldest `count` batches. `leave` sees each record among them that is its key's
-    /// newest, or that an abort would make so. In one call, the keys of a prefix come together and
-    /// ascending.
-    pub(crate) fn trim(&mut self, count: usize, mut leave: impl FnMut(&[Slot], &Batches)) {
-        let cut = self.batches.first.wrapping_add(count as u32);
-        leave(&self.index.remove_before(cut, &self.batches), &self.batches);
+    /// Forgets `records` or more of those below the floor, and says whether any are left. `leave`
+    /// sees each that is its key's newest, or that an abort would make so. In one call, the keys of
+    /// a prefix come together and ascending.
+    pub(crate) fn trim(
+        &mut self,
+        records: usize,
+        mut leave: impl FnMut(&[Slot], &Batches),
+    ) -> bool {
+        let mut trim = self.trim.take().unwrap_or_else(|| {
+            let count = std::mem::take(&mut self.due);
+            let records = self.batches.sealed.range(..count).map(Records::len).sum();
+            Trim { count, records, sweep: Sweep::default() }
+        });
+        let cut = self.batches.first.wrapping_add(trim.count as u32);
+        let step = records.max(trim.records / MAX_TRIM_STEPS[usize::from(self.due > 0)]);
+        if step < trim.records {
+            let slots = self.index.sweep(&mut trim.sweep, cut, step);
+            leave(&slots, &self.batches);
+            if slots.len() >= step {
+                self.trim = Some(trim);
+                return true;
+            }
+        }
+        leave(&self.index.remove_before(&trim.sweep, cut, &self.batches), &self.batches);
         for slot in self.undo.hidden.extract_if(.., |slot| slot.is_before(cut)) {
             leave(&[slot], &self.batches);
         }
-        self.batches.sealed.drain(..count);
+        self.batches.sealed.drain(..trim.count);
         self.batches.first = cut;
+        self.due > 0
     }
 }

@@ -12,10 +12,6 @@ use crate::tail::Tail;
 use crate::version::{Version, lay_over};
 use crate::{Answer, Error, Query, Range, Rows};
 
-const TRIM_STEP_RECORDS: usize = 4096;
-/// Each step sweeps the whole index.
-const MAX_TRIM_STEPS: usize = 32;
-
 pub(crate) struct Partition {
     pub(crate) overlay: Overlay,
     pub(crate) tail: Tail,
@@ -51,20 +47,19 @@ impl Partition {
         Ok(())
     }
 
-    /// Takes in the holder's report. Gives the batches below the new floor, as steps for
-    /// [`Partition::trim`] that are short enough not to hold up reads.
-    pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<Vec<usize>, Error> {
+    /// Takes in the holder's report, and says whether that leaves more to [`Partition::trim`].
+    pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<bool, Error> {
         let count = self.tail.progress(progress)?;
-        let steps = self.overlay.records_in(count).div_ceil(TRIM_STEP_RECORDS);
-        let steps = steps.clamp(1, MAX_TRIM_STEPS).min(count);
-        Ok((0..steps).map(|step| (count + step) / steps).collect())
+        self.overlay.release(count);
+        Ok(count > 0)
     }
 
-    /// Moves the oldest `count` batches from the overlay to the cache. Until then they do no harm:
-    /// the overlay answers with a key's newest record, wherever the floor is.
-    pub(crate) fn trim(&mut self, count: usize) {
+    /// Moves about this many `records` that are below the floor from the overlay to the cache, and
+    /// says whether any are left. Those do no harm: the overlay answers with a key's newest record,
+    /// wherever the floor is.
+    pub(crate) fn trim(&mut self, records: usize) -> bool {
         let time = self.overlay.settled_time();
-        self.overlay.trim(count, |slots, batches| self.cache.absorb(slots, batches, time));
+        self.overlay.trim(records, |slots, batches| self.cache.absorb(slots, batches, time))
     }
 
     /// The whole answer, if it needs no node.

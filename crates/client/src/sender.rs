@@ -1,5 +1,6 @@
 //! Carries out what one store's tail asks for, until the task fails or is dropped.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use tidemark_env::Spawned;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Offset, Reason, Records, RecordsBuilder, TARGET_MESSAGE_BYTES};
 use tidemark_rpc::{CallError, Lane};
+use tokio::sync::Notify;
 
 use crate::Error;
 use crate::error::{is_final, reason};
@@ -17,7 +19,8 @@ use crate::tail::{Action, Outgoing};
 /// A task that keeps committing hears of the floor in the replies to its segments, and never watches.
 const WATCH_AFTER: Duration = Duration::from_millis(250);
 const WATCH_WAIT: Duration = Duration::from_secs(3);
-/// Lets the task read and write between the steps of a long trim.
+/// A step of a trim takes under a millisecond, and the task reads and writes between them.
+const TRIM_STEP_RECORDS: usize = 1024;
 const TRIM_PAUSE: Duration = Duration::from_millis(2);
 /// A busy holder has room again once a flush has ended, which takes two requests to storage.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
@@ -25,13 +28,14 @@ const CALL_LIMIT: Duration = Duration::from_secs(15);
 
 /// Starts a sender for each of the owner's stores.
 pub(crate) fn start(owner: &Arc<Owner>) -> Vec<Spawned<()>> {
-    let start = |store| owner.client.env.spawn(Sender { owner: owner.clone(), store }.run());
-    (0..owner.stores.len()).map(start).collect()
+    let sender = |store| Sender { owner: owner.clone(), store, floor_rose: Notify::new() };
+    (0..owner.stores.len()).map(|store| owner.client.env.spawn(sender(store).run())).collect()
 }
 
 struct Sender {
     owner: Arc<Owner>,
     store: usize,
+    floor_rose: Notify,
 }
 
 impl Sender {
@@ -40,11 +44,15 @@ impl Sender {
     }
 
     async fn run(self) {
-        let Err(error) = self.serve().await;
+        let Err(error) = tokio::select! {
+            biased;
+            failed = self.serve() => failed,
+            failed = self.trim() => failed,
+        };
         self.owner.fail(error);
     }
 
-    async fn serve(&self) -> Result<std::convert::Infallible, Error> {
+    async fn serve(&self) -> Result<Infallible, Error> {
         let (mut backoff, mut pause) = (RETRIES, Duration::ZERO);
         loop {
             let action = self.owner.lock()?.partitions[self.store].tail.next();
@@ -71,7 +79,12 @@ impl Sender {
                 Ok(reply::Body::Progress(progress)) => {
                     backoff.reset();
                     self.owner.router.note_version(progress.placement_version);
-                    self.take_in(&progress).await?;
+                    if self
+                        .owner
+                        .update(|state| state.partitions[self.store].progress(&progress))?
+                    {
+                        self.floor_rose.notify_one();
+                    }
                 }
                 Ok(_) => return Err(Error::malformed("it is not a report of progress")),
                 Err(error) if is_final(&error) => return Err(Error::for_owner(error)),
@@ -95,15 +108,14 @@ impl Sender {
         }
     }
 
-    async fn take_in(&self, progress: &wire::Progress) -> Result<(), Error> {
-        let steps = self.owner.update(|state| state.partitions[self.store].progress(progress))?;
-        for (step, count) in steps.into_iter().enumerate() {
-            if step > 0 {
+    /// Runs beside the sending, which must not wait for it.
+    async fn trim(&self) -> Result<Infallible, Error> {
+        loop {
+            self.floor_rose.notified().await;
+            while self.owner.lock()?.partitions[self.store].trim(TRIM_STEP_RECORDS) {
                 self.owner.client.env.sleep(TRIM_PAUSE).await;
             }
-            self.owner.lock()?.partitions[self.store].trim(count);
         }
-        Ok(())
     }
 
     async fn call(&self, body: request::Body) -> Result<reply::Body, CallError> {

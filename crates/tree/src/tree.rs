@@ -206,7 +206,8 @@ impl Tree {
             warming.lacks_since = None;
             return true;
         }
-        now - *warming.lacks_since.get_or_insert(now) >= ROOM_WAIT && !missing.any(|file| warmer::is_due(file))
+        now - *warming.lacks_since.get_or_insert(now) >= ROOM_WAIT
+            && !missing.any(|file| warmer::is_due(file))
     }
 
     /// Becomes the holder: raises the manifest's generation, which fences earlier holders.

@@ -54,8 +54,6 @@ struct Rig {
     /// The state at each boundary between segments, from the floor on.
     committed: Vec<(Offset, Model)>,
     unconfirmed: Vec<Records>,
-    /// Batches below the floor that are still in the overlay. One leaves with each commit.
-    untrimmed: usize,
     writes: u64,
     node_reads: u64,
 }
@@ -69,7 +67,6 @@ impl Rig {
             now: Model::default(),
             committed: vec![Default::default()],
             unconfirmed: Vec::new(),
-            untrimmed: 0,
             writes: 0,
             node_reads: 0,
         }
@@ -96,10 +93,7 @@ impl Rig {
         let end = Offset(self.partition.tail.offsets().committed.0 + records as u64 + 1);
         self.partition.tail.confirm(end, std::mem::take(&mut self.unconfirmed)).unwrap();
         self.committed.push((end, self.now.clone()));
-        if self.untrimmed > 0 {
-            self.partition.trim(1);
-            self.untrimmed -= 1;
-        }
+        self.partition.trim(1);
     }
 
     fn abort(&mut self) {
@@ -111,7 +105,7 @@ impl Rig {
     /// Has all that is committed applied, and all but the last `spared` segments made durable.
     fn flush(&mut self, spared: usize) {
         self.flush_untrimmed(spared);
-        self.partition.trim(std::mem::take(&mut self.untrimmed));
+        while self.partition.trim(usize::MAX) {}
     }
 
     fn flush_untrimmed(&mut self, spared: usize) {
@@ -121,7 +115,7 @@ impl Rig {
         self.committed.drain(..self.committed.len().saturating_sub(spared + 1));
         let (applied, floor) = (self.partition.tail.offsets().applied.0, self.committed[0].0.0);
         let progress = wire::Progress { applied, durable: floor, floor, placement_version: 0 };
-        self.untrimmed += self.partition.progress(&progress).unwrap().iter().sum::<usize>();
+        self.partition.progress(&progress).unwrap();
     }
 
     /// Reads as a task does, from a copy that `pick` chooses among those at or above the floor.
@@ -178,6 +172,7 @@ enum Step {
     Abort,
     Flush { spared: usize },
     FlushUntrimmed { spared: usize },
+    Trim { records: usize },
     Read { query: Query, pick: usize },
 }
 
@@ -211,6 +206,7 @@ fn step() -> impl Strategy<Value = Step> {
         1 => Just(Step::Abort),
         2 => (0..3usize).prop_map(|spared| Step::Flush { spared }),
         2 => (0..3usize).prop_map(|spared| Step::FlushUntrimmed { spared }),
+        4 => (1..4usize).prop_map(|records| Step::Trim { records }),
         12 => (query(), 0..100usize).prop_map(|(query, pick)| Step::Read { query, pick }),
     ]
 }
@@ -252,6 +248,7 @@ fn play(mut rig: Rig, steps: Vec<Step>) {
             Step::Abort => rig.abort(),
             Step::Flush { spared } => rig.flush(spared),
             Step::FlushUntrimmed { spared } => rig.flush_untrimmed(spared),
+            Step::Trim { records } => _ = rig.partition.trim(records),
             Step::Read { query, pick } => rig.check(&query, pick),
         }
     }
