@@ -76,7 +76,9 @@ pub fn handles<'a>(files: impl IntoIterator<Item = &'a Arc<File>>) -> Vec<Weak<F
 
 /// Downloads the files in order and loads all metadata, each as far as there is room.
 pub async fn warm(home: &Home, files: &[Weak<File>], urgency: Urgency) -> Result<(), Error> {
-    load_lone_metadata(files, urgency).await?;
+    // A download brings its metadata along. A read that cannot wait for that loads what it needs.
+    let staying = files.iter().filter(|file| file.upgrade().is_some_and(|file| !is_due(&file)));
+    load_all_metadata(&staying.cloned().collect::<Vec<_>>(), urgency).await?;
     if home.forest.disk.is_none() {
         return Ok(());
     }
@@ -128,13 +130,6 @@ pub async fn catch_up(home: &Home, files: Vec<Arc<File>>, warmth: Warmth) -> Res
         let _ = forest.env.timeout(CATCH_UP_LIMIT, run(downloads, DOWNLOADS)).await;
     }
     load_all_metadata(&files, Urgency::Background).await
-}
-
-/// That of the files which are not going to be downloaded. A read that cannot wait for one of the
-/// others loads what it needs.
-pub async fn load_lone_metadata(files: &[Weak<File>], urgency: Urgency) -> Result<(), Error> {
-    let lone = files.iter().filter(|file| file.upgrade().is_some_and(|file| !is_due(&file)));
-    load_all_metadata(&lone.cloned().collect::<Vec<_>>(), urgency).await
 }
 
 /// As far as there is room.

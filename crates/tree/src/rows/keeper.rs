@@ -20,7 +20,7 @@ use crate::format::{Edition, Entry, FileInfo, Metadata};
 use crate::home::Home;
 use crate::tree::Local;
 use crate::version::Version;
-use crate::{Batch, Error, warmer};
+use crate::{Batch, Error};
 
 /// Answers are given up if the runs that they lack are more than this many times as large.
 const MAX_BEHIND_RATIO: u64 = 256;
@@ -112,8 +112,6 @@ pub async fn keep_rows(tree: Weak<Local>, filling: Filling, urgency: Urgency) {
         if let Some(hot_set) = version.hot_set.as_ref().filter(|it| Some(it.id()) != *known) {
             // What the disk cache has is warm enough.
             if hot_set.is_usable(&version) && !version.files().all(|file| file.is_on_disk()) {
-                let older = version.files_up_to(hot_set.edition);
-                let _ = warmer::load_lone_metadata(&warmer::handles(older), urgency).await;
                 let loaded = hot_set.load(&version, urgency).await;
                 report(
                     &version.home,
