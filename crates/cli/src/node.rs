@@ -299,7 +299,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         () = announce => {}
         () = node.drained() => {}
         () = obey => {}
-        never = crate::resident::keep_within(args.memory_limit(), &env, &node) => match never {},
+        never = crate::resident::keep_within(args.memory, args.memory_limit(), &env, &node) => match never {},
     }
     Ok(())
 }

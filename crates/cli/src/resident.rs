@@ -27,14 +27,18 @@ pub fn default_limit(budget: ByteSize) -> ByteSize {
     ByteSize(budget.as_u64().saturating_add(budget.max(LEAST_SLACK).as_u64()))
 }
 
-pub async fn keep_within(limit: ByteSize, env: &Env, node: &Node) -> Infallible {
-    let limit_bytes = limit.as_u64();
+/// Free pages are given back near the limit, and whenever they would set a new high. In a burst, what
+/// the caches free is seldom of the sizes that buffers need.
+pub async fn keep_within(budget: ByteSize, limit: ByteSize, env: &Env, node: &Node) -> Infallible {
+    let (limit_bytes, mut needed_bytes) = (limit.as_u64(), budget.as_u64());
     let (margin_bytes, mut next_purge) = (limit_bytes / MARGIN_PART, env.now());
     while let Some(mut resident_bytes) = env.resident_bytes() {
-        if resident_bytes > limit_bytes - margin_bytes / 2 && env.now() >= next_purge {
+        let most_bytes = (needed_bytes + margin_bytes).min(limit_bytes - margin_bytes / 2);
+        if resident_bytes > most_bytes && env.now() >= next_purge {
             next_purge = env.now() + PURGE_EVERY;
             let _ = tokio::task::spawn_blocking(allocator::purge).await;
             resident_bytes = env.resident_bytes().unwrap_or(resident_bytes);
+            needed_bytes = needed_bytes.max(resident_bytes);
         }
         node.fit_memory(resident_bytes, limit_bytes - margin_bytes);
         env.sleep(LOOK_EVERY).await;
