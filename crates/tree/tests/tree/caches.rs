@@ -182,6 +182,41 @@ async fn merges_cool_neither_the_holder_nor_its_standby() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_load_that_nobody_reads_leaves_the_blocks_of_other_trees_in_memory() {
+    let world = World::new(1);
+    let node = world.node(&Config { memory_bytes: 8 << 20, ..Config::default() }, None);
+    let (neighbour, load) = (node.claim().await, node.tree_of(1).claim(&|| true).await.unwrap());
+    put(&neighbour, 0..2000).await.unwrap();
+    for part in 0..50 {
+        put(&load, (part..100_000).step_by(50)).await.unwrap();
+    }
+    world.settle().await;
+    assert_eq!(all_rows(&neighbour.snapshot().unwrap()).await.unwrap().len(), 2000);
+    assert_eq!(node.metric("miss_gets"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_was_written_ahead_is_not_written_or_read_again_and_updates_cached_rows() {
+    let world = filled(1000, &Config::default()).await;
+    let node = world.node(&Config::default(), None);
+    let writer = node.claim().await;
+    node.forest.limit_merges(Some(0));
+    for number in [0, 2] {
+        writer.snapshot().unwrap().get(&key(number)).await.unwrap().unwrap();
+    }
+    world.settle().await;
+    let change = records([(key(2).to_vec(), Some(value(7)), 0)].into_iter());
+    let ahead = writer.write_ahead(vec![writer.batch(change, Timestamp::ZERO)]).await.unwrap();
+    let before = node.requests();
+    writer.publish(vec![ahead], head(Settings::default())).await.unwrap();
+    for (number, expected) in [(0, 0), (2, 7)] {
+        let row = writer.snapshot().unwrap().get(&key(number)).await.unwrap();
+        assert_eq!(row.unwrap().value, value(expected));
+    }
+    assert_eq!((node.requests() - before, node.metric("row_hits")), (1, 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_downloads_a_long_merge_while_it_is_written() {
     let (world, disk) = (World::new(1), Disk::new(1 << 30));
     let config = Config { file_bytes: 32 << 10, ..Config::default() };
