@@ -13,6 +13,8 @@ use crate::Error;
 
 /// Unused turns are saved up for this long.
 const BURST: Duration = Duration::from_millis(25);
+/// Background work that is in line leaves the rest of that to reads.
+const BACKGROUND_BURST: Duration = Duration::from_millis(5);
 /// A job's reads are refused once this many seconds of the whole budget are waiting.
 const LONGEST_LINE_S: usize = 5;
 const LULL_CHECK: Duration = Duration::from_millis(500);
@@ -56,6 +58,8 @@ struct State {
     /// In the order of [`Urgency`].
     lines: [Line; 4],
     turns: usize,
+    /// How many reads have passed the line since it last moved.
+    passes: usize,
     /// A task hands out turns for as long as anybody waits.
     is_serving: bool,
 }
@@ -80,7 +84,10 @@ impl GetBudget {
         let (sender, turn) = oneshot::channel();
         let was_serving = {
             let (now, mut state) = (self.env.now(), self.state.lock());
-            if !state.is_serving && state.next <= now + BURST {
+            let may_pass =
+                urgency == Urgency::Read && !state.is_scarce() && state.passes + 1 < RESERVED.len();
+            if (!state.is_serving || may_pass) && state.next <= now + BURST {
+                state.passes = if state.is_serving { state.passes + 1 } else { 0 };
                 state.next = state.next.max(now) + self.interval;
                 return Ok(());
             }
@@ -104,8 +111,7 @@ impl GetBudget {
 
     /// Whether reads or their warm-up are waiting, so that a needless GET would be at their cost.
     pub fn is_scarce(&self) -> bool {
-        let state = self.state.lock();
-        state.lines[..Urgency::Background as usize].iter().any(|line| !line.jobs.is_empty())
+        self.state.lock().is_scarce()
     }
 
     /// Waits, though not for ever, until no background work is in line. More of it would only hold
@@ -128,14 +134,15 @@ impl GetBudget {
         loop {
             let wait = {
                 let (now, mut state) = (self.env.now(), self.state.lock());
-                while state.next <= now + BURST {
+                while state.next <= now + state.burst() {
                     if !state.call_next() {
                         state.is_serving = false;
                         return;
                     }
                     state.next = state.next.max(now) + self.interval;
                 }
-                state.next - (now + BURST)
+                // A read that joins the line meanwhile may be due sooner.
+                (state.next - (now + state.burst())).min(self.interval.max(BACKGROUND_BURST))
             };
             self.env.sleep(wait).await;
         }
@@ -143,9 +150,18 @@ impl GetBudget {
 }
 
 impl State {
+    fn is_scarce(&self) -> bool {
+        self.lines[..Urgency::Background as usize].iter().any(|line| !line.jobs.is_empty())
+    }
+
+    fn burst(&self) -> Duration {
+        let has_background = !self.lines[Urgency::Background as usize].jobs.is_empty();
+        if has_background && !self.is_scarce() { BACKGROUND_BURST } else { BURST }
+    }
+
     /// Says whether anybody was waiting.
     fn call_next(&mut self) -> bool {
-        self.turns = (self.turns + 1) % RESERVED.len();
+        (self.turns, self.passes) = ((self.turns + 1) % RESERVED.len(), 0);
         self.lines[RESERVED[self.turns] as usize].call_next()
             || self.lines.iter_mut().any(Line::call_next)
     }
@@ -182,8 +198,8 @@ impl Line {
 
 #[cfg(test)]
 mod tests {
-    use futures::StreamExt;
     use futures::stream::FuturesUnordered;
+    use futures::{FutureExt, StreamExt};
 
     use super::Urgency::{Background, ColdRead, Read, Warming};
     use super::*;
@@ -214,6 +230,17 @@ mod tests {
         assert_eq!(shares([("a", ColdRead), ("a", Warming)]).await, [50, 350]);
         let all = [Background, ColdRead, Warming, Read].map(|urgency| ("a", urgency));
         assert_eq!(shares(all).await, [50, 50, 100, 200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_reads_do_not_wait_however_much_background_work_does() {
+        let (budget, job) = (GetBudget::new(Env::seeded(1), 200), Name::new("job").unwrap());
+        let background = futures::future::join_all((0..400).map(|_| budget.turn(&job, Background)));
+        let reads = async {
+            budget.env.sleep(Duration::from_millis(501)).await;
+            (0..3).all(|_| budget.turn(&job, Read).now_or_never().is_some())
+        };
+        assert!(tokio::join!(biased; background, reads).1);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,7 +1,7 @@
 //! When a GET that a read waits for is sent once more. No I/O.
 //!
-//! Where latency varies widely, the first of three answers comes far sooner than one alone. So while
-//! misses are rare, each is sent three times at once. As they use up the allowance, only the slower
+//! Where latency varies widely, the first of four answers comes far sooner than one alone. So while
+//! misses are rare, each is sent four times at once. As they use up the allowance, only the slower
 //! ones are hedged, and in a storm hardly any.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidemark_env::Instant;
 
 /// For one GET.
-pub const MAX_HEDGES: usize = 2;
+pub const MAX_HEDGES: usize = 3;
 /// The time of a larger GET goes into its bytes, which a hedge would only double.
 pub const MAX_HEDGED_BYTES: u64 = 64 << 10;
 /// Hedges get at most one in this many of the GET budget's turns.
