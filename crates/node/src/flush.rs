@@ -165,6 +165,7 @@ impl Holding {
 
     async fn finish_flush(&self, flush: Flush) -> Result<(), Error> {
         let Flush { mut batches, ahead, head, size_bytes, began } = flush;
+        let was_ahead = ahead.is_some();
         if let Some(ahead) = ahead {
             batches = vec![ahead.await?];
         }
@@ -174,7 +175,9 @@ impl Holding {
         tracing::debug!(partition = %self.id, size_bytes, ?took, "flushed");
         state.floor.flushed(head.offset, self.context.env.now());
         // An owner reads nothing until its replay ends, so its floor need not wait for the standby.
-        if head.offset < head.ready_at.max(state.replay_end) {
+        // Nor does one's whose flushes overlap, since its full tail would make it wait too.
+        let overlaps = was_ahead || state.schedule.flushing_bytes > Some(size_bytes);
+        if overlaps || head.offset < head.ready_at.max(state.replay_end) {
             state.floor.standby_lost();
         }
         state.ledger.finish_flush(head);
