@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
+use tidemark_env::yield_now;
 use tokio::sync::OwnedSemaphorePermit;
 
 use self::metadata::Residence;
@@ -226,6 +227,23 @@ impl File {
         parse: impl Fn(Bytes) -> Result<T, Problem>,
     ) -> Result<T, Error> {
         self.read(0..self.info.size_bytes(), urgency, parse).await
+    }
+
+    /// Brings its metadata and all its blocks into memory, with one request.
+    pub async fn load_all_blocks(self: &Arc<Self>) -> Result<(), Error> {
+        let _buffer = self.home.forest.memory.charge(Purpose::Buffers, self.info.size_bytes());
+        let blocks_bytes = self.info.blocks_bytes as usize;
+        let parse =
+            |all: Bytes| Ok((Metadata::parse(&self.info, &all.slice(blocks_bytes..))?, all));
+        let (metadata, bytes) = self.read_whole(Urgency::Background, parse).await?;
+        let places: Vec<_> = metadata.index.places(0).collect();
+        self.keep_metadata(metadata);
+        for place in places {
+            let block = self.unpack(place, bytes.slice(place.start as usize..place.end as usize));
+            self.keep_block(place.number, block.map_err(|problem| self.damaged(problem))?);
+            yield_now().await;
+        }
+        Ok(())
     }
 
     /// Reads adjacent blocks in one request, past the memory cache.

@@ -163,8 +163,7 @@ impl Tree {
                     warmer::catch_up(home, version.files_not_in(current), warmth).await?
                 }
                 None if inherits => {
-                    warmer::warm(home, &warmer::handles(version.files()), Urgency::Background)
-                        .await?
+                    warmer::inherit(home, &warmer::handles(version.files())).await?
                 }
                 None => warmer::recruit(home, &warmer::handles(version.files())).await?,
             }

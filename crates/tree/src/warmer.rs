@@ -19,6 +19,8 @@ const METADATA_LOADS: usize = 64;
 const DOWNLOADS: usize = 8;
 /// Lanes admit in turn. So with this many in line, trees become warm one by one, and not all at the end.
 const REFILL_DOWNLOADS: usize = 64;
+/// An heir's files may take this part of the block cache's free room, before they are unpacked.
+const HEIR_PART: u64 = 16;
 /// A standby waits no longer for downloads, since the owner's floor waits for the standby.
 pub const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 /// How many trees a node starts to stand by for at once, and how long another waits for its turn.
@@ -144,6 +146,33 @@ pub async fn before_claim(home: &Home, files: Vec<Arc<File>>) {
     if warmth != Warmth::None {
         let _ = home.forest.env.timeout(CATCH_UP_LIMIT, catch_up(home, files, warmth)).await;
     }
+}
+
+/// As [`warm`], for the target of a planned move.
+pub async fn inherit(home: &Home, files: &[Weak<File>]) -> Result<(), Error> {
+    if home.forest.disk.is_none() {
+        load_young_blocks(home, files).await?;
+    }
+    warm(home, files, Urgency::Background).await
+}
+
+/// A hot set has only what was read twice. So while memory is to spare, the young files come
+/// whole.
+async fn load_young_blocks(home: &Home, files: &[Weak<File>]) -> Result<(), Error> {
+    let memory = &home.forest.memory;
+    let mut room_bytes = memory.spare_block_bytes() / HEIR_PART;
+    let fitting = files.iter().filter_map(Weak::upgrade).take_while(|file| {
+        room_bytes.checked_sub(file.info.size_bytes()).map(|left| room_bytes = left).is_some()
+    });
+    let load = async |file: Arc<File>| {
+        let _room = home.forest.warming.bulk.enter(file.info.size_bytes()).await;
+        if file.is_hot(0) || memory.spare_block_bytes() / HEIR_PART < file.info.size_bytes() {
+            return Ok(());
+        }
+        Box::pin(file.load_all_blocks()).await
+    };
+    let loads = fitting.map(&load).collect();
+    run(loads, DOWNLOADS).await
 }
 
 /// Downloads what a running merge has written. Other warming starts over with each piece of news,

@@ -71,6 +71,8 @@ pub struct Memory {
     pub budget_bytes: u64,
     held_bytes: [AtomicU64; 6],
     cache_bytes: AtomicU64,
+    /// What blocks give up beyond the overhead.
+    ceded_bytes: AtomicU64,
     resizing: Mutex<()>,
     serials: AtomicU64,
 }
@@ -100,6 +102,7 @@ impl Memory {
             budget_bytes,
             held_bytes: Default::default(),
             cache_bytes: budget_bytes.into(),
+            ceded_bytes: AtomicU64::default(),
             resizing: Mutex::default(),
             serials: AtomicU64::default(),
         }
@@ -132,14 +135,25 @@ impl Memory {
     }
 
     /// Sets the overhead so that what is counted may grow, or has to shrink, by the difference
-    /// between `resident_bytes` and `aim_bytes`.
+    /// between `resident_bytes` and `aim_bytes`. Beside a disk cache few reads find their block in
+    /// memory, so blocks, and nothing else, make way for all that is not counted.
     pub fn fit(&self, resident_bytes: u64, aim_bytes: u64) {
         let overhead = &self.held_bytes[Purpose::Overhead as usize];
         let counted_bytes = self.all_held_bytes() + self.blocks.weight() - overhead.load(Relaxed);
         let allowed_bytes = (counted_bytes + aim_bytes).saturating_sub(resident_bytes);
         let overhead_bytes = self.budget_bytes.saturating_sub(allowed_bytes);
-        overhead.store(overhead_bytes.min(self.budget_bytes / OVERHEAD_PART), Relaxed);
+        let overhead_bytes = overhead_bytes.min(self.budget_bytes / OVERHEAD_PART);
+        overhead.store(overhead_bytes, Relaxed);
+        if self.has_disk {
+            let ceded_bytes = resident_bytes.saturating_sub(counted_bytes + overhead_bytes);
+            self.ceded_bytes.store(ceded_bytes, Relaxed);
+        }
         self.make_room();
+    }
+
+    /// How much the block cache can take without evicting.
+    pub fn spare_block_bytes(&self) -> u64 {
+        self.cache_bytes.load(Relaxed).saturating_sub(self.blocks.weight())
     }
 
     /// The most that cached rows may take.
@@ -206,7 +220,8 @@ impl Memory {
     }
 
     fn resize_cache(&self) {
-        let (held_bytes, step_bytes) = (self.all_held_bytes(), self.budget_bytes / STEPS);
+        let held_bytes = self.all_held_bytes() + self.ceded_bytes.load(Relaxed);
+        let step_bytes = self.budget_bytes / STEPS;
         let left_bytes = self.budget_bytes.saturating_sub(held_bytes).max(2 * step_bytes);
         let fitting = left_bytes - 2 * step_bytes..=left_bytes;
         if !fitting.contains(&self.cache_bytes.load(Relaxed))

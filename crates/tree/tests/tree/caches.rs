@@ -184,8 +184,9 @@ async fn merges_cool_neither_the_holder_nor_its_standby() {
 #[tokio::test(start_paused = true)]
 async fn a_load_that_nobody_reads_leaves_the_blocks_of_other_trees_in_memory() {
     let world = World::new(1);
-    let node = world.node(&Config { memory_bytes: 8 << 20, ..Config::default() }, None);
-    let (neighbour, load) = (node.claim().await, node.tree_of(1).claim(&|| true).await.unwrap());
+    let config = Config { memory_bytes: 8 << 20, file_bytes: 128 << 10, ..Config::default() };
+    let node = world.node(&config, None);
+    let (neighbour, load) = (node.claim().await, node.tree_of(99).claim(&|| true).await.unwrap());
     put(&neighbour, 0..2000).await.unwrap();
     for part in 0..50 {
         put(&load, (part..100_000).step_by(50)).await.unwrap();
@@ -274,6 +275,19 @@ async fn an_heir_warms_the_files_that_it_was_never_told_of_before_it_switches_to
     put(&writer, 100..200).await.unwrap();
     let snapshot = heir.claim().await.snapshot().unwrap();
     assert_eq!((all_rows(&snapshot).await.unwrap().len(), heir.metric("miss_gets")), (200, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_without_a_disk_loads_blocks_only_if_it_has_memory_to_spare() {
+    let world = filled(5000, &Config::default()).await;
+    let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();
+    for (memory_bytes, is_warm) in [(1 << 30, true), (2 << 20, false)] {
+        let heir = world.node(&Config { memory_bytes, ..Config::default() }, None);
+        heir.tree.follow(news.bytes.clone()).await.unwrap();
+        heir.tree.inherit(news.bytes.clone()).await.unwrap();
+        all_rows(&heir.tree.snapshot().unwrap()).await.unwrap();
+        assert_eq!(heir.metric("miss_gets") == 0, is_warm);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Prefix, Settings, Timestamp};
 use tidemark_tree::Config;
 
-use crate::world::{MANIFEST, World, all_rows, head, key, put, records};
+use crate::world::{Disk, MANIFEST, World, all_rows, head, key, put, records};
 
 #[tokio::test(start_paused = true)]
 async fn the_largest_rows_pass_through_merges_and_keep_the_manifest_small() {
@@ -75,4 +75,25 @@ async fn the_caches_give_way_to_what_the_process_holds_beside_them() {
     assert!((BUDGET / 2..=BUDGET - uncounted_bytes).contains(&counted_bytes()));
     node.forest.fit_memory(100 * BUDGET, BUDGET);
     assert_eq!(node.metric("overhead_bytes"), BUDGET / 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn beside_a_disk_blocks_alone_make_way_for_it_well_below_the_limit() {
+    const BUDGET: u64 = 4 << 20;
+    let (world, config) = (World::new(1), Config { memory_bytes: BUDGET, ..Config::default() });
+    let node = world.node(&config, Some(Disk::new(1 << 30)));
+    let writer = node.claim().await;
+    for first in (0..40_000).step_by(5000) {
+        put(&writer, first..first + 5000).await.unwrap();
+    }
+    world.settle().await;
+    for number in (0..40_000).map(|number| number * 7919 % 40_000) {
+        writer.snapshot().unwrap().get(&key(number)).await.unwrap();
+    }
+    let counted_bytes = || node.metric("cache_bytes") + node.metric("metadata_bytes");
+    let room_bytes = node.forest.unflushed_room_bytes();
+    assert!(counted_bytes() > BUDGET * 3 / 4);
+    node.forest.fit_memory(counted_bytes() + BUDGET / 2, 2 * BUDGET);
+    assert!(counted_bytes() <= BUDGET / 2);
+    assert_eq!(node.forest.unflushed_room_bytes(), room_bytes);
 }
