@@ -22,7 +22,7 @@ use crate::partition::Partition;
 /// A holder that takes this long over an answer from memory is taken to be gone.
 const PROBE_LIMIT: Duration = Duration::from_millis(500);
 /// The same, while a read waits to hear it.
-const READ_PROBE_LIMIT: Duration = Duration::from_millis(50);
+const READ_PROBE_LIMIT: Duration = Duration::from_millis(100);
 /// What such a read found holds for this long, which is until the copies are awake.
 const SILENCE_LASTS: Duration = Duration::from_millis(700);
 const PAUSE: Duration = Duration::from_millis(100);

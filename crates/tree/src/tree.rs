@@ -13,7 +13,7 @@ use tidemark_env::{Instant, Pool, Spawned};
 use tidemark_storage::Object;
 
 use crate::file::File;
-use crate::forest::{Urgency, review_places};
+use crate::forest::{Urgency, await_places, review_places};
 use crate::format::Bulletin;
 use crate::home::Home;
 use crate::rows::keep_rows;
@@ -114,7 +114,7 @@ impl Tree {
 
     /// False for a standby that the disk cache has no place for, or that has files to download yet.
     pub fn has_files(&self) -> bool {
-        self.0.home.standing.has_place() && self.0.warming.lock().has_files
+        self.0.has_files()
     }
 
     /// Whether the node's GET budget is used up at this moment.
@@ -144,12 +144,15 @@ impl Tree {
         if is_overtaken() {
             return Ok(());
         }
-        let current = local.version();
         home.standing.set_heat(bulletin.heat, home.forest.env.now());
         local.set_served(inherits);
-        if current.is_none() {
-            review_places(&home.forest);
+        if local.version().is_none() {
+            await_places(&home.forest).await;
+            if is_overtaken() {
+                return Ok(());
+            }
         }
+        let current = local.version();
         let warmth = if inherits { Warmth::Everything } else { home.forest.config.warmth };
         let is_warm = current.filter(|_| !inherits || self.is_awake());
         let upcoming = bulletin.upcoming.into_iter().map(|info| File::open(home, info));
@@ -306,9 +309,13 @@ impl Local {
     }
 
     pub fn set_served(&self, is_served: bool) {
-        if self.home.standing.set_served(is_served) && is_served {
+        if self.home.standing.set_served(is_served) && is_served && !self.has_files() {
             review_places(&self.home.forest);
         }
+    }
+
+    fn has_files(&self) -> bool {
+        self.home.standing.has_place() && self.warming.lock().has_files
     }
 
     /// Those of its manifest, and those that it expects.

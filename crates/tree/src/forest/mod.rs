@@ -27,7 +27,7 @@ pub use self::metrics::Hits;
 pub(crate) use self::metrics::{Counter, Counters, Part};
 use self::metrics::{Gauge, JobCounters};
 use self::places::DiskRoom;
-pub(crate) use self::places::{Bargain, Standing, bargain, review_places};
+pub(crate) use self::places::{Bargain, Standing, await_places, bargain, review_places};
 pub(crate) use self::reaper::LANDING;
 use self::reaper::Reaper;
 pub(crate) use self::registry::Registry;

@@ -93,6 +93,7 @@ pub struct DiskRoom {
     /// How many trees had no place after the last review. Held during one.
     shut_out: Mutex<u64>,
     changed: Arc<Notify>,
+    reviewed: Notify,
 }
 
 impl DiskRoom {
@@ -114,6 +115,7 @@ impl DiskRoom {
                 changed.notified().await;
                 let Some(forest) = forest.upgrade().filter(|it| it.disk.is_some()) else { return };
                 review_places(&forest);
+                forest.disk_room.reviewed.notify_waiters();
                 let pause = forest.env.sleep(REVIEW_PAUSE);
                 drop(forest);
                 pause.await;
@@ -143,13 +145,28 @@ pub fn bargain(forest: &Shared) -> Option<Bargain> {
     is_due.then_some(Bargain { share, least_bytes: capacity_bytes / LEAST_FREED_PART + 1 })
 }
 
-pub fn review_places(forest: &Shared) {
-    let Some(disk) = &forest.disk else { return };
-    let room_bytes = disk.capacity_bytes() - disk.capacity_bytes() / SLACK_PART;
-    let mut shut_out = forest.disk_room.shut_out.lock();
-    if *shut_out == 0 && forest.disk_room.size_bytes.value() <= room_bytes {
-        return;
+/// The room to share out, unless all trees have a place and still fit.
+fn contested_bytes(forest: &Shared) -> Option<u64> {
+    let (capacity_bytes, room) = (forest.disk.as_ref()?.capacity_bytes(), &forest.disk_room);
+    let room_bytes = capacity_bytes - capacity_bytes / SLACK_PART;
+    (room.size_bytes.value() > room_bytes || room.shut_out() > 0).then_some(room_bytes)
+}
+
+/// Completes once the trees that there are now know whether they have a place. After a death
+/// thousands are new at once, and a review for each would hold up reads.
+pub async fn await_places(forest: &Shared) {
+    if contested_bytes(forest).is_some() {
+        let reviewed = forest.disk_room.reviewed.notified();
+        forest.disk_room.changed.notify_one();
+        reviewed.await;
     }
+}
+
+pub fn review_places(forest: &Shared) {
+    let Some((disk, room_bytes)) = forest.disk.as_ref().zip(contested_bytes(forest)) else {
+        return;
+    };
+    let mut shut_out = forest.disk_room.shut_out.lock();
     let trees = forest.trees.all();
     let bids: Vec<_> = trees.iter().map(|tree| tree.home.standing.bid()).collect();
     let places = allot(&bids, room_bytes);
