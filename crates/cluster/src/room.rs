@@ -10,6 +10,8 @@ use crate::tenant::NODE_ROOM;
 const SPARE_BELOW: u64 = NODE_ROOM / 10 * 7;
 /// No seat gives slots away for their size while it is within this share of the mean.
 const TOLERANCE_PERCENT: u64 = 10;
+/// The same, for a seat that has no room for all its copies.
+const FULL_TOLERANCE_PERCENT: u64 = 4;
 /// A seat without room reads from object storage, which is worse than being busy.
 const WEIGHT: f64 = 4.0;
 
@@ -39,7 +41,9 @@ impl Room {
     }
 
     pub fn is_crowded(&self, seat: u32) -> bool {
-        self.size(seat) > SPARE_BELOW.max(self.mean + self.mean * TOLERANCE_PERCENT / 100)
+        let size = self.size(seat);
+        let percent = if size > NODE_ROOM { FULL_TOLERANCE_PERCENT } else { TOLERANCE_PERCENT };
+        size > SPARE_BELOW.max(self.mean + self.mean * percent / 100)
     }
 
     /// How much a move lowers the sum of the squares of the seats' excess sizes.

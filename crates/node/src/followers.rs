@@ -97,6 +97,7 @@ impl Holding {
                 };
                 backoff.reset();
                 warm = followed.warm;
+                self.writer.note_followers_disk(followed.disk_percent);
                 let quick = context.env.now() - sent < context.config.standby_patience;
                 let level = quick || !news.has_changed().unwrap_or(false);
                 self.note_follower(&address, Some(latest.offset), warm && level);

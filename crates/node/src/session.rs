@@ -197,7 +197,7 @@ async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<wire::Fol
     let load =
         async { if follow.inherits { tree.inherit(news).await } else { tree.follow(news).await } };
     context.within(FOLLOW_LIMIT, load.map_err(refusal)).await?;
-    Ok(wire::Followed { warm: tree.is_warm() })
+    Ok(wire::Followed { warm: tree.is_warm(), disk_percent: context.forest.disk_percent() })
 }
 
 async fn report(context: Arc<Context>, report: wire::Report) -> Result<wire::NodeReport, Refusal> {

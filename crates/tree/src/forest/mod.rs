@@ -130,6 +130,11 @@ impl Forest {
         self.0.memory.unflushed_room_bytes()
     }
 
+    /// How full the disk cache would be with the files of all trees. 0 if there is none.
+    pub fn disk_percent(&self) -> u32 {
+        places::disk_percent(&self.0)
+    }
+
     /// Takes out of the budget what the process holds beside it, as far as `aim_bytes` calls for.
     pub fn fit_memory(&self, resident_bytes: u64, aim_bytes: u64) {
         self.0.memory.fit(resident_bytes, aim_bytes);

@@ -26,7 +26,7 @@ const NEWCOMER_HANDICAP: u64 = 3;
 const HEAT_SPAN: Duration = Duration::from_secs(60);
 /// Merges start to reclaim room once the files would fill the first share of the disk, and are at
 /// their keenest from the second. Beyond the third, no merge would make them fit.
-const FULLNESS: [f64; 3] = [0.85, 0.95, 1.25];
+const FULL_PERCENTS: [u32; 3] = [85, 95, 125];
 /// At the first two of those, such a merge must free this share of what it reads.
 const FREED_SHARES: [f64; 2] = [0.5, 0.2];
 /// It must also free this part of the disk, or it is not worth its requests.
@@ -132,17 +132,22 @@ pub struct Bargain {
     pub least_bytes: u64,
 }
 
-/// `None` unless the disk is nearly full. A holder's dead rows fill its standbys' disks too, which
-/// the planner keeps about as full as its own.
-pub fn bargain(forest: &Shared) -> Option<Bargain> {
+pub fn disk_percent(forest: &Shared) -> u32 {
+    let capacity_bytes = forest.disk.as_ref().map_or(0, |disk| disk.capacity_bytes());
+    let percent = (forest.disk_room.size_bytes.value() * 100).checked_div(capacity_bytes);
+    percent.map_or(0, |percent| percent.try_into().unwrap_or(u32::MAX))
+}
+
+/// For a tree's holder. `None` unless its own disk is nearly full, or its follower's.
+pub fn bargain(forest: &Shared, followers_percent: u32) -> Option<Bargain> {
     let capacity_bytes = forest.disk.as_ref()?.capacity_bytes();
-    let fullness = forest.disk_room.size_bytes.value() as f64 / capacity_bytes as f64;
-    let ([start, keenest, hopeless], [most, least]) = (FULLNESS, FREED_SHARES);
-    let keenness = ((fullness - start) / (keenest - start)).min(1.0);
+    let ([start, keenest, hopeless], [most, least]) = (FULL_PERCENTS, FREED_SHARES);
+    let percents = [disk_percent(forest), followers_percent].into_iter();
+    let percent = percents.filter(|percent| (start..hopeless).contains(percent)).max()?;
+    let keenness = f64::from(percent.min(keenest) - start) / f64::from(keenest - start);
     let share = most + (least - most) * keenness;
-    let is_due = (start..hopeless).contains(&fullness)
-        && forest.merges.debt_bytes.value() <= capacity_bytes / MOST_DEBT_PART;
-    is_due.then_some(Bargain { share, least_bytes: capacity_bytes / LEAST_FREED_PART + 1 })
+    let is_calm = forest.merges.debt_bytes.value() <= capacity_bytes / MOST_DEBT_PART;
+    is_calm.then_some(Bargain { share, least_bytes: capacity_bytes / LEAST_FREED_PART + 1 })
 }
 
 /// The room to share out, unless all trees have a place and still fit.

@@ -30,6 +30,8 @@ pub struct Upkeep {
     /// The runs that the flush at hand is going to replace.
     reserved: Vec<Arc<Run>>,
     pub traffic: Traffic,
+    /// As the last one to answer said.
+    pub followers_disk_percent: u32,
     /// The paths of damaged files, and until when to avoid them.
     quarantined: Vec<(String, Instant)>,
     pub sweeps: Sweeps,
@@ -55,6 +57,7 @@ impl Upkeep {
             merges_started: 0,
             reserved: Vec::new(),
             traffic: Traffic::default(),
+            followers_disk_percent: 0,
             quarantined: Vec::new(),
             sweeps: Sweeps::new(home),
             waste_watch: None,
@@ -141,7 +144,7 @@ impl Holder {
             let busy = last_busy.map_or(0, |index| index + 1);
             let (settings, now, traffic) = (head.settings, head.stream_time, &upkeep.traffic);
             let reclaim = || {
-                let bargain = bargain(&self.home.forest).filter(|_| busy == 0)?;
+                let bargain = bargain(&self.home.forest, upkeep.followers_disk_percent).filter(|_| busy == 0)?;
                 let choice = policy::reclaim(&shapes, settings, now, traffic, bargain)?;
                 self.home.count(Counter::ReclaimingMerges, 1);
                 Some(choice)

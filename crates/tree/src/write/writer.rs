@@ -89,6 +89,12 @@ impl Writer {
         self.0.news.subscribe()
     }
 
+    /// Takes a follower's [`Forest::disk_percent`](crate::Forest::disk_percent). Dead rows fill its
+    /// disk too.
+    pub fn note_followers_disk(&self, percent: u32) {
+        self.0.upkeep.lock().followers_disk_percent = percent;
+    }
+
     /// How long to hold back this partition's next segment of `size_bytes`, because of its debt.
     pub fn delay(&self, size_bytes: u64) -> Duration {
         let version = self.0.version();
