@@ -95,6 +95,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("hedged_gets", "GETs that were sent again, since the first was slow."),
     ("hot_sets_loaded", "Hot sets read from storage."),
     ("hot_sets_saved", "Hot sets written to storage."),
+    ("late_probes", "Times that a holder was slow to tell this standby that it is alive."),
     ("merged_bytes", "Written by merges."),
     ("metadata_evictions", "Files of held partitions whose filters had no room in memory."),
     ("miss_gets", "GETs that a read waited for."),

@@ -49,6 +49,8 @@ pub(crate) struct Context {
     pub cold_read: Notify,
     /// When each holder was last found silent on behalf of such a read.
     pub silent_holders: Mutex<BTreeMap<String, Instant>>,
+    /// Until when each holder is taken to be slow, and not gone, if it is late with an answer.
+    pub slow_holders: Mutex<BTreeMap<String, Instant>>,
     /// Each pinned view holds a receiver.
     pub scans: watch::Sender<()>,
     pub life: watch::Sender<Life>,
@@ -96,6 +98,7 @@ pub(crate) struct Counters {
     pub salvages: Counter,
     pub flushes: Counter,
     pub left_behind: Counter,
+    pub late_probes: Counter,
     pub overlapped_flushes: Counter,
 }
 
@@ -153,6 +156,7 @@ impl Context {
             ("salvages", counters.salvages.get()),
             ("flushes", counters.flushes.get()),
             ("copies_left_behind", counters.left_behind.get()),
+            ("late_probes", counters.late_probes.get()),
             ("overlapped_flushes", counters.overlapped_flushes.get()),
         ];
         let metrics = own.into_iter().chain(self.forest.metrics()).chain(self.env.metrics());

@@ -112,6 +112,7 @@ impl Node {
             memory_exhausted: Default::default(),
             cold_read: Default::default(),
             silent_holders: Default::default(),
+            slow_holders: Default::default(),
             scans: Default::default(),
             life: Default::default(),
             env,

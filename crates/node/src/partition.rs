@@ -118,7 +118,7 @@ impl Partition {
     /// Rule 7, for the owner: any durable state at or above its floor. This needs no lease.
     pub async fn durable_state(
         &self,
-        context: &Context,
+        context: &Arc<Context>,
         incarnation: Incarnation,
         floor: Offset,
     ) -> Result<Source, Refusal> {

@@ -97,8 +97,13 @@ impl tidemark_rpc::Session for Session {
                     .map_ok(|it| reply::Body::Report(it.into()))
                     .boxed();
             }
+            Body::Status(_) => {
+                // Off the connection's thread: it visits every partition, and reads would wait.
+                let env = context.env.clone();
+                let status = async move { Ok(reply::Body::Status(context.status())) };
+                return env.spawn_on(Pool::Flush, status).boxed();
+            }
             Body::Locate(request) => locate(&context, &request).map(reply::Body::Route),
-            Body::Status(_) => Ok(reply::Body::Status(context.status())),
             Body::Unpin(request) => {
                 self.views.unpin(request.view);
                 Ok(DONE)

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use futures::future::join_all;
 use tidemark_cluster::Role;
 use tidemark_env::Instant;
@@ -25,6 +26,10 @@ const PROBE_LIMIT: Duration = Duration::from_millis(500);
 const READ_PROBE_LIMIT: Duration = Duration::from_millis(100);
 /// What such a read found holds for this long, which is until the copies are awake.
 const SILENCE_LASTS: Duration = Duration::from_millis(700);
+/// A holder that has answered a probe late is overloaded, and to take its reads cold would only add
+/// to that. So for a while it gets this many times as long.
+const SLOW_FACTOR: u32 = 8;
+const SLOWNESS_LASTS: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
 /// An owner that keeps asking for this long cannot reach its holder, though the standby can.
 const INSISTENCE: Duration = Duration::from_secs(3);
@@ -51,7 +56,7 @@ impl ColdReads {
 }
 
 impl Partition {
-    pub async fn admit_owner_read(&self, context: &Context) -> Result<(), Refusal> {
+    pub async fn admit_owner_read(&self, context: &Arc<Context>) -> Result<(), Refusal> {
         if self.tree.is_awake() {
             return Ok(());
         }
@@ -74,7 +79,7 @@ impl Partition {
     }
 
     /// For a copy that lacks files. Of a silent holder's reads, only the first wait.
-    async fn defer_if_heard(&self, context: &Context) -> Result<(), Refusal> {
+    async fn defer_if_heard(&self, context: &Arc<Context>) -> Result<(), Refusal> {
         let holder = context.member.route(&self.id.task).holder;
         let is_recent = |found: &Instant| context.env.now() - *found < SILENCE_LASTS;
         if !context.silent_holders.lock().get(&holder).is_some_and(is_recent) {
@@ -88,7 +93,7 @@ impl Partition {
 
     /// For a read that this copy is too far behind for. Catching up at once would mean a cold read
     /// and a rush of GETs, so it is refused while the holder is there to answer it.
-    pub async fn defer_to_holder(&self, context: &Context) -> Result<(), Refusal> {
+    pub async fn defer_to_holder(&self, context: &Arc<Context>) -> Result<(), Refusal> {
         let (task, holder) = (&self.id.task, context.member.route(&self.id.task).holder);
         let is_other = !holder.is_empty() && holder != context.config.cluster.address;
         if is_other && answers(context, &holder, task, READ_PROBE_LIMIT).await {
@@ -99,7 +104,7 @@ impl Partition {
     }
 }
 
-pub(crate) async fn run(context: &Context) {
+pub(crate) async fn run(context: &Arc<Context>) {
     loop {
         context.cold_read.notified().await;
         let mut by_holder: BTreeMap<String, Vec<Arc<Partition>>> = BTreeMap::new();
@@ -116,7 +121,7 @@ pub(crate) async fn run(context: &Context) {
 }
 
 /// Wakes this node's `copies` of what `holder` holds, if one was read and the holder is silent.
-async fn check(context: &Context, holder: &str, copies: &[Arc<Partition>]) {
+async fn check(context: &Arc<Context>, holder: &str, copies: &[Arc<Partition>]) {
     let read = copies.iter().filter(|copy| std::mem::take(&mut copy.cold_reads.lock().is_new));
     let Some(task) = read.fold(None, |_, copy| Some(&copy.id.task)) else { return };
     if holder.is_empty() || answers(context, holder, task, PROBE_LIMIT).await {
@@ -127,9 +132,26 @@ async fn check(context: &Context, holder: &str, copies: &[Arc<Partition>]) {
     copies.iter().filter(is_wanted).for_each(|copy| copy.tree.wake());
 }
 
-async fn answers(context: &Context, holder: &str, task: &TaskId, limit: Duration) -> bool {
+/// The probe goes on past `limit`, to learn whether the holder is merely slow.
+async fn answers(context: &Arc<Context>, holder: &str, task: &TaskId, limit: Duration) -> bool {
+    let (sent, longest) = (context.env.now(), limit * SLOW_FACTOR);
+    let is_slow = context.slow_holders.lock().get(holder).is_some_and(|until| sent < *until);
     let probe = request::Body::Locate(Locate { job: task.job.as_str().into(), task: task.index });
-    context.peers.call(holder, Lane::Quick, probe, limit).await.is_ok()
+    let (prober, holder, (tell, answered)) =
+        (context.clone(), holder.to_owned(), oneshot::channel());
+    context.env.detach(async move {
+        if prober.peers.call(&holder, Lane::Quick, probe, longest).await.is_err() {
+            return;
+        }
+        let (now, mut slow) = (prober.env.now(), prober.slow_holders.lock());
+        if now - sent > READ_PROBE_LIMIT / 2 {
+            prober.counters.late_probes.add(1);
+            slow.retain(|_, until| now < *until);
+            slow.insert(holder, now + SLOWNESS_LASTS);
+        }
+        let _ = tell.send(());
+    });
+    context.env.timeout(if is_slow { longest } else { limit }, answered).await == Ok(Ok(()))
 }
 
 #[cfg(test)]

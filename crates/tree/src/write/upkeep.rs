@@ -144,7 +144,8 @@ impl Holder {
             let busy = last_busy.map_or(0, |index| index + 1);
             let (settings, now, traffic) = (head.settings, head.stream_time, &upkeep.traffic);
             let reclaim = || {
-                let bargain = bargain(&self.home.forest, upkeep.followers_disk_percent).filter(|_| busy == 0)?;
+                let bargain = bargain(&self.home.forest, upkeep.followers_disk_percent)
+                    .filter(|_| busy == 0)?;
                 let choice = policy::reclaim(&shapes, settings, now, traffic, bargain)?;
                 self.home.count(Counter::ReclaimingMerges, 1);
                 Some(choice)
