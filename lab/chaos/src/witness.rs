@@ -21,7 +21,7 @@ const FOLLOW_BYTES: usize = 1 << 20;
 const READ_EVERY: Duration = Duration::from_millis(25);
 const READ_WAIT: Duration = Duration::from_millis(500);
 /// A node's metric, and what the report calls a second in which it rose.
-const CACHE_COUNTERS: [(&str, &str); 10] = [
+const CACHE_COUNTERS: [(&str, &str); 11] = [
     ("row_hits", "node_seconds_with_row_cache_hits"),
     ("disk_hits", "node_seconds_with_disk_hits"),
     ("hot_sets_saved", "node_seconds_with_a_hot_set_saved"),
@@ -32,6 +32,7 @@ const CACHE_COUNTERS: [(&str, &str); 10] = [
     ("reclaiming_merges", "node_seconds_with_a_merge_for_room"),
     ("merge_stages", "node_seconds_with_a_merge_half_done"),
     ("overlapped_flushes", "node_seconds_with_a_flush_beside_another"),
+    ("late_probes", "node_seconds_with_a_slow_holder"),
 ];
 
 /// Copies the committed log into the record.

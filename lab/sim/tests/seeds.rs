@@ -21,6 +21,7 @@ const SITUATIONS: &[&str] = &[
     "flush beside another",
     "GET hedged",
     "heir warm",
+    "holder slow but alive",
     "holder stopped before a delete",
     "holder stopped before a swap",
     "holder stopped in a merge",

@@ -14,7 +14,7 @@ use crate::plan::{MAX_NODES, address};
 use crate::world::World;
 
 /// A node's metric, and the situation in which it rises.
-const CACHE_METRICS: [(&str, &str); 7] = [
+const CACHE_METRICS: [(&str, &str); 8] = [
     ("overlapped_flushes", "flush beside another"),
     ("hedged_gets", "GET hedged"),
     ("hot_sets_loaded", "hot set loaded"),
@@ -22,6 +22,7 @@ const CACHE_METRICS: [(&str, &str); 7] = [
     ("unplaced_standbys", "standby without a place on disk"),
     ("reclaiming_merges", "merge for the sake of room"),
     ("copies_left_behind", "dormant task left behind"),
+    ("late_probes", "holder slow but alive"),
 ];
 
 /// The machines that nodes may run on.
