@@ -50,7 +50,8 @@ impl Holder {
             while waited < LANDING {
                 forest.env.sleep(wait).await;
                 holder.sweep().await;
-                (waited, wait, interval) = (waited + wait, interval, 2 * interval);
+                waited += wait;
+                (wait, interval) = (interval.min(LANDING.saturating_sub(waited)), 2 * interval);
             }
         }));
     }
