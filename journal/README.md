@@ -36,6 +36,8 @@ Trust its ratios more than its times.
 | [status](status.md) | What does an operator see, and what does that cost a read? |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? |
 | [room](room.md) | What gives way when the survivors cannot hold all their copies? |
+| [reclaiming](reclaiming.md) | How are two copies made to fit, and what else made a failover slow? |
+| [dormancy](dormancy.md) | How does an idle task cost nothing when its slot moves, and when does the planner rest? |
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? |
 | [chaos](chaos.md) | Do the promises hold on real processes and real machines? |

@@ -39,5 +39,9 @@ The model has 32 nodes and 600 tasks, and draws each task's load anew 100 times,
 **Wrong guess.** Going on to a tighter balance once moves had begun was meant to buy a long rest. With tasks this
 uneven, some move is always under way.
 
+On 16 nodes with 6,000 tasks, nothing moved after the sixth second. The idle tasks still cost 1,167 requests: a new
+holder lists a tree's files 10, 30 and 70 s after its claim, and those claims were from the preload. The last listing only
+has to come after any late upload has landed, which is 45 s, and now comes then.
+
 The first version let a seat rest at 112.5%. `a_death_is_evened_out_where_the_stripe_has_a_seam` failed, and the
 planner was changed to meet it.

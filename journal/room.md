@@ -22,7 +22,9 @@ tmpfs. The cores were the run's own, on a busy machine. None gave a wrong answer
 tidemark bench failover --scale 0.1 --tasks 600 --seconds 120 --cache-on-tmpfs
 ```
 
-## The target is missed, for lack of disk
+## The target was missed, for lack of disk
+
+[Merges now make the copies fit](reclaiming.md). This is how it stood before.
 
 After the kill, any of three nodes may be the next to fail. To be warm for that, they need two copies
 of every file. One copy is 23 to 27 GB at full scale, as merges come and go, and merges under way add
@@ -69,7 +71,7 @@ after a death. That goes by the number of trees, so full scale should add little
   now refuses them while the holder answers it.
 - **Standbys that got their place back** downloaded at full speed. They now go at a new standby's pace.
 - **Trees that all start writing at once flush together** for half a minute: 1,535 in one second of
-  the warm-up. That is not fixed.
+  the warm-up. Each partition [now has its own moment](reclaiming.md#what-else-was-in-the-way).
 
 ## Wrong guesses
 
