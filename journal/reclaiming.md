@@ -10,7 +10,7 @@ answer or lost an update.
 | --- | --- |
 | live rows, at [their stored sizes](file-format.md): `history` 11.5, `seen` 5.0, `profile` 4.1 | 20.6 |
 | the files after the preload, when nothing has expired | 22.7 |
-| the files just before the oldest runs are rewritten | 26.5 |
+| the files just before the oldest runs are rewritten | 26.7 |
 | the room | 24.0 |
 
 Dead files leave the disk at once, merges under way hold little, and the three nodes were within 2% of each other. So it
@@ -35,7 +35,7 @@ It goes by the holder's disk or its standby's, whichever is fuller. With only th
 the busiest tasks and had room, while their standbys had none. Nothing starts while other merges are behind, or beyond 125%.
 
 In `failover` the disks settle at 93%, about ten seconds after the takeover. The price is an amplification of 4.0 over
-the whole run, in place of 3.0. A cluster whose live rows stay at 100 to 125% of its disks pays that for good, and gains
+the whole run, against 3.0 in a run of half the length before. A cluster whose live rows stay at 100 to 125% of its disks pays that for good, and gains
 only some more standbys with a place.
 
 | `failover` | longest pause | read p99, worst 5 s | most GETs in a second | GETs for misses |
@@ -53,12 +53,16 @@ tidemark bench failover --scale 0.15 --cache-on-tmpfs
 With 600 tasks the run takes 6.5 of its 8 cores at rest. Its slow seconds are those in which bursts of merges take
 the rest, and not those of the faults.
 
+`rolling-restart` paused for 43 ms at scale 0.1, and for 54 ms at 0.15 and 150 s. Neither run had a miss. The 336 ms of
+[an earlier one](room.md) came with misses as a node left, which fits the hedged reads below. It was not reproduced.
+
 ## What else was in the way
 
 - **Flushes were throttled when memory was short,** though they are what frees it. A flush counted as twice its input,
   and as three times that when short, for as long as its upload took. At full scale that allows about 120 MB/s, and one of
   two survivors needs 114. It now counts once. An owner that is refused as busy also waits 50 to 100 ms, where it waited 4.
-  Refusals now last for a second or two after a takeover, while the tails are sent again.
+  With 600 tasks on two nodes, refusals ran at up to 19,000 a second for as long as the freeze lasted. They now reach
+  13,000 while the tails are sent again, and come in short bursts after that.
 - **Trees flushed in waves** for half a minute after a start: from 40 to 3,400 PUTs a second. Each partition now has
   its own moment in the flush age, and goes back to it whatever happens.
 - **Hedged reads went to standbys that were still downloading,** or that had not yet heard that they were standbys. Both
