@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, future};
+use futures::{FutureExt, Stream, StreamExt, future};
 use tidemark_env::Env;
 use tidemark_protocol::wire::tidemark_server::{SERVICE_NAME, Tidemark, TidemarkServer};
-use tidemark_protocol::wire::{Replies, Reply, Request, Requests};
+use tidemark_protocol::wire::{Replies, Reply, Request, Requests, request};
 use tidemark_protocol::{MAX_MESSAGE_BYTES, SCHEMA};
 use tokio::sync::oneshot;
 use tonic::service::Routes;
@@ -69,7 +69,7 @@ impl Tidemark for Adapter {
             caller.env.clone(),
             self.service.session(),
             Some(caller),
-            requests.boxed(),
+            shed_buffers(requests).boxed(),
         );
         let failure =
             stream::once(failure).filter_map(|status| future::ready(status.ok().map(Err)));
@@ -135,4 +135,17 @@ impl Health for Adapter {
             });
         Ok(Response::new(changes.boxed()))
     }
+}
+
+/// The decoder uses its buffer again whenever nothing else has a part of it, so one large segment
+/// would cost its stream 2 MB for good. While the last segment is held, it makes a new one to size.
+fn shed_buffers(requests: impl Stream<Item = Requests>) -> impl Stream<Item = Requests> {
+    requests.scan(None, |held, batch| {
+        let last = batch.requests.iter().rev().find_map(|request| match &request.body {
+            Some(request::Body::Append(it)) if !it.records.is_empty() => Some(it.records.clone()),
+            _ => None,
+        });
+        *held = last.or(held.take());
+        future::ready(Some(batch))
+    })
 }
