@@ -24,7 +24,7 @@ Trust its ratios more than its times.
 | [merge-policy](merge-policy.md) | Which runs are merged, and when? |
 | [compaction-debt](compaction-debt.md) | What do held merges, and one very large task, do to reads? |
 | [memory](memory.md) | Where does resident memory go, and what keeps it within the budget? |
-| [outage](outage.md) | What does a node send while storage is away? |
+| [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? |
 | [replay](replay.md) | How fast can one partition be filled, and who pays for it? |
 | [cold-cache](cold-cache.md) | Rows or blocks, and how does a cold node spare storage? |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |

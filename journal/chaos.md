@@ -198,7 +198,8 @@ has the change to that step.
 
 With 12 tasks, seeds 301 and 302 never evicted a filter. With 120, nodes did so in 132 seconds. Small files
 are what brings on merges in stages and flushes in parts, so all runs now have them. No counter shows
-those, nor a connection that moves between threads, so we cannot say how often they came about.
+those, nor a connection that moves between threads, so we cannot say how often they came about. Stages have one
+now: in a later run of 90 s, on seed 7301, nodes had one in 95 seconds between them, and there was no violation.
 
 Seed 304 ran on a build in which an old hot set could bring back a deleted row, after a merge was cut
 short. It did not catch that. The bug was found by reading, and the tree's own tests guard it.

@@ -120,3 +120,23 @@ code gave 8,606 and 6,913.
   eight times as long on probation.
 - **Merges need the budget too.** Without a disk they took 180 GETs a second, with a flush age of 10 s.
   With 5 s and smaller chunks, the preload did not finish in three minutes.
+
+## A margin
+
+The GET budget is full for 8 s after the kill, and that much is arithmetic: a GET for each file of 180 partitions.
+The rest of the time went to what followed. `cold-cache --scale 0.1`, on new seeds; these are all the runs:
+
+| change | misses back at their old rate after | p99 under 10 ms again after |
+| --- | --- | --- |
+| none that bears on it | 12 s | 12 s |
+| the hot set comes before the older runs' metadata | 8 s | **15 s** |
+| reads pass background GETs; four GETs for a miss, not three | 7 s | 7 s, 7 s |
+
+- **Hot rows need no metadata.** With the hot set first, tasks go on while that loads, and find the rows that the
+  hot set lacked meanwhile.
+- **That alone gained nothing.** Merges that were put off keep the budget full for another 10 s. Each stray then waited
+  for a turn, and its hedges were left out because a read was in line. Strays keep nearly 1% of payments slow at any
+  time, so that was enough. Now background work leaves the saved-up turns to reads.
+- The first of four answers comes after 56 ms on average, against 65. Hedges still have a quarter of the budget at most.
+
+The last two changes were not measured apart. Single seconds still pass 10 ms, with no fault too. It has not run at full scale.

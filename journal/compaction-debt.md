@@ -85,3 +85,26 @@ Debt does not grow in `peak`. Over five stretches of 40 s at scale 0.08 its mean
 - The run at 33 GB kept up for a minute, with seconds at 8 and 13 ms, and fell behind as the machine filled.
   It used 1.3 cores, and made no GET for a miss. We take it to have waited for CPU, but **it has not been
   run on a quiet machine.** Storage held 27.7 GB for 32.7 GB of rows.
+
+## Where the reads wait
+
+**They wait for a core.** We sampled each thread's time in the kernel's run queue, at scale 0.1 with 120 tasks on 8 cores
+that ran nothing else. The scenario was cut to 95 s, with the whole minute of the limit.
+
+| | cores in use | threads waiting for one: serving, workers | read p99, from due |
+| --- | --- | --- | --- |
+| merges held, trees at 12 runs | 4.5 to 5 | 0.1, 0.2 | 5.1 to 5.4 ms |
+| the 10 s after their release | 5.9 | 0.9, 1.3 | up to 8.4 ms |
+
+Twelve runs cost a fifth more disk reads and no latency. No read waited for a GET, and nothing points to a lock.
+
+**Flushes were also in step.** A partition's first flush after an open was scattered, but a preload used that up. All
+then began again together, and PUTs swung between 57 and 2,100 a second with 600 tasks. Now each partition flushes at
+its own moment in each span of `--flush-age`, whatever came before.
+
+`compaction-debt --scale 0.1 --tasks 120 --cache-on-tmpfs`, as written, then had an issued read p99 of 4.9 ms in its worst
+5 s, 12 runs at most, and its backlog gone in 27 s. The cut run had 4.0 ms. There is no run of the old code at this
+size on quiet cores, so we cannot say how much of that is the change. Where the cores are full before the limit, expect a miss.
+
+Six ways to schedule the background threads took turns in one run of `peak`, among them `SCHED_IDLE` and long slices. With cores to
+spare they made no difference: the median second's p99 was 5.1 to 5.2 ms for each.

@@ -103,3 +103,37 @@ What this adds to resident memory in `compaction-debt` and `outage` has not been
 at a fifth of the budget.
 
 **Wrong guess.** We took a shortage to be a passing state. At the benchmark's sizes it was the usual one.
+
+## What is not counted
+
+From jemalloc's statistics and sampled heap profiles, in a build with its `stats` and `profiling` features. In MB, for one node:
+
+| | `outage` at rest: 1,800 copies, 30 workers | `peak`: 360 copies, 15 workers |
+| --- | --- | --- |
+| resident | 468 | 258 |
+| counted | 290 | 120 |
+| the program's file | 23 | 23 |
+| the allocator: gaps in its pages, free pages, its own tables, threads' caches | 46, 8, 11, 7 | 10, 22, 7, 6 |
+| gRPC's buffers for decoding | under 1 | **34** |
+| buffers of connections to storage | 13 | 12 |
+| files' descriptions, partitions' tasks, rounding to sizes: none over 13 | 70 | about 25 |
+
+Huge pages added nothing that shows. Bursts add up to 130 MB of free pages, and after a wipe the reads that wait hold 130 more.
+
+- **A stream kept the buffer of its largest segment,** about 2 MB for each worker, since the decoder uses it again for ever.
+  With 150 workers that would be most of the 250 to 500 MB that we saw at full scale; we have not measured it there. Now a stream holds on
+  to its last segment, so that the decoder must make a new buffer. That left 10 MB of the 34, at the same CPU. Doing
+  the same for reads gained nothing.
+- **A read that waited for metadata took 21 kB,** 58 MB in all, for futures that it had not reached yet. They are boxed.
+- **Free pages are given back whenever they would set a new high,** and large allocations get no extra page.
+- **Beside a disk cache, blocks make way at `--memory`.** They took 125 MB to answer 5% of the reads of blocks. Nothing else gives way
+  there, so this is not the squeeze that made `cold-cache` collapse.
+
+| resident over budget, one run each | before | after, but for the streams' buffers |
+| --- | --- | --- |
+| `outage`, scale 0.2 with 600 tasks: at rest | 1.55 | 1.2 to 1.35 |
+| at its highest | 2.4, in a run of half the length | **1.9**, as storage returns |
+| `compaction-debt`, scale 0.1 | 2.0, in a shorter run | **2.1** |
+
+**The target is still missed.** In both, metadata takes 45% of the budget and unflushed segments at least 25%, and what is not
+counted is more than the rest. A small node's 150 MB cannot hold it at all. The height in `outage` has no profile yet.

@@ -32,6 +32,29 @@ quiet stretches were shorter. No run had a wrong answer or lost an update.
 | steady after the wipe | | 59 s; 68 s in a second run, which had caught up after 50 | 60 s, **borderline** |
 | resident memory | | [over the budget](memory.md) | **missed** |
 
-At full scale on separate machines, the wipe took 94 s. **The bottleneck is the GET budget.** Reads that
-miss take over half of it, each for one block, while the downloads that would end their misses wait. Giving
-downloads the first claim on a node whose disk is empty is not tried.
+At full scale on separate machines, the wipe took 94 s. **The bottleneck was the GET budget.** Reads that
+missed took over half of it, each for one block, while the downloads that would end their misses waited.
+
+## Downloads first
+
+After a wipe, each file took one GET for its metadata and one for itself, both behind the misses. Now:
+
+- **A miss of a file that is due for download goes behind the downloads.** That needs no threshold. Small files
+  can use many turns, and get seven in eight. Large ones fill their lane with a few, and leave the budget to reads.
+- **A download brings the metadata, and answers the reads that wait for the file.** A read that cannot wait
+  loads the metadata that it needs, so a tree that takes an hour to download is still served at once.
+- **The lane is a quarter of memory,** which the empty caches have no use for. Trees go through it one by one.
+
+`outage --scale 0.2 --tasks 600 --cache-on-tmpfs`, on 8 cores, one run each:
+
+| | length | steady after the wipe | GETs for misses, of 2,000 a second |
+| --- | --- | --- | --- |
+| before | 150 s | 35.9 s | 900 to 1,600 |
+| downloads first | 90 s | caught up in 15 s, and **not steady** when the run ended 13 s later | 250, and then **1,700** |
+| and a standby without its files turns reads away | as written | 16.7 s, and 6.0 s after storage was back | 250 |
+
+The second line was a surprise. Once the holders were warm, owners' hedged reads went on asking the cold standbys.
+
+What is left is one GET for each file and two or three for each manifest, at the budget's rate. A priority by heat
+was not built: the lane is empty within 10 s, and a file that reads keep missing already has a lane of its own.
+It has not run at full scale, where files are larger and the lane, not the budget, should be the limit.
