@@ -28,6 +28,7 @@ Trust its ratios more than its times.
 | [replay](replay.md) | How fast can one partition be filled, and who pays for it? |
 | [cold-cache](cold-cache.md) | Rows or blocks, and how does a cold node spare storage? |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
+| [overloaded-disk](overloaded-disk.md) | Why did a job commit a third of what its disk could carry? |
 | [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
 | [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? |
 | [kafka-import](kafka-import.md) | When may an import go on from a log that forgets its deletes? |

@@ -101,3 +101,40 @@ They are kept as plainly less work.
 
 **Wrong guess.** We expected that merging more would pay, since a disk read costs as much as merging
 a few kilobytes.
+
+## The third pass
+
+The profile was flat again, so we looked for steps to do without. Each row is one pair, side by side with the same
+seed, in microseconds a payment. Write amplification differs by chance between such runs, and each unit of it is about 3 µs.
+
+| what | nodes, before and after | workers | where |
+| --- | --- | --- | --- |
+| The tasks' caches get 1,300 MB in place of 600 | 44.1, 40.7 | 29.2, 29.5 | tmpfs, scale 0.07 |
+| Tasks of one holder are seated on one worker | 40.7, 35.2 | 29.5, 26.6 | the same |
+| The same two, on cores that are all busy | 30.2, 28.9 | 22.2, 23.0 | tmpfs, scale 0.25 on 8 cores |
+| Filters are probed in stages, and a file's descriptor is at hand | 37.1, 35.9; 37.3, 37.9 | 27.0, 27.1 | tmpfs, scale 0.1 |
+| [Replies leave together](transport.md#replies-that-leave-together) | 45.1, 45.4; 49.7, 45.8; 49.3, 49.4; 47.1, 46.3 | 22.6, 20.8; 24.7, 22.6; 25.5, 23.6; 24.2, 22.3 | real disk, scale 0.033 |
+
+- **The first two are the job's settings, not the store's code.** Beside a disk, a node's caches hit 2 to 5% of the
+  time, since the tasks have taken what is hot. So memory belongs with the tasks, and `peak` had left a fifth of what its
+  rules allow unused. Seating needs an assignor that asks `Client::locate`, as a rack-aware one asks for racks. A
+  message and its reply cost about 125 µs where a core has to wake for them, and little where none sleeps.
+- **A page now loads at once the runs that it is likely to need**, where it took one, one, two and two. A prefix
+  that a run of `n` rows lacks is taken to be rarer than one row in `n`. That reads 4% more blocks, and
+  waits for the disk once in place of two or three times. Its gain was not measured apart.
+- **Staged probes are not a measured gain.** The second pair had more merging on the newer side.
+
+**Not kept.**
+
+| what | result |
+| --- | --- |
+| A tick of 6 ms, for 4 | 10% less CPU, and RocksDB would gain too. But p99 is then 9 ms when all is well. |
+| Merges at `SCHED_IDLE`, and the checker at a low priority | p99 fell from 12 to 8 ms in one run, and not at all in the next. |
+| A long time slice for background threads | nothing |
+| 2 serving threads a node in place of 6, on busy cores | 27.7 µs against 27.4, and p99 25 ms against 22 |
+
+**Not built.** A build guided by a profile, since no `llvm-profdata` of the compiler's version could be had here. With code
+that is cold at each wake-up, it is the likeliest next gain.
+
+**Wrong guess.** That a filter's probe waited for the chain of pointers before it. With the chains overlapped it
+still takes 44 ns for each line of memory. We now suspect the page tables of a virtual machine, and have no counters to show it.

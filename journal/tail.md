@@ -71,3 +71,16 @@ A read first consumed its prefetched answers as it went, and owned its own reque
 a read after 15 ms and repeats it. On a cold node no try ever finished: 0 payments in 28 s. Being
 safe to drop was not enough. Now a read that follows a dropped one goes by way of prefetches, which
 outlive it, and answers are let go only when a read completes.
+
+## Trimming without a pause
+
+`deep` held its rate with a read p99 of 63 ms, and each slow second was one in which the floor rose. A flush of
+16 MB took the task about 100 ms to trim. It did that in 32 steps of 3 ms with pauses of 2, and each step
+swept the whole index. A task that needs a third of its thread cannot also give two thirds away.
+
+Now one sweep goes through the index's buckets, 1,024 records at a time, so each prefix is handled once. It
+runs beside the sending, which used to wait for it. A trim takes 128 steps at most, and 8 once the next is due, so that a
+replay's memory stays bounded. With a tenth of `deep`'s state at its full rate, one run each: p99 63.2 ms before and 7.65 after,
+and 12% less CPU in the worker.
+
+**Wrong guess.** The first steps "showed no gain", and we concluded that the cause was elsewhere. They were only too long.

@@ -28,3 +28,12 @@ connection, so that a read never queues behind a megabyte.
 
 The stream is also the seam for the simulation, which replaces what lies below it and runs all that
 lies above.
+
+## Replies that leave together
+
+A worker's reads come in one message. From memory they are answered in one too, but from a disk each
+left when it was ready, and woke the worker again. Now the reads of one message wait for each other,
+for a millisecond at most, which the timer rounds up to two. Any other reply, or another message, ends the wait.
+
+In four pairs on a real disk that saved the workers 8% each time, and the whole 2 to 9%. The median read took 0.0 to
+0.1 ms longer. A read that shares its message with one that goes to object storage pays the whole wait.
