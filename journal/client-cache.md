@@ -58,3 +58,16 @@ floor when they are read, not when they arrive.
 The entries of a dropped task are not removed. They cannot be found again, and give way to new ones.
 The overhead of an entry, and the 48 bytes of index for a record in the tail, are worked out from the
 layouts and not measured.
+
+## Compressed spans
+
+Spans are three quarters of the cache, so we [compressed](alternatives/squeezed-spans.patch) those that are seldom read.
+One pair, side by side, at scale 0.04 on tmpfs and after 80 s of warm-up:
+
+| | plain | compressed |
+| --- | --- | --- |
+| blocks that nodes read for a payment | 1.00 | 0.93 |
+| µs a payment: nodes, workers | 33.7, 25.0 | 31.9, 25.4 |
+
+That is 2%, on values of which half is padding. Values that do not compress would only pay, and every job would link
+a codec. So it stays out. We had expected twice the gain.
