@@ -12,7 +12,7 @@ use tidemark_protocol::{Reason, Refusal, TaskId, wire};
 use tidemark_rpc::Peers;
 use tidemark_storage::Meter;
 use tidemark_tree::Forest;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::Config;
 use crate::history::History;
@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub partitions: Arc<Partitions>,
     pub waiting: WaitingRoom,
+    /// A permit for each lookup that may be shared out among threads.
+    pub spreading: Semaphore,
     pub pinned: Pinned,
     /// For listings of the bucket, which no budget of GETs holds back.
     pub listing: tokio::sync::Mutex<()>,

@@ -100,6 +100,7 @@ impl Node {
             peers: Peers::new(env.clone(), network),
             partitions,
             waiting: WaitingRoom::new(config.tree.memory_bytes),
+            spreading: tokio::sync::Semaphore::new(read::MAX_SPREAD_QUERIES),
             pinned: Default::default(),
             listing: Default::default(),
             reporting: Default::default(),

@@ -26,9 +26,11 @@ const MAX_PAGE_ROWS: usize = 16_384;
 const SMALLEST_PAGE_BYTES: usize = 32 << 10;
 /// How many lookups run side by side before anything is known of their sizes.
 const FIRST_ROUND_LEN: usize = 256;
-/// A read of this many lookups is worth waking other threads for, each with a share of them.
+/// A round of this many lookups is worth waking other threads for, each with a share of them.
 const SPREAD_QUERIES: usize = 128;
 const SHARE_QUERIES: usize = 24;
+/// No more are shared out at once. Those threads also renew the lease, so reads must not queue there.
+pub(crate) const MAX_SPREAD_QUERIES: usize = 1024;
 /// What a row or a lookup takes on the wire beside its key and value, at most.
 const FRAMING_BYTES: usize = 24;
 
@@ -159,10 +161,11 @@ async fn answer(
     loop {
         let round = &queries[done..queries.len().min(done + round_len)];
         let results = async {
-            if queries.len() < SPREAD_QUERIES || context.forest.disk_is_busy() {
-                find_all(|index| &sources[index].snapshot, round, page_bytes).await
-            } else {
-                Box::pin(spread(context, sources, round, page_bytes)).await
+            let is_worth_it = round.len() >= SPREAD_QUERIES && !context.forest.disk_is_busy();
+            let count = round.len().min(MAX_SPREAD_QUERIES) as u32;
+            match is_worth_it.then(|| context.spreading.try_acquire_many(count)) {
+                Some(Ok(_room)) => Box::pin(spread(context, sources, round, page_bytes)).await,
+                _ => find_all(|index| &sources[index].snapshot, round, page_bytes).await,
             }
         };
         let disk_is_busy = || context.forest.disk_is_busy();
