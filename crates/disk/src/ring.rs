@@ -77,9 +77,7 @@ struct Flight {
 impl Ring {
     /// Must be on a Tokio runtime that does I/O.
     fn new(source: &Arc<Source>) -> io::Result<Self> {
-        // The thread looks for completions between its tasks, so they need not interrupt it.
-        let ring = IoUring::builder().setup_coop_taskrun().build(MAX_IN_FLIGHT as u32);
-        let ring = ring.or_else(|_| IoUring::new(MAX_IN_FLIGHT as u32))?;
+        let ring = IoUring::new(MAX_IN_FLIGHT as u32)?;
         // SAFETY: a ring owns its descriptor, and neither closes nor changes it while it lives.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
         let flights = (0..MAX_IN_FLIGHT).map(|_| None).collect();
