@@ -43,5 +43,12 @@ On 16 nodes with 6,000 tasks, nothing moved after the sixth second. The idle tas
 holder lists a tree's files 10, 30 and 70 s after its claim, and those claims were from the preload. The last listing only
 has to come after any late upload has landed, which is 45 s, and now comes then.
 
+On `many`'s own 4 nodes they then cost **none**, in one run of 30 s. On 2 nodes they cost 9,407 in 45 s, with no move. Those
+look like GETs of standbys that had fallen behind in the preload. On 4 nodes such GETs ended 35 s into the warm-up.
+
+```
+tidemark bench many --scale 0.1 --tasks 6000 --rate 20000 --node-count 4 --seconds 30 --cache-on-tmpfs
+```
+
 The first version let a seat rest at 112.5%. `a_death_is_evened_out_where_the_stripe_has_a_seam` failed, and the
 planner was changed to meet it.

@@ -36,7 +36,7 @@ the busiest tasks and had room, while their standbys had none. Nothing starts wh
 
 In `failover` the disks settle at 93%, about ten seconds after the takeover. The price is an amplification of 4.0 over
 the whole run, against 3.0 in a run of half the length before. A cluster whose live rows stay at 100 to 125% of its disks pays that for good, and gains
-only some more standbys with a place.
+only some more standbys with a place. `peak --scale 0.1 --seconds 170` started no such merge.
 
 | `failover` | longest pause | read p99, worst 5 s | most GETs in a second | GETs for misses |
 | --- | --- | --- | --- | --- |
