@@ -25,7 +25,7 @@ const MAX_STORES: usize = 256;
 const MAX_PAGE_ROWS: usize = 16_384;
 const SMALLEST_PAGE_BYTES: usize = 32 << 10;
 /// How many lookups run side by side before anything is known of their sizes.
-const FIRST_ROUND_LEN: usize = 256;
+const FIRST_ROUND_LEN: usize = 64;
 /// A round of this many lookups is worth waking other threads for, each with a share of them.
 const SPREAD_QUERIES: usize = 128;
 const SHARE_QUERIES: usize = 24;
