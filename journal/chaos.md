@@ -233,6 +233,47 @@ all nodes. There were 7 cuts, 4 of them one-way, and 3 pauses of up to 30 s. One
 destroyed. `verify` passed, and again after all machines had lost power and the nodes' disks were
 wiped: 18 partitions agreed with the log, and 18 had been trimmed.
 
+## After trims in steps, and flushes that overlap
+
+Someone who wrote none of the code listed the promises of the README and the documents again, and
+compared them with chaos and the audit. Each is in [the guarantees](../docs/guarantees.md) with its guard or its gap. They then read the changes from
+1dd7f20 to bd3a007: above all the trim, the sieve, overlapped flushes, held replies, dormancy and merges for room.
+
+That found no wrong answer, and nothing that sticks. It found one waste: a read's first round had grown to 256
+lookups, which for the largest values is 2 GB for a reply of one. It is 64 again.
+
+On a release build of bd3a007, side by side on 16 cores, each seed once:
+
+| seed | how | seconds | faults | operations | violations |
+| --- | --- | --- | --- | --- | --- |
+| 8201 | `--rate 60000 --patience 90s` | 300 | 79 | 7,517,840 | 0 |
+| 8202 | `--secure --tasks 120` | 300 | 68 | 12,531,882 | 0 |
+| 8203 | [the audit](audit.md) | 300 | 61, and 22 failed commits | 1,736,401 calls, 10,776 outside reads | 0 |
+| 8204 | the command below | 300 | 68 | 4,374,008 | 0 |
+
+Each kind of chaos's faults struck twice or more. In seed 8202, it took 62 s for every task to make its 20 commits
+after the faults, and 53 s to search for orphans. Each may take 120.
+
+**The usual load hardly reaches the new paths.** Flushes overlapped in 2 and 4 seconds of the first two runs. With few
+tasks and slow storage, tails grow longer, and they did in 44:
+
+```sh
+tidemark chaos --seed 8204 --seconds 300 --tasks 4 --rate 400000 --patience 90s --faults storage_slow,\
+storage_down,storage_stop,storage_throttles,storage_loses_answers,storage_applies_puts_late,node_kill,node_stop,\
+every_node_wiped,store_drop,task_move,worker_kill,old_owner_wakes,read_answer_below_the_floor,node_drain_and_join
+```
+
+No counter shows a trim that stops halfway, so a build of ae7a584 was made to count them. Its runs took 200 s each,
+and had no violation. Nor had seed 8190, with 3 tasks for 100 s on a build of about that time.
+
+| seed | how | trims that stopped halfway | operations |
+| --- | --- | --- | --- |
+| 8191 | as 8201 | 15 | 5,246,748 |
+| 8192 | as 8204 | 260 | 7,520,823 |
+| 8193 | as 8201, with steps of 8 records, and reads of 16 queries taken as large | 113,334 | 6,413,921 |
+
+Chaos never has a dormant task, since its few tasks seldom share a slot and all are busy. Only the simulation checks those.
+
 ## Tests that were changed after they failed
 
 Each was read by someone who did not change it. Most were changed before their first commit, so the
@@ -308,6 +349,16 @@ The missing control was run with 16 plain producers that commit and abort in tur
 lost in whole or in part, and 2 aborted transactions showed as committed. The example's launcher gave 2 and 6.
 While it shuts down, the broker finds no leader for a marker, logs that the partitions are "likely
 deleted already", and skips it. It logged that for each of the four producers. Kills were not tried.
+
+A fifth review read the changes from 1dd7f20 to bd3a007. No fault scenario, limit or seed changed, and all mutants still apply.
+
+| change | as strict? |
+| --- | --- |
+| `peak` gives its tasks 1,300 MB of cache, where they had 600, and seats them by holder. It had no note. | No, it is easier, and its figures do not compare with earlier ones. It has no fault, and its targets are the same, 8 times memory included. The peers get that memory too. |
+| The client's model test trims by records, and no longer by batches. | Yes. It failed when a step hid its records from the cache, and when the last step did. |
+| The simulation ends a merge's stage after one file, stops holders just then, and audits each first stage. | Stricter. It must reach six more situations. |
+| The ledger no longer asserts that one flush runs at a time. | Yes, for what is now allowed. It asserts that none begins beside an open or a drop. |
+| All the others | Yes. They add cases, move a test's rig, or follow a change of an interface. |
 
 ## Wrong guesses
 
