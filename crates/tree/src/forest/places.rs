@@ -99,8 +99,10 @@ pub struct DiskRoom {
 impl DiskRoom {
     /// Counts one of a tree's files until the result is dropped.
     pub fn add(&self, standing: &Standing, size_bytes: u64) -> [Part; 2] {
+        let parts = [&self.size_bytes, &standing.size_bytes].map(|gauge| gauge.add(size_bytes));
+        // Only now, since the review runs on another thread.
         self.changed.notify_one();
-        [&self.size_bytes, &standing.size_bytes].map(|gauge| gauge.add(size_bytes))
+        parts
     }
 
     pub fn shut_out(&self) -> u64 {
