@@ -138,3 +138,15 @@ that is cold at each wake-up, it is the likeliest next gain.
 
 **Wrong guess.** That a filter's probe waited for the chain of pointers before it. With the chains overlapped it
 still takes 44 ns for each line of memory. We now suspect the page tables of a virtual machine, and have no counters to show it.
+
+## At full scale
+
+Before the third pass's last changes, the full rate fell behind at 1.43 million updates a second with a tenth of the
+machine idle. Large reads were queueing on the threads that also answer probes, so holders passed for dead, and standbys that
+were behind read from storage. [Both are fixed](reclaiming.md#what-else-was-in-the-way), and no more than 1,024 lookups are now shared out at once.
+The rate then held.
+
+At 60% of it, read p99 is 6 ms but for waves of merges: 600 to 800 MB/s for three or four seconds, against a mean near
+200, with 17 cores in the nodes against 12. All trees were loaded together, so their large merges fall due together. In five minutes at half
+the rate the only large wave came in the warm-up. We tried to prove the cause by holding merges to their mean, but the limit was worked out from
+the preload, and never bit. **Not built:** letting a large merge wait for a flush or two while others run.
