@@ -1,12 +1,15 @@
 package dev.tidemark.example;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
@@ -15,6 +18,10 @@ import org.apache.kafka.common.utils.Time;
 
 /** A real Kafka broker that is its own controller. Started again in its folder, it recovers. */
 final class Broker {
+  private static final int FIRST_PORT = 12_000;
+  private static final int PORTS = 20_000;
+  private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(PORTS));
+
   private Broker() {}
 
   static void run(List<String> words) throws IOException {
@@ -70,9 +77,17 @@ final class Broker {
     }
   }
 
+  /** One below those that the system hands out, or any connection could take it before its use. */
   static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    for (int tries = 1; ; tries++) {
+      int port = FIRST_PORT + Math.floorMod(NEXT_PORT.getAndIncrement(), PORTS);
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (BindException taken) {
+        if (tries == PORTS) {
+          throw taken;
+        }
+      }
     }
   }
 }
