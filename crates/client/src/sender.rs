@@ -96,8 +96,12 @@ impl Sender {
                         tail.resume_from(Offset(refusal.applied))?;
                         backoff.reset();
                     }
-                    if reason(&error) == Some(Reason::Busy) {
+                    if let Some(Reason::Busy | Reason::NotHolder | Reason::Unavailable) =
+                        reason(&error)
+                    {
                         self.owner.lock()?.partitions[self.store].tail.turned_away();
+                    }
+                    if reason(&error) == Some(Reason::Busy) {
                         let env = &self.owner.client.env;
                         env.sleep(env.jitter(BUSY_PAUSE)).await;
                     }

@@ -134,7 +134,7 @@ impl Tail {
         due
     }
 
-    /// The holder is busy. Until it takes something, one segment at a time will do to ask.
+    /// The holder is busy, or has no lease. Until it takes something, one segment at a time will do to ask.
     pub(crate) fn turned_away(&mut self) {
         self.is_unwelcome = true;
     }

@@ -214,6 +214,30 @@ async fn nodes_that_are_alive_and_overloaded_get_few_reads_twice() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_holder_without_a_lease_is_asked_with_one_segment_and_not_with_the_whole_tail() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    let refusal = || reply::Body::Refusal(Refusal::new(Reason::NotHolder, "no lease"));
+    world.nodes.script(move |_, body| match body {
+        Body::Append(_) => Cue::Reply(refusal()),
+        _ => Cue::Serve,
+    });
+    for key in 0..20 {
+        save(&mut task, &format!("{key:02}"), "value").await;
+        world.env.sleep(Duration::from_millis(100)).await;
+    }
+    let size_of = |(_, body): &(String, Body)| match body {
+        Body::Append(append) => Some(append.records.len()),
+        _ => None,
+    };
+    let sizes: Vec<_> = world.nodes.state.lock().requests.iter().filter_map(size_of).collect();
+    assert!(sizes.len() > 3 && sizes.iter().all(|&size| size < 2 * sizes[0]), "{sizes:?}");
+    world.nodes.script(|_, _| Cue::Serve);
+    task.flush().await.unwrap();
+    assert_eq!(world.nodes.state.lock().durable.values.len(), 20);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_at_a_cold_standby_returns_to_a_holder_that_answers_again() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
