@@ -58,3 +58,11 @@ The second line was a surprise. Once the holders were warm, owners' hedged reads
 What is left is one GET for each file and two or three for each manifest, at the budget's rate. A priority by heat
 was not built: the lane is empty within 10 s, and a file that reads keep missing already has a lane of its own.
 It has not run at full scale, where files are larger and the lane, not the budget, should be the limit.
+
+## Segments that were sent to be refused
+
+At the full scale on separate machines, read p99 rose to 270 ms while storage hung, with cores to spare. Owners were sending 3,000 to 4,700
+segments a second, none was applied, and the nodes' connection buffers grew from 74 to 596 MB. A holder without a lease refuses, and each
+try carried up to a megabyte of the tail. After a refusal for lack of memory a try already carried one commit's records. Now the Rust client
+does that after this refusal too, at the price of one more round trip after a takeover. That the resends made the reads slow is a guess,
+and the change has not been measured.
