@@ -368,3 +368,20 @@ A fifth review read the changes from 1dd7f20 to bd3a007. No fault scenario, limi
   guards that.
 - A jump of the clocks was counted only if a node read the time. Nodes often go through a whole jump
   without reading it. It now counts if any process does, and the nodes' reads are reported apart.
+
+## After the two last fixes
+
+Two fixes came after `bd3a007`, and each time someone who wrote none of the code ran chaos again, for 240 s and once for each seed.
+
+| commit | seeds | faults | operations | violations |
+| --- | --- | --- | --- | --- |
+| `bd3a007`, on seven machines with cuts and power loss | 8317 | 105 | 10,056,689 | 0 |
+| `7cc27c5` | 731904, 58213 | 63, 58 | 5,697,586, 10,895,977 | 0 |
+| `428373f` | 582917, 736041 | 58, 57 | 7,568,182, 9,048,225 | 0 |
+
+The second of each pair had `--secure --tasks 120`, and its recovery took up to 92 s of the 120 allowed. In the last pair four drains timed out, which is no violation. One
+met stopped storage, and the others were not examined.
+
+Two tests failed on the way. `a_standby_that_does_not_fit_its_disk_is_told_of` found a real race, which a pause put in the gap made certain: a review of
+the disk's places could run before the file that caused it was counted. The store was fixed. The Java `FaultTest` never began, since another connection had taken its broker's
+port. Ports now come from below those that the system hands out, and the reviewer found the test as strict.
