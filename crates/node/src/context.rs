@@ -137,7 +137,12 @@ impl Context {
         self.env.timeout(limit, work).await.unwrap_or_else(late)
     }
 
-    pub fn status(&self) -> wire::NodeStatus {
+    /// Those that the program around the node has added.
+    pub fn added_metrics(&self) -> Vec<(&'static str, u64)> {
+        self.more_metrics.get().map(|more| more()).unwrap_or_default()
+    }
+
+    pub fn status(&self, added_metrics: Vec<(&'static str, u64)>) -> wire::NodeStatus {
         let (counters, partitions) = (&self.counters, self.partitions.all());
         let holdings: Vec<_> =
             partitions.iter().filter_map(|partition| partition.holding()).collect();
@@ -162,8 +167,8 @@ impl Context {
             ("overlapped_flushes", counters.overlapped_flushes.get()),
         ];
         let metrics = own.into_iter().chain(self.forest.metrics()).chain(self.env.metrics());
-        let metrics = metrics.chain(self.more_metrics.get().into_iter().flat_map(|more| more()));
-        let metrics = metrics.map(|(name, value)| (name.to_owned(), value)).collect();
+        let metrics =
+            metrics.chain(added_metrics).map(|(name, value)| (name.to_owned(), value)).collect();
         wire::NodeStatus { metrics, ..self.member.status() }
     }
 }

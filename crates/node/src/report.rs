@@ -63,8 +63,13 @@ impl Context {
         let damaged = self.damage.0.lock().clone().into_values().filter(|(met, object)| {
             now - *met < DAMAGE_KEPT && job_of(object).is_some_and(is_asked)
         });
+        let status = if request.job.is_empty() {
+            self.status(self.added_metrics())
+        } else {
+            self.member.status()
+        };
         let mut report = wire::NodeReport {
-            status: Some(if request.job.is_empty() { self.status() } else { self.member.status() }),
+            status: Some(status),
             address: self.config.cluster.address.clone(),
             page: self.config.page.clone(),
             version: env!("CARGO_PKG_VERSION").into(),

@@ -99,8 +99,9 @@ impl tidemark_rpc::Session for Session {
             }
             Body::Status(_) => {
                 // Off the connection's thread: it visits every partition, and reads would wait.
-                let env = context.env.clone();
-                let status = async move { Ok(reply::Body::Status(context.status())) };
+                // The port's gauges are read here, before this request waits and counts in them.
+                let (env, added) = (context.env.clone(), context.added_metrics());
+                let status = async move { Ok(reply::Body::Status(context.status(added))) };
                 return env.spawn_on(Pool::Flush, status).boxed();
             }
             Body::Locate(request) => locate(&context, &request).map(reply::Body::Route),
