@@ -28,7 +28,7 @@ final class Audit implements AutoCloseable {
 
   static final String[] OPTIONS =
       ("seed seconds import-seconds rate tasks value-bytes instances faults"
-              + " fail-one-commit-in node dir")
+              + " fail-one-commit-in delay-one-commit-in node dir kafka nodes")
           .split(" ");
 
   /** Kafka notices dead instances sooner, and keeps every record, for the check. */
@@ -73,7 +73,10 @@ final class Audit implements AutoCloseable {
     var plan =
         new Site.Plan(
             small.java(), small.brokerJava(), BROKER, "--latency " + LATENCY, 3, small.node());
-    site = new Site(Site.folder(options), plan);
+    site =
+        options.find("nodes").isEmpty()
+            ? new Site(Site.folder(options), plan)
+            : new Site(Site.folder(options), plan, options.text("kafka"), options.text("nodes"));
     site.isKept = true;
     System.out.println("the logs are in " + site.dir.toAbsolutePath());
     lives = Files.createDirectory(site.dir.resolve("lives"));
@@ -124,9 +127,10 @@ final class Audit implements AutoCloseable {
   private Child start(int index, boolean inTidemark) throws Exception {
     // On RocksDB, Streams itself skips input after a commit that times out.
     int failing = inTidemark ? options.number("fail-one-commit-in", 150) : 0;
+    int late = inTidemark ? options.number("delay-one-commit-in", 0) : 0;
     String words =
-        "--probe %s --fail-one-commit-in %d %s num.stream.threads=%d %s"
-            .formatted(lives, failing, INSTANCE, 1 + index % 2, options.propertyWords());
+        "--probe %s --fail-one-commit-in %d --delay-one-commit-in %d %s num.stream.threads=%d %s"
+            .formatted(lives, failing, late, INSTANCE, 1 + index % 2, options.propertyWords());
     return site.instance("instance-" + index, Probe.JOB, inTidemark, words);
   }
 
@@ -134,8 +138,9 @@ final class Audit implements AutoCloseable {
   private void strike(int seconds) throws Exception {
     long until = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     var names = options.find("faults").map(all -> Stream.of(all.toUpperCase().split(",")));
-    var kinds =
-        names.map(all -> all.map(Fault::valueOf)).orElse(Stream.of(Fault.values())).toList();
+    var possible =
+        Stream.of(Fault.values()).filter(it -> it.isOfInstances() || site.broker != null);
+    var kinds = names.map(all -> all.map(Fault::valueOf)).orElse(possible).toList();
     var work = new ArrayList<Callable<Void>>();
     var striking = new CountDownLatch(2);
     for (boolean ofInstances : List.of(true, false)) {

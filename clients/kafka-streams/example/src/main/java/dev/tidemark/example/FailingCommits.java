@@ -1,5 +1,6 @@
 package dev.tidemark.example;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -25,6 +26,9 @@ final class FailingCommits extends KafkaProducer<byte[], byte[]> {
   /** One commit in this many fails. 0: none does. */
   static volatile int oneIn;
 
+  /** One commit in this many is sent only after the broker has timed its transaction out. */
+  static volatile int lateOneIn;
+
   /** Whether each failure is followed at once by a rebalance. */
   static volatile boolean rebalances;
 
@@ -36,8 +40,11 @@ final class FailingCommits extends KafkaProducer<byte[], byte[]> {
   /** A real producer would finish the commit that has timed out, if it were asked again. */
   private boolean isAnswerDue;
 
+  private final Duration timeout;
+
   FailingCommits(Map<String, Object> config) {
     super(config, new ByteArraySerializer(), new ByteArraySerializer());
+    timeout = Duration.ofMillis(Long.parseLong(config.get("transaction.timeout.ms").toString()));
   }
 
   private static synchronized Failure draw() {
@@ -60,6 +67,12 @@ final class FailingCommits extends KafkaProducer<byte[], byte[]> {
     if (isAnswerDue) {
       isAnswerDue = false;
       return;
+    }
+    if (lateOneIn > 0 && ThreadLocalRandom.current().nextInt(lateOneIn) == 0) {
+      // As if the process were stopped just here, which chance seldom brings about.
+      flush();
+      System.out.println(SAYS + "LATE");
+      Wait.pause(timeout.plusMillis(1500));
     }
     Failure failure = draw();
     if (failure == null) {

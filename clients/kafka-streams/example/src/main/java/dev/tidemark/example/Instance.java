@@ -31,6 +31,7 @@ final class Instance {
             "sessions",
             "probe",
             "fail-one-commit-in",
+            "delay-one-commit-in",
             "then");
     String job = options.text("job");
     var props = new Properties();
@@ -44,6 +45,7 @@ final class Instance {
     props.put("heartbeat.interval.ms", "500");
     props.putAll(options.properties());
     FailingCommits.oneIn = options.number("fail-one-commit-in", 0);
+    FailingCommits.lateOneIn = options.number("delay-one-commit-in", 0);
     FailingCommits.rebalances = options.find("then").orElse("").equals("rebalance");
 
     // This is all that the DSL's stores need.

@@ -18,9 +18,11 @@ public final class Main {
           and [PROPERTY=VALUE...] for Streams.
       audit [--seed 1] [--seconds 300] [--rate 2000] [--tasks 4] [--value-bytes 150]
             [--instances 3] [--faults KIND,...] [--fail-one-commit-in 150] [--node 'FLAGS']
-            [--import-seconds 0] [--dir DIR] [PROPERTY=VALUE...]
+            [--delay-one-commit-in 0] [--import-seconds 0] [--dir DIR]
+            [--kafka ADDR --nodes ADDR,...] [PROPERTY=VALUE...]
           Records a job's calls to its stores under faults, and checks every answer. With
-          --import-seconds, it first runs on RocksDB for that long while an import follows.
+          --import-seconds, it first runs on RocksDB for that long while an import follows. With
+          --kafka and --nodes, it uses that new broker and store, and strikes only its instances.
       instance --job NAME --kafka ADDR [--nodes ADDR,...] [--input TOPIC] [PROPERTY=VALUE...]
           Runs one instance of the job: on Tidemark with --nodes, and otherwise on RocksDB.
       broker --dir DIR [--listen ADDR] [--also-listen PROTOCOL://ADDR] [PROPERTY=VALUE...]

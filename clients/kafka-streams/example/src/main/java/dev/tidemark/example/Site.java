@@ -85,6 +85,18 @@ final class Site implements AutoCloseable {
     admin = Admin.create(Map.of("bootstrap.servers", kafka));
   }
 
+  /** A broker and nodes that were started by hand. Only the instances are its own. */
+  Site(Path parent, Plan plan, String kafka, String nodes) throws IOException {
+    this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
+    this.plan = plan;
+    this.kafka = kafka;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    broker = null;
+    storage = null;
+    nodeAddresses.addAll(List.of(nodes.split(",")));
+    admin = Admin.create(Map.of("bootstrap.servers", kafka));
+  }
+
   static Path folder(Options options) {
     return Path.of(options.find("dir").orElse(System.getProperty("java.io.tmpdir")));
   }
