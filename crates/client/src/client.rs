@@ -1,3 +1,5 @@
+//! A worker's handle on the cluster.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +11,11 @@ use tidemark_protocol::{Offset, PartitionId, TaskId};
 use tidemark_rpc::{CallError, Grpc, Lane, Network};
 use tokio::sync::Semaphore;
 
-use crate::cache::Cache;
-use crate::hedge::MAX_SLOW_HEDGES;
 use crate::metrics::Metrics;
-use crate::nodes::Nodes;
-use crate::router::Router;
+use crate::owner::open;
+use crate::partition::Cache;
+use crate::read::MAX_SLOW_HEDGES;
+use crate::route::{Nodes, Router};
 use crate::{Changelog, Config, Error, Reader, StoreSpec, Task};
 
 /// Beyond this many routes, those that nobody is using are forgotten.
@@ -66,6 +68,26 @@ impl Shared {
         let describe = wire::Describe { partition: Some(partition.to_wire()) };
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
+
+    /// Naming the incarnation keeps a late copy of the request from dropping the next one.
+    pub(crate) async fn drop_partition(
+        &self,
+        partition: &PartitionId,
+        incarnation: u64,
+        unless_owned: bool,
+    ) -> Result<(), Error> {
+        let drop =
+            wire::DropStore { partition: Some(partition.to_wire()), incarnation, unless_owned };
+        let router = self.router(&partition.task);
+        router.request(request::Body::DropStore(drop), self.config.patience).await?;
+        Ok(())
+    }
+
+    /// Sends a request about the node itself, once.
+    async fn ask_node(&self, address: &str, body: request::Body) -> Result<reply::Body, Error> {
+        let node = self.nodes.node(address);
+        Ok(self.nodes.call(&node, Lane::Bulk, body, self.config.patience).await?)
+    }
 }
 
 impl Client {
@@ -94,7 +116,7 @@ impl Client {
         log: Arc<dyn Changelog>,
         stores: &[StoreSpec],
     ) -> Result<Task, Error> {
-        crate::open::open(&self.0, task, &*log, stores).await
+        open(&self.0, task, &*log, stores).await
     }
 
     /// Reads a partition from outside, at offset `at_least` or later, waiting up to `wait` for it.
@@ -109,21 +131,13 @@ impl Client {
 
     /// Deletes the partition's rows and fences its owner.
     pub async fn drop_store(&self, partition: &PartitionId) -> Result<(), Error> {
-        // Naming the incarnation keeps a late copy of the request from dropping the next one.
         let incarnation = match self.0.describe(partition).await {
             Ok(description) if !description.exists => return Ok(()),
             Ok(description) => description.incarnation,
             Err(Error::Corrupt(_)) => 0,
             Err(error) => return Err(error),
         };
-        let drop = wire::DropStore {
-            partition: Some(partition.to_wire()),
-            incarnation,
-            unless_owned: false,
-        };
-        let router = self.0.router(&partition.task);
-        router.request(request::Body::DropStore(drop), self.0.config.patience).await?;
-        Ok(())
+        self.0.drop_partition(partition, incarnation, false).await
     }
 
     /// Where the task lives.
@@ -140,8 +154,7 @@ impl Client {
 
     /// The state of the node at `address`.
     pub async fn status(&self, address: &str) -> Result<wire::NodeStatus, Error> {
-        let (node, body) = (self.0.nodes.node(address), request::Body::Status(wire::Status {}));
-        match self.0.nodes.call(&node, Lane::Bulk, body, self.0.config.patience).await? {
+        match self.0.ask_node(address, request::Body::Status(wire::Status {})).await? {
             reply::Body::Status(status) => Ok(status),
             _ => Err(Error::malformed("it is not a status")),
         }
@@ -149,8 +162,7 @@ impl Client {
 
     /// What the node at `address` knows of a job, or of all.
     pub async fn report(&self, address: &str, of: wire::Report) -> Result<wire::NodeReport, Error> {
-        let (node, body) = (self.0.nodes.node(address), request::Body::Report(of));
-        match self.0.nodes.call(&node, Lane::Bulk, body, self.0.config.patience).await? {
+        match self.0.ask_node(address, request::Body::Report(of)).await? {
             reply::Body::Report(report) => Ok(*report),
             _ => Err(Error::malformed("it is not a report")),
         }
@@ -158,10 +170,8 @@ impl Client {
 
     /// Holds the merges of the node at `address` to a rate, until it restarts. `None` lifts the limit.
     pub async fn limit_merges(&self, address: &str, bytes_per_s: Option<u64>) -> Result<(), Error> {
-        let node = self.0.nodes.node(address);
         let body = request::Body::LimitMerges(wire::LimitMerges { bytes_per_s });
-        self.0.nodes.call(&node, Lane::Bulk, body, self.0.config.patience).await?;
-        Ok(())
+        self.0.ask_node(address, body).await.map(drop)
     }
 
     /// Counters and gauges over all tasks, each name ending in its unit.

@@ -1,3 +1,5 @@
+//! What a worker and its stores can be told.
+
 use std::time::Duration;
 
 use tidemark_access::Credentials;

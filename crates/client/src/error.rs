@@ -1,3 +1,5 @@
+//! Errors, and which of them the refusals of nodes and of the log become.
+
 use tidemark_protocol::{Invalid, Reason};
 use tidemark_rpc::CallError;
 

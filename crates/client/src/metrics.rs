@@ -1,3 +1,5 @@
+//! What a client counts.
+
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -13,10 +13,9 @@ use tidemark_rpc::{CallError, Lane};
 
 use crate::client::Shared;
 use crate::error::reason;
-use crate::fetch::checked;
-use crate::nodes::Node;
 use crate::query::check_key;
-use crate::router::Router;
+use crate::read::checked_page;
+use crate::route::{Node, Router};
 use crate::{Error, Range, Row};
 
 const UNPIN_LIMIT: Duration = Duration::from_secs(5);
@@ -97,7 +96,7 @@ impl Reader {
                 Some(answer) => answer,
                 None => view.read(read(&range)).await?,
             };
-            let page = checked(&range, only(answer.pages)?)?;
+            let page = checked_page(&range, only(answer.pages)?)?;
             let next = range.after(&page, page.rows.len()).map(|rest| (view, rest, None));
             let row = |row: wire::Row| Ok(Row { key: row.key, value: row.value });
             let rows: Vec<_> = page.unpacked().map(row).collect();

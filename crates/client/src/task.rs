@@ -1,3 +1,5 @@
+//! What the owner of a task calls: reads, writes and commits.
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,11 +10,10 @@ use tidemark_env::Spawned;
 use tidemark_protocol::{Epoch, Invalid, Record, TARGET_MESSAGE_BYTES, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::committer::{Command, Ending};
-use crate::owner::{Owner, State};
+use crate::owner::{Command, Ending, Owner, State};
 use crate::query::check_key;
-use crate::read::{Read, scan_page};
-use crate::{Answer, Error, Offsets, Query, Range, Row, Store, prefetch};
+use crate::read::{Read, announce, scan_page};
+use crate::{Answer, Error, Offsets, Query, Range, Row, Store};
 
 /// A scan's first page has this many rows, in case the caller soon has enough. Then they double.
 const FIRST_PAGE_ROWS: usize = 128;
@@ -131,7 +132,7 @@ impl Task {
     /// and returns at once. Later reads wait for it rather than ask again, and see any writes made
     /// in between. It changes how fast answers come, never the answers.
     pub fn prefetch(&mut self, queries: &[Query]) {
-        prefetch::announce(&self.owner, queries.iter().filter(|query| self.check(query).is_ok()));
+        announce(&self.owner, queries.iter().filter(|query| self.check(query).is_ok()));
     }
 
     fn check(&self, query: &Query) -> Result<(), Invalid> {

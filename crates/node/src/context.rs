@@ -1,25 +1,20 @@
 //! What all parts of one node share.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tidemark_cluster::Member;
-use tidemark_env::{Env, Instant};
-use tidemark_protocol::{Reason, Refusal, TaskId, wire};
+use tidemark_env::Env;
+use tidemark_protocol::{Reason, Refusal, TaskId};
 use tidemark_rpc::Peers;
 use tidemark_storage::Meter;
 use tidemark_tree::Forest;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::Config;
-use crate::history::History;
-use crate::partitions::Partitions;
-use crate::report::Damage;
-use crate::views::Pinned;
-use crate::waiting::WaitingRoom;
+use crate::partition::Partitions;
+use crate::read::{Pinned, StandIn, WaitingRoom};
+use crate::report::{Counters, Damage, History};
 
 type Metrics = dyn Fn() -> Vec<(&'static str, u64)> + Send + Sync;
 
@@ -47,12 +42,7 @@ pub(crate) struct Context {
     pub memory_wanted: Notify,
     /// They have filled it, and a segment was refused.
     pub memory_exhausted: Notify,
-    /// An owner has read from a copy that is not kept warm for it.
-    pub cold_read: Notify,
-    /// When each holder was last found silent on behalf of such a read.
-    pub silent_holders: Mutex<BTreeMap<String, Instant>>,
-    /// Until when each holder is taken to be slow, and not gone, if it is late with an answer.
-    pub slow_holders: Mutex<BTreeMap<String, Instant>>,
+    pub stand_in: StandIn,
     /// Each pinned view holds a receiver.
     pub scans: watch::Sender<()>,
     pub life: watch::Sender<Life>,
@@ -66,42 +56,6 @@ pub(crate) enum Life {
     Draining,
     Drained,
     Stopped,
-}
-
-#[derive(Default)]
-pub(crate) struct Counter(AtomicU64);
-
-impl Counter {
-    /// Returns the count before.
-    pub fn add(&self, amount: usize) -> u64 {
-        self.0.fetch_add(amount as u64, Relaxed)
-    }
-
-    pub fn get(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-
-    /// Returns the count, and starts it over.
-    pub fn take(&self) -> u64 {
-        self.0.swap(0, Relaxed)
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Counters {
-    pub applied_segments: Counter,
-    pub applied_records: Counter,
-    pub fenced_segments: Counter,
-    pub busy_segments: Counter,
-    pub reads: Counter,
-    pub busy_reads: Counter,
-    pub opens: Counter,
-    pub claims: Counter,
-    pub salvages: Counter,
-    pub flushes: Counter,
-    pub left_behind: Counter,
-    pub late_probes: Counter,
-    pub overlapped_flushes: Counter,
 }
 
 impl Context {
@@ -135,41 +89,6 @@ impl Context {
             ))
         };
         self.env.timeout(limit, work).await.unwrap_or_else(late)
-    }
-
-    /// Those that the program around the node has added.
-    pub fn added_metrics(&self) -> Vec<(&'static str, u64)> {
-        self.more_metrics.get().map(|more| more()).unwrap_or_default()
-    }
-
-    pub fn status(&self, added_metrics: Vec<(&'static str, u64)>) -> wire::NodeStatus {
-        let (counters, partitions) = (&self.counters, self.partitions.all());
-        let holdings: Vec<_> =
-            partitions.iter().filter_map(|partition| partition.holding()).collect();
-        let cold = holdings.iter().filter(|holding| !holding.state().floor.standby_keeps_up());
-        let own = [
-            ("loaded_partitions", partitions.len() as u64),
-            ("held_partitions", holdings.len() as u64),
-            ("cold_standby_partitions", cold.count() as u64),
-            ("pinned_views", self.pinned.count() as u64),
-            ("applied_segments", counters.applied_segments.get()),
-            ("applied_records", counters.applied_records.get()),
-            ("fenced_segments", counters.fenced_segments.get()),
-            ("busy_segments", counters.busy_segments.get()),
-            ("reads", counters.reads.get()),
-            ("busy_reads", counters.busy_reads.get()),
-            ("opens", counters.opens.get()),
-            ("claims", counters.claims.get()),
-            ("salvages", counters.salvages.get()),
-            ("flushes", counters.flushes.get()),
-            ("copies_left_behind", counters.left_behind.get()),
-            ("late_probes", counters.late_probes.get()),
-            ("overlapped_flushes", counters.overlapped_flushes.get()),
-        ];
-        let metrics = own.into_iter().chain(self.forest.metrics()).chain(self.env.metrics());
-        let metrics =
-            metrics.chain(added_metrics).map(|(name, value)| (name.to_owned(), value)).collect();
-        wire::NodeStatus { metrics, ..self.member.status() }
     }
 }
 

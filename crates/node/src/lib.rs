@@ -1,34 +1,22 @@
 //! The Tidemark service: ingest, reads and standbys. It joins the tree and the cluster.
 //!
-//! A request enters at `session`. A segment goes on to its partition's `holding`, is judged by the
-//! `ledger`, and leaves for the tree through `flush`; `followers` then tells the standby. A read
-//! goes through `read`. For operators, a `report` joins each partition's `vitals` to the `history`.
+//! A request enters at `session`, which finds the node's copy of its `partition`.
+//!
+//! - `holding`: a segment's way, from its arrival to object storage and the standby.
+//! - `read`: a read's way, on a holder or any other copy.
+//! - `report`: what operators are told.
+//! - `upkeep`: what a node does without being asked.
 
-mod blanks;
-mod catalog;
+mod config;
 mod context;
-mod dormancy;
-mod floor;
-mod flush;
-mod followers;
-mod history;
 mod holding;
-mod ingest;
-mod ledger;
-mod opening;
 mod partition;
-mod partitions;
 mod read;
 mod report;
 mod session;
-mod stand_in;
 mod upkeep;
-mod views;
-mod vitals;
-mod waiting;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_cluster::Member;
 use tidemark_env::{Env, Spawned};
@@ -36,45 +24,13 @@ use tidemark_protocol::wire;
 use tidemark_rpc::{Network, Peers, Service, Session};
 use tidemark_storage::{ProbeError, Storage};
 use tidemark_tree::{FileCache, Forest};
+use tokio::sync::Semaphore;
 
+pub use crate::config::Config;
 use crate::context::{Context, Life};
-use crate::history::History;
-use crate::partitions::Partitions;
-use crate::waiting::WaitingRoom;
-
-/// How a node behaves.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Its lease and address.
-    pub cluster: tidemark_cluster::Config,
-    /// Its trees and their memory.
-    pub tree: tidemark_tree::Config,
-    /// The size of its disk cache, for the planner.
-    pub disk_bytes: Option<u64>,
-    /// A partition is flushed once this much is unflushed.
-    pub flush_bytes: u64,
-    /// A partition is flushed, at the latest, once a segment has been unflushed for this long.
-    pub flush_age: Duration,
-    /// How long the floor waits for the standby before it follows the durable offset.
-    pub standby_patience: Duration,
-    /// The URL of its status page, if it has one. It only passes this on.
-    pub page: String,
-}
-
-impl Config {
-    /// The defaults, for a node at `address`.
-    pub fn new(address: String) -> Self {
-        Self {
-            cluster: tidemark_cluster::Config::new(address),
-            tree: tidemark_tree::Config::default(),
-            disk_bytes: None,
-            flush_bytes: 16 << 20,
-            flush_age: Duration::from_secs(60),
-            standby_patience: Duration::from_secs(2),
-            page: String::new(),
-        }
-    }
-}
+use crate::partition::Partitions;
+use crate::read::{MAX_SPREAD_QUERIES, WaitingRoom};
+use crate::report::History;
 
 /// A store node. Dropping it stops it, as a crash would.
 pub struct Node {
@@ -100,7 +56,7 @@ impl Node {
             peers: Peers::new(env.clone(), network),
             partitions,
             waiting: WaitingRoom::new(config.tree.memory_bytes),
-            spreading: tokio::sync::Semaphore::new(read::MAX_SPREAD_QUERIES),
+            spreading: Semaphore::new(MAX_SPREAD_QUERIES),
             pinned: Default::default(),
             listing: Default::default(),
             reporting: Default::default(),
@@ -111,9 +67,7 @@ impl Node {
             damage: Default::default(),
             memory_wanted: Default::default(),
             memory_exhausted: Default::default(),
-            cold_read: Default::default(),
-            silent_holders: Default::default(),
-            slow_holders: Default::default(),
+            stand_in: Default::default(),
             scans: Default::default(),
             life: Default::default(),
             env,

@@ -5,24 +5,22 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
-use tidemark_env::Pool;
+use tidemark_env::{Pool, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Incarnation, Name, Reason, Refusal, TaskId};
 
-use crate::catalog::{list, peek};
-use crate::context::{Context, Counter, Life, refusal};
-use crate::followers::FOLLOW_LIMIT;
-use crate::holding::Holding;
-use crate::ingest::Delivery;
-use crate::opening::Opening;
+use crate::context::{Context, Life, refusal};
+use crate::holding::{Delivery, FOLLOW_LIMIT, Holding, Opening};
 use crate::partition::IfDamaged;
-use crate::read::read;
-use crate::views::Views;
+use crate::read::{Views, read};
+use crate::report::{Counter, list, peek};
 
 const VERIFY_LIMIT: Duration = Duration::from_secs(3600);
 /// One of this many reads on a stream is timed. The rest never look at the clock for it.
 const TIMED_EVERY: u64 = 16;
 const DONE: reply::Body = reply::Body::Done(wire::Done {});
+
+type Answer = BoxFuture<'static, Result<reply::Body, Refusal>>;
 
 pub(crate) struct Session {
     /// A stream that outlives the node must not keep its lease running.
@@ -36,6 +34,17 @@ impl Session {
         Self { context: Arc::downgrade(context), views: Arc::default(), reads: Counter::default() }
     }
 
+    async fn read(
+        self: Arc<Self>,
+        context: Arc<Context>,
+        request: wire::Read,
+    ) -> Result<wire::Answers, Refusal> {
+        let began = self.times(&request).then(|| context.env.now());
+        let answers = read(&context, &self.views, &request).await;
+        began.inspect(|&began| context.history.note_read(context.env.now() - began));
+        answers
+    }
+
     /// A read that may wait for an offset says nothing of the node's speed.
     fn times(&self, read: &wire::Read) -> bool {
         let is_owners = |store: &wire::StoreRead| store.incarnation != 0;
@@ -45,81 +54,47 @@ impl Session {
 }
 
 impl tidemark_rpc::Session for Session {
-    fn answer(
-        self: Arc<Self>,
-        request: request::Body,
-    ) -> BoxFuture<'static, Result<reply::Body, Refusal>> {
-        use request::Body;
+    fn answer(self: Arc<Self>, request: request::Body) -> Answer {
+        use reply::Body as Reply;
+        use request::Body as Request;
         let Some(context) = self.context.upgrade() else {
             return ready(Err(Refusal::new(Reason::Unavailable, "the node has stopped"))).boxed();
         };
-        let at_once = match request {
-            Body::Read(request) => {
-                return async move {
-                    let began = self.times(&request).then(|| context.env.now());
-                    let answers = read(&context, &self.views, &request).await;
-                    began.inspect(|&began| context.history.note_read(context.env.now() - began));
-                    answers.map(reply::Body::Answers)
-                }
-                .boxed();
+        match request {
+            Request::Read(it) => answer(self.read(context, it), Reply::Answers),
+            Request::Append(it) => answer(append(context, it), Reply::Progress),
+            Request::Watch(it) => answer(watch(context, it), Reply::Progress),
+            Request::Open(it) => answer(open(context, it), Reply::Description),
+            Request::Describe(it) => answer(describe(context, it), Reply::Description),
+            Request::DropStore(it) => answer(drop_store(context, it), |()| DONE),
+            Request::Verify(it) => answer(verify(context, it), Reply::Verified),
+            Request::Follow(it) => answer(follow(context, it), Reply::Followed),
+            Request::List(it) => answer(list(context, it), Reply::Listing),
+            Request::Peek(it) => answer(peek(context, it), Reply::Description),
+            Request::Report(it) => answer(report(context, it), |it| Reply::Report(it.into())),
+            Request::Status(_) => answer(status(context), Reply::Status),
+            Request::Locate(it) => answer(ready(locate(&context, &it)), Reply::Route),
+            Request::Unpin(it) => {
+                self.views.unpin(it.view);
+                ready(Ok(DONE)).boxed()
             }
-            Body::Append(request) => {
-                return append(context, request).map_ok(reply::Body::Progress).boxed();
-            }
-            Body::Watch(request) => {
-                return watch(context, request).map_ok(reply::Body::Progress).boxed();
-            }
-            Body::Open(request) => {
-                return open(context, request).map_ok(reply::Body::Description).boxed();
-            }
-            Body::Describe(request) => {
-                return describe(context, request).map_ok(reply::Body::Description).boxed();
-            }
-            Body::DropStore(request) => {
-                return drop_store(context, request).map_ok(|()| DONE).boxed();
-            }
-            Body::Verify(request) => {
-                return verify(context, request).map_ok(reply::Body::Verified).boxed();
-            }
-            Body::Follow(request) => {
-                return follow(context, request).map_ok(reply::Body::Followed).boxed();
-            }
-            Body::List(request) => {
-                return async move { list(&context, &request).await.map(reply::Body::Listing) }
-                    .boxed();
-            }
-            Body::Peek(request) => {
-                return async move { peek(&context, &request).await.map(reply::Body::Description) }
-                    .boxed();
-            }
-            Body::Report(request) => {
-                return report(context, request)
-                    .map_ok(|it| reply::Body::Report(it.into()))
-                    .boxed();
-            }
-            Body::Status(_) => {
-                // Off the connection's thread: it visits every partition, and reads would wait.
-                // The port's gauges are read here, before this request waits and counts in them.
-                let (env, added) = (context.env.clone(), context.added_metrics());
-                let status = async move { Ok(reply::Body::Status(context.status(added))) };
-                return env.spawn_on(Pool::Flush, status).boxed();
-            }
-            Body::Locate(request) => locate(&context, &request).map(reply::Body::Route),
-            Body::Unpin(request) => {
-                self.views.unpin(request.view);
-                Ok(DONE)
-            }
-            Body::Drain(_) => {
+            Request::Drain(_) => {
                 context.enter(Life::Draining);
-                Ok(DONE)
+                ready(Ok(DONE)).boxed()
             }
-            Body::LimitMerges(request) => {
-                context.forest.limit_merges(request.bytes_per_s);
-                Ok(DONE)
+            Request::LimitMerges(it) => {
+                context.forest.limit_merges(it.bytes_per_s);
+                ready(Ok(DONE)).boxed()
             }
-        };
-        ready(at_once).boxed()
+        }
     }
+}
+
+fn answer<T>(
+    work: impl Future<Output = Result<T, Refusal>> + Send + 'static,
+    reply: impl FnOnce(T) -> reply::Body + Send + 'static,
+) -> Answer {
+    work.map_ok(reply).boxed()
 }
 
 async fn holding(
@@ -210,6 +185,13 @@ async fn report(context: Arc<Context>, report: wire::Report) -> Result<wire::Nod
     (!report.job.is_empty()).then(|| Name::new(&report.job)).transpose()?;
     let (_one_at_a_time, reporter) = (context.reporting.lock().await, context.clone());
     Ok(context.env.spawn_on(Pool::Flush, async move { reporter.report(&report) }).await)
+}
+
+/// Off the connection's thread: it visits every partition, and reads would wait.
+fn status(context: Arc<Context>) -> Spawned<Result<wire::NodeStatus, Refusal>> {
+    // The port's gauges are read here, before this request waits and counts in them.
+    let (env, added) = (context.env.clone(), context.added_metrics());
+    env.spawn_on(Pool::Flush, async move { Ok(context.status(added)) })
 }
 
 fn locate(context: &Context, locate: &wire::Locate) -> Result<wire::Route, Refusal> {

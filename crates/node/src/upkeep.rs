@@ -9,12 +9,11 @@ use futures::StreamExt;
 use tidemark_cluster::Role;
 use tidemark_env::Pool;
 
-use crate::blanks::Blanks;
 use crate::context::{Context, Life};
-use crate::ingest::CROWDED_SHARE;
-use crate::ledger::exists;
-use crate::partition::{IfDamaged, Partition};
-use crate::{dormancy, history, stand_in};
+use crate::holding::CROWDED_SHARE;
+use crate::partition::{Blanks, IfDamaged, Partition, review_dormancy};
+use crate::read::watch_holders;
+use crate::report::keep_history;
 
 const CLAIM_EVERY: Duration = Duration::from_secs(10);
 /// A copy that has moved away takes room from those that move in, for up to twice this long.
@@ -30,12 +29,12 @@ pub(crate) async fn run(context: Arc<Context>) {
     tokio::join!(
         biased;
         promote(&context),
-        stand_in::run(&context),
+        watch_holders(&context),
         forget_unused(&context),
         relieve_memory(&context),
         drain(&context),
         // Off the threads that answer reads: a sample of many partitions takes milliseconds.
-        context.env.spawn_on(Pool::Flush, history::keep(context.clone())),
+        context.env.spawn_on(Pool::Flush, keep_history(context.clone())),
     );
 }
 
@@ -66,7 +65,7 @@ async fn forget_unused(context: &Context) {
         for partition in context.partitions.all() {
             let wanted = match partition.holding() {
                 Some(holding) => {
-                    holding.writer.snapshot().is_some() || exists(holding.state().ledger.applied())
+                    holding.writer.snapshot().is_some() || holding.state().ledger.applied().exists()
                 }
                 None => {
                     context.member.role(&partition.id.task) != Role::None
@@ -82,7 +81,7 @@ async fn forget_unused(context: &Context) {
             }
         }
         *context.partitions.blanks.lock() = blanks;
-        dormancy::review(context, &context.partitions.all());
+        review_dormancy(context, &context.partitions.all());
     }
 }
 
@@ -112,7 +111,7 @@ async fn relieve_memory(context: &Context) {
 async fn drain(context: &Context) {
     context.reached(Life::Draining).await;
     tracing::info!("draining");
-    dormancy::review(context, &context.partitions.all());
+    review_dormancy(context, &context.partitions.all());
     let holdings = context.partitions.all().into_iter().filter_map(|partition| partition.holding());
     let flushes = futures::future::join_all(
         holdings.map(|holding| async move { holding.flush_applied().await }),

@@ -24,3 +24,10 @@ pub struct Head {
     /// Below this offset the partition is still being filled, and serves no outside reader.
     pub ready_at: Offset,
 }
+
+impl Head {
+    /// Whether the partition was opened, and not dropped since.
+    pub fn exists(&self) -> bool {
+        self.incarnation != Incarnation::ZERO && !self.dropped
+    }
+}

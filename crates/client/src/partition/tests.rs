@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use tidemark_protocol::{Direction, KeyRange, Prefix, Record};
 
+use super::tail::Action;
+use super::version::directed;
 use super::*;
-use crate::tail::Action;
-use crate::version::directed;
 use crate::{Row, Store};
 
 /// A store's rows at one point of its log.

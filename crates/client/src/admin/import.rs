@@ -1,0 +1,81 @@
+//! Fills a partition that has no owner from its log.
+
+use std::sync::Arc;
+
+use tidemark_env::Spawned;
+use tidemark_protocol::wire::{self, open::Claim};
+use tidemark_protocol::{ChangelogId, Epoch, Incarnation, Offset, PartitionId, Settings};
+
+use crate::owner::{Owner, Target, replay, start_senders};
+use crate::{Changelog, Client, Error, Extent};
+
+/// A partition that is being filled. Once an owner opens it, calls fail with [`Error::Fenced`].
+pub struct Import {
+    owner: Arc<Owner>,
+    changelog: ChangelogId,
+    _senders: Vec<Spawned<()>>,
+}
+
+impl Client {
+    /// Opens a partition for an import from the log of `extent`, and creates it if need be.
+    pub async fn import(
+        &self,
+        partition: &PartitionId,
+        settings: Settings,
+        extent: &Extent,
+    ) -> Result<Import, Error> {
+        let target = Target { id: partition.clone(), settings, extent: extent.clone() };
+        let store = target.open(&self.0, Claim::Import(wire::Done {})).await?;
+        let router = self.0.router(&partition.task);
+        let mut owner = Owner::new(self.0.clone(), router, vec![store], None);
+        owner.is_import = true;
+        let owner = Arc::new(owner);
+        Ok(Import { _senders: start_senders(&owner), changelog: extent.id.clone(), owner })
+    }
+
+    /// Drops a partition, unless an owner has opened it.
+    pub async fn drop_import(&self, partition: &PartitionId) -> Result<(), Error> {
+        let store = self.describe(partition).await?;
+        if store.exists {
+            self.0.drop_partition(partition, store.incarnation, true).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Import {
+    /// Sends the log's records up to the end of `extent`. It may be called again with a later one.
+    pub async fn replay(&self, log: &dyn Changelog, extent: &Extent) -> Result<(), Error> {
+        if extent.id != self.changelog {
+            let partition = &self.owner.stores[0].id;
+            return Err(Error::Corrupt(format!("the log of {partition} was made anew")));
+        }
+        replay(&self.owner, 0, log, extent).await
+    }
+
+    /// Waits until all that was replayed is durable.
+    pub async fn flush(&self) -> Result<(), Error> {
+        let (client, partition) = (&self.owner.client, &self.owner.stores[0].id);
+        let stuck = |_| Error::Retry(format!("{partition} is filled, but not durable yet"));
+        client.env.timeout(client.config.patience, self.owner.flush()).await.map_err(stuck)?
+    }
+
+    /// What the holder last reported as applied.
+    pub fn applied(&self) -> Result<Offset, Error> {
+        Ok(self.owner.lock()?.partitions[0].tail.offsets().applied)
+    }
+
+    /// What the holder last reported as durable.
+    pub fn durable(&self) -> Result<Offset, Error> {
+        Ok(self.owner.lock()?.partitions[0].tail.durable())
+    }
+
+    /// Of the partition that is being filled.
+    pub fn incarnation(&self) -> Incarnation {
+        self.owner.stores[0].incarnation
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.owner.stores[0].epoch
+    }
+}

@@ -1,0 +1,231 @@
+//! Checks a partition: its files against their checksums, and its rows against the log.
+//!
+//! Both sides are reduced to a sum of row hashes. The store's takes one scan. The log's needs the
+//! last record of each key, so it takes as many passes as there are memory's worths of keys.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use futures::TryStreamExt;
+use hashbrown::HashMap;
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Offset, PartitionId, Record, Settings, Timestamp};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
+
+use crate::client::Shared;
+use crate::owner::read_log;
+use crate::{Changelog, Client, Error, Extent, KeyTime, Range};
+
+/// The holder reads every file before it answers.
+const FILES_LIMIT: Duration = Duration::from_secs(3600);
+/// What one key takes of a pass, with the table's spare room and its copy while it grows.
+const BYTES_PER_KEY: u64 = 128;
+
+/// What [`Client::verify`] found to be sound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verified {
+    /// How many files were checked.
+    pub files: u64,
+    /// Their size.
+    pub stored_bytes: u64,
+    /// The offset at which the rows were read.
+    pub offset: Offset,
+    /// How many rows there were.
+    pub rows: u64,
+    /// Whether the rows were compared with the log. They cannot be once it has lost its start.
+    pub compared: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Digest {
+    rows: u64,
+    sum: u64,
+}
+
+impl Digest {
+    fn add(self, row_hash: u64) -> Self {
+        Self { rows: self.rows + 1, sum: self.sum.wrapping_add(row_hash) }
+    }
+}
+
+/// The rows that are compared.
+#[derive(Clone, Copy)]
+struct Scope {
+    settings: Settings,
+    /// See [`Changelog::key_time`]. The stream time is that of the scan, or later.
+    horizon: Option<(KeyTime, Timestamp)>,
+}
+
+impl Scope {
+    fn has(&self, key: &[u8]) -> bool {
+        self.horizon.is_none_or(|(time, now)| !self.settings.expired(time(key), now))
+    }
+}
+
+fn row_hash(key_hash: u128, value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, key_hash as u64)
+}
+
+impl Client {
+    /// Checks a partition's files, and compares its rows with `log` at the offset that it has
+    /// reached, in about `memory_bytes`. Its owner can go on meanwhile. Damage or a difference is
+    /// [`Error::Corrupt`].
+    pub async fn verify(
+        &self,
+        partition: &PartitionId,
+        log: &dyn Changelog,
+        memory_bytes: u64,
+    ) -> Result<Verified, Error> {
+        // Described first, so that a cluster that is away is not waited for as long as the files are.
+        let description = self.describe(partition).await?;
+        if !description.exists {
+            return Err(Error::Invalid(format!("{partition} was never opened, or was dropped")));
+        }
+        let verify = request::Body::Verify(wire::Verify { partition: Some(partition.to_wire()) });
+        let reply::Body::Verified(files) =
+            self.0.router(&partition.task).request(verify, FILES_LIMIT).await?
+        else {
+            return Err(Error::malformed("it does not say what was verified"));
+        };
+        let reader = self.reader(partition.clone(), Offset::ZERO, self.0.config.patience);
+        let scan = reader.scan(Range::all()).await?;
+        let settings = description.settings.unwrap_or_default().into();
+        let horizon = match log.key_time(partition).await? {
+            Some(time) => Some((time, Timestamp(self.describe(partition).await?.stream_time_ms))),
+            None => None,
+        };
+        let scope = Scope { settings, horizon };
+        let add = async |digest: Digest, row: crate::Row| {
+            let hash = scope.has(&row.key).then(|| row_hash(xxh3_128(&row.key), &row.value));
+            Ok(hash.map_or(digest, |hash| digest.add(hash)))
+        };
+        let (offset, stored) = (scan.offset, scan.value.try_fold(Digest::default(), add).await?);
+        let extent = log.extent_with(partition, offset).await?;
+        check_log(partition, &description, offset, &extent)?;
+        let from = extent.replay_from.filter(|&from| offset >= from.max(extent.intact_from));
+        let compared = match from {
+            Some(from) => {
+                let history =
+                    History { client: &self.0, log, partition, from, until: offset, scope };
+                history.compare(stored, &extent, memory_bytes).await?
+            }
+            None => false,
+        };
+        let (files, stored_bytes) = (files.files, files.bytes);
+        Ok(Verified { files, stored_bytes, offset, rows: stored.rows, compared })
+    }
+}
+
+/// Makes sure that `extent` is of the log from which a store was built up to `offset`.
+pub(crate) fn check_log(
+    partition: &PartitionId,
+    description: &wire::Description,
+    offset: Offset,
+    extent: &Extent,
+) -> Result<(), Error> {
+    if description.changelog_id != extent.id.bytes() {
+        return Err(Error::Corrupt(format!("{partition} was built from another log than this")));
+    }
+    if offset > extent.end {
+        let end = extent.end;
+        return Err(Error::Corrupt(format!(
+            "{partition} is at offset {offset}, but its log ends at {end}: the log has lost records"
+        )));
+    }
+    Ok(())
+}
+
+/// The records that make up a partition's state at `until`.
+struct History<'a> {
+    client: &'a Shared,
+    log: &'a dyn Changelog,
+    partition: &'a PartitionId,
+    from: Offset,
+    until: Offset,
+    scope: Scope,
+}
+
+impl History<'_> {
+    /// Says whether the log lasted for the comparison. It may forget records while they are read.
+    async fn compare(
+        &self,
+        stored: Digest,
+        extent: &Extent,
+        memory_bytes: u64,
+    ) -> Result<bool, Error> {
+        let Self { partition, until, .. } = *self;
+        let problem = match self.digest((memory_bytes / BYTES_PER_KEY).max(1) as usize).await {
+            Ok(logged) if logged == stored => return Ok(true),
+            Ok(logged) => format!(
+                "at offset {until} the {} rows of {partition} differ from the {} of its log",
+                stored.rows, logged.rows
+            ),
+            Err(Error::Corrupt(problem)) => problem,
+            Err(error) => return Err(error),
+        };
+        let has_lasted = self.log.extent(partition).await?.intact_from == extent.intact_from;
+        if has_lasted { Err(Error::Corrupt(problem)) } else { Ok(false) }
+    }
+
+    async fn digest(&self, max_keys: usize) -> Result<Digest, Error> {
+        let (mut digest, mut hashes) = (Digest::default(), 0..=u128::MAX);
+        loop {
+            let mut pass =
+                Pass { hashes, max_keys, rows: HashMap::default(), time: Timestamp::ZERO };
+            let mut from = self.from;
+            while from < self.until {
+                let segment =
+                    read_log(self.client, self.log, self.partition, from, self.until).await?;
+                for record in segment.records.iter() {
+                    pass.time = pass.time.max(record.timestamp);
+                    if self.scope.has(record.key) {
+                        pass.apply(record);
+                    }
+                }
+                from = segment.end;
+            }
+            let live = pass
+                .rows
+                .values()
+                .filter(|row| !self.scope.settings.expired(row.written, pass.time));
+            digest = live.map(|row| row.hash).fold(digest, Digest::add);
+            let (low, high) = pass.hashes.into_inner();
+            let Some(next) = high.checked_add(1) else { return Ok(digest) };
+            hashes = next..=next.saturating_add(high - low);
+        }
+    }
+}
+
+/// The last record of each key whose hash is in a range, which narrows until they fit.
+struct Pass {
+    hashes: RangeInclusive<u128>,
+    max_keys: usize,
+    rows: HashMap<u128, HashedRow, FixedState>,
+    time: Timestamp,
+}
+
+struct HashedRow {
+    hash: u64,
+    written: Timestamp,
+}
+
+impl Pass {
+    fn apply(&mut self, record: Record<'_>) {
+        let key = xxh3_128(record.key);
+        if !self.hashes.contains(&key) {
+            return;
+        }
+        match record.value {
+            Some(value) => {
+                self.rows.insert(key, HashedRow { hash: row_hash(key, value), written: self.time })
+            }
+            None => self.rows.remove(&key),
+        };
+        while self.rows.len() > self.max_keys {
+            let (&low, &high) = (self.hashes.start(), self.hashes.end());
+            self.hashes = low..=low.midpoint(high);
+            self.rows.retain(|key, _| self.hashes.contains(key));
+        }
+    }
+}

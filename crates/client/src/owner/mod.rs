@@ -1,0 +1,183 @@
+//! A write's way, and the state that a task shares with all that works for it, under one lock.
+//!
+//! A task becomes the owner in `open`, and `replay` brings its stores up to the log's end. From then
+//! on the `committer` takes its writes to the log. Once the log confirms them they join the tail,
+//! and a `sender` takes them to the holder.
+
+mod committer;
+mod open;
+mod replay;
+mod sender;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, wire};
+use tokio::sync::Notify;
+
+pub(crate) use self::committer::{Command, Ending};
+pub(crate) use self::open::{Target, open};
+pub(crate) use self::replay::{read_log, replay};
+pub(crate) use self::sender::start_senders;
+use crate::Error;
+use crate::client::Shared;
+use crate::partition::Partition;
+use crate::read::Prefetched;
+use crate::route::Router;
+
+/// How often the metric is brought up to date while a task is blocked.
+const BLOCKED_TICK: Duration = Duration::from_millis(250);
+
+pub(crate) struct Owner {
+    pub(crate) client: Arc<Shared>,
+    pub(crate) router: Arc<Router>,
+    pub(crate) stores: Vec<Opened>,
+    pub(crate) state: Mutex<State>,
+    /// An import reads as fast as it can, so its tail is meant to be full.
+    pub(crate) is_import: bool,
+    /// Wakes whoever waits in [`Owner::until`].
+    changed: Notify,
+}
+
+/// One store, as its open left it.
+pub(crate) struct Opened {
+    pub(crate) id: PartitionId,
+    pub(crate) epoch: Epoch,
+    pub(crate) incarnation: Incarnation,
+    /// Wakes the store's sender.
+    pub(crate) work: Notify,
+}
+
+pub(crate) struct State {
+    /// One for each store.
+    pub(crate) partitions: Vec<Partition>,
+    pub(crate) position: Option<u64>,
+    /// The commits and aborts that the log has yet to answer.
+    pub(crate) unanswered: usize,
+    pub(crate) prefetched: Prefetched,
+    /// Once set, every call fails with it.
+    failure: Option<Error>,
+}
+
+impl State {
+    fn tail_bytes(&self) -> u64 {
+        self.partitions.iter().map(|partition| partition.tail.size_bytes()).sum()
+    }
+}
+
+impl Owner {
+    pub(crate) fn new(
+        client: Arc<Shared>,
+        router: Arc<Router>,
+        stores: Vec<(Opened, Partition)>,
+        position: Option<u64>,
+    ) -> Self {
+        let (stores, partitions) = stores.into_iter().unzip();
+        let prefetched = Prefetched::new(client.env.random());
+        let state = State { partitions, position, unanswered: 0, prefetched, failure: None };
+        Self {
+            client,
+            router,
+            stores,
+            state: Mutex::new(state),
+            is_import: false,
+            changed: Notify::new(),
+        }
+    }
+
+    /// The state, unless the task has failed.
+    pub(crate) fn lock(&self) -> Result<MutexGuard<'_, State>, Error> {
+        let state = self.state.lock();
+        match &state.failure {
+            None => Ok(state),
+            Some(failure) => Err(failure.clone()),
+        }
+    }
+
+    /// Ends the task's ownership. Gives the first failure, which may be an earlier one.
+    pub(crate) fn fail(&self, error: Error) -> Error {
+        let failure = self.state.lock().failure.get_or_insert(error).clone();
+        self.changed.notify_waiters();
+        self.stores.iter().for_each(|store| store.work.notify_one());
+        failure
+    }
+
+    /// Changes the state, and does what follows from the tails' new size.
+    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let before_bytes = state.tail_bytes();
+        let outcome = change(&mut state);
+        let tail_bytes = state.tail_bytes();
+        self.client.metrics.tail_bytes.add(tail_bytes);
+        self.client.metrics.tail_bytes.subtract(before_bytes);
+        if tail_bytes >= self.client.config.tail_bytes / 2 {
+            // A store with a small share would free little, at the price of a tiny file.
+            let worthwhile_bytes = tail_bytes / (4 * self.stores.len().max(1) as u64);
+            for (partition, store) in state.partitions.iter_mut().zip(&self.stores) {
+                if partition.tail.size_bytes() >= worthwhile_bytes && partition.tail.relieve() {
+                    store.work.notify_one();
+                }
+            }
+        }
+        drop(state);
+        self.changed.notify_waiters();
+        outcome
+    }
+
+    /// Waits until the state is `ready`, or the task has failed.
+    pub(crate) async fn until(&self, ready: impl Fn(&State) -> bool) -> Result<(), Error> {
+        loop {
+            let changed = self.changed.notified();
+            if ready(&*self.lock()?) {
+                return Ok(());
+            }
+            changed.await;
+        }
+    }
+
+    /// Has all that is committed made durable, and waits for that.
+    pub(crate) async fn flush(&self) -> Result<(), Error> {
+        self.lock()?.partitions.iter_mut().for_each(|partition| partition.tail.flush());
+        self.stores.iter().for_each(|store| store.work.notify_one());
+        let is_durable = |Partition { tail, .. }: &_| tail.durable() == tail.offsets().committed;
+        self.until(|state| state.partitions.iter().all(is_durable)).await
+    }
+
+    /// What the holder should tell operators, if `store` has committed more than `sent` or the
+    /// tails are full.
+    pub(crate) fn backlog(&self, store: usize, sent: Offset) -> Option<wire::Backlog> {
+        let state = self.state.lock();
+        let committed = state.partitions[store].tail.offsets().committed;
+        let blocked = state.tail_bytes() >= self.client.config.tail_bytes.max(1);
+        (blocked || committed > sent).then_some(wire::Backlog { committed: committed.0, blocked })
+    }
+
+    /// Waits while the tails are full.
+    pub(crate) async fn room(&self) -> Result<(), Error> {
+        let Shared { env, config, metrics, .. } = &*self.client;
+        let has_room = |state: &State| state.tail_bytes() < config.tail_bytes.max(1);
+        if has_room(&*self.lock()?) {
+            return Ok(());
+        }
+        let (since, mut counted_ms, mut said) = (env.now(), 0, false);
+        loop {
+            let outcome = env.timeout(BLOCKED_TICK, self.until(has_room)).await;
+            let blocked_ms = (env.now() - since).as_millis() as u64;
+            metrics.blocked_ms.add(blocked_ms - std::mem::replace(&mut counted_ms, blocked_ms));
+            if let Ok(outcome) = outcome {
+                return outcome;
+            }
+            if !std::mem::replace(&mut said, true) && !self.is_import {
+                let task = &self.router.task;
+                tracing::warn!(%task, "the tail is full: waiting for the store to flush");
+            }
+        }
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.client.metrics.tail_bytes.subtract(self.state.get_mut().tail_bytes());
+    }
+}

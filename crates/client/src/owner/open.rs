@@ -1,0 +1,145 @@
+//! Becoming the owner: fence the log, open the stores, replay what they lack.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tidemark_protocol::wire::open::Claim;
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{
+    Epoch, Incarnation, Name, Offset, PartitionId, Settings, TaskId, Timestamp,
+};
+use tokio::sync::Notify;
+
+use super::committer::start_committer;
+use super::{Opened, Owner, replay, start_senders};
+use crate::client::Shared;
+use crate::partition::Partition;
+use crate::route::RETRIES;
+use crate::{Changelog, Error, Extent, Ownership, Producer, StoreSpec, Task};
+
+/// A store that is about to be opened.
+pub(crate) struct Target {
+    pub(crate) id: PartitionId,
+    pub(crate) settings: Settings,
+    pub(crate) extent: Extent,
+}
+
+pub(crate) async fn open(
+    client: &Arc<Shared>,
+    task: TaskId,
+    log: &dyn Changelog,
+    specs: &[StoreSpec],
+) -> Result<Task, Error> {
+    let names: Vec<_> = specs.iter().map(|spec| Name::new(&spec.name)).collect::<Result<_, _>>()?;
+    if names.is_empty() || names.iter().collect::<BTreeSet<_>>().len() < names.len() {
+        return Err(Error::Invalid("a task has one store or more, each with its own name".into()));
+    }
+    let Ownership { mut producer, epoch, position, extents } = log.fence(&task, &names).await?;
+    if extents.len() != names.len() {
+        return Err(Error::Corrupt("the log did not describe each store's partition".into()));
+    }
+    let target = |((name, spec), extent): ((_, &StoreSpec), _)| Target {
+        id: task.partition(name),
+        settings: spec.settings,
+        extent,
+    };
+    let targets: Vec<_> = names.into_iter().zip(specs).zip(extents).map(target).collect();
+    let stores = match epoch {
+        Some(epoch) => {
+            let claim = Claim::LogEpoch(epoch.0);
+            try_join_all(targets.iter().map(|target| target.open(client, claim))).await?
+        }
+        None => open_without_log_epoch(client, &targets, &mut *producer).await?,
+    };
+    for (target, (_, partition)) in targets.iter().zip(&stores) {
+        let (applied, end) = (partition.tail.offsets().applied, target.extent.end);
+        if applied > end {
+            // A newer owner would explain it.
+            producer.confirm().await?;
+            return Err(Error::Corrupt(format!(
+                "{} is at offset {applied}, but its log ends at {end}: the log has lost records",
+                target.id
+            )));
+        }
+    }
+    let owner = Arc::new(Owner::new(client.clone(), client.router(&task), stores, position));
+    let senders = start_senders(&owner);
+    let replays = targets.iter().enumerate();
+    let replays = replays.map(|(store, target)| replay(&owner, store, log, &target.extent));
+    let replayed = try_join_all(replays).await;
+    if let Err(Error::Corrupt(_)) = replayed {
+        // The log may forget what a newer owner has made durable meanwhile.
+        producer.confirm().await?;
+    }
+    replayed?;
+    Ok(Task::new(start_committer(&owner, producer), senders, owner))
+}
+
+/// Each store issues its next epoch on condition that it has issued none since a moment at which
+/// this task was the owner. Otherwise a zombie that opens late would win.
+async fn open_without_log_epoch(
+    client: &Shared,
+    targets: &[Target],
+    producer: &mut dyn Producer,
+) -> Result<Vec<(Opened, Partition)>, Error> {
+    let (deadline, mut backoff) = (client.env.now() + client.config.patience, RETRIES);
+    let mut stores: Vec<_> = targets.iter().map(|_| None).collect();
+    loop {
+        let closed: Vec<_> = (0..stores.len()).filter(|&store| stores[store].is_none()).collect();
+        let described = closed.iter().map(|&store| client.describe(&targets[store].id));
+        let described = try_join_all(described).await?;
+        producer.confirm().await?;
+        let opens = closed.iter().zip(described).map(async |(&store, description)| {
+            match targets[store].open(client, Claim::AfterEpoch(description.epoch)).await {
+                // It may be a zombie's open or our own, with its reply lost. The log will tell.
+                Err(Error::Fenced(_)) => Ok((store, None)),
+                opened => Ok((store, Some(opened?))),
+            }
+        });
+        let opened: Result<_, Error> = try_join_all(opens).await;
+        for (store, opened) in opened? {
+            stores[store] = opened;
+        }
+        if stores.iter().all(Option::is_some) {
+            return Ok(stores.into_iter().flatten().collect());
+        }
+        if client.env.now() >= deadline {
+            return Err(Error::Retry("other opens of the same stores keep coming first".into()));
+        }
+        backoff.wait(&client.env).await;
+    }
+}
+
+impl Target {
+    pub(crate) async fn open(
+        &self,
+        client: &Shared,
+        claim: Claim,
+    ) -> Result<(Opened, Partition), Error> {
+        let open = wire::Open {
+            partition: Some(self.id.to_wire()),
+            settings: Some(self.settings.into()),
+            changelog_id: self.extent.id.bytes().clone(),
+            log_end: self.extent.end.0,
+            claim: Some(claim),
+        };
+        let description = client.description(&self.id.task, request::Body::Open(open)).await?;
+        // Imports share an epoch, so only they can find a store moving under their open.
+        if matches!(claim, Claim::Import(_)) && description.applied > description.durable {
+            return Err(Error::Fenced(format!("another import is filling {}", self.id)));
+        }
+        if description.applied != description.durable || description.incarnation == 0 {
+            return Err(Error::malformed("it does not describe a store that has just been opened"));
+        }
+        let opened = Opened {
+            id: self.id.clone(),
+            epoch: Epoch(description.epoch),
+            incarnation: Incarnation(description.incarnation),
+            work: Notify::new(),
+        };
+        let (durable, time) = (Offset(description.durable), Timestamp(description.stream_time_ms));
+        let (cache, seed) = (client.cache.clone(), client.env.random());
+        Ok((opened, Partition::new(self.settings, durable, time, cache, seed)))
+    }
+}

@@ -1,0 +1,107 @@
+//! Reads back from the log what a store lacks, and never skips a record.
+
+use tidemark_protocol::{Offset, PartitionId, Records, Segment, TARGET_MESSAGE_BYTES};
+
+use super::Owner;
+use crate::client::Shared;
+use crate::route::RETRIES;
+use crate::{Changelog, Error, Extent};
+
+/// Where a store at `applied` takes up its log, if that skips nothing.
+fn replay_start(id: &PartitionId, applied: Offset, extent: &Extent) -> Result<Offset, Error> {
+    let intact_from = extent.intact_from;
+    if applied >= intact_from {
+        return Ok(applied);
+    }
+    if applied > Offset::ZERO {
+        return Err(Error::Corrupt(format!(
+            "{id} is at offset {applied}, but its log is whole only from {intact_from}"
+        )));
+    }
+    extent.replay_from.ok_or_else(|| {
+        Error::Corrupt(format!(
+            "{id} would start empty, but its log has lost records below offset {intact_from}"
+        ))
+    })
+}
+
+/// Brings a store's tail up to the end of `extent`, no faster than there is room in it. The store's
+/// sender takes it from there meanwhile.
+pub(crate) async fn replay(
+    owner: &Owner,
+    store: usize,
+    log: &dyn Changelog,
+    extent: &Extent,
+) -> Result<(), Error> {
+    let (client, opened) = (&owner.client, &owner.stores[store]);
+    let applied = owner.lock()?.partitions[store].tail.offsets().committed;
+    let mut from = replay_start(&opened.id, applied, extent)?;
+    let add = |end, records| {
+        owner.update(|state| state.partitions[store].replay(end, records))?;
+        opened.work.notify_one();
+        Ok::<_, Error>(())
+    };
+    if from >= extent.end {
+        return add(extent.end, Records::default());
+    }
+    let (mut intact_from, mut is_empty) = (extent.intact_from, applied == Offset::ZERO);
+    while from < extent.end {
+        let stuck = |_| Error::Retry(format!("{} takes no more of its replay", opened.id));
+        client.env.timeout(client.config.patience, owner.room()).await.map_err(stuck)??;
+        let segment = read_log(client, log, &opened.id, from, extent.end).await?;
+        // A compacted log forgets without a trace in what it returns. Had it done so ahead of this
+        // replay, a row that was read earlier could outlive its delete. With no rows yet, it is
+        // enough to read again.
+        let now = log.extent(&opened.id).await?;
+        if now.id != extent.id {
+            return Err(Error::Corrupt(format!("the log of {} was made anew", opened.id)));
+        }
+        if now.intact_from > from.max(intact_from) {
+            intact_from = now.intact_from;
+            if is_empty
+                && intact_from <= extent.end
+                && now.replay_from.is_some_and(|start| start <= from)
+            {
+                continue;
+            }
+            return Err(Error::Corrupt(format!(
+                "the log of {} forgot records up to offset {intact_from} while it was replayed from {from}",
+                opened.id
+            )));
+        }
+        is_empty = false;
+        client.metrics.replayed_records.add(segment.records.len() as u64);
+        from = segment.end;
+        add(segment.end, segment.records)?;
+    }
+    Ok(())
+}
+
+/// The next committed records from `from` on, where the log is known to be decided up to `until`.
+pub(crate) async fn read_log(
+    client: &Shared,
+    log: &dyn Changelog,
+    id: &PartitionId,
+    from: Offset,
+    until: Offset,
+) -> Result<Segment, Error> {
+    let (deadline, mut backoff) = (client.env.now() + client.config.patience, RETRIES);
+    // The log may go a little over, and the segment should still fit one message.
+    let max_bytes = client.config.tail_bytes.min(TARGET_MESSAGE_BYTES as u64 * 3 / 4).max(1);
+    loop {
+        let segment = log.read(id, from, until, max_bytes as usize).await?;
+        let Segment { start, end, .. } = segment;
+        if start != from || end < from || end > until {
+            return Err(Error::Corrupt(format!(
+                "asked for offsets {from} to {until} of {id}, the log gave {start} to {end}"
+            )));
+        }
+        if end > from {
+            return Ok(segment);
+        }
+        if client.env.now() >= deadline {
+            return Err(Error::Retry(format!("the log of {id} gives nothing beyond {from} yet")));
+        }
+        backoff.wait(&client.env).await;
+    }
+}

@@ -1,0 +1,203 @@
+//! Carries out what one store's tail asks for, until the task fails or is dropped.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_env::Spawned;
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Offset, Reason, Records, RecordsBuilder, TARGET_MESSAGE_BYTES};
+use tidemark_rpc::{CallError, Lane};
+use tokio::sync::Notify;
+
+use super::{Opened, Owner};
+use crate::Error;
+use crate::error::{is_final, reason};
+use crate::partition::{Action, Outgoing};
+use crate::route::RETRIES;
+
+/// A task that keeps committing hears of the floor in the replies to its segments, and never watches.
+const WATCH_AFTER: Duration = Duration::from_millis(250);
+const WATCH_WAIT: Duration = Duration::from_secs(3);
+/// A step of a trim takes under a millisecond, and the task reads and writes between them.
+const TRIM_STEP_RECORDS: usize = 1024;
+const TRIM_PAUSE: Duration = Duration::from_millis(2);
+/// A busy holder has room again once a flush has ended, which takes two requests to storage.
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
+const CALL_LIMIT: Duration = Duration::from_secs(15);
+
+/// Starts a sender for each of the owner's stores.
+pub(crate) fn start_senders(owner: &Arc<Owner>) -> Vec<Spawned<()>> {
+    let sender = |store| Sender { owner: owner.clone(), store, floor_rose: Notify::new() };
+    (0..owner.stores.len()).map(|store| owner.client.env.spawn(sender(store).run())).collect()
+}
+
+struct Sender {
+    owner: Arc<Owner>,
+    store: usize,
+    floor_rose: Notify,
+}
+
+impl Sender {
+    fn opened(&self) -> &Opened {
+        &self.owner.stores[self.store]
+    }
+
+    async fn run(self) {
+        let Err(error) = tokio::select! {
+            biased;
+            failed = self.serve() => failed,
+            failed = self.trim() => failed,
+        };
+        self.owner.fail(error);
+    }
+
+    async fn serve(&self) -> Result<Infallible, Error> {
+        let (mut backoff, mut pause) = (RETRIES, Duration::ZERO);
+        loop {
+            let action = self.owner.lock()?.partitions[self.store].tail.next();
+            let work = self.opened().work.notified();
+            let reply = match action {
+                Action::Rest => {
+                    work.await;
+                    continue;
+                }
+                Action::Append(segment) => {
+                    pause = WATCH_AFTER;
+                    Box::pin(self.append(segment)).await
+                }
+                Action::Watch { applied, floor, flush } => tokio::select! {
+                    biased;
+                    () = work => continue,
+                    reply = self.watch(applied, floor, flush, pause) => {
+                        pause = Duration::ZERO;
+                        reply
+                    }
+                },
+            };
+            match reply {
+                Ok(reply::Body::Progress(progress)) => {
+                    backoff.reset();
+                    self.owner.router.note_version(progress.placement_version);
+                    if self
+                        .owner
+                        .update(|state| state.partitions[self.store].progress(&progress))?
+                    {
+                        self.floor_rose.notify_one();
+                    }
+                }
+                Ok(_) => return Err(Error::malformed("it is not a report of progress")),
+                Err(error) if is_final(&error) => return Err(Error::for_owner(error)),
+                Err(error) => {
+                    if let CallError::Refused(refusal) = &error
+                        && refusal.reason() == Reason::WrongOffset
+                    {
+                        let tail = &mut self.owner.lock()?.partitions[self.store].tail;
+                        tail.resume_from(Offset(refusal.applied))?;
+                        backoff.reset();
+                    }
+                    if let Some(Reason::Busy | Reason::NotHolder | Reason::Unavailable) =
+                        reason(&error)
+                    {
+                        self.owner.lock()?.partitions[self.store].tail.turned_away();
+                    }
+                    if reason(&error) == Some(Reason::Busy) {
+                        let env = &self.owner.client.env;
+                        env.sleep(env.jitter(BUSY_PAUSE)).await;
+                    }
+                    tracing::debug!(partition = %self.opened().id, %error, "the tail will try again");
+                    Box::pin(self.owner.router.recover(&error, &mut backoff)).await;
+                }
+            }
+        }
+    }
+
+    /// Runs beside the sending, which must not wait for it.
+    async fn trim(&self) -> Result<Infallible, Error> {
+        loop {
+            self.floor_rose.notified().await;
+            while self.owner.lock()?.partitions[self.store].trim(TRIM_STEP_RECORDS) {
+                self.owner.client.env.sleep(TRIM_PAUSE).await;
+            }
+        }
+    }
+
+    async fn call(&self, body: request::Body) -> Result<reply::Body, CallError> {
+        let router = &self.owner.router;
+        router.call(&router.holder(CALL_LIMIT).await?, Lane::Bulk, body, CALL_LIMIT).await
+    }
+
+    async fn watch(
+        &self,
+        applied: Offset,
+        floor: Offset,
+        flush: bool,
+        pause: Duration,
+    ) -> Result<reply::Body, CallError> {
+        if !flush && !pause.is_zero() {
+            self.owner.client.env.sleep(pause).await;
+        }
+        let watch = wire::Watch {
+            partition: Some(self.opened().id.to_wire()),
+            epoch: self.opened().epoch.0,
+            applied: applied.0,
+            floor: floor.0,
+            wait_ms: WATCH_WAIT.as_millis() as u32,
+            flush,
+            backlog: self.owner.backlog(self.store, applied),
+        };
+        Box::pin(self.call(request::Body::Watch(watch))).await
+    }
+
+    async fn append(&self, segment: Outgoing) -> Result<reply::Body, CallError> {
+        let metrics = &self.owner.client.metrics;
+        metrics.resent_segments.add(segment.again.into());
+        let (mut rest, mut part) = (&segment.batches[..], None::<wire::Part>);
+        loop {
+            let records = take_message(&mut rest);
+            let last = rest.is_empty();
+            part = match part {
+                None if last => None,
+                None => Some(wire::Part { upload: self.owner.client.env.random(), index: 0, last }),
+                Some(part) => Some(wire::Part { index: part.index + 1, last, ..part }),
+            };
+            let append = wire::Append {
+                partition: Some(self.opened().id.to_wire()),
+                epoch: self.opened().epoch.0,
+                start: segment.start.0,
+                end: segment.end.0,
+                checksum: records.checksum(),
+                records: records.bytes().clone(),
+                part,
+                flush: segment.flush && last,
+                backlog: self.owner.backlog(self.store, segment.end),
+            };
+            let reply = self.call(request::Body::Append(append)).await;
+            if reply.as_ref().is_err_and(|error| reason(error) == Some(Reason::Fenced)) {
+                metrics.fenced_segments.add(1);
+            }
+            if last || reply.is_err() {
+                return reply;
+            }
+        }
+    }
+}
+
+/// Takes as many batches as fit one message, and at least one if there are any.
+fn take_message(batches: &mut &[Records]) -> Records {
+    let (mut count, mut size_bytes) = (0, 0);
+    for batch in *batches {
+        if count > 0 && size_bytes + batch.bytes().len() > TARGET_MESSAGE_BYTES {
+            break;
+        }
+        (count, size_bytes) = (count + 1, size_bytes + batch.bytes().len());
+    }
+    let taken;
+    (taken, *batches) = batches.split_at(count);
+    if let [only] = taken {
+        return only.clone();
+    }
+    let mut joined = RecordsBuilder::with_capacity(size_bytes);
+    taken.iter().for_each(|batch| joined.extend(batch));
+    joined.finish()
+}

@@ -1,0 +1,278 @@
+//! Finds the newest record of each key in the overlay. It points into the packed records.
+//!
+//! Keys are hashed by their prefix, or whole if the store has none, and only the keys of one prefix
+//! are kept in order. A range across prefixes, or a crowded prefix, turns the index into an ordered
+//! map for as long as it is needed.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::Bound;
+
+use foldhash::fast::FixedState;
+use futures::future::Either;
+use hashbrown::HashTable;
+use smallvec::{SmallVec, smallvec};
+use tidemark_protocol::{Direction, KeyRange, Prefix};
+
+use super::overlay::{Batches, Slot};
+use super::version::directed;
+
+/// What one record takes of an index, with the table's spare room.
+pub(crate) const INDEX_BYTES_PER_RECORD: u64 = 48;
+/// A prefix is crowded once an insert would move more slots than this.
+const MAX_SHIFTED_SLOTS: usize = 2048;
+
+pub(crate) struct Index {
+    prefix: Prefix,
+    hasher: FixedState,
+    shape: Shape,
+}
+
+/// How far the removal of the oldest batches has come. It is only a hint: what it passes over is
+/// left for [`Index::remove_before`].
+#[derive(Default)]
+pub(crate) struct Sweep {
+    bucket: usize,
+    key: Box<[u8]>,
+    /// The most groups that it has seen.
+    groups: usize,
+}
+
+enum Shape {
+    Hashed(HashTable<Group>),
+    Ordered {
+        slots: BTreeMap<Box<[u8]>, Slot>,
+        /// Whether anything has needed the order since the last trim.
+        needed: bool,
+    },
+}
+
+/// The keys of one prefix, ascending. Never empty.
+struct Group {
+    hash: u32,
+    slots: SmallVec<[Slot; 1]>,
+}
+
+/// A prefix that is being looked for.
+#[derive(Clone, Copy)]
+struct Probe<'a> {
+    hash: u32,
+    prefix: &'a [u8],
+    rule: Prefix,
+}
+
+impl Probe<'_> {
+    fn matches(self, group: &Group, batches: &Batches) -> bool {
+        let last = group.slots[group.slots.len() - 1];
+        group.hash == self.hash && prefix_of(batches.key(last), self.rule) == self.prefix
+    }
+}
+
+/// The table takes its bucket from the low bits, and a tag from the high ones.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+fn prefix_of(key: &[u8], prefix: Prefix) -> &[u8] {
+    prefix.of(key).unwrap_or(key)
+}
+
+impl Group {
+    /// Keys mostly arrive in order, so the last slot is tried first.
+    fn search(&self, key: &[u8], batches: &Batches) -> Result<usize, usize> {
+        let last = self.slots.len() - 1;
+        match batches.key(self.slots[last]).cmp(key) {
+            std::cmp::Ordering::Less => Err(last + 1),
+            std::cmp::Ordering::Equal => Ok(last),
+            std::cmp::Ordering::Greater => {
+                self.slots[..last].binary_search_by(|&slot| batches.key(slot).cmp(key))
+            }
+        }
+    }
+
+    /// Says whether any slot is left.
+    fn remove_before(&mut self, batch: u32, removed: &mut Vec<Slot>) -> bool {
+        self.slots.retain(|slot| {
+            let leaves = slot.is_before(batch);
+            removed.extend(leaves.then_some(*slot));
+            !leaves
+        });
+        !self.slots.is_empty()
+    }
+
+    fn within(&self, keys: &KeyRange, prefix: &[u8], batches: &Batches) -> &[Slot] {
+        let bound = |key| self.search(key, batches).unwrap_or_else(|index| index);
+        let start = if keys.start == prefix { 0 } else { bound(&keys.start) };
+        &self.slots[start..keys.end.as_deref().map_or(self.slots.len(), bound)]
+    }
+}
+
+impl Index {
+    pub(crate) fn new(prefix: Prefix, seed: u64) -> Self {
+        Self { prefix, hasher: FixedState::with_seed(seed), shape: Shape::Hashed(HashTable::new()) }
+    }
+
+    fn probe<'a>(&self, key: &'a [u8]) -> Probe<'a> {
+        let prefix = prefix_of(key, self.prefix);
+        Probe { hash: self.hasher.hash_one(prefix) as u32, prefix, rule: self.prefix }
+    }
+
+    pub(crate) fn get(&mut self, key: &[u8], batches: &Batches) -> Option<&mut Slot> {
+        let probe = self.probe(key);
+        match &mut self.shape {
+            Shape::Hashed(groups) => {
+                let group =
+                    groups.find_mut(widen(probe.hash), |group| probe.matches(group, batches))?;
+                let index = group.search(key, batches).ok()?;
+                Some(&mut group.slots[index])
+            }
+            Shape::Ordered { slots, .. } => slots.get_mut(key),
+        }
+    }
+
+    /// Makes `slot` the newest record of `key`, and gives the one that was.
+    pub(crate) fn insert(&mut self, key: &[u8], slot: Slot, batches: &Batches) -> Option<Slot> {
+        let probe = self.probe(key);
+        let groups = match &mut self.shape {
+            Shape::Hashed(groups) => groups,
+            Shape::Ordered { slots, .. } => {
+                let old = slots.entry(key.into()).or_insert(slot);
+                return (*old != slot).then(|| old.replace(slot));
+            }
+        };
+        let Some(group) = groups.find_mut(widen(probe.hash), |group| probe.matches(group, batches))
+        else {
+            let group = Group { hash: probe.hash, slots: smallvec![slot] };
+            groups.insert_unique(widen(probe.hash), group, |group| widen(group.hash));
+            return None;
+        };
+        let index = match group.search(key, batches) {
+            Ok(index) => return Some(group.slots[index].replace(slot)),
+            Err(index) => index,
+        };
+        group.slots.insert(index, slot);
+        if group.slots.len() - index > MAX_SHIFTED_SLOTS {
+            self.order(batches);
+        }
+        None
+    }
+
+    pub(crate) fn remove(&mut self, key: &[u8], batches: &Batches) {
+        let probe = self.probe(key);
+        match &mut self.shape {
+            Shape::Hashed(groups) => {
+                let found =
+                    groups.find_entry(widen(probe.hash), |group| probe.matches(group, batches));
+                if let Ok(mut entry) = found
+                    && let Ok(index) = entry.get().search(key, batches)
+                {
+                    entry.get_mut().slots.remove(index);
+                    if entry.get().slots.is_empty() {
+                        entry.remove();
+                    }
+                }
+            }
+            Shape::Ordered { slots, .. } => drop(slots.remove(key)),
+        }
+    }
+
+    /// The slots of `keys`, which is not empty, in `direction`.
+    pub(crate) fn range<'a>(
+        &'a mut self,
+        keys: &KeyRange,
+        direction: Direction,
+        batches: &Batches,
+    ) -> impl Iterator<Item = Slot> + Clone + use<'a> {
+        let probe = self.prefix.of_range(keys).map(|prefix| self.probe(prefix));
+        if probe.is_none() {
+            self.order(batches);
+        }
+        let mut slots = match &self.shape {
+            Shape::Hashed(groups) => {
+                let probe = probe.expect("a range across prefixes has ordered the index");
+                let group = groups.find(widen(probe.hash), |group| probe.matches(group, batches));
+                let slots = group.map(|group| group.within(keys, probe.prefix, batches));
+                Either::Left(directed(slots.unwrap_or_default().iter(), direction))
+            }
+            Shape::Ordered { slots, .. } => {
+                let end = keys.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+                let slots = slots.range::<[u8], _>((Bound::Included(&keys.start[..]), end));
+                Either::Right(directed(slots.map(|(_, slot)| slot), direction))
+            }
+        };
+        std::iter::from_fn(move || match &mut slots {
+            Either::Left(slots) => slots.next().copied(),
+            Either::Right(slots) => slots.next().copied(),
+        })
+    }
+
+    fn order(&mut self, batches: &Batches) {
+        match &mut self.shape {
+            Shape::Hashed(groups) => {
+                let slots = groups.iter().flat_map(|group| &group.slots);
+                let slots = slots.map(|&slot| (batches.key(slot).into(), slot)).collect();
+                self.shape = Shape::Ordered { slots, needed: true };
+            }
+            Shape::Ordered { needed, .. } => *needed = true,
+        }
+    }
+
+    /// Removes about `count` more of the slots of the batches before `batch`, or fewer if the sweep
+    /// has come to its end. A trim takes most of a tail, so a sweep beats a lookup for each.
+    pub(crate) fn sweep(&mut self, sweep: &mut Sweep, batch: u32, count: usize) -> Vec<Slot> {
+        let mut removed = Vec::new();
+        match &mut self.shape {
+            Shape::Hashed(groups) => {
+                sweep.groups = sweep.groups.max(groups.len());
+                while removed.len() < count && sweep.bucket < groups.num_buckets() {
+                    if let Ok(mut entry) = groups.get_bucket_entry(sweep.bucket)
+                        && !entry.get_mut().remove_before(batch, &mut removed)
+                    {
+                        entry.remove();
+                    }
+                    sweep.bucket += 1;
+                }
+            }
+            Shape::Ordered { slots, .. } => {
+                let old = slots.extract_if(sweep.key.clone().., |_, slot| slot.is_before(batch));
+                for (key, slot) in old.take(count) {
+                    sweep.key = key;
+                    removed.push(slot);
+                }
+            }
+        }
+        removed
+    }
+
+    /// Ends `sweep`, by removing all slots that are left of the batches before `batch`. Both give
+    /// the keys of each prefix together and ascending.
+    pub(crate) fn remove_before(
+        &mut self,
+        sweep: &Sweep,
+        batch: u32,
+        batches: &Batches,
+    ) -> Vec<Slot> {
+        let mut removed = Vec::new();
+        match &mut self.shape {
+            Shape::Hashed(groups) => {
+                let len_before = groups.len().max(sweep.groups);
+                groups.retain(|group| group.remove_before(batch, &mut removed));
+                // A busy store will fill the same room again; an idle one gives it all back.
+                let room = if groups.is_empty() { 0 } else { len_before };
+                groups.shrink_to(room, |group| widen(group.hash));
+            }
+            Shape::Ordered { slots, needed } => {
+                let old = slots.extract_if(.., |_, slot| slot.is_before(batch));
+                removed.extend(old.map(|(_, slot)| slot));
+                if !std::mem::take(needed) {
+                    let slots = std::mem::take(slots);
+                    self.shape = Shape::Hashed(HashTable::new());
+                    for (key, slot) in slots {
+                        self.insert(&key, slot, batches);
+                    }
+                }
+            }
+        }
+        removed
+    }
+}

@@ -1,0 +1,258 @@
+//! All that a store's owner has written above its floor: the tail, the pending commit and the open
+//! transaction, as one sequence of packed batches with one index.
+
+use std::collections::VecDeque;
+
+use tidemark_protocol::{Invalid, Record, Records, RecordsBuilder, Settings, Timestamp};
+
+use super::index::{Index, Sweep};
+use super::version::{Version, warm};
+use crate::Range;
+use crate::rows::USUAL_ROWS;
+
+/// How much of a record is fetched from memory ahead of a range that will copy it.
+const WARM_BYTES: usize = 256;
+/// A trim takes this many steps at most, and the second number once the next one is due.
+const MAX_TRIM_STEPS: [usize; 2] = [128, 8];
+
+/// Where a record lies, and when it was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Slot {
+    /// Batches are numbered in order, and the numbers wrap around.
+    batch: u32,
+    /// The position in the batch, and [`Slot::HOT`].
+    bits: u32,
+    written: Timestamp,
+}
+
+impl Slot {
+    /// The key has been read from the overlay, where the cache could not see it being used.
+    const HOT: u32 = 1 << 31;
+
+    fn new(batch: u32, position: usize, written: Timestamp) -> Self {
+        assert!(position < Self::HOT as usize, "a batch is a few megabytes at most");
+        Self { batch, bits: position as u32, written }
+    }
+
+    pub(crate) fn is_hot(self) -> bool {
+        self.bits & Self::HOT != 0
+    }
+
+    pub(crate) fn is_before(self, batch: u32) -> bool {
+        self.batch.wrapping_sub(batch).cast_signed() < 0
+    }
+
+    /// Gives way to another record of the same key, which inherits its heat.
+    pub(crate) fn replace(&mut self, mut other: Self) -> Self {
+        other.bits |= self.bits & Self::HOT;
+        std::mem::replace(self, other)
+    }
+}
+
+/// The records, oldest first.
+#[derive(Default)]
+pub(crate) struct Batches {
+    first: u32,
+    sealed: VecDeque<Records>,
+    growing: RecordsBuilder,
+}
+
+impl Batches {
+    fn growing_number(&self) -> u32 {
+        self.first.wrapping_add(self.sealed.len() as u32)
+    }
+
+    /// The record's bytes, and those behind it in its batch.
+    fn packed(&self, slot: Slot) -> &[u8] {
+        let batch = if slot.batch == self.growing_number() {
+            self.growing.bytes()
+        } else {
+            self.sealed[slot.batch.wrapping_sub(self.first) as usize].bytes()
+        };
+        &batch[(slot.bits & !Slot::HOT) as usize..]
+    }
+
+    pub(crate) fn version(&self, slot: Slot) -> Version<'_> {
+        Version::new(Record::first(self.packed(slot)), slot.written)
+    }
+
+    /// Brings the first `len` bytes at each of `slots` into the processor's cache.
+    pub(crate) fn warm(&self, slots: impl Iterator<Item = Slot>, len: usize) {
+        slots.map(|slot| self.packed(slot)).for_each(|bytes| warm(&bytes[..len.min(bytes.len())]));
+    }
+
+    pub(crate) fn key(&self, slot: Slot) -> &[u8] {
+        self.version(slot).key
+    }
+}
+
+pub(crate) struct Overlay {
+    batches: Batches,
+    index: Index,
+    /// Stream time, the open transaction included.
+    time: Timestamp,
+    /// What an abort goes back to.
+    undo: Undo,
+    /// The size of the last batch, as a guess at the next.
+    usual_bytes: usize,
+    /// How many batches are below the floor, beyond those of `trim`.
+    due: usize,
+    trim: Option<Trim>,
+}
+
+/// The oldest batches, while they leave.
+struct Trim {
+    count: usize,
+    records: usize,
+    sweep: Sweep,
+}
+
+struct Undo {
+    /// The open transaction's first batch.
+    batch: u32,
+    time: Timestamp,
+    /// The earlier records that the open transaction hides.
+    hidden: Vec<Slot>,
+}
+
+impl Overlay {
+    pub(crate) fn new(settings: Settings, time: Timestamp, seed: u64) -> Self {
+        // The numbers wrap around early on, so that the tests see it happen.
+        let batches = Batches { first: u32::MAX - 2, ..Batches::default() };
+        let undo = Undo { batch: batches.first, time, hidden: Vec::new() };
+        Self {
+            batches,
+            index: Index::new(settings.prefix, seed),
+            time,
+            undo,
+            usual_bytes: 0,
+            due: 0,
+            trim: None,
+        }
+    }
+
+    /// Stream time, the open transaction included.
+    pub(crate) fn time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Stream time that no abort can take back.
+    pub(crate) fn settled_time(&self) -> Timestamp {
+        self.undo.time
+    }
+
+    /// Adds a record to the open transaction, and gives the size of the batch that it joined.
+    pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
+        if self.batches.growing.len_bytes() == 0 {
+            self.batches.growing = RecordsBuilder::with_capacity(self.usual_bytes * 5 / 4);
+        }
+        let position = self.batches.growing.push(record)?;
+        self.note(record, self.batches.growing_number(), position);
+        Ok(self.batches.growing.len_bytes())
+    }
+
+    /// Adds a batch from the log, while no transaction is open.
+    pub(crate) fn replay(&mut self, records: &Records) {
+        let batch = self.batches.growing_number();
+        self.batches.sealed.push_back(records.clone());
+        for (position, record) in records.positioned() {
+            self.note(record, batch, position);
+        }
+        self.settle();
+    }
+
+    fn note(&mut self, record: Record<'_>, batch: u32, position: usize) {
+        self.time = self.time.max(record.timestamp);
+        let slot = Slot::new(batch, position, self.time);
+        let hidden = self.index.insert(record.key, slot, &self.batches);
+        self.undo.hidden.extend(hidden.filter(|slot| slot.is_before(self.undo.batch)));
+    }
+
+    /// Closes the batch that is growing, if there is one, so that it can go to the log.
+    pub(crate) fn seal(&mut self) -> Option<Records> {
+        if self.batches.growing.len_bytes() == 0 {
+            return None;
+        }
+        let records = std::mem::take(&mut self.batches.growing).finish();
+        self.usual_bytes = records.bytes().len();
+        self.batches.sealed.push_back(records.clone());
+        Some(records)
+    }
+
+    /// Puts the open transaction, all sealed, beyond the reach of an abort.
+    pub(crate) fn settle(&mut self) {
+        assert_eq!(self.batches.growing.len_bytes(), 0, "a transaction is sealed before it ends");
+        self.undo.batch = self.batches.growing_number();
+        self.undo.time = self.time;
+        self.undo.hidden.clear();
+    }
+
+    /// Forgets the open transaction.
+    pub(crate) fn abort(&mut self) {
+        self.seal();
+        let settled = self.undo.batch.wrapping_sub(self.batches.first) as usize;
+        for record in self.batches.sealed.range(settled..).flat_map(Records::iter) {
+            self.index.remove(record.key, &self.batches);
+        }
+        self.batches.sealed.truncate(settled);
+        for slot in self.undo.hidden.drain(..) {
+            self.index.insert(self.batches.key(slot), slot, &self.batches);
+        }
+        self.time = self.undo.time;
+    }
+
+    /// The newest record of `key`.
+    pub(crate) fn get(&mut self, key: &[u8]) -> Option<Version<'_>> {
+        let slot = self.index.get(key, &self.batches)?;
+        slot.bits |= Slot::HOT;
+        Some(self.batches.version(*slot))
+    }
+
+    /// The newest record of each key of `range`, which is not empty, whatever its limit.
+    pub(crate) fn range<'a>(
+        &'a mut self,
+        range: &Range,
+    ) -> impl Iterator<Item = Version<'a>> + use<'a> {
+        let batches = &self.batches;
+        let slots = self.index.range(&range.keys, range.direction, batches);
+        batches.warm(slots.clone().take(range.limit.min(USUAL_ROWS)), WARM_BYTES);
+        slots.map(|slot| batches.version(slot))
+    }
+
+    /// The next `count` batches are below the floor.
+    pub(crate) fn release(&mut self, count: usize) {
+        self.due += count;
+    }
+
+    /// Forgets `records` or more of those below the floor, and says whether any are left. `leave`
+    /// sees each that is its key's newest, or that an abort would make so. In one call, the keys of
+    /// a prefix come together and ascending.
+    pub(crate) fn trim(
+        &mut self,
+        records: usize,
+        mut leave: impl FnMut(&[Slot], &Batches),
+    ) -> bool {
+        let mut trim = self.trim.take().unwrap_or_else(|| {
+            let count = std::mem::take(&mut self.due);
+            let records = self.batches.sealed.range(..count).map(Records::len).sum();
+            Trim { count, records, sweep: Sweep::default() }
+        });
+        let cut = self.batches.first.wrapping_add(trim.count as u32);
+        let step = records.max(trim.records / MAX_TRIM_STEPS[usize::from(self.due > 0)]);
+        if step < trim.records {
+            let slots = self.index.sweep(&mut trim.sweep, cut, step);
+            leave(&slots, &self.batches);
+            if slots.len() >= step {
+                self.trim = Some(trim);
+                return true;
+            }
+        }
+        leave(&self.index.remove_before(&trim.sweep, cut, &self.batches), &self.batches);
+        for slot in self.undo.hidden.extract_if(.., |slot| slot.is_before(cut)) {
+            leave(&[slot], &self.batches);
+        }
+        self.batches.sealed.drain(..trim.count);
+        self.batches.first = cut;
+        self.due > 0
+    }
+}

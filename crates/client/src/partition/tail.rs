@@ -1,0 +1,316 @@
+//! What the owner has committed above its floor, and what to tell the holder next. It does no I/O.
+
+use std::collections::VecDeque;
+
+use tidemark_protocol::{Offset, Records, TARGET_MESSAGE_BYTES, wire};
+
+use super::index::INDEX_BYTES_PER_RECORD;
+use crate::Error;
+
+/// What a segment takes beside its records. It makes even empty ones fill a tail in the end.
+const SEGMENT_BYTES: u64 = 192;
+
+/// How far one of a task's stores has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offsets {
+    /// The end of what the log has confirmed.
+    pub committed: Offset,
+    /// What the holder last reported as applied.
+    pub applied: Offset,
+    /// The tail starts here.
+    pub floor: Offset,
+}
+
+/// What the sender should do now.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    /// There is no tail.
+    Rest,
+    Append(Outgoing),
+    /// All is applied. Wait for the floor to rise, or for a new holder to lack something.
+    Watch {
+        applied: Offset,
+        floor: Offset,
+        flush: bool,
+    },
+}
+
+/// One or more of the tail's segments, joined.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Outgoing {
+    pub(crate) start: Offset,
+    pub(crate) end: Offset,
+    pub(crate) batches: Vec<Records>,
+    pub(crate) flush: bool,
+    /// Some of it has left before.
+    pub(crate) again: bool,
+}
+
+/// The records of one transaction, or of one read from the log. It starts where the last one ends.
+struct Held {
+    end: Offset,
+    batches: Vec<Records>,
+}
+
+impl Held {
+    fn packed_bytes(&self) -> usize {
+        self.batches.iter().map(|records| records.bytes().len()).sum()
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        let records: usize = self.batches.iter().map(Records::len).sum();
+        SEGMENT_BYTES + self.packed_bytes() as u64 + records as u64 * INDEX_BYTES_PER_RECORD
+    }
+}
+
+pub(crate) struct Tail {
+    segments: VecDeque<Held>,
+    size_bytes: u64,
+    offsets: Offsets,
+    durable: Offset,
+    /// Nothing at or above this has left yet.
+    sent: Offset,
+    /// The holder is asked to flush until this is durable.
+    flush_to: Offset,
+    /// The holder had no room for the last request.
+    is_unwelcome: bool,
+}
+
+impl Tail {
+    /// For a store that was opened at `durable`.
+    pub(crate) fn new(durable: Offset) -> Self {
+        Self {
+            segments: VecDeque::new(),
+            size_bytes: 0,
+            offsets: Offsets { committed: durable, applied: durable, floor: durable },
+            durable,
+            sent: durable,
+            flush_to: durable,
+            is_unwelcome: false,
+        }
+    }
+
+    pub(crate) fn offsets(&self) -> Offsets {
+        self.offsets
+    }
+
+    pub(crate) fn durable(&self) -> Offset {
+        self.durable
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// The log has confirmed that `batches` are all the committed records up to `end`.
+    pub(crate) fn confirm(&mut self, end: Offset, batches: Vec<Records>) -> Result<(), Error> {
+        let start = self.offsets.committed;
+        let records: u64 = batches.iter().map(|records| records.len() as u64).sum();
+        if end.0.checked_sub(start.0).is_none_or(|offsets| offsets < records) {
+            return Err(Error::Corrupt(format!(
+                "the log put {records} records between offsets {start} and {end}"
+            )));
+        }
+        if end > start {
+            let held = Held { end, batches };
+            self.size_bytes += held.memory_bytes();
+            self.segments.push_back(held);
+            self.offsets.committed = end;
+        }
+        Ok(())
+    }
+
+    /// Asks for all that is committed to be made durable.
+    pub(crate) fn flush(&mut self) {
+        self.flush_to = self.offsets.committed;
+    }
+
+    /// As [`Tail::flush`], unless the floor has yet to reach the last flush. Says whether it asked.
+    pub(crate) fn relieve(&mut self) -> bool {
+        let due = self.flush_to <= self.offsets.floor && !self.segments.is_empty();
+        if due {
+            self.flush();
+        }
+        due
+    }
+
+    /// The holder is busy, or has no lease. Until it takes something, one segment at a time will do to ask.
+    pub(crate) fn turned_away(&mut self) {
+        self.is_unwelcome = true;
+    }
+
+    pub(crate) fn next(&mut self) -> Action {
+        let Offsets { committed, applied, floor } = self.offsets;
+        if floor == committed {
+            return Action::Rest;
+        }
+        if applied == committed {
+            return Action::Watch { applied, floor, flush: self.durable < self.flush_to };
+        }
+        let (mut end, mut batches, mut size_bytes) = (applied, Vec::new(), 0);
+        for held in self.segments.range(self.count_below(applied)..) {
+            size_bytes += held.packed_bytes();
+            if (size_bytes > TARGET_MESSAGE_BYTES || self.is_unwelcome) && end > applied {
+                break;
+            }
+            batches.extend_from_slice(&held.batches);
+            end = held.end;
+        }
+        let flush = self.durable < self.flush_to && self.flush_to <= end;
+        let again = applied < self.sent;
+        self.sent = self.sent.max(end);
+        Action::Append(Outgoing { start: applied, end, batches, flush, again })
+    }
+
+    fn count_below(&self, offset: Offset) -> usize {
+        self.segments.partition_point(|held| held.end <= offset)
+    }
+
+    /// Only this owner's segments move a store, so a holder can only be between two of them.
+    fn check_boundary(&self, offset: Offset) -> Result<(), Error> {
+        let floor = self.offsets.floor;
+        if offset < floor {
+            return Err(Error::Corrupt(format!(
+                "the store is back at offset {offset}, after it reported {floor} as durable"
+            )));
+        }
+        let last = self.count_below(offset).checked_sub(1);
+        if offset > self.sent || last.map_or(floor, |last| self.segments[last].end) != offset {
+            return Err(Error::Fenced(format!("another writer took the store to offset {offset}")));
+        }
+        Ok(())
+    }
+
+    /// The holder is at `applied`, which may be lower than before if it is a new one.
+    pub(crate) fn resume_from(&mut self, applied: Offset) -> Result<(), Error> {
+        self.check_boundary(applied)?;
+        self.offsets.applied = applied;
+        Ok(())
+    }
+
+    /// Takes in the holder's report, and gives the number of batches that have left the tail.
+    pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<usize, Error> {
+        if progress.floor > progress.durable || progress.durable > progress.applied {
+            return Err(Error::malformed("its offsets are out of order"));
+        }
+        self.resume_from(Offset(progress.applied))?;
+        let floor = self.offsets.floor.max(Offset(progress.floor));
+        self.check_boundary(floor)?;
+        self.durable = self.durable.max(Offset(progress.durable));
+        (self.offsets.floor, self.is_unwelcome) = (floor, false);
+        let mut batches = 0;
+        for held in self.segments.drain(..self.count_below(floor)) {
+            self.size_bytes -= held.memory_bytes();
+            batches += held.batches.len();
+        }
+        Ok(batches)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
+
+    use super::*;
+
+    /// One record, told from all others by its timestamp.
+    fn batch(number: u64, size_bytes: usize) -> Records {
+        let mut builder = RecordsBuilder::default();
+        let value = vec![0; size_bytes];
+        builder
+            .push(Record { key: b"", value: Some(&value), timestamp: Timestamp(number) })
+            .unwrap();
+        builder.finish()
+    }
+
+    fn progress(applied: u64, durable: u64) -> wire::Progress {
+        wire::Progress { applied, durable, floor: durable, placement_version: 0 }
+    }
+
+    /// An offset, and the records below it.
+    type Prefix = (u64, Vec<u64>);
+
+    #[derive(Default)]
+    struct Holder {
+        applied: Prefix,
+        durable: Prefix,
+    }
+
+    impl Holder {
+        /// Carries out the tail's next action, and says whether there was one.
+        fn serve(&mut self, tail: &mut Tail, reply_is_lost: bool) -> bool {
+            let flush = match tail.next() {
+                Action::Rest => return false,
+                Action::Watch { flush, .. } => flush,
+                Action::Append(segment) if segment.start.0 != self.applied.0 => {
+                    tail.resume_from(Offset(self.applied.0)).unwrap();
+                    return true;
+                }
+                Action::Append(segment) => {
+                    self.applied.0 = segment.end.0;
+                    self.applied.1.extend(segment.batches.iter().map(|batch| batch.latest().0));
+                    segment.flush
+                }
+            };
+            if flush {
+                self.durable = self.applied.clone();
+            }
+            if !reply_is_lost {
+                tail.progress(&progress(self.applied.0, self.durable.0)).unwrap();
+            }
+            true
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn the_holder_gets_each_record_once_through_lost_replies_and_takeovers(
+            steps in prop::collection::vec(0..9u8, 0..200),
+        ) {
+            let (mut tail, mut holder, mut log) = (Tail::new(Offset::ZERO), Holder::default(), Prefix::default());
+            for step in steps {
+                match step {
+                    0 | 1 => {
+                        log.0 += 2;
+                        log.1.push(log.0);
+                        let batch = batch(log.0, if step == 0 { 1 } else { 400 << 10 });
+                        tail.confirm(Offset(log.0), vec![batch]).unwrap();
+                    }
+                    2 => {
+                        log.0 += 1;
+                        tail.confirm(Offset(log.0), Vec::new()).unwrap();
+                    }
+                    3 => holder.applied = holder.durable.clone(),
+                    4 => holder.durable = holder.applied.clone(),
+                    5 => _ = tail.relieve(),
+                    _ => _ = holder.serve(&mut tail, step == 6),
+                }
+                prop_assert!(log.1.starts_with(&holder.applied.1));
+            }
+            tail.flush();
+            prop_assert!((0..200).any(|_| !holder.serve(&mut tail, false)), "the tail never rests");
+            prop_assert_eq!((holder.durable, tail.size_bytes()), (log, 0));
+        }
+    }
+
+    #[test]
+    fn a_holder_below_the_floor_is_corrupt_and_one_off_our_segments_has_another_writer() {
+        let mut tail = Tail::new(Offset(10));
+        tail.confirm(Offset(15), vec![batch(0, 1)]).unwrap();
+        tail.next();
+        assert!(matches!(tail.resume_from(Offset(9)), Err(Error::Corrupt(_))));
+        assert!(matches!(tail.resume_from(Offset(12)), Err(Error::Fenced(_))));
+        assert!(matches!(tail.resume_from(Offset(16)), Err(Error::Fenced(_))));
+        assert!(matches!(tail.progress(&progress(10, 15)), Err(Error::Corrupt(_))));
+        assert_eq!(tail.offsets().floor, Offset(10));
+    }
+
+    #[test]
+    fn a_log_that_gives_records_no_offsets_is_corrupt() {
+        let mut tail = Tail::new(Offset(10));
+        assert!(tail.confirm(Offset(10), vec![batch(0, 1)]).is_err());
+        assert!(tail.confirm(Offset(9), Vec::new()).is_err());
+    }
+}

@@ -1,0 +1,153 @@
+//! Answers fetched ahead of their reads. They wait apart from the cache, which may be too small for
+//! them, and are checked against the floor and laid under the overlay only when they are read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use tidemark_env::Instant;
+use tidemark_protocol::{MAX_READS_PER_REQUEST, Offset};
+
+use super::fetch::{Fetched, fetch};
+use crate::Query;
+use crate::owner::{Owner, State};
+
+const MAX_QUERIES: usize = 4 * MAX_READS_PER_REQUEST;
+const MAX_BYTES: usize = 16 << 20;
+/// An answer that nobody has asked for in this long is forgotten.
+const UNCLAIMED_AFTER: Duration = Duration::from_secs(10);
+
+pub(crate) struct Prefetched {
+    entries: HashMap<Query, Entry, FixedState>,
+    size_bytes: usize,
+    next_sweep: Instant,
+}
+
+struct Entry {
+    /// `None` while it is on its way.
+    fetched: Option<Fetched>,
+    /// How many reads have been announced and have yet to complete.
+    reads: usize,
+    last_wanted: Instant,
+}
+
+impl Entry {
+    fn size_bytes(&self) -> usize {
+        self.fetched.as_ref().map_or(0, Fetched::size_bytes)
+    }
+}
+
+impl Prefetched {
+    pub(crate) fn new(seed: u64) -> Self {
+        let entries = HashMap::with_hasher(FixedState::with_seed(seed));
+        Self { entries, size_bytes: 0, next_sweep: Instant::default() }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Notes that `query` is wanted, by `reads` more reads than were known. Says whether the caller
+    /// should fetch it.
+    fn want(&mut self, query: &Query, reads: usize, floor: Offset, now: Instant) -> bool {
+        if let Some(entry) = self.entries.get_mut(query) {
+            (entry.reads, entry.last_wanted) = (entry.reads + reads, now);
+            let stale = entry.fetched.take_if(|fetched| fetched.offset < floor);
+            self.size_bytes -= stale.as_ref().map_or(0, Fetched::size_bytes);
+            return stale.is_some();
+        }
+        let has_room = self.entries.len() < MAX_QUERIES && self.size_bytes < MAX_BYTES;
+        if has_room {
+            self.entries.insert(query.clone(), Entry { fetched: None, reads, last_wanted: now });
+        }
+        has_room
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        if now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + UNCLAIMED_AFTER;
+        let unclaimed = self.entries.extract_if(|_, entry| {
+            entry.fetched.is_some() && now - entry.last_wanted >= UNCLAIMED_AFTER
+        });
+        self.size_bytes -= unclaimed.map(|(_, entry)| entry.size_bytes()).sum::<usize>();
+    }
+
+    /// Ends the wait for `query`. Without an answer, its reads will ask for themselves.
+    fn deliver(&mut self, query: &Query, fetched: Option<Fetched>) {
+        let awaited = self.entries.get_mut(query).filter(|entry| entry.fetched.is_none());
+        match (awaited, fetched.filter(|_| self.size_bytes < MAX_BYTES)) {
+            (Some(entry), Some(fetched)) => {
+                self.size_bytes += entry.fetched.insert(fetched).size_bytes()
+            }
+            (Some(_), None) => _ = self.entries.remove(query),
+            (None, _) => {}
+        }
+    }
+
+    pub(crate) fn is_on_its_way(&self, query: &Query) -> bool {
+        self.entries.get(query).is_some_and(|entry| entry.fetched.is_none())
+    }
+
+    pub(crate) fn get(&self, query: &Query) -> Option<Fetched> {
+        self.entries.get(query)?.fetched.clone()
+    }
+
+    /// A read of `query` has completed. After the last one that was announced, its answer goes.
+    pub(crate) fn release(&mut self, query: &Query) {
+        let Some(entry) = self.entries.get_mut(query) else { return };
+        entry.reads = entry.reads.saturating_sub(1);
+        if entry.reads == 0 {
+            self.size_bytes -= entry.size_bytes();
+            self.entries.remove(query);
+        }
+    }
+}
+
+/// Announces a read of each of `queries`, and starts to fetch those that would need a node now.
+pub(crate) fn announce<'a>(owner: &Arc<Owner>, queries: impl Iterator<Item = &'a Query>) {
+    let Ok(mut state) = owner.lock() else { return };
+    let needed = queries.filter(|query| state.partitions[query.store().0].answer(query).is_none());
+    let needed: Vec<_> = needed.collect();
+    start(owner, &mut state, needed.into_iter(), 1);
+}
+
+/// Starts to fetch those of `queries` that are neither here nor on their way, as far as there is
+/// room. Each counts as `reads` more announced reads.
+pub(crate) fn start<'a>(
+    owner: &Arc<Owner>,
+    state: &mut State,
+    queries: impl Iterator<Item = &'a Query>,
+    reads: usize,
+) {
+    let now = owner.client.env.now();
+    state.prefetched.sweep(now);
+    let missing = queries.filter(|query| {
+        let floor = state.partitions[query.store().0].tail.offsets().floor;
+        state.prefetched.want(query, reads, floor, now)
+    });
+    let missing: Vec<_> = missing.cloned().collect();
+    if !missing.is_empty() {
+        owner.client.env.detach(deliver(owner.clone(), missing));
+    }
+}
+
+async fn deliver(owner: Arc<Owner>, mut queries: Vec<Query>) {
+    while !queries.is_empty() {
+        let outcome = fetch(&owner, queries.iter()).await;
+        let failed = outcome.is_err();
+        let mut fetched = outcome.unwrap_or_default().into_iter();
+        owner.update(|State { prefetched, .. }| {
+            queries.retain(|query| {
+                let fetched = fetched.next().flatten();
+                let again = fetched.is_none() && !failed && prefetched.size_bytes < MAX_BYTES;
+                if !again {
+                    prefetched.deliver(query, fetched);
+                }
+                again && prefetched.is_on_its_way(query)
+            });
+        });
+    }
+}

@@ -1,0 +1,198 @@
+//! Finds one task's holder, and follows it when it moves.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_env::{Backoff, Env, Instant};
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Reason, TaskId};
+use tidemark_rpc::{CallError, Lane};
+
+use super::nodes::{Node, Nodes};
+use crate::error::is_final;
+
+/// While a holder leaves a request unanswered, others are asked this often whether it still is one.
+pub(crate) const DOUBT_AFTER: Duration = Duration::from_millis(400);
+pub(crate) const RETRIES: Backoff =
+    Backoff::new(Duration::from_millis(4), Duration::from_millis(500));
+
+#[derive(Clone, Default)]
+pub(crate) struct Route {
+    pub(crate) holder: Option<Arc<Node>>,
+    pub(crate) standby: Option<Arc<Node>>,
+    version: u64,
+}
+
+pub(crate) struct Router {
+    pub(crate) task: TaskId,
+    pub(crate) nodes: Arc<Nodes>,
+    route: Mutex<Route>,
+    /// Lets one caller locate the task for all who want to, and tells them how it went.
+    locating: tokio::sync::Mutex<Result<(), CallError>>,
+    times_located: AtomicU64,
+    next_background_refresh: Mutex<Instant>,
+}
+
+impl Router {
+    pub(crate) fn new(nodes: Arc<Nodes>, task: TaskId) -> Self {
+        Self {
+            task,
+            nodes,
+            route: Mutex::default(),
+            locating: tokio::sync::Mutex::new(Ok(())),
+            times_located: AtomicU64::new(0),
+            next_background_refresh: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn env(&self) -> &Env {
+        &self.nodes.env
+    }
+
+    pub(crate) fn route(&self) -> Route {
+        self.route.lock().clone()
+    }
+
+    /// Believes `route` if it is newer, and says whether it was.
+    pub(crate) fn learn(&self, route: &wire::Route) -> bool {
+        let node = |address: &str| (!address.is_empty()).then(|| self.nodes.node(address));
+        let mut known = self.route.lock();
+        let newer = route.version > known.version;
+        if newer || (route.version == known.version && known.holder.is_none()) {
+            let (holder, standby) = (node(&route.holder), node(&route.standby));
+            *known = Route { holder, standby, version: route.version };
+        }
+        newer
+    }
+
+    async fn refresh(&self) -> Result<(), CallError> {
+        let times_before = self.times_located.load(Ordering::Relaxed);
+        let mut outcome = self.locating.lock().await;
+        if self.times_located.load(Ordering::Relaxed) == times_before {
+            let holder = self.route().holder;
+            let route = self.nodes.locate(&self.task, holder.as_deref()).await;
+            *outcome = route.map(|route| _ = self.learn(&route));
+            self.times_located.fetch_add(1, Ordering::Relaxed);
+        }
+        outcome.clone()
+    }
+
+    /// Locates the task again without holding up the caller, unless that was done a moment ago.
+    pub(crate) fn refresh_in_background(self: &Arc<Self>) {
+        let (now, mut next) = (self.env().now(), self.next_background_refresh.lock());
+        if now >= *next {
+            *next = now + DOUBT_AFTER;
+            let router = self.clone();
+            self.env().detach(async move { _ = router.refresh().await });
+        }
+    }
+
+    /// A node has answered under placement `version`.
+    pub(crate) fn note_version(self: &Arc<Self>, version: u64) {
+        if version > self.route.lock().version {
+            self.refresh_in_background();
+        }
+    }
+
+    /// Completes once the task's holder is no longer `holder`, looking from `quiet` on.
+    pub(crate) async fn moved(&self, holder: Option<&Arc<Node>>, quiet: Duration) {
+        self.env().sleep(quiet).await;
+        loop {
+            _ = self.refresh().await;
+            if self.route().holder.as_ref().map(Arc::as_ptr) != holder.map(Arc::as_ptr) {
+                return;
+            }
+            self.env().sleep(self.env().jitter(DOUBT_AFTER)).await;
+        }
+    }
+
+    /// The holder, located first if none is known.
+    pub(crate) async fn holder(&self, limit: Duration) -> Result<Arc<Node>, CallError> {
+        if let Some(holder) = self.route().holder {
+            return Ok(holder);
+        }
+        self.env().timeout(limit, self.refresh()).await.map_err(|_| CallError::TimedOut)??;
+        let unplaced = || CallError::Unreachable(format!("no node holds task {} yet", self.task));
+        self.route().holder.ok_or_else(unplaced)
+    }
+
+    /// Sends one request to `holder`, once. Gives up after `limit`, or sooner if the task moves.
+    pub(crate) async fn call(
+        &self,
+        holder: &Arc<Node>,
+        lane: Lane,
+        body: request::Body,
+        limit: Duration,
+    ) -> Result<reply::Body, CallError> {
+        let expected_wait = match &body {
+            request::Body::Watch(watch) => Duration::from_millis(watch.wait_ms.into()),
+            _ => Duration::ZERO,
+        };
+        tokio::select! {
+            biased;
+            reply = self.nodes.call(holder, lane, body, limit) => reply,
+            () = self.moved(Some(holder), expected_wait + DOUBT_AFTER) => Err(CallError::TimedOut),
+        }
+    }
+
+    /// Gets ready for another try after `error`: finds the holder if it may have moved, and waits.
+    pub(crate) async fn recover(&self, error: &CallError, backoff: &mut Backoff) {
+        let may_have_moved = match error {
+            CallError::Refused(refusal) if refusal.reason() == Reason::NotHolder => {
+                if refusal.route.as_ref().is_some_and(|route| self.learn(route)) {
+                    return;
+                }
+                true
+            }
+            CallError::Refused(refusal) => {
+                matches!(refusal.reason(), Reason::Unavailable | Reason::Behind)
+            }
+            CallError::Unreachable(_) | CallError::TimedOut => true,
+        };
+        backoff.wait(self.env()).await;
+        if may_have_moved {
+            _ = self.refresh().await;
+        }
+    }
+
+    /// Repeats `attempt`, which is told the time left, until it succeeds, is refused for good, or
+    /// `patience` runs out.
+    pub(crate) async fn persist<T, F: Future<Output = Result<T, CallError>>>(
+        &self,
+        patience: Duration,
+        attempt: impl Fn(Duration) -> F,
+    ) -> Result<T, CallError> {
+        let deadline = self.env().now() + patience;
+        let (mut backoff, mut left) = (RETRIES, patience);
+        loop {
+            let error = match attempt(left).await {
+                Err(error) if !is_final(&error) => error,
+                outcome => return outcome,
+            };
+            let recovery = self.recover(&error, &mut backoff);
+            // Boxed, to keep the future of the usual case small.
+            _ = self.env().timeout(deadline - self.env().now(), Box::pin(recovery)).await;
+            left = deadline - self.env().now();
+            if left.is_zero() {
+                // A cluster that was made anew counts its versions from the start.
+                self.route.lock().version = 0;
+                return Err(error);
+            }
+        }
+    }
+
+    /// Sends a request to the holder until it is answered, is refused for good, or `patience` runs out.
+    pub(crate) async fn request(
+        &self,
+        body: request::Body,
+        patience: Duration,
+    ) -> Result<reply::Body, CallError> {
+        self.persist(patience, |left| {
+            let body = body.clone();
+            async move { self.call(&self.holder(left).await?, Lane::Bulk, body, left).await }
+        })
+        .await
+    }
+}

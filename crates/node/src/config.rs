@@ -1,0 +1,35 @@
+use std::time::Duration;
+
+/// How a node behaves.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its lease and address.
+    pub cluster: tidemark_cluster::Config,
+    /// Its trees and their memory.
+    pub tree: tidemark_tree::Config,
+    /// The size of its disk cache, for the planner.
+    pub disk_bytes: Option<u64>,
+    /// A partition is flushed once this much is unflushed.
+    pub flush_bytes: u64,
+    /// A partition is flushed, at the latest, once a segment has been unflushed for this long.
+    pub flush_age: Duration,
+    /// How long the floor waits for the standby before it follows the durable offset.
+    pub standby_patience: Duration,
+    /// The URL of its status page, if it has one. It only passes this on.
+    pub page: String,
+}
+
+impl Config {
+    /// The defaults, for a node at `address`.
+    pub fn new(address: String) -> Self {
+        Self {
+            cluster: tidemark_cluster::Config::new(address),
+            tree: tidemark_tree::Config::default(),
+            disk_bytes: None,
+            flush_bytes: 16 << 20,
+            flush_age: Duration::from_secs(60),
+            standby_patience: Duration::from_secs(2),
+            page: String::new(),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Keeps a holding's standby, and the target of its move, up to date.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_env::Backoff;
+use tidemark_protocol::Offset;
+use tidemark_protocol::wire::{Follow, reply, request};
+use tidemark_rpc::Lane;
+
+use super::{Holding, State};
+
+/// How long a follower works on one request. A cold one needs several, and keeps what it has loaded.
+pub(crate) const FOLLOW_LIMIT: Duration = Duration::from_secs(30);
+/// A follower that is still downloading is asked this often, even if there is no news.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+impl Holding {
+    /// Runs one feed for each follower that the placement names.
+    pub async fn keep_followers(self: &Arc<Self>) -> Infallible {
+        let context = &self.context;
+        let mut placement = context.member.placement_version();
+        let (mut feeds, mut named, mut named_heir) = (BTreeMap::new(), Vec::new(), None);
+        loop {
+            let followers = context.member.followers(&self.id.task);
+            let heir = context.member.heir(&self.id.task);
+            if followers != named || heir != named_heir {
+                // A standby that becomes the heir may have more to load. A target that becomes the
+                // standby is asked again, or on an idle partition it would never count as level.
+                let stays = |address: &String| {
+                    followers.contains(address)
+                        && (followers.first() != Some(address) || named.first() == Some(address))
+                        && (heir.as_ref() == Some(address))
+                            == (named_heir.as_ref() == Some(address))
+                };
+                feeds.retain(|address, _| stays(address));
+                self.state().followers.retain(|address, _| stays(address));
+                if followers.first() != named.first() {
+                    self.give_up_on_standby(&mut self.state());
+                }
+                for address in &followers {
+                    let feed =
+                        || self.clone().feed(address.clone(), heir.as_ref() == Some(address));
+                    feeds.entry(address.clone()).or_insert_with(|| context.env.spawn(feed()));
+                }
+                (named, named_heir) = (followers, heir);
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = placement.changed() => {}
+                never = self.limit_floor_wait() => match never {},
+            }
+        }
+    }
+
+    async fn limit_floor_wait(&self) -> Infallible {
+        let env = &self.context.env;
+        loop {
+            let deadline = self.state().floor.deadline();
+            match deadline {
+                None => self.floor_waits.notified().await,
+                Some(deadline) if deadline > env.now() => env.sleep_until(deadline).await,
+                Some(_) => self.give_up_on_standby(&mut self.state()),
+            }
+        }
+    }
+
+    fn give_up_on_standby(&self, state: &mut State) {
+        state.floor.standby_lost();
+        self.changed.notify_waiters();
+    }
+
+    async fn feed(self: Arc<Self>, address: String, inherits: bool) {
+        let context = &self.context;
+        self.stay_behind(&address).await;
+        if inherits {
+            self.writer.save_hot_set().await;
+        }
+        let mut news = self.writer.news();
+        let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
+        loop {
+            let (latest, sent) = (news.borrow_and_update().clone(), context.env.now());
+            let mut warm = true;
+            if !latest.bytes.is_empty() {
+                let follow = request::Body::Follow(Follow {
+                    partition: Some(self.id.to_wire()),
+                    news: latest.bytes,
+                    inherits,
+                });
+                let reply = context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2);
+                let Ok(reply::Body::Followed(followed)) = reply.await else {
+                    self.note_follower(&address, None, false);
+                    backoff.wait(&context.env).await;
+                    continue;
+                };
+                backoff.reset();
+                warm = followed.warm;
+                self.writer.note_followers_disk(followed.disk_percent);
+                let quick = context.env.now() - sent < context.config.standby_patience;
+                let level = quick || !news.has_changed().unwrap_or(false);
+                self.note_follower(&address, Some(latest.offset), warm && level);
+            }
+            tokio::select! {
+                biased;
+                changed = news.changed() => if changed.is_err() { return },
+                () = context.env.sleep(ASK_AGAIN_AFTER), if !warm => {}
+            }
+        }
+    }
+
+    /// Completes once the partition is not dormant. Until then, no move waits for it.
+    async fn stay_behind(&self, address: &str) {
+        let is_dormant = || self.context.partitions.is_dormant(&self.id);
+        if is_dormant() {
+            self.context.counters.left_behind.add(1);
+            self.state().followers.insert(address.to_owned(), true);
+            while is_dormant() {
+                self.context.env.sleep(ASK_AGAIN_AFTER).await;
+            }
+            self.state().followers.remove(address);
+        }
+    }
+
+    fn note_follower(&self, address: &str, loaded: Option<Offset>, caught_up: bool) {
+        let followers = self.context.member.followers(&self.id.task);
+        let Some(rank) = followers.iter().position(|follower| follower == address) else { return };
+        let mut state = self.state();
+        state.followers.insert(address.to_owned(), caught_up);
+        if rank == 0 {
+            match loaded {
+                Some(offset) => state.floor.standby_loaded(offset, self.context.env.now()),
+                None => state.floor.standby_lost(),
+            }
+            self.changed.notify_waiters();
+        }
+    }
+}

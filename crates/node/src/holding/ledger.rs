@@ -1,0 +1,207 @@
+//! Which segments a partition accepts, and what its next manifest must say. No I/O.
+
+use std::collections::VecDeque;
+
+use tidemark_protocol::{Epoch, Offset, Reason, Refusal, Timestamp};
+use tidemark_tree::Head;
+
+/// A partition as its holder knows it. `B` is a batch of records.
+pub(crate) struct Ledger<B> {
+    /// What the last manifest says.
+    durable: Head,
+    /// What the next one will say. An open or a drop changes this first.
+    applied: Head,
+    /// The records between the two, oldest first.
+    unflushed: Vec<B>,
+    /// How many of those each flush that is under way is writing, oldest first.
+    flushing: VecDeque<usize>,
+}
+
+pub(crate) fn unknown_store() -> Refusal {
+    Refusal::new(Reason::UnknownStore, "the partition was never opened, or was dropped")
+}
+
+impl<B: Clone> Ledger<B> {
+    /// A partition with no manifest has the default head.
+    pub fn new(durable: Head) -> Self {
+        Self { applied: durable.clone(), durable, unflushed: Vec::new(), flushing: VecDeque::new() }
+    }
+
+    pub fn durable(&self) -> &Head {
+        &self.durable
+    }
+
+    pub fn applied(&self) -> &Head {
+        &self.applied
+    }
+
+    pub fn unflushed(&self) -> &[B] {
+        &self.unflushed
+    }
+
+    /// Whether no open or drop is waiting for its manifest.
+    pub fn is_settled(&self) -> bool {
+        let ownership = |head: &Head| (head.epoch, head.incarnation, head.ready_at);
+        ownership(&self.applied) == ownership(&self.durable)
+    }
+
+    /// Rule 3: only the current epoch may write, and not from the moment that a newer open begins.
+    pub fn check_epoch(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let current = self.applied.epoch;
+        if self.applied.incarnation.0 == 0 || (self.applied.dropped && epoch >= current) {
+            return Err(unknown_store());
+        }
+        if epoch != current {
+            return Err(Refusal::new(
+                Reason::Fenced,
+                format!("epoch {epoch} is not the current one, {current}"),
+            ));
+        }
+        if !self.is_settled() {
+            return Err(Refusal::new(
+                Reason::Unavailable,
+                "the partition's open is not durable yet",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Rules 3 and 4: a segment must be of the current epoch, and start at the applied offset.
+    pub fn check_segment(&self, epoch: Epoch, start: Offset) -> Result<(), Refusal> {
+        self.check_epoch(epoch)?;
+        let applied = self.applied.offset;
+        if start != applied {
+            let message =
+                format!("the segment starts at offset {start}, but the next one is {applied}");
+            return Err(Refusal {
+                applied: applied.0,
+                ..Refusal::new(Reason::WrongOffset, message)
+            });
+        }
+        Ok(())
+    }
+
+    /// Applies a segment that passed [`Ledger::check_segment`].
+    pub fn apply(
+        &mut self,
+        batches: impl IntoIterator<Item = B>,
+        end: Offset,
+        stream_time: Timestamp,
+    ) {
+        assert!(stream_time >= self.applied.stream_time, "stream time went back");
+        self.unflushed.extend(batches);
+        self.applied.offset = end;
+        self.applied.stream_time = stream_time;
+    }
+
+    /// Begins an open or a drop. It counts only once [`Ledger::is_settled`].
+    pub fn begin(&mut self, head: Head) {
+        assert!(head.epoch >= self.applied.epoch, "the epoch went back");
+        if head.dropped {
+            self.unflushed.clear();
+            self.flushing.iter_mut().for_each(|count| *count = 0);
+        }
+        self.applied = head;
+    }
+
+    /// What to publish after the flushes that are under way, if anything has changed.
+    pub fn start_flush(&mut self) -> Option<(Vec<B>, Head)> {
+        assert!(
+            self.flushing.is_empty() || self.is_settled(),
+            "an open or a drop overlaps a flush"
+        );
+        (self.applied != self.durable).then(|| {
+            let batches = self.unflushed[self.flushing.iter().sum()..].to_vec();
+            self.flushing.push_back(batches.len());
+            (batches, self.applied.clone())
+        })
+    }
+
+    /// The oldest head from [`Ledger::start_flush`] is in the manifest.
+    pub fn finish_flush(&mut self, head: Head) {
+        let made_anew = head.dropped || head.incarnation != self.durable.incarnation;
+        assert!(made_anew || head.offset >= self.durable.offset, "the durable offset went back");
+        self.unflushed.drain(..self.flushing.pop_front().expect("a flush is under way"));
+        self.durable = head;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_protocol::Incarnation;
+
+    use super::*;
+
+    fn ledger() -> Ledger<&'static str> {
+        Ledger::new(Head {
+            incarnation: Incarnation(1),
+            epoch: Epoch(3),
+            offset: Offset(10),
+            ..Head::default()
+        })
+    }
+
+    fn verdict(ledger: &Ledger<&str>, epoch: u64, start: u64) -> Option<Reason> {
+        ledger.check_segment(Epoch(epoch), Offset(start)).err().map(|refusal| refusal.reason())
+    }
+
+    #[test]
+    fn a_segment_at_the_wrong_offset_is_told_the_right_one() {
+        for start in [9, 11] {
+            let refusal = ledger().check_segment(Epoch(3), Offset(start)).unwrap_err();
+            assert_eq!((refusal.reason(), refusal.applied), (Reason::WrongOffset, 10));
+        }
+    }
+
+    #[test]
+    fn the_old_epoch_is_refused_once_an_open_begins_and_the_new_one_until_it_is_durable() {
+        let mut ledger = ledger();
+        assert_eq!(verdict(&ledger, 3, 10), None);
+        ledger.begin(Head { epoch: Epoch(4), ..ledger.applied().clone() });
+        assert_eq!(verdict(&ledger, 3, 10), Some(Reason::Fenced));
+        assert_eq!(verdict(&ledger, 4, 10), Some(Reason::Unavailable));
+        let (_, head) = ledger.start_flush().unwrap();
+        ledger.finish_flush(head);
+        assert_eq!(verdict(&ledger, 4, 10), None);
+        assert_eq!(verdict(&ledger, 5, 10), Some(Reason::Fenced));
+    }
+
+    #[test]
+    fn a_segment_that_arrives_during_a_flush_waits_for_the_next() {
+        let mut ledger = ledger();
+        ledger.apply(["a"], Offset(12), Timestamp(1));
+        let (batches, head) = ledger.start_flush().unwrap();
+        ledger.apply(["b"], Offset(15), Timestamp(2));
+        ledger.finish_flush(head);
+        assert_eq!((batches, ledger.durable().offset), (vec!["a"], Offset(12)));
+        assert_eq!((ledger.unflushed(), ledger.applied().offset), (&["b"][..], Offset(15)));
+    }
+
+    #[test]
+    fn flushes_that_overlap_have_each_segment_once() {
+        let mut ledger = ledger();
+        ledger.apply(["a"], Offset(12), Timestamp(1));
+        let first = ledger.start_flush().unwrap();
+        ledger.apply(["b", "c"], Offset(15), Timestamp(2));
+        let second = ledger.start_flush().unwrap();
+        ledger.apply(["d"], Offset(16), Timestamp(2));
+        assert_eq!((first.0, second.0), (vec!["a"], vec!["b", "c"]));
+        ledger.finish_flush(first.1);
+        assert_eq!(ledger.unflushed(), ["b", "c", "d"]);
+        let third = ledger.start_flush().unwrap();
+        ledger.finish_flush(second.1);
+        assert_eq!((third.0, ledger.durable().offset), (vec!["d"], Offset(15)));
+    }
+
+    #[test]
+    fn a_drop_during_a_flush_leaves_no_records_for_the_next_incarnation() {
+        let mut ledger = ledger();
+        ledger.apply(["a"], Offset(12), Timestamp(1));
+        let (_, head) = ledger.start_flush().unwrap();
+        ledger.apply(["b"], Offset(15), Timestamp(2));
+        ledger.begin(Head { dropped: true, epoch: Epoch(4), ..ledger.applied().clone() });
+        ledger.finish_flush(head);
+        assert_eq!(verdict(&ledger, 3, 15), Some(Reason::Fenced));
+        assert!(ledger.start_flush().unwrap().0.is_empty());
+    }
+}

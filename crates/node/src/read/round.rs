@@ -1,0 +1,168 @@
+//! One round of a read: keys and ranges that are looked up side by side.
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, TryFutureExt};
+use tidemark_protocol::{Direction, KeyRange, Page, wire};
+use tidemark_tree::{Error, Row, Snapshot};
+
+use super::source::Source;
+use crate::context::Context;
+
+const MAX_PAGE_ROWS: usize = 16_384;
+/// A round of this many lookups is worth waking other threads for, each with a share of them.
+const SPREAD_QUERIES: usize = 128;
+const SHARE_QUERIES: usize = 24;
+/// No more are shared out at once. Those threads also renew the lease, so reads must not queue there.
+pub(crate) const MAX_SPREAD_QUERIES: usize = 1024;
+/// What a row or a lookup takes on the wire beside its key and value, at most.
+const FRAMING_BYTES: usize = 24;
+
+#[derive(Clone, Copy)]
+pub(super) enum Query<'a> {
+    Key(&'a Bytes),
+    Range(&'a wire::Range),
+}
+
+impl<'a> Query<'a> {
+    fn key(self) -> Option<&'a Bytes> {
+        if let Self::Key(key) = self { Some(key) } else { None }
+    }
+
+    fn range(self) -> Option<&'a wire::Range> {
+        if let Self::Range(range) = self { Some(range) } else { None }
+    }
+}
+
+pub(super) enum Found {
+    Lookup(wire::Lookup),
+    Page(Page),
+}
+
+/// Gives a result for each query. Each comes with the index of its store among the `sources`.
+pub(super) async fn run_round(
+    context: &Context,
+    sources: &[Source],
+    round: &[(usize, Query<'_>)],
+    page_bytes: usize,
+) -> Vec<Result<Found, Error>> {
+    let is_worth_it = round.len() >= SPREAD_QUERIES && !context.forest.disk_is_busy();
+    let count = round.len().min(MAX_SPREAD_QUERIES) as u32;
+    match is_worth_it.then(|| context.spreading.try_acquire_many(count)) {
+        Some(Ok(_room)) => Box::pin(spread(context, sources, round, page_bytes)).await,
+        _ => find_all(|index| &sources[index].snapshot, round, page_bytes).await,
+    }
+}
+
+/// Runs `queries` side by side. A key that the filters rule out needs no future.
+async fn find_all<'a>(
+    snapshot: impl Fn(usize) -> &'a Snapshot,
+    queries: &[(usize, Query<'a>)],
+    page_bytes: usize,
+) -> Vec<Result<Found, Error>> {
+    let ranges: Vec<_> =
+        queries.iter().filter_map(|(_, query)| query.range()).map(keys_of).collect();
+    let (mut ranges, mut findings) = (ranges.iter(), Findings::with_capacity(queries.len()));
+    for queries in queries.chunk_by(|left, right| left.0 == right.0) {
+        let snapshot = snapshot(queries[0].0);
+        for get in snapshot.gets(queries.iter().filter_map(|(_, query)| query.key())) {
+            if get.is_absent() {
+                findings.results.push(Ok(Found::ABSENT));
+            } else {
+                findings.start(get.row().map_ok(Found::of_row));
+            }
+        }
+        let asked = queries.iter().filter_map(|(_, query)| query.range());
+        for (walk, range) in snapshot.walks(ranges.by_ref().take(asked.clone().count())).zip(asked)
+        {
+            let direction = if range.reverse { Direction::Reverse } else { Direction::Forward };
+            let max_rows = match range.limit {
+                0 => MAX_PAGE_ROWS,
+                limit => MAX_PAGE_ROWS.min(limit as usize),
+            };
+            findings.start(walk.page(direction, max_rows, page_bytes).map_ok(Found::Page));
+        }
+    }
+    findings.finish().await
+}
+
+fn keys_of(range: &wire::Range) -> KeyRange {
+    KeyRange { start: range.start.clone(), end: range.end.clone() }
+}
+
+/// The results of a round, in order.
+struct Findings<'a> {
+    results: Vec<Result<Found, Error>>,
+    /// Those that have yet to come, each with its place among the results.
+    waiting: Vec<(usize, BoxFuture<'a, Result<Found, Error>>)>,
+}
+
+impl<'a> Findings<'a> {
+    fn with_capacity(count: usize) -> Self {
+        Self { results: Vec::with_capacity(count), waiting: Vec::new() }
+    }
+
+    /// These futures are large and mostly ready at once. So each is done, and its memory free for
+    /// the next, before that is made.
+    fn start(&mut self, find: impl Future<Output = Result<Found, Error>> + Send + 'a) {
+        let mut find = find.boxed();
+        let found = find.as_mut().now_or_never();
+        if found.is_none() {
+            self.waiting.push((self.results.len(), find));
+        }
+        self.results.push(found.unwrap_or(Ok(Found::ABSENT)));
+    }
+
+    async fn finish(mut self) -> Vec<Result<Found, Error>> {
+        let (places, waiting): (Vec<_>, Vec<_>) = self.waiting.into_iter().unzip();
+        for (place, result) in places.into_iter().zip(join_all(waiting).await) {
+            self.results[place] = result;
+        }
+        self.results
+    }
+}
+
+/// Shares a round out among the node's threads, or one thread's speed would bound a busy task's.
+async fn spread(
+    context: &Context,
+    sources: &[Source],
+    round: &[(usize, Query<'_>)],
+    page_bytes: usize,
+) -> Vec<Result<Found, Error>> {
+    let start = |share: &[(usize, Query<'_>)]| {
+        let (snapshot, mut store) =
+            (sources[share[0].0].snapshot.clone(), wire::StoreRead::default());
+        for (_, query) in share {
+            match *query {
+                Query::Key(key) => store.keys.push(key.clone()),
+                Query::Range(range) => store.ranges.push(range.clone()),
+            }
+        }
+        context.env.spawn(async move {
+            let queries =
+                store.keys.iter().map(Query::Key).chain(store.ranges.iter().map(Query::Range));
+            let queries: Vec<_> = queries.map(|query| (0, query)).collect();
+            find_all(|_| &snapshot, &queries, page_bytes).await
+        })
+    };
+    let shares = round.chunk_by(|a, b| a.0 == b.0).flat_map(|store| store.chunks(SHARE_QUERIES));
+    let started: Vec<_> = shares.map(start).collect();
+    join_all(started).await.into_iter().flatten().collect()
+}
+
+impl Found {
+    const ABSENT: Self = Self::Lookup(wire::Lookup { value: None, written_ms: 0 });
+
+    fn of_row(row: Option<Row>) -> Self {
+        let lookup = |row: Row| wire::Lookup { value: Some(row.value), written_ms: row.written.0 };
+        row.map(lookup).map_or(Self::ABSENT, Self::Lookup)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        FRAMING_BYTES
+            + match self {
+                Self::Lookup(lookup) => lookup.value.as_ref().map_or(0, Bytes::len),
+                Self::Page(page) => page.rows.bytes().len() + page.rows.len() * FRAMING_BYTES,
+            }
+    }
+}
