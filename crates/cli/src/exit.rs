@@ -3,7 +3,7 @@
 use std::io;
 use std::process::ExitCode;
 
-use tidemark_client::Error;
+use tidemark_client::{Error, LogError};
 use tidemark_rpc::CallError;
 
 pub const HELP: &str = "\
@@ -40,13 +40,15 @@ impl Exit {
 
     pub fn of(error: &anyhow::Error) -> Self {
         let called = error.downcast_ref::<CallError>().cloned().map(Error::from);
-        let from_client = called.as_ref().or(error.downcast_ref()).map(|error| match error {
-            Error::Invalid(_) => Self::Usage,
-            Error::Retry(_) | Error::Reopen(_) => Self::Unavailable,
-            Error::Corrupt(_) => Self::Damaged,
-            Error::Denied(_) => Self::Denied,
-            Error::Fenced(_) => Self::Failed,
-        });
+        let logged = error.downcast_ref::<LogError>().cloned().map(Error::from);
+        let from_client =
+            called.or(logged).or(error.downcast_ref().cloned()).map(|error| match error {
+                Error::Invalid(_) => Self::Usage,
+                Error::Retry(_) | Error::Reopen(_) => Self::Unavailable,
+                Error::Corrupt(_) => Self::Damaged,
+                Error::Denied(_) => Self::Denied,
+                Error::Fenced(_) => Self::Failed,
+            });
         let from_tree = error.downcast_ref().map(|error| match error {
             tidemark_tree::Error::Damaged { .. } => Self::Damaged,
             _ => Self::Unavailable,

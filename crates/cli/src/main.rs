@@ -1,31 +1,18 @@
 //! The one binary, `tidemark`: arguments and printing.
+//!
+//! `node` runs a store node, `operate` has the commands for those who run a cluster, and `lab` those
+//! that start one to try it or to test it. `reach` has the flags that say where a cluster is.
 
-mod access;
 mod allocator;
-mod bench;
-mod bench_checker;
-mod bench_restore;
-mod bench_worker;
-mod chaos;
 mod completions;
-mod config;
-mod demo;
-mod dev;
-mod endpoints;
 mod exit;
-mod import;
-mod kafka;
-mod log;
+mod lab;
 mod logging;
 mod node;
 mod operate;
-mod rebuild;
-mod resident;
-mod s3;
+mod reach;
 mod signals;
 mod terminal;
-mod token;
-mod verify;
 
 use std::process::ExitCode;
 
@@ -46,63 +33,30 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Watch a job survive a move, a dead node and a stale owner, in under a minute
-    Demo(demo::Args),
-    /// Run the payments job on a cluster of real processes, check every answer and report
-    Bench(Box<bench::Args>),
-    /// Time how long a task that keeps its state in RocksDB takes to restore it from the log
-    BenchRestore(bench_restore::Args),
-    /// Run one worker of a benchmark that is spread over several machines
-    BenchWorker(bench_worker::Args),
-    /// Run one checker of a benchmark that is spread over several machines
-    BenchChecker(bench_checker::Args),
+    Demo(lab::demo::Args),
     /// Run a cluster on this machine, with the stand-ins, until Ctrl-C
-    Dev(dev::Args),
+    Dev(lab::dev::Args),
     /// Run a store node
     Node(node::Args),
-    /// Make, list and revoke the tokens that nodes accept
-    Token(token::Args),
-    /// Fill the store from a Kafka Streams job's changelogs, before the job is switched to it
-    Import(import::Args),
     #[command(flatten)]
     Operate(operate::Command),
-    /// Check a job's files against their checksums, and its rows against the log
-    Verify(verify::Args),
-    /// Make a damaged partition anew, from a log that still covers it
-    Rebuild(rebuild::Args),
-    /// Run a cluster under load and faults, and check each promise
-    Chaos(chaos::Args),
-    #[command(hide = true)]
-    ChaosWorker,
-    /// Run a stand-in for S3, with faults that can be set while it runs
-    S3(s3::Args),
-    /// Run a stand-in for a transactional log
-    Log(log::Args),
+    #[command(flatten)]
+    Lab(lab::Command),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
     tidemark_harness::die_with_parent();
-    let cli: Cli = config::parse();
+    let cli: Cli = node::settings::parse();
     logging::start(cli.log_format);
     // Each command starts the threads that suit it.
     let result = match cli.command {
-        Command::Demo(args) => demo::run(args),
-        Command::Bench(args) => bench::run(*args),
-        Command::BenchRestore(args) => bench_restore::run(args),
-        Command::BenchWorker(args) => bench_worker::run(args),
-        Command::BenchChecker(args) => bench_checker::run(args),
-        Command::Dev(args) => dev::run(args),
+        Command::Demo(args) => lab::demo::run(args),
+        Command::Dev(args) => lab::dev::run(args),
         Command::Node(args) => node::run(args),
-        Command::Token(args) => token::run(args),
-        Command::Import(args) => import::run(args),
         Command::Operate(command) => operate::run(command),
-        Command::Verify(args) => verify::run(args),
-        Command::Rebuild(args) => rebuild::run(args),
-        Command::Chaos(args) => chaos::run(args),
-        Command::ChaosWorker => chaos::work(),
-        Command::S3(args) => s3::run(args),
-        Command::Log(args) => log::run(args),
+        Command::Lab(command) => lab::run(command),
         Command::Completions(args) => completions::run(args, Cli::command()),
     };
     result.unwrap_or_else(exit::report)

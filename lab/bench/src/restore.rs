@@ -180,6 +180,21 @@ async fn replay(
     reader.await?
 }
 
+impl Restored {
+    /// As one flat object.
+    pub fn json(&self) -> String {
+        let report = serde_json::json!({
+            "rows": self.contents.rows,
+            "state_bytes": self.contents.bytes,
+            "replay_s": self.replay.as_secs_f64(),
+            "settled_s": self.settled.as_secs_f64(),
+            "cpu_s": self.cpu.as_secs_f64(),
+            "on_tmpfs": self.on_tmpfs,
+        });
+        format!("{report:#}\n")
+    }
+}
+
 impl fmt::Display for Restored {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Contents { rows, bytes, .. } = self.contents;

@@ -1,20 +1,16 @@
 //! `tidemark bench`.
 
-use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use tidemark_bench::{Contest, Existing, Local, Place, Progress, Report, Scenario};
+use anyhow::{Context, Result};
+use tidemark_bench::{Contest, Existing, Local, Place, Scenario};
 use tidemark_peers::Peer;
-use tokio::signal::unix::{SignalKind, signal};
 
-/// Without a terminal, a status takes a line of its own, so fewer are shown.
-const STATUS_EVERY: Duration = Duration::from_secs(5);
-const ERASE_LINE: &str = "\r\x1b[K";
+use super::report::{ReportFiles, verdict};
+use super::watch::watch;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,18 +37,8 @@ pub struct Args {
     /// Offer this many payments a second instead, on the same state
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
-    /// Write the report as JSON
-    #[arg(long, value_name = "FILE")]
-    json: Option<PathBuf>,
-    /// Write the report as a page with plots
-    #[arg(long, value_name = "FILE")]
-    html: Option<PathBuf>,
-    /// Write a plot of the rate and the reads over time, with the events marked
-    #[arg(long, value_name = "FILE")]
-    svg: Option<PathBuf>,
-    /// Write every metric of every second, one JSON object a line
-    #[arg(long, value_name = "FILE")]
-    series: Option<PathBuf>,
+    #[command(flatten)]
+    files: ReportFiles,
     /// Run nothing, but print the scenario's arguments for a node with its disk cache here
     #[arg(long, value_name = "DIR")]
     print_node_args: Option<PathBuf>,
@@ -154,77 +140,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(listen) => Place::Existing(Existing { listen, nodes, logs, s3, checkers }),
         None => args.local.place()?,
     };
-    let forms: [fn(&Report) -> String; 4] =
-        [Report::json, Report::html, Report::svg, Report::series];
-    let files = [args.json, args.html, args.svg, args.series].into_iter().zip(forms);
-    let files: Vec<_> = files.filter_map(|(path, form)| Some((path?, form))).collect();
-    let write = |path: &PathBuf, text: String| {
-        std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
-    };
-    // A bad path should not show only after minutes, nor an earlier report outlast a failed run.
-    files.iter().try_for_each(|(path, _)| write(path, String::new()))?;
+    args.files.clear()?;
     let report = watch(&scenario, args.contest.contest()?, args.seed, &place)?;
     print!("\n{report}");
-    files.iter().try_for_each(|(path, form)| write(path, form(&report)))?;
+    args.files.write(&report)?;
     verdict(&report)
-}
-
-/// Runs the scenario, with its progress on stderr, until it ends or a signal comes.
-pub fn watch(
-    scenario: &Scenario,
-    contest: Option<Contest>,
-    seed: Option<u64>,
-    place: &Place,
-) -> Result<Report> {
-    // Small enough for any reader of JSON to keep exact.
-    let seed = seed.unwrap_or_else(|| fastrand::u32(..).into());
-    eprintln!("Seed {seed}.");
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = if let Place::Local(_) = place { cores.div_ceil(4) } else { cores };
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(threads.max(2)).enable_all().build()?.block_on(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut hang_up = signal(SignalKind::hangup())?;
-        let last_status = Mutex::new(Instant::now());
-        let narrator = |progress| show(progress, &mut last_status.lock().expect("no panic here"));
-        let running = async {
-            match contest {
-                Some(contest) => contest.run(scenario, seed, place, &narrator).await,
-                None => tidemark_bench::run(scenario, seed, place, &narrator).await,
-            }
-        };
-        let report = tokio::select! {
-            report = running => Some(report),
-            _ = interrupt.recv() => None,
-            _ = terminate.recv() => None,
-            _ = hang_up.recv() => None,
-        };
-        if std::io::stderr().is_terminal() {
-            eprint!("{ERASE_LINE}");
-        }
-        report.context("interrupted")?
-    })
-}
-
-pub fn verdict(report: &Report) -> Result<ExitCode> {
-    if !report.is_correct() {
-        bail!("the store gave a wrong answer, lost an update or applied a stale segment");
-    }
-    Ok(ExitCode::SUCCESS)
-}
-
-fn show(progress: Progress, last_status: &mut Instant) {
-    let terminal = std::io::stderr().is_terminal();
-    let erase = if terminal { ERASE_LINE } else { "" };
-    match progress {
-        Progress::Step(text) => eprintln!("{erase}{text}"),
-        Progress::Outcome(text) => eprintln!("{erase}  -> {text}"),
-        Progress::Status(text) if terminal => eprint!("{erase}  {text}"),
-        Progress::Status(text) if last_status.elapsed() >= STATUS_EVERY => {
-            *last_status = Instant::now();
-            eprintln!("  {text}");
-        }
-        Progress::Status(_) => {}
-    }
 }

@@ -3,10 +3,13 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use tidemark_bench::{Progress, Restore};
+use tidemark_bench::Restore;
 use tidemark_peers::RESTORE_SETTINGS;
+
+use super::report::write;
+use super::watch::narrated;
 
 /// Each of the three stores keeps one busy with writes, and one with reading the log.
 const THREADS: usize = 6;
@@ -27,23 +30,19 @@ pub struct Args {
     /// Try other settings, in the form of lab/peers/settings/rocksdb-restore.toml
     #[arg(long, value_name = "FILE")]
     peer_settings: Option<PathBuf>,
+    /// Write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
 }
 
-pub fn run(Args { size, memory, dir, log_dir, peer_settings }: Args) -> Result<ExitCode> {
+pub fn run(Args { size, memory, dir, log_dir, peer_settings, json }: Args) -> Result<ExitCode> {
     let binary = std::env::current_exe().context("cannot find this program")?;
     let dir = dir.unwrap_or_else(std::env::temp_dir);
-    let settings = crate::bench::peer_settings(peer_settings, RESTORE_SETTINGS)?;
+    let settings = super::bench::peer_settings(peer_settings, RESTORE_SETTINGS)?;
     let restore = Restore { binary, size, settings, memory, dir, log_dir };
-    let narrator = |progress| {
-        let (Progress::Step(text) | Progress::Outcome(text) | Progress::Status(text)) = progress;
-        eprintln!("{text}");
-    };
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(THREADS).enable_all().build()?.block_on(async {
-        tokio::select! {
-            restored = restore.run(&narrator) => print!("{}", restored?),
-            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-        }
-        Ok(ExitCode::SUCCESS)
-    })
+    json.iter().try_for_each(|path| write(path, ""))?;
+    let restored = narrated(THREADS, async |narrator| restore.run(narrator).await)?;
+    print!("{restored}");
+    json.iter().try_for_each(|path| write(path, &restored.json()))?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -9,8 +9,8 @@ pub struct Args {
     coordinator: String,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(tidemark_bench::work(&args.coordinator))?;
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    tidemark_bench::work(&args.coordinator).await?;
     Ok(ExitCode::SUCCESS)
 }

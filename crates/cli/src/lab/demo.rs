@@ -4,7 +4,9 @@ use std::process::ExitCode;
 
 use tidemark_bench::Scenario;
 
-use crate::bench::{LocalArgs, verdict, watch};
+use super::bench::LocalArgs;
+use super::report::{ReportFiles, verdict};
+use super::watch::watch;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -12,12 +14,16 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     #[command(flatten)]
+    files: ReportFiles,
+    #[command(flatten)]
     local: LocalArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.files.clear()?;
     let report = watch(&Scenario::find("demo")?, None, args.seed, &args.local.place()?)?;
     println!("\n{}", report.brief());
+    args.files.write(&report)?;
     let code = verdict(&report)?;
     println!("Every answer was right and nothing was lost. All processes and files are gone.");
     Ok(code)

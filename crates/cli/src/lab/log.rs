@@ -10,6 +10,8 @@ use bytesize::ByteSize;
 use humantime::parse_duration;
 use tidemark_log::{Config, Server};
 
+use crate::exit::Exit;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that holds the log
@@ -26,18 +28,18 @@ pub struct Args {
     file_size: ByteSize,
 }
 
-pub fn run(Args { dir, listen, transaction_timeout, file_size }: Args) -> anyhow::Result<ExitCode> {
-    anyhow::ensure!(file_size >= ByteSize::kib(64), "--file-size must be at least 64KiB");
+/// One thread writes the journal, and these two keep it fed.
+#[tokio::main(worker_threads = 2)]
+pub async fn run(
+    Args { dir, listen, transaction_timeout, file_size }: Args,
+) -> anyhow::Result<ExitCode> {
+    if file_size < ByteSize::kib(64) {
+        return Err(Exit::Usage.because("--file-size must be at least 64KiB"));
+    }
     let config = Config { dir: dir.clone(), transaction_timeout, file_bytes: file_size.as_u64() };
-    // One thread writes the journal, and two keep it fed.
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    runtime.block_on(async {
-        let server = Server::start(config, listen).await;
-        let server =
-            server.with_context(|| format!("cannot serve {} on {listen}", dir.display()))?;
-        println!("listening on {}", server.address());
-        server.run().await.with_context(|| format!("cannot write to {}", dir.display()))?;
-        Ok(ExitCode::SUCCESS)
-    })
+    let server = Server::start(config, listen).await;
+    let server = server.with_context(|| format!("cannot serve {} on {listen}", dir.display()))?;
+    println!("listening on {}", server.address());
+    server.run().await.with_context(|| format!("cannot write to {}", dir.display()))?;
+    Ok(ExitCode::SUCCESS)
 }

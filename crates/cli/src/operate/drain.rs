@@ -6,9 +6,8 @@ use std::time::Duration;
 use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
-use super::nodes::observer;
-use crate::access::CallerArgs;
 use crate::exit::Exit;
+use crate::reach::{CallerArgs, observer};
 use crate::terminal::{Consent, Output, progress, some};
 
 const PATIENCE: Duration = Duration::from_secs(10);

@@ -7,9 +7,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tidemark_protocol::{Invalid, Name, PartitionId};
 
-use super::nodes::Nodes;
 use super::stores;
 use crate::exit::Exit;
+use crate::reach::NodeArgs;
 use crate::terminal::{Consent, Output, progress, some};
 
 const DROPS_AT_ONCE: usize = 32;
@@ -24,7 +24,7 @@ pub struct Args {
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    nodes: Nodes,
+    nodes: NodeArgs,
 }
 
 #[derive(Clone)]

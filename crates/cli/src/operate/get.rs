@@ -7,9 +7,9 @@ use humantime::parse_duration;
 use serde_json::json;
 use tidemark_client::{At, Error, Offset, PartitionId, Reader};
 
-use super::nodes::Nodes;
 use super::spelling::Spelling;
 use crate::exit::Exit;
+use crate::reach::NodeArgs;
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
@@ -37,7 +37,7 @@ pub struct Reading {
     #[command(flatten)]
     pub output: Output,
     #[command(flatten)]
-    nodes: Nodes,
+    nodes: NodeArgs,
 }
 
 impl Reading {

@@ -6,16 +6,17 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use serde::Serialize;
 use serde_json::json;
-use tidemark_client::{Client, Config};
+use tidemark_client::{Client, Config, Error, PartitionId};
 use tidemark_kafka::{Importer, Outcome, Progress, Source, Wanted};
 use tidemark_protocol::Name;
 use tokio::task::JoinSet;
 
-use crate::access::CallerArgs;
-use crate::kafka::Kafka;
+use crate::exit::Exit;
+use crate::reach::{KafkaArgs, NodeArgs};
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
@@ -23,14 +24,10 @@ use crate::terminal::Output;
 pub struct Args {
     /// The job's application.id. It can keep running on RocksDB
     job: Name,
-    /// The addresses of any nodes
-    #[arg(long, env = "TIDEMARK_NODES", default_value = "127.0.0.1:7400")]
-    #[arg(value_delimiter = ',', value_name = "ADDR,...")]
-    nodes: Vec<String>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    kafka: Kafka,
+    kafka: KafkaArgs,
     /// A store to import, as in cards or seen.window=2h. The ending and the retention are for stores
     /// of windows and sessions, and are otherwise taken from the topic [default: all]
     #[arg(long = "store", value_parser = parse_store, value_name = "NAME[=RETENTION]")]
@@ -45,7 +42,7 @@ pub struct Args {
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     memory: ByteSize,
     #[command(flatten)]
-    caller: CallerArgs,
+    nodes: NodeArgs,
 }
 
 fn parse_store(text: &str) -> Result<Wanted> {
@@ -60,11 +57,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (job, follows, output) = (&args.job, args.follow, args.output);
     let log = args.kafka.connect()?.context("--kafka is needed")?;
     let sources = log.sources(job, &args.stores).await?;
-    ensure!(!sources.is_empty(), "Kafka has no changelogs of a job named {job}");
+    if sources.is_empty() {
+        return Err(Exit::Absent.because(format!("Kafka has no changelogs of a job named {job}")));
+    }
     let partitions: usize = sources.iter().map(|source| source.partitions.len()).sum();
     let tail_bytes = args.memory.as_u64() / partitions.clamp(1, args.parallel.get()) as u64;
-    let credentials = args.caller.credentials()?;
-    let client = Client::new(Config { credentials, tail_bytes, ..Config::new(args.nodes) });
+    let client = Client::new(Config { tail_bytes, ..args.nodes.config()? });
     let importer = Arc::new(Importer::new(client, log, job, args.parallel)?);
     let (mut imports, mut meter) = (JoinSet::new(), Meter::new());
     for source in sources {
@@ -81,23 +79,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let pause = Duration::from_secs(if std::io::stdout().is_terminal() { 2 } else { 10 });
     let (mut looks, mut shown) = (tokio::time::interval(pause / 20), Instant::now());
-    let (mut filled, mut owned, mut failed, mut is_in_step) = (0, 0, 0, false);
+    let (mut tally, mut is_in_step) = (Tally::default(), false);
     while !imports.is_empty() {
         tokio::select! {
             Some(ended) = imports.join_next() => {
                 let (partition, progress, outcome) = ended?;
                 meter.end(&progress);
-                let (count, key, value, line) = match outcome {
-                    Ok(Outcome::Filled(end)) => (&mut filled, "offset", json!(end), format!("is filled, up to offset {end}")),
-                    Ok(Outcome::Yielded) => (&mut owned, "owned", json!(true), "is the job's now".into()),
-                    Err(error) => (&mut failed, "error", json!(error.to_string()), format!("FAILED: {error}")),
-                };
-                *count += 1;
-                let facts = json!({"partition": partition.to_string(), key: value});
-                output.print(&facts, || format!("{partition} {line}"))?;
+                tally.count(&partition, outcome, output)?;
             }
             _ = looks.tick() => {
-                if follows && !is_in_step && failed == 0 && meter.running.iter().all(|it| it.is_in_step()) {
+                if follows && !is_in_step && tally.failed == 0 && meter.behind() == 0 {
                     is_in_step = true;
                     let text = || "in step with the changelogs: the job can be switched now";
                     output.print(&json!({"in_step": true}), text)?;
@@ -108,8 +99,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             }
         }
     }
-    let text = || format!("{filled} filled, {owned} opened by the job, {failed} failed");
-    output.print(&json!({"filled": filled, "owned": owned, "failed": failed}), text)?;
+    let Tally { filled, owned, failed } = tally;
+    output
+        .print(&tally, || format!("{filled} filled, {owned} opened by the job, {failed} failed"))?;
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -123,6 +115,41 @@ fn summary(Source { kind, partitions, settings }: &Source) -> String {
         "{store}: {} partitions of a {kind} store, whose rows are kept {kept}",
         partitions.len()
     )
+}
+
+/// How many partitions have ended in each way.
+#[derive(Default, Serialize)]
+struct Tally {
+    filled: usize,
+    owned: usize,
+    failed: usize,
+}
+
+impl Tally {
+    /// Also prints how the partition has ended.
+    fn count(
+        &mut self,
+        partition: &PartitionId,
+        outcome: Result<Outcome, Error>,
+        output: Output,
+    ) -> Result<()> {
+        let (mut facts, line) = match outcome {
+            Ok(Outcome::Filled(end)) => {
+                self.filled += 1;
+                (json!({"offset": end}), format!("is filled, up to offset {end}"))
+            }
+            Ok(Outcome::Yielded) => {
+                self.owned += 1;
+                (json!({"owned": true}), "is the job's now".into())
+            }
+            Err(error) => {
+                self.failed += 1;
+                (json!({"error": error.to_string()}), format!("FAILED: {error}"))
+            }
+        };
+        facts["partition"] = partition.to_string().into();
+        output.print(&facts, || format!("{partition} {line}"))
+    }
 }
 
 /// Adds up the partitions' progress.
@@ -143,6 +170,11 @@ impl Meter {
         self.ended += progress.offsets().0;
     }
 
+    /// How many partitions are not in step with their logs yet.
+    fn behind(&self) -> usize {
+        self.running.iter().filter(|progress| !progress.is_in_step()).count()
+    }
+
     fn line(&mut self) -> String {
         let add = |(done, all), (more_done, more)| (done + more_done, all + more);
         let offsets = self.running.iter().map(|progress| progress.offsets());
@@ -150,7 +182,7 @@ impl Meter {
         let (then, before) = std::mem::replace(&mut self.last, (Instant::now(), done));
         let rate = done.saturating_sub(before) as f64 / then.elapsed().as_secs_f64();
         let percent = (100 * done).checked_div(all).unwrap_or(0);
-        let behind = self.running.iter().filter(|progress| !progress.is_in_step()).count();
+        let behind = self.behind();
         let mut line = format!("{percent}%: {done} of {all} offsets, {rate:.0} a second");
         if behind > 0 && rate > 0.0 {
             let left = Duration::from_secs(((all - done) as f64 / rate) as u64);

@@ -7,8 +7,8 @@ use tidemark_env::Env;
 use tidemark_protocol::PartitionId;
 use tidemark_tree::{Config, FileOutline, Forest, Outline, partition_of};
 
-use super::bucket::BucketArgs;
 use crate::exit::Exit;
+use crate::reach::BucketArgs;
 use crate::terminal::{Output, size, table};
 
 #[derive(clap::Args)]

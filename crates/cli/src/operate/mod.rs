@@ -1,21 +1,27 @@
-//! The commands that look at a cluster, or change it, without its log.
+//! The commands for those who run a cluster.
 
-mod bucket;
 mod drain;
 mod drop;
 mod get;
+mod import;
 mod inspect;
-mod nodes;
+mod rebuild;
 mod reset_placement;
 mod scan;
 mod spelling;
 mod status;
 mod stores;
+mod token;
+mod verify;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Make, list and revoke the tokens that nodes accept
+    Token(token::Args),
+    /// Fill the store from a Kafka Streams job's changelogs, before the job is switched to it
+    Import(import::Args),
     /// Show the nodes and the jobs, and say what is wrong
     Status(status::Args),
     /// List the stores that are in the bucket
@@ -30,12 +36,18 @@ pub enum Command {
     Drain(drain::Args),
     /// Show a manifest, or check a file, straight from the bucket
     Inspect(inspect::Args),
+    /// Check a job's files against their checksums, and its rows against the log
+    Verify(verify::Args),
+    /// Make a damaged partition anew, from a log that still covers it
+    Rebuild(rebuild::Args),
     /// Replace a placement that is damaged or missing. The nodes can keep running
     ResetPlacement(reset_placement::Args),
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Token(args) => token::run(args),
+        Command::Import(args) => import::run(args),
         Command::Status(args) => status::run(args),
         Command::Stores(args) => stores::run(args),
         Command::Get(args) => get::run(args),
@@ -43,6 +55,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drop(args) => drop::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Inspect(args) => inspect::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Rebuild(args) => rebuild::run(args),
         Command::ResetPlacement(args) => reset_placement::run(args),
     }
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 use tidemark_client::{PartitionId, Prefix, Settings};
 use tidemark_kafka::{Importer, Outcome};
 
-use crate::endpoints::{Endpoints, Log};
+use crate::reach::{Log, LogArgs, NodeArgs};
 use crate::terminal::{Output, waiting};
 
 #[derive(clap::Args)]
@@ -20,7 +20,7 @@ pub struct Args {
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    endpoints: Endpoints,
+    log: LogArgs,
     /// The store's retention, or 0s for none. Needed if the partition cannot tell its own settings
     #[arg(long, value_parser = parse_duration, value_name = "TIME", requires = "prefix")]
     retention: Option<Duration>,
@@ -30,6 +30,8 @@ pub struct Args {
     /// In place of --prefix-bytes: the store's prefixes end with the bytes 00 01
     #[arg(long, requires = "retention", group = "prefix")]
     escaped_prefix: bool,
+    #[command(flatten)]
+    nodes: NodeArgs,
 }
 
 #[tokio::main]
@@ -41,7 +43,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         None => None,
     };
-    let (client, log) = args.endpoints.connect()?;
+    let (client, log) = (args.nodes.client()?, args.log.connect()?);
     let partition = &args.partition;
     let spinner = waiting("replaying the log");
     let outcome = match log {

@@ -9,7 +9,7 @@ use serde_json::json;
 use tidemark_cluster::{Config, Stored, examine_placement};
 use tidemark_env::Env;
 
-use super::bucket::BucketArgs;
+use crate::reach::BucketArgs;
 use crate::terminal::{Consent, Output, waiting};
 
 #[derive(clap::Args)]

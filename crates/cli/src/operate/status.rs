@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidemark_monitor::{Detail, Figures, JobView, NodeState, NodeView, Overview, PartitionView};
 use tidemark_protocol::Name;
 
-use super::nodes::Nodes;
 use crate::exit::Exit;
+use crate::reach::NodeArgs;
 use crate::terminal::{Output, size, some, table};
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -19,7 +19,7 @@ pub struct Args {
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    nodes: Nodes,
+    nodes: NodeArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]

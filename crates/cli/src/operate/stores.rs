@@ -7,8 +7,8 @@ use humantime::format_duration;
 use tidemark_monitor::StoreView;
 use tidemark_protocol::Name;
 
-use super::nodes::{Nodes, PATIENCE};
 use crate::exit::Exit;
+use crate::reach::{NodeArgs, PATIENCE};
 use crate::terminal::{Output, progress, size, table};
 
 #[derive(clap::Args)]
@@ -18,7 +18,7 @@ pub struct Args {
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    nodes: Nodes,
+    nodes: NodeArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -32,7 +32,7 @@ pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> 
 }
 
 pub async fn list(
-    nodes: &Nodes,
+    nodes: &NodeArgs,
     job: Option<&Name>,
     store: Option<&Name>,
 ) -> anyhow::Result<Vec<StoreView>> {

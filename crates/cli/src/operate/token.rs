@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 use tidemark_access::{Grant, Jobs, Keyring, Right, Token};
 use tidemark_protocol::Name;
 
+use crate::terminal::Output;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -44,9 +46,8 @@ enum Action {
     },
     /// Show the keyring's names and rights
     List {
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
+        #[command(flatten)]
+        output: Output,
     },
 }
 
@@ -75,17 +76,13 @@ pub fn run(Args { action, keyring: path }: Args) -> Result<ExitCode> {
             })?;
             eprintln!("{name} is gone from {}", path.display());
         }
-        Action::List { json } => {
+        Action::List { output } => {
             let keyring = parse(&path, fs::read_to_string(&path))?;
             let entry =
                 |(name, Grant { jobs, right })| json!({"name": name, "job": jobs, "right": right});
-            if json {
-                println!("{:#}", Value::from_iter(keyring.grants().map(entry)));
-            } else {
-                keyring
-                    .grants()
-                    .for_each(|(name, grant)| println!("{:<24} {grant}", name.as_str()));
-            }
+            let line = |(name, grant): (&Name, _)| format!("{:<24} {grant}", name.as_str());
+            let text = || keyring.grants().map(line).collect::<Vec<_>>().join("\n");
+            output.print(&Value::from_iter(keyring.grants().map(entry)), text)?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -3,15 +3,14 @@
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
-use anyhow::ensure;
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tidemark_client::{Client, Error, PartitionId, Verified};
 use tidemark_protocol::Name;
 
-use crate::endpoints::{Endpoints, Log};
 use crate::exit::Exit;
+use crate::reach::{Log, LogArgs, NodeArgs};
 use crate::terminal::{Output, progress};
 
 #[derive(clap::Args)]
@@ -21,20 +20,22 @@ pub struct Args {
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    endpoints: Endpoints,
+    log: LogArgs,
     /// The memory for comparing. With less, the log is read more times
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     memory: ByteSize,
     /// How many partitions to check at once
     #[arg(long, default_value = "4", value_name = "N")]
     parallel: NonZeroUsize,
+    #[command(flatten)]
+    nodes: NodeArgs,
 }
 
 #[tokio::main]
 pub async fn run(
-    Args { job, output, endpoints, memory, parallel }: Args,
+    Args { job, output, log, memory, parallel, nodes }: Args,
 ) -> anyhow::Result<ExitCode> {
-    let (client, log) = endpoints.connect()?;
+    let (client, log) = (nodes.client()?, log.connect()?);
     let partitions = partitions(&client, &log, &job).await?;
     let log = log.changelog();
     let memory_bytes = memory.as_u64() / parallel.get().min(partitions.len()) as u64;
@@ -75,10 +76,10 @@ pub async fn run(
 
 async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Vec<PartitionId>> {
     let mut found = Vec::new();
-    match log {
+    let absent = match log {
         Log::StandIn(log) => {
             found.extend(log.partitions(job).await?.into_iter().map(|(partition, _)| partition));
-            ensure!(!found.is_empty(), "the log knows no job named {job}");
+            format!("the log knows no job named {job}")
         }
         Log::Kafka(log) => {
             for partition in log.candidates(job).await? {
@@ -89,10 +90,10 @@ async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Ve
                     Err(error) => return Err(error.into()),
                 }
             }
-            ensure!(!found.is_empty(), "no changelog of a job named {job} is in the store");
+            format!("no changelog of a job named {job} is in the store")
         }
-    }
-    Ok(found)
+    };
+    if found.is_empty() { Err(Exit::Absent.because(absent)) } else { Ok(found) }
 }
 
 fn summary(Verified { files, stored_bytes, offset, rows, .. }: Verified) -> String {

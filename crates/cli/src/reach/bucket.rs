@@ -16,16 +16,20 @@ pub struct BucketArgs {
 
 impl BucketArgs {
     pub async fn open(&self, env: &Env) -> anyhow::Result<Storage> {
-        let mut buckets = Vec::<Arc<dyn Bucket>>::new();
-        for url in self.storage.split(',') {
-            let cloud = Cloud::open(url, env.clone());
-            buckets.push(Arc::new(cloud.map_err(|error| Exit::Usage.because(error.to_string()))?));
-        }
-        match Striped::find(env, buckets).await {
+        match Striped::find(env, buckets(&self.storage, env)?).await {
             Ok(Some(bucket)) => Ok(Storage::new(env.clone(), Arc::new(bucket))),
             Ok(None) => Err(Exit::Absent.because("no cluster keeps its objects at this URL")),
             Err(ProbeError::Storage(error)) => Err(error.into()),
             Err(other) => Err(other.into()),
         }
     }
+}
+
+/// One for each of `urls`, which has commas between them. Their requests run on `io`.
+pub fn buckets(urls: &str, io: &Env) -> anyhow::Result<Vec<Arc<dyn Bucket>>> {
+    let open = |url| match Cloud::open(url, io.clone()) {
+        Ok(cloud) => Ok(Arc::new(cloud) as _),
+        Err(error) => Err(Exit::Usage.because(error.to_string())),
+    };
+    urls.split(',').map(open).collect()
 }

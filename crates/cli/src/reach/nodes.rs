@@ -1,4 +1,4 @@
-//! How a command that needs no log reaches a running cluster.
+//! How a command reaches the nodes of a running cluster.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +10,13 @@ use tidemark_env::Env;
 use tidemark_monitor::Observer;
 use tidemark_rpc::Grpc;
 
-use crate::access::CallerArgs;
+use super::CallerArgs;
+
+/// How long a node has to answer, for a command that cannot go on without it.
+pub const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
-pub struct Nodes {
+pub struct NodeArgs {
     /// The addresses of any nodes
     #[arg(long, env = "TIDEMARK_NODES", default_value = "127.0.0.1:7400")]
     #[arg(value_delimiter = ',', value_name = "ADDR,...", help_heading = None::<&str>)]
@@ -25,11 +28,15 @@ pub struct Nodes {
     caller: CallerArgs,
 }
 
-impl Nodes {
+impl NodeArgs {
+    pub fn config(&self) -> Result<Config> {
+        let config = Config { credentials: self.caller.credentials()?, ..Config::new(&self.nodes) };
+        Ok(Config { patience: self.patience.unwrap_or(config.patience), ..config })
+    }
+
     /// On the current Tokio runtime.
     pub fn client(&self) -> Result<Client> {
-        let config = Config { credentials: self.caller.credentials()?, ..Config::new(&self.nodes) };
-        Ok(Client::new(Config { patience: self.patience.unwrap_or(config.patience), ..config }))
+        self.config().map(Client::new)
     }
 
     /// On the current Tokio runtime.
@@ -37,9 +44,6 @@ impl Nodes {
         observer(&self.caller, self.nodes.clone(), self.patience.unwrap_or(usual_patience))
     }
 }
-
-/// What a node gets to answer, unless the answer is that it does not.
-pub const PATIENCE: Duration = Duration::from_secs(30);
 
 pub fn observer(caller: &CallerArgs, seeds: Vec<String>, patience: Duration) -> Result<Observer> {
     Ok(Observer::new(Env::system(), Arc::new(Grpc::new(caller.credentials()?)), seeds, patience))

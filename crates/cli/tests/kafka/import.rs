@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 
+use serde_json::json;
 use tidemark_client::{Changelog, Error, Offset, PartitionId, Prefix, Settings};
 use tidemark_harness::Process;
 use tidemark_kafka::{Importer, Progress};
@@ -40,6 +41,10 @@ pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
     }
     world.create("kinds-idle-changelog", &expiring).await;
     world.succeed("import kinds", "3 filled").await;
+    // Three records and their marker.
+    let filled = json!({"partition": "kinds/cards/0", "offset": 4});
+    let tally = json!({"filled": 1, "owned": 0, "failed": 0});
+    assert_eq!(world.json("import kinds --store cards").await, [filled, tally]);
     for (store, retention_ms, rows) in
         [("seen.window", 3_600_001, 2), ("visits.session", 5_400_000, 3)]
     {

@@ -10,6 +10,7 @@ use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedProducer};
+use serde_json::Value;
 use tempfile::TempDir;
 use tidemark_client::{Changelog, Client, Config, Offset, PartitionId, Range};
 use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
@@ -118,6 +119,13 @@ impl World {
             output.status.success(),
             String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
         )
+    }
+
+    /// Each line that it prints with `--json`.
+    pub async fn json(&self, args: &str) -> Vec<Value> {
+        let args = self.spec("", &format!("{args} --json")).args;
+        let printed = Command::new(BINARY).args(args).output().await.unwrap().stdout;
+        text(&printed).lines().map(|line| line.parse().expect(line)).collect()
     }
 
     pub async fn succeed(&self, args: &str, saying: &str) {

@@ -1,4 +1,4 @@
-//! `get`, `scan`, `stores`, `drop`, `drain`, `inspect` and `completions`.
+//! `get`, `scan`, `stores`, `drop`, `drain`, `inspect`, `completions`, and exit codes.
 
 use serde_json::{Value, json};
 use tidemark_client::{Client, Error, Store, Task, Timestamp};
@@ -139,6 +139,15 @@ async fn drain_waits_for_the_node_to_leave_and_asks_before_it_takes_the_last() {
     world.run("get fraud/cards/0 a1").await.expect(0, "one");
     world.run(&format!("drain {} --yes", world.address(1))).await.expect(0, "has left");
     assert!(world.cluster.nodes[1].wait().await.success());
+}
+
+#[tokio::test]
+async fn a_wrong_argument_and_an_unknown_job_have_their_own_exit_codes() {
+    let world = World::start(1, "").await;
+    world.run("node --memory 1KiB").await.expect(2, "--memory must be at least");
+    world.run("node --listen 127.0.0.1:0 --storage nowhere").await.expect(2, "try s3://");
+    let log = world.cluster.logs[0].address();
+    world.run(&format!("verify nothing --logs {log}")).await.expect(3, "no job named");
 }
 
 #[tokio::test]

@@ -1,0 +1,48 @@
+//! The commands that try the store out, measure it or test it, and the stand-ins that they need.
+
+mod bench;
+mod bench_checker;
+mod bench_restore;
+mod bench_worker;
+mod chaos;
+pub mod demo;
+pub mod dev;
+mod log;
+mod report;
+mod s3;
+mod watch;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run the payments job on a cluster of real processes, check every answer and report
+    Bench(Box<bench::Args>),
+    /// Time how long a task that keeps its state in RocksDB takes to restore it from the log
+    BenchRestore(bench_restore::Args),
+    /// Run one worker of a benchmark that is spread over several machines
+    BenchWorker(bench_worker::Args),
+    /// Run one checker of a benchmark that is spread over several machines
+    BenchChecker(bench_checker::Args),
+    /// Run a cluster under load and faults, and check each promise
+    Chaos(chaos::Args),
+    #[command(hide = true)]
+    ChaosWorker,
+    /// Run a stand-in for S3, with faults that can be set while it runs
+    S3(s3::Args),
+    /// Run a stand-in for a transactional log
+    Log(log::Args),
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Bench(args) => bench::run(*args),
+        Command::BenchRestore(args) => bench_restore::run(args),
+        Command::BenchWorker(args) => bench_worker::run(args),
+        Command::BenchChecker(args) => bench_checker::run(args),
+        Command::Chaos(args) => chaos::run(args),
+        Command::ChaosWorker => chaos::work(),
+        Command::S3(args) => s3::run(args),
+        Command::Log(args) => log::run(args),
+    }
+}

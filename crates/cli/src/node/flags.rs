@@ -1,0 +1,171 @@
+//! A node's flags, and the configuration that they stand for.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use humantime::parse_duration;
+use tidemark_node::Config;
+use tidemark_rpc::Limits;
+use tidemark_tree::Warmth;
+
+use super::gate::GateArgs;
+use super::{cores, resident};
+
+/// So that saving hot sets adds little to the PUTs of flushes and merges.
+const FLUSHES_PER_HOT_SET: u32 = 6;
+const USUAL_PORT: u16 = 7400;
+const USUAL_HTTP_PORT: u16 = 7480;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster keeps everything: s3://bucket/prefix, gs://..., az://..., or
+    /// http://host:port/bucket for another S3 server. Objects spread over several URLs with commas
+    /// between; that list is fixed for the cluster's life
+    #[arg(long, value_name = "URL")]
+    pub(super) storage: String,
+    /// The address to serve on; port 0 picks a free one
+    #[arg(long, default_value = "127.0.0.1:7400", value_name = "ADDR")]
+    pub(super) listen: SocketAddr,
+    /// The address at which others reach this node [default: the one it listens on]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The address of the status page, /metrics, /live and /ready [default: the IP of --listen, with
+    /// port 7480 if that has 7400, or else any free one]
+    #[arg(long, value_name = "ADDR")]
+    http: Option<SocketAddr>,
+    /// The budget for unflushed segments, indexes, filters, merges and caches. The program and its
+    /// allocator take more on top
+    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
+    pub(super) memory: ByteSize,
+    /// The resident size at which caches give way, by up to a third of --memory. Set it below a
+    /// container's limit [default: twice --memory, and at least 256MiB above it]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
+    /// A folder for the disk cache [default: no disk cache]
+    #[arg(long, value_name = "DIR")]
+    pub(super) cache_dir: Option<PathBuf>,
+    /// The most that the disk cache may hold
+    #[arg(long, default_value = "10GiB", value_name = "SIZE", requires = "cache_dir")]
+    pub(super) cache_size: ByteSize,
+    /// Flush a partition once this much is unflushed
+    #[arg(long, default_value = "16MiB", value_name = "SIZE")]
+    flush_size: ByteSize,
+    /// The largest file in storage. A small --memory lowers it
+    #[arg(long, default_value = "32MiB", value_name = "SIZE")]
+    file_size: ByteSize,
+    /// Flush a partition at the latest this long after a segment
+    #[arg(long, default_value = "60s", value_parser = parse_duration, value_name = "TIME")]
+    flush_age: Duration,
+    /// How long a silent node keeps what it holds
+    #[arg(long, default_value = "4s", value_parser = parse_duration, value_name = "TIME")]
+    lease: Duration,
+    /// How many slots tasks are hashed into: 16 or more for each node that the cluster may ever
+    /// have. Only the node that creates the cluster decides
+    #[arg(long, default_value = "5040", value_parser = clap::value_parser!(u32).range(1..=32_768), value_name = "N")]
+    slots: u32,
+    /// How long a dead file stays in storage
+    #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
+    delete_grace: Duration,
+    /// What to keep warm as a standby
+    #[arg(long, default_value = "everything", value_name = "WHAT")]
+    standby: Standby,
+    /// The most GETs a second for files and manifests, shared fairly among jobs
+    #[arg(long, default_value = "1000", value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
+    get_budget: u32,
+    /// The most threads that answer requests [default: three quarters of the cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// The most connections. When there are so many, the token that has most gives way
+    #[arg(long, default_value = "4096", value_name = "N")]
+    max_connections: NonZeroUsize,
+    /// The most that callers can make the node hold in buffers and waiting requests. The caches
+    /// make room for it as far as they can
+    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
+    caller_memory: ByteSize,
+    #[command(flatten)]
+    pub(super) gate: GateArgs,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Standby {
+    /// Only manifests
+    None,
+    /// Indexes, filters and the hot set
+    HotSet,
+    /// Also every file, as far as the disk cache has room
+    Everything,
+}
+
+impl Args {
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        ensure!(self.memory >= ByteSize::mib(1), "--memory must be at least 1MiB");
+        ensure!(self.memory_limit() >= self.memory, "--memory-limit must be at least --memory");
+        ensure!(self.file_size >= ByteSize::kib(4), "--file-size must be at least 4KiB");
+        ensure!(self.flush_size.as_u64() > 0, "--flush-size must be above zero");
+        ensure!(self.lease >= Duration::from_millis(100), "--lease must be at least 100ms");
+        ensure!(
+            self.advertise.is_some() || !self.listen.ip().is_unspecified(),
+            "nobody can connect to {}: give --advertise too",
+            self.listen
+        );
+        ensure!(
+            self.caller_memory >= ByteSize::mib(128),
+            "--caller-memory must be at least 128MiB"
+        );
+        self.gate.check_exposure(self.listen).and(self.gate.check_exposure(self.http()))
+    }
+
+    pub(super) fn http(&self) -> SocketAddr {
+        let port = if self.listen.port() == USUAL_PORT { USUAL_HTTP_PORT } else { 0 };
+        self.http.unwrap_or(SocketAddr::new(self.listen.ip(), port))
+    }
+
+    /// Where a browser finds the page that is served on `bound`.
+    pub(super) fn page(&self, bound: SocketAddr, has_tls: bool) -> String {
+        let is_beside = bound.ip().is_unspecified() || bound.ip() == self.listen.ip();
+        let advertised = self.advertise.as_deref().and_then(|it| it.rsplit_once(':'));
+        let address = match advertised.filter(|_| is_beside) {
+            Some((host, _)) => format!("{host}:{}", bound.port()),
+            None if is_beside => SocketAddr::new(self.listen.ip(), bound.port()).to_string(),
+            None => bound.to_string(),
+        };
+        format!("http{}://{address}/", if has_tls { "s" } else { "" })
+    }
+
+    pub(super) fn memory_limit(&self) -> ByteSize {
+        self.memory_limit.unwrap_or_else(|| resident::default_limit(self.memory))
+    }
+
+    pub(super) fn limits(&self) -> Limits {
+        Limits {
+            connections: self.max_connections.get(),
+            memory_bytes: self.caller_memory.as_u64(),
+            threads: self.threads.or(NonZeroUsize::new(cores() - cores() / 4)),
+        }
+    }
+
+    pub(super) fn config(&self, listening: SocketAddr) -> Config {
+        let mut config =
+            Config::new(self.advertise.clone().unwrap_or_else(|| listening.to_string()));
+        config.flush_bytes = self.flush_size.as_u64();
+        config.tree.file_bytes = self.file_size.as_u64().min(u32::MAX.into()) as usize;
+        config.flush_age = self.flush_age;
+        config.cluster.lease = self.lease;
+        config.cluster.slots = self.slots;
+        config.disk_bytes = self.cache_dir.as_ref().map(|_| self.cache_size.as_u64());
+        config.tree.memory_bytes = self.memory.as_u64();
+        config.tree.delete_grace = self.delete_grace;
+        config.tree.gets_per_s = self.get_budget;
+        config.tree.hot_set_age = self.flush_age.saturating_mul(FLUSHES_PER_HOT_SET);
+        config.tree.warmth = match self.standby {
+            Standby::None => Warmth::None,
+            Standby::HotSet => Warmth::HotSet,
+            Standby::Everything => Warmth::Everything,
+        };
+        config
+    }
+}
