@@ -1,47 +1,96 @@
 # The journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the
-choice, what failed, and the wrong guesses. Designs that lost are in `alternatives/`, outside the build.
+choice, what failed, and the wrong guesses. Designs that were built and lost are in [alternatives](alternatives/README.md).
 
-Unless an entry says otherwise, its figures come from a 32-core machine that was busy with other work.
-Trust its ratios more than its times.
+**Where to start.** Read [how it works](../docs/concepts.md) for the words, and [the benchmark](../docs/benchmark.md) for the job and the
+scenarios that most entries measure. Then read [first-design](first-design.md) and [own-engine](own-engine.md). Of the rest,
+[serving-threads](serving-threads.md) and [overloaded-disk](overloaded-disk.md) are short and typical, and [simulation](simulation.md) shows how it is all tested.
 
-| entry | the question |
-| --- | --- |
-| [baseline](baseline.md) | What did the first complete version do? Later ones are measured against it. |
-| [protocol](protocol.md) | What do drops, late requests and a second log do to the seven rules? |
-| [transport](transport.md) | What should a read cost on the wire? |
-| [access](access.md) | Who may come in, and how is a hostile caller kept from filling a node? |
-| [tail](tail.md) | How does an owner keep and find what it has written? |
-| [client-cache](client-cache.md) | What does a task cache, and how does that stay right? |
-| [worker-cpu](worker-cpu.md) | Where does a worker's time go? |
-| [node-cpu](node-cpu.md) | Where does a node's time go? |
-| [serving-threads](serving-threads.md) | Which thread answers a request? |
-| [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? |
-| [scaling-out](scaling-out.md) | What breaks on 50 machines, and how does the planner weigh size against load? |
-| [file-format](file-format.md) | How do index and filters fit 3 bytes a row? |
-| [range-path](range-path.md) | How does "the newest ten" touch few runs? |
-| [merge-policy](merge-policy.md) | Which runs are merged, and when? |
-| [compaction-debt](compaction-debt.md) | What do held merges, and one very large task, do to reads? |
-| [memory](memory.md) | Where does resident memory go, and what keeps it within the budget? |
-| [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? |
-| [replay](replay.md) | How fast can one partition be filled, and who pays for it? |
-| [cold-cache](cold-cache.md) | Rows or blocks, and how does a cold node spare storage? |
-| [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? |
-| [overloaded-disk](overloaded-disk.md) | Why did a job commit a third of what its disk could carry? |
-| [s3-stand-in](s3-stand-in.md), [log-stand-in](log-stand-in.md) | What must a stand-in get right? |
-| [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? |
-| [kafka-import](kafka-import.md) | When may an import go on from a log that forgets its deletes? |
-| [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB, and what did that find? |
-| [failover](failover.md) | What does it take for no task to notice a move or a death? |
-| [status](status.md) | What does an operator see, and what does that cost a read? |
-| [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? |
-| [room](room.md) | What gives way when the survivors cannot hold all their copies? |
-| [reclaiming](reclaiming.md) | How are two copies made to fit, and what else made a failover slow? |
-| [dormancy](dormancy.md) | How does an idle task cost nothing when its slot moves, and when does the planner rest? |
-| [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? |
-| [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? |
-| [chaos](chaos.md) | Do the promises hold on real processes and real machines? |
-| [audit](audit.md) | Do they hold for a Kafka Streams job? |
-| [simulation](simulation.md) | Do they hold in histories too rare for that, and can the checks fail? |
-| [fuzzing](fuzzing.md) | What did bad bytes find? |
+**How to read an entry.** It tells what we knew when it was written, and a long one goes through several passes in the order of time. A note that
+begins with **Later** marks what has been overtaken since. [docs/](../docs) describes the store as it is, and
+[performance.md](../docs/performance.md) has the present figures.
+
+Unless an entry says otherwise, its figures come from a 32-core machine that was busy with other work, so trust its ratios more
+than its times. "A load of 120" is that machine's load average. "Scale 0.1" is `tidemark bench --scale 0.1`, a tenth of the
+full benchmark. "µs a payment" is CPU time. Figures in bold are either what was chosen or a target that was missed.
+
+## The design
+
+| entry | the question | the answer |
+| --- | --- | --- |
+| [first-design](first-design.md) | How can state live in object storage, and still be safe, fast and cheap? | The job's changelog is the write-ahead log, and a task keeps what is not yet durable. |
+| [own-engine](own-engine.md) | Why not SlateDB or RocksDB? | The failures at scale all lie inside the engine. |
+| [protocol](protocol.md) | What do drops, late requests and a second log do to the seven rules? | Five changes. The store issues every epoch, and counts how often a partition was made. |
+| [transport](transport.md) | What should a read cost on the wire? | One gRPC stream of batches takes a half to a fifth of the CPU of a call for each read. |
+| [access](access.md) | Who may come in, and how is a hostile caller kept from filling a node? | Random tokens, a file of their digests, and limits at which the greediest gives way. |
+
+## The tree
+
+| entry | the question | the answer |
+| --- | --- | --- |
+| [file-format](file-format.md) | How do index and filters fit 3 bytes a row? | Binary fuse filters, and a front-coded index of 4 KB blocks. |
+| [range-path](range-path.md) | How does "the newest ten" touch few runs? | The manifest bounds what follows each prefix, so old runs stay closed. |
+| [merge-policy](merge-policy.md) | Which runs are merged, and when? | A binomial schedule, restated in sizes. It beat tiering narrowly. |
+| [compaction-debt](compaction-debt.md) | What do merges that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
+| [replay](replay.md) | How fast can one partition be filled, and who pays for it? | About 500,000 records a second, with flushes that overlap. Merges are the limit. |
+
+## Caches and memory
+
+| entry | the question | the answer |
+| --- | --- | --- |
+| [cold-cache](cold-cache.md) | Should a node cache rows or blocks, and how does a cold one spare storage? | Rows, with a saved hot set and a budget of GETs. |
+| [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? | io_uring, or a plain `pread` on tmpfs. |
+| [overloaded-disk](overloaded-disk.md) | Why did a job commit a third of what its disk could carry? | Our own hedges, retries and queues. At most 96 reads now go to the device at once. |
+| [room](room.md) | What gives way when the surviving nodes cannot hold all their copies? | Standbys before holders, filters before indexes, and whole trees on disk. |
+| [reclaiming](reclaiming.md) | How are two copies made to fit the disks? | Merges drop dead rows sooner as a disk fills. |
+| [memory](memory.md) | Why does a node take more than its budget? | The allocator and buffers. jemalloc and a second limit help, and the target is still missed. |
+
+## The clients
+
+| entry | the question | the answer |
+| --- | --- | --- |
+| [tail](tail.md) | How does a task keep and find what it has written? | One index into the same bytes that go to the log and the node. |
+| [client-cache](client-cache.md) | What does a task cache, and how does that stay right? | Rows, absent keys and ranges, updated as records leave the tail. |
+| [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? | It watches the producer, and learns which keys to prefetch. |
+| [kafka-import](kafka-import.md) | When may an import go on, from a log that forgets its deletes? | Within half of `delete.retention.ms`, by a mark that is kept in a consumer group. |
+
+## CPU
+
+| entry | the question | the answer |
+| --- | --- | --- |
+| [node-cpu](node-cpu.md) | Where does a node's time go? | Into serving reads, with no one hot spot. Merges are a tenth. |
+| [serving-threads](serving-threads.md) | Which thread answers a request? | Its connection's, and connections are packed onto as few threads as the load needs. |
+| [worker-cpu](worker-cpu.md) | Where does a worker's time go? | Into transport, and probably waiting for memory. One change of many saved 9%. |
+
+## The cluster, and failures
+
+| entry | the question | the answer |
+| --- | --- | --- |
+| [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? | Tasks hash into slots, and the most senior node places those. |
+| [scaling-out](scaling-out.md) | What breaks on 50 machines, and how is size weighed against load? | The planner chased its own moves. Now two passes share one measure. |
+| [dormancy](dormancy.md) | How does an idle task cost nothing when its slot moves? | It is left behind, and loaded when it is next used. |
+| [failover](failover.md) | What does it take for no task to notice a move or a death? | A standby, and eight fixes to the seconds that follow. |
+| [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? | Four attempts at a time. Downloads go before the misses that they will end. |
+| [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? | By a command that revokes every lease, while the nodes run. |
+| [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |
+
+## Testing
+
+| entry | the question | the answer |
+| --- | --- | --- |
+| [chaos](chaos.md) | Do the promises hold on real processes and real machines? | Every answer is checked against the committed log, under faults. It lists every run, and every test that was changed. |
+| [audit](audit.md) | Do they hold for a Kafka Streams job? | Every call is recorded and checked. It found a way in which Streams itself loses input. |
+| [simulation](simulation.md) | Do they hold in histories too rare for that, and can the checks fail? | It found stray files and false alarms, and no wrong answer. It catches each of nine broken rules. |
+| [fuzzing](fuzzing.md) | What did bad bytes find? | Panics and large allocations behind good checksums, and no wrong row. |
+| [s3-stand-in](s3-stand-in.md) | Which S3 can the tests trust? | Our own, with atomic conditions and faults. |
+| [log-stand-in](log-stand-in.md) | What log is fast enough for the benchmark, and simple enough to believe? | One journal for all partitions, synced in groups. |
+
+## Measuring
+
+| entry | the question | the answer |
+| --- | --- | --- |
+| [baseline](baseline.md) | What did the first complete version do? | 7,500 payments a core-second on a real disk. Later versions are measured against it. |
+| [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? | Workers send hashes to a model in another process. |
+| [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | Turning compression off was the one clear gain. |
+| [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB? | By a job whose output depends on its input alone. |

@@ -13,7 +13,7 @@ Later versions are measured against it.
 ## How to repeat it
 
 ```
-git checkout baseline
+git checkout d5b2968
 cargo build --release
 target/release/tidemark bench peak --scale 0.05 --seconds 40 --warm-up 10 --json small.json
 target/release/tidemark bench peak --scale 0.5 --cache-on-tmpfs --seconds 40 --warm-up 15 --json half.json
@@ -77,6 +77,7 @@ Apart from these runs, `tidemark demo` took 30 s on 2 cores, with no wrong answe
   times its 750 MB. State is 10 times the memory that holds rows, but only 1.1 to 2 times all that is resident.
 - **The full rate.** Half of it took 23 cores, and under 3 more for the stand-ins and the checker. At
   that cost the whole would need about 50 cores, not 32. That is extrapolated: it was not run here.
+  **Later** the full rate [ran on 32 cores](node-cpu.md#at-full-scale).
 
 ## What these runs do not show
 

@@ -3,6 +3,9 @@
 **The problem.** `--memory` bounded what the trees count. A node's resident size was 300 MB more, 2.7
 times the budget in `compaction-debt`, and ten times after all nodes were wiped.
 
+**In short.** We changed the allocator, and have the caches shrink at a second limit, `--memory-limit`. Holding the process to
+`--memory` itself was tried, and left a node no room to take over from another. A node still takes up to about twice its budget.
+
 Each figure is one run on 8 cores of a busy machine, with disk caches on tmpfs.
 
 ## Where it went
@@ -45,6 +48,7 @@ Counting every buffer in every library would never end. So a node reads its resi
 and takes what the trees did not count out of their budget, up to a third. Close to the limit it also
 has the allocator give back its free pages. Below 256 MiB the limit is 256 MiB, since the rest comes to
 100 to 140 MB with a thousand or two partitions.
+**Later** this came to happen only at [a limit of its own](#a-limit-of-its-own), well above the budget.
 
 Caches give way first. Then unflushed segments shrink from three eighths of the budget to a quarter, and
 fewer flushes and downloads run at once. A partition is refused once it holds four times the
@@ -92,7 +96,7 @@ cause. But the overhead had grown to a third of the larger budget, and the cache
 At first, fewer merges ran while memory was short, too. The comparison with the baseline then showed debt that
 grew by 460 to 684 MB in 20 s at half the peak, with trees at 12 runs. A node at full scale showed why. Of its
 750 MB, metadata took 330, the uncounted rest 250, and unflushed segments 187. So memory was always short,
-and merges always had a third of their lanes.
+and merges always had only a third of their *lanes*, the memory that is set aside for their buffers.
 
 | all 32 GB, half the rate, one run each | debt on a node | most runs |
 | --- | --- | --- |

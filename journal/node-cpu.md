@@ -64,6 +64,7 @@ It was better in four pairs of six, by less than the runs differ among themselve
 only 59% of the rate, and we do not know why; a slow device may hold up a thread that submits to it.
 Its 16 threads cost a quarter of a gigabyte more on each node. And one large read could no longer
 spread over threads, which `deep` needs. So it stays out.
+**Later** the same idea [won, with fewer threads](serving-threads.md).
 
 **Wrong guess.** We expected 95 µs to become 55.
 
@@ -97,7 +98,7 @@ They are kept as plainly less work.
   tasks, as the benchmark's has and Tallyfold's would not.
 - Compressing the task's cache. It misses 37% of profiles and 44% of ranges, where a perfect policy of
   the same size would miss about 35% and 44%. Twice the entries would save 6 points, which by our
-  estimate about pays for the codec.
+  estimate about pays for the codec. **Later** it was built, and [saved 2%](client-cache.md#compressed-spans).
 
 **Wrong guess.** We expected that merging more would pay, since a disk read costs as much as merging
 a few kilobytes.
@@ -110,7 +111,7 @@ seed, in microseconds a payment. Write amplification differs by chance between s
 | what | nodes, before and after | workers | where |
 | --- | --- | --- | --- |
 | The tasks' caches get 1,300 MB in place of 600 | 44.1, 40.7 | 29.2, 29.5 | tmpfs, scale 0.07 |
-| Tasks of one holder are seated on one worker | 40.7, 35.2 | 29.5, 26.6 | the same |
+| Tasks of one holder are seated on one worker, so that they share its messages | 40.7, 35.2 | 29.5, 26.6 | the same |
 | The same two, on cores that are all busy | 30.2, 28.9 | 22.2, 23.0 | tmpfs, scale 0.25 on 8 cores |
 | Filters are probed in stages, and a file's descriptor is at hand | 37.1, 35.9; 37.3, 37.9 | 27.0, 27.1 | tmpfs, scale 0.1 |
 | [Replies leave together](transport.md#replies-that-leave-together) | 45.1, 45.4; 49.7, 45.8; 49.3, 49.4; 47.1, 46.3 | 22.6, 20.8; 24.7, 22.6; 25.5, 23.6; 24.2, 22.3 | real disk, scale 0.033 |

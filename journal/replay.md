@@ -1,6 +1,9 @@
 # Filling one partition
 
-The aim is 500,000 records a second, for a replay or a bulk load. **A load now meets it, and a replay mostly does not.**
+**The problem.** A task that is new to Tidemark, or whose store is rebuilt, replays its whole changelog before it can run. A task may also load
+data in bulk. Both send one partition far more than it usually gets, beside neighbours that must stay fast.
+
+The aim is 500,000 records a second, for either. **A load now meets it, and a replay mostly does not.**
 [The last section](#flushes-that-overlap) has the present figures.
 
 ```
@@ -41,7 +44,7 @@ log at about 70 MB a second.
 
 We expected them to wait for threads. They waited for storage: without a disk cache each flush puts its blocks
 in memory, and the backfill's pushed theirs out. A flush in parts now keeps none. **A load whose flushes stay under
-32 MiB still does that**, to blocks that have been read only once. Beside a disk cache no flush keeps any.
+32 MiB still does that**, to blocks that have been read only once. Beside a disk cache no flush keeps any. **Later** that proved [not to be the whole cause](#flushes-that-overlap).
 
 ## Flushes that overlap
 

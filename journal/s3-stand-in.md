@@ -8,6 +8,8 @@ and 10,000 small requests a second.
 
 ## The options
 
+The trials of the first two were made by the project's founder, before the first commit.
+
 | server | what we knew |
 | --- | --- |
 | s3s-fs | It checks a condition and renames without a lock. With 8 racers, 200 rounds of 200 had several winners. |

@@ -21,7 +21,7 @@ that one's tasks over loopback. The models stay with the coordinator, where all 
 
 ## What the runs found
 
-1. **The placement chased its own moves.** A node reported the work of its *copy*, and not of its tenure.
+1. **The placement chased its own moves.** A node reported all the work that its *copy* had ever done, and not just that of its present tenure as holder.
    A slot that came back to a former holder brought all its past work at once, looked heavy, and moved
    again. We found it through the same mistake in a new simulation of 1,000 nodes, which never settled:
    after 77 s the heaviest had 187% of the mean. With work counted from the tenure it is 117% after 11 s.

@@ -3,7 +3,8 @@
 ## The problem
 
 The owner keeps what it has committed until it is durable, sends it to the holder, and lays it over
-every answer. Each payment writes three rows into it and looks into it three times, so its cost for a
+every answer. With the open transaction that is the *overlay*, and a *trim* takes out what has become durable.
+Each payment writes three rows into it and looks into it three times, so its cost for a
 row is paid 1.5 million times a second. It must also survive aborts, dropped futures and takeovers.
 
 The options that were turned down were reasoned about, not built. The figures are from a shared
@@ -55,7 +56,7 @@ empty store, with storage at 20 to 200 ms and 100 MB/s a request, three runs eac
 | 512 MiB | 776k, 787k, 663k | 5.4 s, 5.5 s, 6.0 s | 2.1 to 2.6 s |
 
 The default misses the aim of 500,000: it waits for flushes two thirds of the time. Among other
-people's builds, with no cores set apart, it ran at 212k to 407k.
+people's builds, with no cores set apart, it ran at 212k to 407k. **Later** work is in [replay](replay.md).
 
 ## Turning to the standby
 
@@ -64,6 +65,7 @@ people's builds, with no cores set apart, it ran at 212k to 407k.
 - **Probe first (chosen).** At half of `hedge_after` the client asks the node something that it answers
   from memory. Only a node that answers nothing is passed over, and then by all tasks until it answers
   again. A read that a live node sits on for about half a second is hedged too, two at a time.
+  **Later** hedges fed two overloads, and were restrained: see [failover](failover.md#what-went-wrong-on-the-way) and [overloaded-disk](overloaded-disk.md).
 
 ## What failed
 

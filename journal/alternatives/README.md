@@ -1,0 +1,30 @@
+# Alternatives
+
+Designs that were built, measured and not kept, and two small programs that compared several ways at once. None is part of the build.
+
+## Patches
+
+Each applies to its base commit, and not to the present code. From the root of the repository:
+
+```
+git worktree add ../tiering fc74457
+git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
+```
+
+| patch | base | what it does | why it lost |
+| --- | --- | --- | --- |
+| [tiering](tiering.patch) | `fc74457` | Merges runs of like size, in place of the binomial schedule. | [Narrowly](../merge-policy.md#the-other-side-tiering-over-a-levelled-last-run): it rewrites more in small trees, and has more runs at its worst. |
+| [hot-blocks](hot-blocks.patch) | `42bc3a0` | Caches and saves hot blocks, in place of hot rows. | [The working set no longer fitted](../cold-cache.md) in three times the memory. |
+| [thread-per-connection](thread-per-connection.patch) | `47ed2eb` | Gives each connection a thread and an io_uring. | [No clear gain](../node-cpu.md#not-kept-at-first-a-thread-for-each-connection). With fewer threads the idea [later won](../serving-threads.md). |
+| [squeezed-spans](squeezed-spans.patch) | `ae7a584` | Compresses the seldom read ranges in a task's cache. | [It saved 2%](../client-cache.md#compressed-spans). |
+
+## Programs
+
+Run each in its own folder.
+
+| program | what it compares | command |
+| --- | --- | --- |
+| [codecs](codecs) | lz4_flex, liblz4 and zstd on blocks, for [node-cpu](../node-cpu.md#kept) | `cargo run --release` |
+| [disk-reads](disk-reads) | ways to read 3 KB from a disk, for [disk-cache](../disk-cache.md) | `cargo run --release -- DIR write 1048576` makes the files. Then `cargo run --release -- DIR WAY 20000 8`, where the way is `pool`, `inline`, `ring-task`, `ring-thread`, `ring-deferred` or `crate` |
+
+`disk-reads` links the store's own disk cache, for the way `crate`. Its figures are from commit `226526d`, and the cache has changed since.
