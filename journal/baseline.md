@@ -75,8 +75,8 @@ Apart from these runs, `tidemark demo` took 30 s on 2 cores, with no wrong answe
 - **No growth of compaction debt**, in one run, by 4 MB.
 - **The nodes' memory budget.** The largest node had 7 to 8 times its 75 MB resident, and nearly 3
   times its 750 MB. State is 10 times the memory that holds rows, but only 1.1 to 2 times all that is resident.
-- **The full rate.** Half of it took 23 cores, and under 3 more for the stand-ins and the checker. At
-  that cost the whole would need about 50 cores, not 32. That is extrapolated: it was not run here.
+- **The full rate.** Half of it took 23 cores, and under 3 more for the stand-ins and the checker. At that
+  cost the whole would need about 50 cores, not 32. That is extrapolated: it was not run here.
   **Later** the full rate [ran on 32 cores](node-cpu.md#at-full-scale).
 
 ## What these runs do not show

@@ -43,11 +43,11 @@ starts, it took about 25 s, and 12 s on a quiet machine.
 
 ## A wrong guess: prefetching for a stalled read
 
-A task cannot prefetch while it reads. So the runner dropped a read after 15 ms, prefetched, and read
-again. We took it that the second read would only wait for the prefetch. It may need a request of its
-own, and that was dropped after 15 ms too. Under overload, at scales 0.25 and 1, commits fell to about
-2,000 payments a second and the runs never finished. Now each try gets twice the time, and the first
-gets four times what the last read took.
+A task cannot prefetch while it reads. So the runner dropped a read after 15 ms, prefetched, and read again.
+We took it that the second read would only wait for the prefetch. It may need a request of its own, and that
+was dropped after 15 ms too. Under overload, at scales 0.25 and 1, commits fell to about 2,000 payments a
+second and the runs never finished. Now each try gets twice the time, and the first gets four times what the
+last read took.
 
 ## First figures
 

@@ -15,10 +15,10 @@ The options that were turned down were reasoned about, not built.
   wrong answer.
 - **At each commit.** Aborts are safe. But an answer that was asked for before a commit and arrives
   after it must be mended before it can be kept.
-- **When records leave the tail (chosen).** The *overlay* is the tail and the open transaction, which a task lays over every
-  answer, and a *trim* takes out of it what has become durable. The rule is one sentence: an entry is right for every key
-  that the overlay does not hold. Any answer at or above the floor meets it as it is. A profile that
-  is written 300 times between two flushes is copied once.
+- **When records leave the tail (chosen).** The *overlay* is the tail and the open transaction, which a task
+  lays over every answer, and a *trim* takes out of it what has become durable. The rule is one sentence: an
+  entry is right for every key that the overlay does not hold. Any answer at or above the floor meets it as it
+  is. A profile that is written 300 times between two flushes is copied once.
 
 The rule has one trap. A trim looks at each key's newest record, and that may belong to the open
 transaction. If the committed record under it leaves unseen and the transaction aborts, the cache is

@@ -1,7 +1,8 @@
 # Rows or blocks, and a cold start
 
-**In short.** Nodes cache rows and not only blocks, save their hottest rows beside the files, and keep to a budget of GETs. At a tenth of the
-scale, reads are fast again 7 s after a kill. At full scale that target [is missed](../docs/performance.md#failures).
+**In short.** Nodes cache rows and not only blocks, save their hottest rows beside the files, and keep to a
+budget of GETs. At a tenth of the scale, reads are fast again 7 s after a kill. At full scale that target
+[is missed](../docs/performance.md#failures).
 
 ## The problem
 
@@ -31,13 +32,13 @@ The target is a p99 under 10 ms within 15 s. Read p99 in ms, for each second aft
     6 191 2228 3195 4456 5210 6423 6783 3064 124 61 48 45 428 1671 1606 1458 2040 2261 2097
     1761 635 1327 1540 1286 1245 467 557 326 410 141 1130 422 132 78 115 43 154 42
 
-- **It is not under 10 ms before the kill either.** The workload's strays, which are payments outside its working set, and the filters' false
-  positives make about 16 GETs a second, by calculation. Each stalls its task for 110 ms, the busiest
-  tasks most often. That is a little over 1% of payments. Sending each GET twice would shorten the
-  stall to 80 ms; it was not tried. **Later** [it was](#meeting-it).
+- **It is not under 10 ms before the kill either.** The workload's strays, which are payments outside its
+  working set, and the filters' false positives make about 16 GETs a second, by calculation. Each stalls its
+  task for 110 ms, the busiest tasks most often. That is a little over 1% of payments. Sending each GET twice
+  would shorten the stall to 80 ms; it was not tried. **Later** [it was](#meeting-it).
 - **It is back at its old level after 11 s, and then relapses for 20 s.** The planner moves 129 more
-  partitions to even out the survivors. Their warm-up, the new metadata and the merges that were put
-  off share a budget that is already full. A planner that rests after a failure is the thing to try.
+  partitions to even out the survivors. Their warm-up, the new metadata and the merges that were put off share
+  a budget that is already full. A planner that rests after a failure is the thing to try.
   **Later** that proved [the wrong suspect](#meeting-it).
 - State was 7.4 times the memory that held rows at the worst moment, and not 8.
 
@@ -57,9 +58,10 @@ made. Each kept under 420 GET/s, and none had a wrong answer.
 The margin is thin. The takeover is over after 9 s, but strays keep close to 1% of payments slow at all
 times, so some seconds pass 10 ms before the kill too. It has not run with 2,400 tasks.
 
-- **Hedges.** The first of three GETs comes after 65 ms on average, and one alone after 110. A hedge at
-  the usual 95th percentile would gain nothing where latency is spread evenly. So while misses are rare
-  and latency varies widely, all three go at once. They have a quarter of the budget at most. **Later** [there were four](#a-margin).
+- **Hedges.** The first of three GETs comes after 65 ms on average, and one alone after 110. A hedge at the
+  usual 95th percentile would gain nothing where latency is spread evenly. So while misses are rare and
+  latency varies widely, all three go at once. They have a quarter of the budget at most.
+  **Later** [there were four](#a-margin).
 - **Rows that are lost stay lost.** A page costs a GET for each run, so a node that lacks a few thousand
   spends its whole budget on them. Merges starve, and their runs and buffers take more rows.
   One collapse began with the buffers of the takeover's flushes, which evicted a quarter of a node's
@@ -77,10 +79,10 @@ times, so some seconds pass 10 ms before the kill too. It has not run with 2,400
 
 ## How an answer stays right
 
-Each flush that is published starts an *edition*. A tree's table of cached answers is right through one edition, and each answer says
-since which. A snapshot uses an answer only between the two. A flush applies its records to the table,
-so merges have nothing to invalidate. Each run says the last edition that it has changes of, so a table
-that is behind reads the later runs, whole, and applies them. That serves a saved hot set and a
+Each flush that is published starts an *edition*. A tree's table of cached answers is right through one
+edition, and each answer says since which. A snapshot uses an answer only between the two. A flush applies its
+records to the table, so merges have nothing to invalidate. Each run says the last edition that it has changes
+of, so a table that is behind reads the later runs, whole, and applies them. That serves a saved hot set and a
 standby that skipped manifests alike.
 
 A merge may drop a tombstone together with its row, and then no run tells of the delete. So the manifest
@@ -143,5 +145,6 @@ The rest of the time went to what followed. `cold-cache --scale 0.1`, on new see
   time, so that was enough. Now background work leaves the saved-up turns to reads.
 - The first of four answers comes after 56 ms on average, against 65. Hedges still have a quarter of the budget at most.
 
-The last two changes were not measured apart. Single seconds still pass 10 ms, with no fault too. It has not run at full scale.
-**Later** it did, with 2,400 tasks. It kept to its GETs and [missed the target on latency](../docs/performance.md#failures).
+The last two changes were not measured apart. Single seconds still pass 10 ms, with no fault too. It has not
+run at full scale. **Later** it did, with 2,400 tasks. It kept to its GETs and
+[missed the target on latency](../docs/performance.md#failures).

@@ -1,8 +1,8 @@
 # Compaction debt, and one deep task
 
-**The problem.** When merges fall behind, a tree gains a run with each flush, and every read has more runs to look into. Our defence
-is [a cap of 12 runs](merge-policy.md#debt). The scenario `compaction-debt` asks whether that keeps reads under 10 ms. The scenario `deep` asks the same
-of one task at its real size of 33 GB.
+**The problem.** When merges fall behind, a tree gains a run with each flush, and every read has more runs to
+look into. Our defence is [a cap of 12 runs](merge-policy.md#debt). The scenario `compaction-debt` asks
+whether that keeps reads under 10 ms. The scenario `deep` asks the same of one task at its real size of 33 GB.
 
 **In short.** The cap holds, and 12 runs cost little. Reads get slow when the cores are full. At full scale
 [both scenarios miss their target](../docs/performance.md) on latency.
@@ -32,7 +32,8 @@ flush was merged and no writer was held back.
   seconds kept replaced files alive, beside the new ones. `peak` fills about 80% of its disk caches
   and 90% of its room for metadata, which leaves little for that.
 - **Memory is missed.** A node's resident size was 3.7 to 4 times its budget at the small scales, about the
-  same before the limit and during it. At 0.1 it reached 16 times, once reads queued up. **Later** that came down to [about twice](memory.md).
+  same before the limit and during it. At 0.1 it reached 16 times, once reads queued up.
+  **Later** that came down to [about twice](memory.md).
 - **The cap is paid for with rewriting, more than with back-pressure.** No task blocked. By the end of the
   minute, flushes at the cap were rewriting about twice what merges normally do. Flushes by age come
   no less often when a writer is slowed, so back-pressure could not have saved much of it.
@@ -52,8 +53,8 @@ payments. So the task is at its limit while most cores idle, and the machine's o
 it keeps up. Two changes came of it:
 
 - A flush left the owner's overlay in one step, and read p99 was 40 to 60 ms in most seconds with a flush,
-  against 12 ms in others. It now leaves in up to 32 steps. That showed no gain: the last run still had
-  such seconds, at up to 130 ms. So the cause is at least partly elsewhere, and is not found.
+  against 12 ms in others. It now leaves in up to 32 steps. That showed no gain: the last run still had such
+  seconds, at up to 130 ms. So the cause is at least partly elsewhere, and is not found.
   **Later** that proved wrong: [the steps were only too long](tail.md#trimming-without-a-pause).
 - A read of 128 lookups or more is spread over the node's threads. Side by side at 25,000 payments a second
   with two such threads, the median fell from 9.7 to 7.6 ms, for 7% more CPU.
@@ -91,8 +92,8 @@ Debt does not grow in `peak`. Over five stretches of 40 s at scale 0.08 its mean
   Any delay then queues up. Large reads now spread over half the cores, where it was a quarter.
 - The seconds at 50 to 60 ms are probably aborts: the task runs 100 ms of input again, once in 20 s.
 - The run at 33 GB kept up for a minute, with seconds at 8 and 13 ms, and fell behind as the machine filled.
-  It used 1.3 cores, and made no GET for a miss. We take it to have waited for CPU, but **it has not been
-  run on a quiet machine.** Storage held 27.7 GB for 32.7 GB of rows.
+  It used 1.3 cores, and made no GET for a miss. We take it to have waited for CPU, but **it has not been run
+  on a quiet machine.** Storage held 27.7 GB for 32.7 GB of rows.
   **Later** it [held its rate for ten minutes](../docs/performance.md#one-deep-task), though not its latency.
 
 ## Where the reads wait
@@ -111,9 +112,10 @@ Twelve runs cost a fifth more disk reads and no latency. No read waited for a GE
 then began again together, and PUTs swung between 57 and 2,100 a second with 600 tasks. Now each partition flushes at
 its own moment in each span of `--flush-age`, whatever came before.
 
-`compaction-debt --scale 0.1 --tasks 120 --cache-on-tmpfs`, as written, then had an issued read p99 of 4.9 ms in its worst
-5 s, 12 runs at most, and its backlog gone in 27 s. The cut run had 4.0 ms. There is no run of the old code at this
-size on quiet cores, so we cannot say how much of that is the change. Where the cores are full before the limit, expect a miss.
+`compaction-debt --scale 0.1 --tasks 120 --cache-on-tmpfs`, as written, then had an issued read p99 of 4.9 ms
+in its worst 5 s, 12 runs at most, and its backlog gone in 27 s. The cut run had 4.0 ms. There is no run of
+the old code at this size on quiet cores, so we cannot say how much of that is the change. Where the cores are
+full before the limit, expect a miss.
 
-Six ways to schedule the background threads took turns in one run of `peak`, among them `SCHED_IDLE` and long slices. With cores to
-spare they made no difference: the median second's p99 was 5.1 to 5.2 ms for each.
+Six ways to schedule the background threads took turns in one run of `peak`, among them `SCHED_IDLE` and long
+slices. With cores to spare they made no difference: the median second's p99 was 5.1 to 5.2 ms for each.

@@ -8,11 +8,11 @@ block. Its CPU counts in full against payments per core, and so does writing the
 
 ## How to read
 
-[`disk-reads`](alternatives/README.md#programs) is the program that measured this. Four Tokio threads ask for 3,000 bytes at random in
-1 GiB, eight at a time, with `O_DIRECT`. The machine is a virtual one with ext4, and others kept it
-busy (a load average of 20 to 75 on 32 cores). So the latencies are pessimistic, and only large
-differences mean anything. The CPU is the whole process's; the callers alone take 0.7 to 2.5 µs a read.
-Ranges are over three runs of 2 s.
+[`disk-reads`](alternatives/README.md#programs) is the program that measured this. Four Tokio threads ask for
+3,000 bytes at random in 1 GiB, eight at a time, with `O_DIRECT`. The machine is a virtual one with ext4, and
+others kept it busy (a load average of 20 to 75 on 32 cores). So the latencies are pessimistic, and only large
+differences mean anything. The CPU is the whole process's; the callers alone take 0.7 to 2.5 µs a read. Ranges
+are over three runs of 2 s.
 
 | on the disk | µs of CPU a read at 20,000/s | p99, ms | reached, of 100,000/s | µs of CPU there | p99, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -59,13 +59,14 @@ comes to a twentieth of a core on the disk, and a seventh on tmpfs. One thread d
 - **A name is all the record there is**: a 128-bit hash of the path, a random copy number and the size.
   A restart lists the folder and opens nothing. A file of another size was unfinished. Anything that is
   not named exactly so is left alone. The lock is on the folder itself, so wiping it does not unlock it.
-- **Eviction** takes the file with the fewest reads for its size and age, of 32 drawn at random, and
-  spares the newest eighth. A recency bit would say nothing, since at these rates nearly every file has
-  been read lately. This was reasoned, not measured against other policies.
-  **Later** whole trees [got places](room.md#disk-whole-trees-have-places), and the files of those without one go first.
+- **Eviction** takes the file with the fewest reads for its size and age, of 32 drawn at random, and spares
+  the newest eighth. A recency bit would say nothing, since at these rates nearly every file has been read
+  lately. This was reasoned, not measured against other policies.
+  **Later** whole trees [got places](room.md#disk-whole-trees-have-places), and the files of those without one
+  go first.
 - **Descriptors** are cached, up to a quarter of the process's limit.
-- **A hung disk** costs one deadline of 250 ms. Then reads miss at once, until it finishes something or
-  2.5 s have passed. After a failed write the cache stops growing for 30 s and replaces files instead.
+- **A hung disk** costs one deadline of 250 ms. Then reads miss at once, until it finishes something or 2.5 s
+  have passed. After a failed write the cache stops growing for 30 s and replaces files instead.
   **Later** a disk that is only busy [got up to 2 s](overloaded-disk.md).
 
 ## Wrong guesses

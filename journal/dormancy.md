@@ -25,8 +25,9 @@ is how every partition starts.
 
 ## When nothing needs to move
 
-A *seat* is a node's entry in the placement. Two seats were uneven if they differed by 15% of the mean. Among 32, noise always sets some two that far apart.
-The model has 32 nodes and 600 tasks, and draws each task's load anew 100 times, within a fifth of its usual one.
+A *seat* is a node's entry in the placement. Two seats were uneven if they differed by 15% of the mean. Among
+32, noise always sets some two that far apart. The model has 32 nodes and 600 tasks, and draws each task's
+load anew 100 times, within a fifth of its usual one.
 
 | a move is made if two seats differ by 15%, and | moves |
 | --- | --- |

@@ -1,8 +1,9 @@
 # Moves, failover and outages
 
-**The problem.** The protocol keeps answers right when tasks move, a node dies or freezes, or object storage goes away. It does not
-keep them fast. The targets are a move within 2 s, and no pause over 250 ms when a node fails. We ran the benchmark's
-fault scenarios, first without the defences and then with them, and fixed what they showed.
+**The problem.** The protocol keeps answers right when tasks move, a node dies or freezes, or object storage
+goes away. It does not keep them fast. The targets are a move within 2 s, and no pause over 250 ms when a node
+fails. We ran the benchmark's fault scenarios, first without the defences and then with them, and fixed what
+they showed.
 
 All figures are from single runs with shortened times and disk caches on tmpfs. Unless it says
 otherwise, a run had 8 cores of a machine whose load was 45 to 140. Trust the counts more than the
@@ -42,25 +43,28 @@ The first moments after a kill or a freeze were fine from the start. The trouble
 1. **Hedges fed an overload.** When every node is busy, every node looks silent. With 600 tasks moving
    on two small nodes, 20,000 reads a second went to a second node, and the job never caught up. Now a
    hedge that the first node wins doubles that node's allowance, up to 160 ms, and this fades.
-2. **An heir can lack files.** The heir is the standby that takes over. A holder may swap a manifest and die before it tells its standby. The
-   heir now downloads the difference before it claims, while the owner reads the manifest before. We
-   found this by reading the code after a 360 ms pause at a takeover. A test shows the misses.
+2. **An heir can lack files.** The heir is the standby that takes over. A holder may swap a manifest and die
+   before it tells its standby. The heir now downloads the difference before it claims, while the owner reads
+   the manifest before. We found this by reading the code after a 360 ms pause at a takeover. A test shows the
+   misses.
 3. **A hedge made a new standby jump.** One read at a copy with nothing loaded had it switch at once
    and fetch everything: 1,836 GETs in a second with only 60 tasks, and pauses of 400 ms. A copy that
    is behind now refuses the read while the holder answers. New standbys load one GET a file, at a
    quarter of the GET budget.
 4. **"Warm" was not.** A follower counted as warm when it answered quickly, even with downloads to go
    or a full disk. It now says whether it has its files, and a move waits for that.
-5. **A full disk evicted the wrong files.** By reads for each byte, a holder's large file could lose to
-   a standby's small one. Files that were never read now go first. **Later** whole trees [got places](room.md#disk-whole-trees-have-places).
+5. **A full disk evicted the wrong files.** By reads for each byte, a holder's large file could lose to a
+   standby's small one. Files that were never read now go first.
+   **Later** whole trees [got places](room.md#disk-whole-trees-have-places).
 6. **Reads starved the warm-up.** After a wipe, misses filled the GET budget, downloads got a few turns
    a second, and no payment committed again. The budget now keeps turns for warming, and the downloads
    of a tree that is being read count as that.
 7. **Reads piled up on a cold node,** to 771 MB resident on a budget of 150. Those that wait for storage
    now share a quarter of the budget, and the rest are told to come again: 460 MB.
-8. **Tasks that open together flushed together,** between 100 and 4,000 PUTs a second for 15 s after a
-   move. The first flush after an open now comes anywhere within the flush age: 790 to 1,560.
-   **Later** that was not enough, and each partition got [its own moment](reclaiming.md#what-else-was-in-the-way).
+8. **Tasks that open together flushed together,** between 100 and 4,000 PUTs a second for 15 s after a move.
+   The first flush after an open now comes anywhere within the flush age: 790 to 1,560.
+   **Later** that was not enough, and each partition got
+   [its own moment](reclaiming.md#what-else-was-in-the-way).
 
 ## Room is part of the design
 
@@ -80,10 +84,10 @@ A node with a budget of 150 MB had 490 MB resident. A sampling heap profile foun
 that, 76 MB were gRPC's buffers for decoding: each stream kept one as large as its largest message.
 They are freed now, and a later profile found 161 MB alive and 405 MB resident.
 
-The rest is the allocator's, and does not grow with the budget. On 32 cores a budget of 64 MiB had
-360 MB resident, and one of 500 MB had 260 to 320 MB more than it counted. Without huge pages the
-360 MB were 293, and with a purge delay of 25 ms as well 270, for 13 to 19% more CPU on the nodes. We
-kept the CPU. So `--memory` bounds what is alive, and a machine needed about 300 MB on top.
+The rest is the allocator's, and does not grow with the budget. On 32 cores a budget of 64 MiB had 360 MB
+resident, and one of 500 MB had 260 to 320 MB more than it counted. Without huge pages the 360 MB were 293,
+and with a purge delay of 25 ms as well 270, for 13 to 19% more CPU on the nodes. We kept the CPU. So
+`--memory` bounds what is alive, and a machine needed about 300 MB on top.
 **Later** we [changed the allocator](memory.md#the-allocator).
 
 ## A check that was wrong

@@ -23,10 +23,10 @@ points is the usual choice, and was not built. It makes a reverse range decode f
 key a copy. Here a row is two slices of its block, and lz4 takes out what keys and times share. A row
 costs 12 bytes more before lz4.
 
-Blocks of 16 KB instead of 4 KB store 1 to 3% less and bring metadata down to 2.32, 2.50 and 1.50
-bytes. The times could not be told apart through the noise. We kept 4 KB, since hot rows are scattered
-and each would hold four times as much cache.
-**Later** a block came to [end at half that size](node-cpu.md#kept), once it has 12 rows and a prefix ends.
+Blocks of 16 KB instead of 4 KB store 1 to 3% less and bring metadata down to 2.32, 2.50 and 1.50 bytes. The
+times could not be told apart through the noise. We kept 4 KB, since hot rows are scattered and each would
+hold four times as much cache. **Later** a block came to [end at half that size](node-cpu.md#kept), once it
+has 12 rows and a prefix ends.
 
 A block's CRC-32C is mixed with its file's id and its position. So a disk cache that returns the wrong
 file, or the wrong part of the right one, fails the check as a flipped bit does.
@@ -66,4 +66,5 @@ untouched blocks through a merge, and leaving young runs uncompressed.
 Tests flip each byte of a file and of a manifest, and cut each at every length. A fuzzer changes blocks,
 metadata and manifests and seals them again, so that it gets past the checksum: 10.2M inputs, no panic
 (`TIDEMARK_FUZZ_ROUNDS=3400000`). It does not forge the order of rows. `verify` reports that, and a merge
-would stop the process on it. **Later** [another fuzzer](fuzzing.md#what-was-found) did, and a merge now reports such a file as damaged.
+would stop the process on it. **Later** [another fuzzer](fuzzing.md#what-was-found) did, and a merge now
+reports such a file as damaged.

@@ -1,7 +1,7 @@
 # Testing and timing a Kafka Streams job
 
-**The problem.** We claim that a job gives the same output on Tidemark as on RocksDB, through faults, and that it is no slower. Both claims
-need a real job on a real broker, and a comparison that is fair to RocksDB.
+**The problem.** We claim that a job gives the same output on Tidemark as on RocksDB, through faults, and that
+it is no slower. Both claims need a real job on a real broker, and a comparison that is fair to RocksDB.
 
 ## A job whose output can be compared
 

@@ -3,8 +3,9 @@
 **The problem.** `--memory` bounded what the trees count. A node's resident size was 300 MB more, 2.7
 times the budget in `compaction-debt`, and ten times after all nodes were wiped.
 
-**In short.** We changed the allocator, and have the caches shrink at a second limit, `--memory-limit`. Holding the process to
-`--memory` itself was tried, and left a node no room to take over from another. A node still takes up to about twice its budget.
+**In short.** We changed the allocator, and have the caches shrink at a second limit, `--memory-limit`.
+Holding the process to `--memory` itself was tried, and left a node no room to take over from another. A node
+still takes up to about twice its budget.
 
 Each figure is one run on 8 cores of a busy machine, with disk caches on tmpfs.
 
@@ -44,11 +45,11 @@ mimalloc's nodes had given up their caches to stay within 256 MiB. So **no cost 
 
 ## Measuring the rest
 
-Counting every buffer in every library would never end. So a node reads its resident size every 50 ms,
-and takes what the trees did not count out of their budget, up to a third. Close to the limit it also
-has the allocator give back its free pages. Below 256 MiB the limit is 256 MiB, since the rest comes to
-100 to 140 MB with a thousand or two partitions.
-**Later** this came to happen only at [a limit of its own](#a-limit-of-its-own), well above the budget.
+Counting every buffer in every library would never end. So a node reads its resident size every 50 ms, and
+takes what the trees did not count out of their budget, up to a third. Close to the limit it also has the
+allocator give back its free pages. Below 256 MiB the limit is 256 MiB, since the rest comes to 100 to 140 MB
+with a thousand or two partitions. **Later** this came to happen only at
+[a limit of its own](#a-limit-of-its-own), well above the budget.
 
 Caches give way first. Then unflushed segments shrink from three eighths of the budget to a quarter, and
 fewer flushes and downloads run at once. A partition is refused once it holds four times the
@@ -95,8 +96,8 @@ cause. But the overhead had grown to a third of the larger budget, and the cache
 
 At first, fewer merges ran while memory was short, too. The comparison with the baseline then showed debt that
 grew by 460 to 684 MB in 20 s at half the peak, with trees at 12 runs. A node at full scale showed why. Of its
-750 MB, metadata took 330, the uncounted rest 250, and unflushed segments 187. So memory was always short,
-and merges always had only a third of their *lanes*, the memory that is set aside for their buffers.
+750 MB, metadata took 330, the uncounted rest 250, and unflushed segments 187. So memory was always short, and
+merges always had only a third of their *lanes*, the memory that is set aside for their buffers.
 
 | all 32 GB, half the rate, one run each | debt on a node | most runs |
 | --- | --- | --- |
@@ -110,7 +111,8 @@ at a fifth of the budget.
 
 ## What is not counted
 
-From jemalloc's statistics and sampled heap profiles, in a build with its `stats` and `profiling` features. In MB, for one node:
+From jemalloc's statistics and sampled heap profiles, in a build with its `stats` and `profiling` features. In
+MB, for one node:
 
 | | `outage` at rest: 1,800 copies, 30 workers | `peak`: 360 copies, 15 workers |
 | --- | --- | --- |
@@ -122,16 +124,17 @@ From jemalloc's statistics and sampled heap profiles, in a build with its `stats
 | buffers of connections to storage | 13 | 12 |
 | files' descriptions, partitions' tasks, rounding to sizes: none over 13 | 70 | about 25 |
 
-Huge pages added nothing that shows. Bursts add up to 130 MB of free pages, and after a wipe the reads that wait hold 130 more.
+Huge pages added nothing that shows. Bursts add up to 130 MB of free pages, and after a wipe the reads that
+wait hold 130 more.
 
-- **A stream kept the buffer of its largest segment,** about 2 MB for each worker, since the decoder uses it again for ever.
-  With 150 workers that would be most of the 250 to 500 MB that we saw at full scale; we have not measured it there. Now a stream holds on
-  to its last segment, so that the decoder must make a new buffer. That left 10 MB of the 34, at the same CPU. Doing
-  the same for reads gained nothing.
+- **A stream kept the buffer of its largest segment,** about 2 MB for each worker, since the decoder uses it
+  again for ever. With 150 workers that would be most of the 250 to 500 MB that we saw at full scale; we have
+  not measured it there. Now a stream holds on to its last segment, so that the decoder must make a new
+  buffer. That left 10 MB of the 34, at the same CPU. Doing the same for reads gained nothing.
 - **A read that waited for metadata took 21 kB,** 58 MB in all, for futures that it had not reached yet. They are boxed.
 - **Free pages are given back whenever they would set a new high,** and large allocations get no extra page.
-- **Beside a disk cache, blocks make way at `--memory`.** They took 125 MB to answer 5% of the reads of blocks. Nothing else gives way
-  there, so this is not the squeeze that made `cold-cache` collapse.
+- **Beside a disk cache, blocks make way at `--memory`.** They took 125 MB to answer 5% of the reads of
+  blocks. Nothing else gives way there, so this is not the squeeze that made `cold-cache` collapse.
 
 | resident over budget, one run each | before | after, but for the streams' buffers |
 | --- | --- | --- |
@@ -139,5 +142,6 @@ Huge pages added nothing that shows. Bursts add up to 130 MB of free pages, and 
 | at its highest | 2.4, in a run of half the length | **1.9**, as storage returns |
 | `compaction-debt`, scale 0.1 | 2.0, in a shorter run | **2.1** |
 
-**The target is still missed.** In both, metadata takes 45% of the budget and unflushed segments at least 25%, and what is not
-counted is more than the rest. A small node's 150 MB cannot hold it at all. The height in `outage` has no profile yet.
+**The target is still missed.** In both, metadata takes 45% of the budget and unflushed segments at least 25%,
+and what is not counted is more than the rest. A small node's 150 MB cannot hold it at all. The height in
+`outage` has no profile yet.

@@ -2,8 +2,9 @@
 
 ## The problem
 
-Merging more makes reads cheaper and writes dearer. We want at most 12 runs whatever the debt, about 8 at rest, write amplification of 8 or less at 33 GB, and space
-under twice the live data. Some trees are overwritten, and in others every row dies of age.
+Merging more makes reads cheaper and writes dearer. We want at most 12 runs whatever the debt, about 8 at
+rest, write amplification of 8 or less at 33 GB, and space under twice the live data. Some trees are
+overwritten, and in others every row dies of age.
 
 There are three sources of figures. Amplification always includes the flush.
 
@@ -15,10 +16,10 @@ There are three sources of figures. Amplification always includes the flush.
 ## What we built
 
 The binomial schedule (Mathieu et al.) is defined by a count of flushes. A count is wrong after an import,
-after expiry, and when flushes differ in size. So it is restated in sizes: a run with `p` places, merged
-`d` times, is due when the younger runs add up to `p / (d + 1)` of it. `d` is read off its size and the
-mean size of recent flushes. A tree has 8 places for runs, 9 once it holds 1,000 flushes, and 10 from 4,500.
-These rules go on top:
+after expiry, and when flushes differ in size. So it is restated in sizes: a run with `p` places, merged `d`
+times, is due when the younger runs add up to `p / (d + 1)` of it. `d` is read off its size and the mean size
+of recent flushes. A tree has 8 places for runs, 9 once it holds 1,000 flushes, and 10 from 4,500. These rules
+go on top:
 
 - Everything is merged when the younger runs reach 0.8 of the oldest. A tombstone counts as two rows.
 - If merges find few overwrites in a tree with retention, that rule is off, and a run whose oldest row
@@ -98,10 +99,9 @@ blocks. Reads of a standby are not counted.
 
 ## Space
 
-At rest the model stays at 1.80 times the live data, and at 1.87 when merges take time. That leaves out
-files in their grace period and a running merge's output. While one overwritten tree was merged whole, it
-took up to 2.8 times.
-**Later** a nearly full disk cache came to [start merges sooner](reclaiming.md).
+At rest the model stays at 1.80 times the live data, and at 1.87 when merges take time. That leaves out files
+in their grace period and a running merge's output. While one overwritten tree was merged whole, it took up to
+2.8 times. **Later** a nearly full disk cache came to [start merges sooner](reclaiming.md).
 
 So a long merge now swaps in its output in up to 32 stages, each in place of the files of the oldest input
 that it has passed. The younger inputs stay whole until the end, and only repeat what the output has, so
@@ -109,13 +109,14 @@ the format is unchanged and no place is needed. A test holds such a merge to und
 Giving the output a run of its own would have freed the younger inputs too. But a file that straddles the
 cut would then bring back a row whose tombstone had gone.
 
-**The first version could give a wrong answer.** A stage kept the oldest run's [edition](cold-cache.md#how-an-answer-stays-right). If the merge was cut
-short, a later one dropped the tombstones, which hid nothing by then. A cache or a hot set that was behind
-then had nothing to tell it of the delete, and the row came back. It was found by reading, after the random
-tests and the simulation had passed: their files were too large for many stages. A stage now takes the latest
-edition of its inputs. `cached_answers_are_right_after_merges_that_were_cut_short` has a file for each
-block, and without the fix fails at its 126th seed. With it, 1,200 seeds pass. The simulation still
-reaches only about 35 stages in 200 seeds. **Later** it was made to [cut merges short](simulation.md#what-a-seed-does).
+**The first version could give a wrong answer.** A stage kept the oldest run's
+[edition](cold-cache.md#how-an-answer-stays-right). If the merge was cut short, a later one dropped the
+tombstones, which hid nothing by then. A cache or a hot set that was behind then had nothing to tell it of the
+delete, and the row came back. It was found by reading, after the random tests and the simulation had passed:
+their files were too large for many stages. A stage now takes the latest edition of its inputs.
+`cached_answers_are_right_after_merges_that_were_cut_short` has a file for each block, and without the fix
+fails at its 126th seed. With it, 1,200 seeds pass. The simulation still reaches only about 35 stages in 200
+seeds. **Later** it was made to [cut merges short](simulation.md#what-a-seed-does).
 
 ## Debt
 

@@ -60,11 +60,10 @@ ring: [the patch](alternatives/thread-per-connection.patch). Three alternate run
 | scale 0.2, tmpfs | 74, 68, 47 | 68, 69, 45 |
 | resident memory at 0.05, MiB | 1,149 to 1,160 | 1,595 to 1,832 |
 
-It was better in four pairs of six, by less than the runs differ among themselves. In one run it held
-only 59% of the rate, and we do not know why; a slow device may hold up a thread that submits to it.
-Its 16 threads cost a quarter of a gigabyte more on each node. And one large read could no longer
-spread over threads, which `deep` needs. So it stays out.
-**Later** the same idea [won, with fewer threads](serving-threads.md).
+It was better in four pairs of six, by less than the runs differ among themselves. In one run it held only 59%
+of the rate, and we do not know why; a slow device may hold up a thread that submits to it. Its 16 threads
+cost a quarter of a gigabyte more on each node. And one large read could no longer spread over threads, which
+`deep` needs. So it stays out. **Later** the same idea [won, with fewer threads](serving-threads.md).
 
 **Wrong guess.** We expected 95 µs to become 55.
 
@@ -96,9 +95,9 @@ They are kept as plainly less work.
 - Reading from the standby when that lets a worker's tasks share a message, and holding a reply for the
   others of its message. Both save messages only while a cluster has about as few nodes as a worker has
   tasks, as the benchmark's has and Tallyfold's would not.
-- Compressing the task's cache. It misses 37% of profiles and 44% of ranges, where a perfect policy of
-  the same size would miss about 35% and 44%. Twice the entries would save 6 points, which by our
-  estimate about pays for the codec. **Later** it was built, and [saved 2%](client-cache.md#compressed-spans).
+- Compressing the task's cache. It misses 37% of profiles and 44% of ranges, where a perfect policy of the
+  same size would miss about 35% and 44%. Twice the entries would save 6 points, which by our estimate about
+  pays for the codec. **Later** it was built, and [saved 2%](client-cache.md#compressed-spans).
 
 **Wrong guess.** We expected that merging more would pay, since a disk read costs as much as merging
 a few kilobytes.
@@ -137,17 +136,20 @@ seed, in microseconds a payment. Write amplification differs by chance between s
 **Not built.** A build guided by a profile, since no `llvm-profdata` of the compiler's version could be had here. With code
 that is cold at each wake-up, it is the likeliest next gain.
 
-**Wrong guess.** That a filter's probe waited for the chain of pointers before it. With the chains overlapped it
-still takes 44 ns for each line of memory. We now suspect the page tables of a virtual machine, and have no counters to show it.
+**Wrong guess.** That a filter's probe waited for the chain of pointers before it. With the chains overlapped
+it still takes 44 ns for each line of memory. We now suspect the page tables of a virtual machine, and have no
+counters to show it.
 
 ## At full scale
 
-Before the third pass's last changes, the full rate fell behind at 1.43 million updates a second with a tenth of the
-machine idle. Large reads were queueing on the threads that also answer probes, so holders passed for dead, and standbys that
-were behind read from storage. [Both are fixed](reclaiming.md#what-else-was-in-the-way), and no more than 1,024 lookups are now shared out at once.
-The rate then held.
+Before the third pass's last changes, the full rate fell behind at 1.43 million updates a second with a tenth
+of the machine idle. Large reads were queueing on the threads that also answer probes, so holders passed for
+dead, and standbys that were behind read from storage.
+[Both are fixed](reclaiming.md#what-else-was-in-the-way), and no more than 1,024 lookups are now shared out at
+once. The rate then held.
 
-At 60% of it, read p99 is 6 ms but for waves of merges: 600 to 800 MB/s for three or four seconds, against a mean near
-200, with 17 cores in the nodes against 12. All trees were loaded together, so their large merges fall due together. In five minutes at half
-the rate the only large wave came in the warm-up. We tried to prove the cause by holding merges to their mean, but the limit was worked out from
-the preload, and never bit. **Not built:** letting a large merge wait for a flush or two while others run.
+At 60% of it, read p99 is 6 ms but for waves of merges: 600 to 800 MB/s for three or four seconds, against a
+mean near 200, with 17 cores in the nodes against 12. All trees were loaded together, so their large merges
+fall due together. In five minutes at half the rate the only large wave came in the warm-up. We tried to prove
+the cause by holding merges to their mean, but the limit was worked out from the preload, and never bit. **Not
+built:** letting a large merge wait for a flush or two while others run.

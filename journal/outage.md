@@ -39,11 +39,13 @@ missed took over half of it, each for one block, while the downloads that would 
 
 After a wipe, each file took one GET for its metadata and one for itself, both behind the misses. Now:
 
-- **A miss of a file that is due for download goes behind the downloads.** That needs no threshold. Small files
-  can use many turns, and get seven in eight. Large ones fill the memory for downloads with a few, and leave the budget to reads.
+- **A miss of a file that is due for download goes behind the downloads.** That needs no threshold. Small
+  files can use many turns, and get seven in eight. Large ones fill the memory for downloads with a few, and
+  leave the budget to reads.
 - **A download brings the metadata, and answers the reads that wait for the file.** A read that cannot wait
   loads the metadata that it needs, so a tree that takes an hour to download is still served at once.
-- **The lane, which is the memory for downloads under way, is a quarter of the budget,** which the empty caches have no use for. Trees go through it one by one.
+- **The lane, which is the memory for downloads under way, is a quarter of the budget,** which the empty
+  caches have no use for. Trees go through it one by one.
 
 `outage --scale 0.2 --tasks 600 --cache-on-tmpfs`, on 8 cores, one run each:
 
@@ -55,15 +57,16 @@ After a wipe, each file took one GET for its metadata and one for itself, both b
 
 The second line was a surprise. Once the holders were warm, owners' hedged reads went on asking the cold standbys.
 
-What is left is one GET for each file and two or three for each manifest, at the budget's rate. A priority by heat
-was not built: the lane is empty within 10 s, and a file that reads keep missing already has a lane of its own.
-It has not run at full scale, where files are larger and the lane, not the budget, should be the limit.
-**Later** it did, at `bd3a007`: the job was steady 48 s after the wipe.
+What is left is one GET for each file and two or three for each manifest, at the budget's rate. A priority by
+heat was not built: the lane is empty within 10 s, and a file that reads keep missing already has a lane of
+its own. It has not run at full scale, where files are larger and the lane, not the budget, should be the
+limit. **Later** it did, at `bd3a007`: the job was steady 48 s after the wipe.
 
 ## Segments that were sent to be refused
 
-At the full scale on separate machines, read p99 rose to 270 ms while storage hung, with cores to spare. Owners were sending 3,000 to 4,700
-segments a second, none was applied, and the nodes' connection buffers grew from 74 to 596 MB. A holder without a lease refuses, and each
-try carried up to a megabyte of the tail. After a refusal for lack of memory a try already carried one commit's records. Now the Rust client
-does that after this refusal too, at the price of one more round trip after a takeover. That the resends made the reads slow is a guess,
-and the change has not been measured.
+At the full scale on separate machines, read p99 rose to 270 ms while storage hung, with cores to spare.
+Owners were sending 3,000 to 4,700 segments a second, none was applied, and the nodes' connection buffers grew
+from 74 to 596 MB. A holder without a lease refuses, and each try carried up to a megabyte of the tail. After
+a refusal for lack of memory a try already carried one commit's records. Now the Rust client does that after
+this refusal too, at the price of one more round trip after a takeover. That the resends made the reads slow
+is a guess, and the change has not been measured.

@@ -1,12 +1,14 @@
 # Why an engine of our own
 
-This was decided by the project's founder before the first commit, and the figures in the first two sections are the founder's. The
-programs that made them are not in this repository. [The last section](#what-became-of-it) has figures that anyone can repeat.
+This was decided by the project's founder before the first commit, and the figures in the first two sections
+are the founder's. The programs that made them are not in this repository.
+[The last section](#what-became-of-it) has figures that anyone can repeat.
 
 ## The problem
 
-A node needs an LSM tree on object storage for each of some thousands of partitions. Writing one is much work, and
-a likely place for bugs that lose data. SlateDB is such a tree already, and RocksDB is what stream jobs use today.
+A node needs an LSM tree on object storage for each of some thousands of partitions. Writing one is much work,
+and a likely place for bugs that lose data. SlateDB is such a tree already, and RocksDB is what stream jobs
+use today.
 
 ## The options
 
@@ -20,10 +22,12 @@ One core, 2 million rows of 200 bytes in 7 runs, all of it cached. Most are sing
 | updates, with compaction | 94,000 to 134,000 | 196,000 | 3.9 million rows in one pass of a merge |
 | cores for 1.5 million updates a second and their reads, by calculation | 52 to 77 | 29 | 7 |
 
-The prototype had rows of one width, and no cache, compression or network. It showed only that there was room to gain.
+The prototype had rows of one width, and no cache, compression or network. It showed only that there was room
+to gain.
 
-**A SlateDB for each task** was the serious alternative, and 600 of them did hold 1.5 million updates a second. What
-spoke against it was less its speed than how it behaves when there are many of them, and when they move:
+**A SlateDB for each task** was the serious alternative, and 600 of them did hold 1.5 million updates a
+second. What spoke against it was less its speed than how it behaves when there are many of them, and when
+they move:
 
 | what was found | why it matters here |
 | --- | --- |
@@ -34,15 +38,20 @@ spoke against it was less its speed than how it behaves when there are many of t
 | 600 idle trees made 477 to 1,919 GETs a second. | An idle partition should cost nothing. |
 | Trees share no budget of memory. | A node has thousands. |
 
-Each of [the three failures at scale](first-design.md#the-problem) would have had to be fixed inside the engine. So we wrote the tree, took
-libraries for what is around it, and kept SlateDB and RocksDB as [the peers to beat](peers.md).
+Each of [the three failures at scale](first-design.md#the-problem) would have had to be fixed inside the
+engine. So we wrote the tree, took libraries for what is around it, and kept SlateDB and RocksDB as
+[the peers to beat](peers.md).
 
 ## What became of it
 
 From [performance.md](../docs/performance.md) as of `2e44860`. It has the commands, and any later figures.
 
-- For each core, Tidemark commits 2.5 to 2.9 times as many payments as embedded SlateDB, and 1.2 to 1.4 times as many as embedded RocksDB 11.12.
+- For each core, Tidemark commits 2.5 to 2.9 times as many payments as embedded SlateDB, and 1.2 to 1.4 times
+  as many as embedded RocksDB 11.12.
 - A task of 33 GB moves in 0.5 to 0.6 s, and a partition that is idle and stays where it is makes no request.
-- **The aim of twice RocksDB was not reached, and 7 cores was far off.** The full rate takes 25, with the clients. Most of that is what the prototype left out: reading
-  blocks from a disk, messages, and waking threads ([node-cpu](node-cpu.md), [worker-cpu](worker-cpu.md)). Merges were only a tenth of a node's first profile.
-- The risk was real. Our own merges once had [a bug that could bring back a deleted row](merge-policy.md#space), and the random tests had passed.
+- **The aim of twice RocksDB was not reached, and 7 cores was far off.** The full rate takes 25, with the
+  clients. Most of that is what the prototype left out: reading blocks from a disk, messages, and waking
+  threads ([node-cpu](node-cpu.md), [worker-cpu](worker-cpu.md)). Merges were only a tenth of a node's first
+  profile.
+- The risk was real. Our own merges once had
+  [a bug that could bring back a deleted row](merge-policy.md#space), and the random tests had passed.

@@ -17,7 +17,8 @@ settings gave 14,900 and 18,300. In half a minute, one large compaction more or 
 amplification from 2.7 to 4.6. And the disk was often saturated, so most variants ran on tmpfs, which
 leaves out what a read costs. Take differences under 10% as none. This should be done again on a quiet machine.
 
-**Later** the comparison itself [ran on one](../docs/performance.md#against-embedded-engines), with the settings chosen here. The tuning was not repeated.
+**Later** the comparison itself [ran on one](../docs/performance.md#against-embedded-engines), with the
+settings chosen here. The tuning was not repeated.
 
 ## RocksDB
 
@@ -67,10 +68,12 @@ One run each of 1 GB, one after the other, until the last record was written.
 
 ## Wrong guesses
 
-- We gave large batches to Tokio's blocking pool. When the machine stalled it grew to dozens of threads,
-  each with a heap on huge pages. Two workers with 40 MB had 1.1 GB resident, and spent 7% of their
-  CPU clearing pages. That was the rig's cost, charged to the peer. With a fixed pool it is 350 to 520 MB.
-- We expected updates in place to make the memtable a good cache of profiles. It saved 6% of the reads at most.
-- We took the sorting of each batch out of the restore, since a vector memtable sorts anyway. Side by
-  side, the replay then took 24.8 s against 11.3 s, for the same CPU. It is back. Three of the five 1 GB
-  runs behind the first table in the docs, and its 8 GB run, were made without it. **Later** that table was replaced by [new runs](../docs/peers.md#restoring-from-the-log).
+- We gave large batches to Tokio's blocking pool. When the machine stalled it grew to dozens of threads, each
+  with a heap on huge pages. Two workers with 40 MB had 1.1 GB resident, and spent 7% of their CPU clearing
+  pages. That was the rig's cost, charged to the peer. With a fixed pool it is 350 to 520 MB.
+- We expected updates in place to make the memtable a good cache of profiles. It saved 6% of the reads at
+  most.
+- We took the sorting of each batch out of the restore, since a vector memtable sorts anyway. Side by side,
+  the replay then took 24.8 s against 11.3 s, for the same CPU. It is back. Three of the five 1 GB runs behind
+  the first table in the docs, and its 8 GB run, were made without it.
+  **Later** that table was replaced by [new runs](../docs/peers.md#restoring-from-the-log).

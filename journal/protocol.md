@@ -1,7 +1,7 @@
 # Where the protocol departs from its first design
 
-[The first design](first-design.md) was checked by a model of one partition, two tasks and two nodes. The model had no
-drops, no late requests and no second log. Writing the node meant asking what each of those does.
+[The first design](first-design.md) was checked by a model of one partition, two tasks and two nodes. The
+model had no drops, no late requests and no second log. Writing the node meant asking what each of those does.
 These five changes came from that reasoning, before any test ran. None has a speed figure.
 
 ## The store issues every epoch

@@ -33,14 +33,15 @@ Opening runs one by one would pay one latency for each. Opening all at once read
   A test reads 8 cold runs in one latency.
 - From disk, a wait is short and a read costs CPU. So loads go in waves of 1, 1, 2, 2, 3 runs. In the same
   test the newest 10 take 2 reads. The sizes of the waves are a guess, and were not tuned.
-  **Later** the waves went, and a page [loads at once the runs that it is likely to need](node-cpu.md#the-third-pass).
+  **Later** the waves went, and a page
+  [loads at once the runs that it is likely to need](node-cpu.md#the-third-pass).
 
 ## Long pages
 
 A cursor's first two blocks enter the memory cache. After that it reads three times as many blocks as it has
 passed, up to 1 MiB at once, and caches none. A page of 20,000 rows in 2 MB takes under 12 GETs in either
-direction. Each page starts over at one block.
-**Later** a long page came to [ask for its likely part of each run in one GET](cold-cache.md#meeting-it).
+direction. Each page starts over at one block. **Later** a long page came to
+[ask for its likely part of each run in one GET](cold-cache.md#meeting-it).
 
 ## Batches
 
@@ -49,6 +50,7 @@ such reader. A flush sorts all its batches once, by 16 bytes of each key after w
 
 ## Not done
 
-Tombstones are skipped one by one, with a yield every 1,024 rows. They go when they reach the oldest run, which
-takes 40% of its rows or the ordinary schedule. A queue that is deleted from its head, in a large tree, will
-read slowly until then. **Later** ranges that step over many dead rows came to [start a merge](merge-policy.md#dead-rows).
+Tombstones are skipped one by one, with a yield every 1,024 rows. They go when they reach the oldest run,
+which takes 40% of its rows or the ordinary schedule. A queue that is deleted from its head, in a large tree,
+will read slowly until then. **Later** ranges that step over many dead rows came to
+[start a merge](merge-policy.md#dead-rows).

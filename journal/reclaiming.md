@@ -34,9 +34,10 @@ Only the last was built.
 It goes by the holder's disk or its standby's, whichever is fuller. With only the holder's, a node that came back took
 the busiest tasks and had room, while their standbys had none. Nothing starts while other merges are behind, or beyond 125%.
 
-In `failover` the disks settle at 93%, about ten seconds after the takeover. The price is an amplification of 4.0 over
-the whole run, against 3.0 in a run of half the length before. A cluster whose live rows stay at 100 to 125% of its disks pays that for good, and gains
-only some more standbys with a place. `peak --scale 0.1 --seconds 170` started no such merge.
+In `failover` the disks settle at 93%, about ten seconds after the takeover. The price is an amplification of
+4.0 over the whole run, against 3.0 in a run of half the length before. A cluster whose live rows stay at 100
+to 125% of its disks pays that for good, and gains only some more standbys with a place.
+`peak --scale 0.1 --seconds 170` started no such merge.
 
 | `failover` | longest pause | read p99, worst 5 s | most GETs in a second | GETs for misses |
 | --- | --- | --- | --- | --- |
@@ -78,5 +79,6 @@ the rest, and not those of the faults.
 - A standby without its filters should turn hedged reads away too, since they cost it more. But at a freeze every first
   read then waits for the probe: that second's p99 was 76 ms, and 6 to 10 without. It was taken out.
 - A probe of 50 ms would halve that wait. Under load it only made more holders pass for dead.
-- Moves were slow for the flush that each open makes. At scale 0.25, with all cores busy, every such flush is over in 0.9 s, and in
-  0.7 with the wider lane. The rest of a move's 1.6 s is CPU for the first batch of reads.
+- Moves were slow for the flush that each open makes. At scale 0.25, with all cores busy, every such flush is
+  over in 0.9 s, and in 0.7 with the wider lane. The rest of a move's 1.6 s is CPU for the first batch of
+  reads.

@@ -1,7 +1,8 @@
 # Filling one partition
 
-**The problem.** A task that is new to Tidemark, or whose store is rebuilt, replays its whole changelog before it can run. A task may also load
-data in bulk. Both send one partition far more than it usually gets, beside neighbours that must stay fast.
+**The problem.** A task that is new to Tidemark, or whose store is rebuilt, replays its whole changelog before
+it can run. A task may also load data in bulk. Both send one partition far more than it usually gets, beside
+neighbours that must stay fast.
 
 The aim is 500,000 records a second, for either. **A load now meets it, and a replay mostly does not.**
 [The last section](#flushes-that-overlap) has the present figures.
@@ -43,15 +44,17 @@ log at about 70 MB a second.
 | now | 0.4 to 0.5 | 4.6, 6.4, 1.3 | **111, 172**, 8.0 |
 
 We expected them to wait for threads. They waited for storage: without a disk cache each flush puts its blocks
-in memory, and the backfill's pushed theirs out. A flush in parts now keeps none. **A load whose flushes stay under
-32 MiB still does that**, to blocks that have been read only once. Beside a disk cache no flush keeps any. **Later** that proved [not to be the whole cause](#flushes-that-overlap).
+in memory, and the backfill's pushed theirs out. A flush in parts now keeps none. **A load whose flushes stay
+under 32 MiB still does that**, to blocks that have been read only once. Beside a disk cache no flush keeps
+any. **Later** that proved [not to be the whole cause](#flushes-that-overlap).
 
 ## Flushes that overlap
 
-The nodes' logs showed flushes of 17 and 92 MB in turn, so one tail took 1.3 s. Now a flush that has grown to twice
-`--flush-size` writes its run while the one before is still under way, and then has only to swap it in. There are
-never more than two, and only one within two runs of the cap. The floor of such flushes does not wait for the standby, which had cost a load
-0.45 s for each tail. So if the holder dies in a bulk load, the standby has to catch up before it answers.
+The nodes' logs showed flushes of 17 and 92 MB in turn, so one tail took 1.3 s. Now a flush that has grown to
+twice `--flush-size` writes its run while the one before is still under way, and then has only to swap it in.
+There are never more than two, and only one within two runs of the cap. The floor of such flushes does not
+wait for the standby, which had cost a load 0.45 s for each tail. So if the holder dies in a bulk load, the
+standby has to catch up before it answers.
 
 | thousands of records a second, on the same 8 cores | before | now |
 | --- | --- | --- |
@@ -59,12 +62,15 @@ never more than two, and only one within two runs of the cap. The floor of such 
 | bulk load, until committed | 428, 350, 453, 369 | 530, 546, 551, 519 |
 | the neighbours' read p99 in a load, ms | 44, 53, 125, 2.2 | 1.2, 1.2, 1.7, 1.0 |
 
-Nine replays on the builds in between gave 455 to 539, and the last three loads there 443 to 507. A replay's time includes its open.
+Nine replays on the builds in between gave 455 to 539, and the last three loads there 443 to 507. A replay's
+time includes its open.
 
-**The bottleneck is now the merges.** One goes at about 70 MB a second, and its inputs keep their places meanwhile. So the tree
-reaches 12 runs once or twice in a run, and a flush then takes 1.4 s. Stages four times as long gave replays of 535, 549 and 476,
-and loads of 523, 532 and 426. That is within the noise, and was not kept.
+**The bottleneck is now the merges.** One goes at about 70 MB a second, and its inputs keep their places
+meanwhile. So the tree reaches 12 runs once or twice in a run, and a flush then takes 1.4 s. Stages four times
+as long gave replays of 535, 549 and 476, and loads of 523, 532 and 426. That is within the noise, and was not
+kept.
 
-**Wrong guess:** that the load pushed the neighbours' blocks out. It could, since a merge spreads a few cached rows over all its
-output, and now a tree that nobody reads displaces nothing. But the misses went on. The planner was moving the neighbours off the busy node,
-and a hot set has only rows that were read twice. An heir without a disk cache now loads young files whole, while it has memory to spare.
+**Wrong guess:** that the load pushed the neighbours' blocks out. It could, since a merge spreads a few cached
+rows over all its output, and now a tree that nobody reads displaces nothing. But the misses went on. The
+planner was moving the neighbours off the busy node, and a hot set has only rows that were read twice. An heir
+without a disk cache now loads young files whole, while it has memory to spare.

@@ -28,8 +28,9 @@ It draws 1 to 4 nodes, tiny blocks, files, tails and caches, a workload, and som
 (`faults.rs`). Faults start for 20 to 90 s, and overlap. Some wait for their moment: they stop a worker
 between its commit and its segment, or a holder just before it swaps, deletes or writes a merge.
 
-Merges swap in their output after each file, and seeds that kill or stop nodes also do so just after such a stage. In 400 seeds,
-158 merges were seen half done, each was compared with the log, and 29 holders were stopped there. With stages of eight files, hardly any were.
+Merges swap in their output after each file, and seeds that kill or stop nodes also do so just after such a
+stage. In 400 seeds, 158 merges were seen half done, each was compared with the log, and 29 holders were
+stopped there. With stages of eight files, hardly any were.
 
 All the while the oracle checks each read against the log, each segment and open that a node accepts,
 and each manifest and delete that reaches the bucket. When the faults stop, every task must commit

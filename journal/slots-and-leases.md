@@ -19,7 +19,8 @@ request. The options that were turned down were reasoned about, not built.
   placement has a fixed size: 194 KB for 1,000 nodes and 16,384 slots. The cost is that tasks which
   share a slot move together, so a cluster wants 16 slots a node or more.
 
-Unused slots are dealt out in turn, which we call the *stripe*, and each holder's slots are dealt out to all the others as standbys.
+Unused slots are dealt out in turn, which we call the *stripe*, and each holder's slots are dealt out to all
+the others as standbys.
 
 ## Leases
 
@@ -72,9 +73,9 @@ Counting from the send went unnoticed at first, and now has a test of its own.
 
 ## Wrong guesses
 
-- Smoothing and a 15% tolerance were meant to be enough against flapping. But when a job starts, load
-  climbs everywhere, and the last node to report looks the heaviest. Slots moved in a cluster that was
-  perfectly even. Now a slot moves for balance only once its load has stopped climbing.
+- Smoothing and a 15% tolerance were meant to be enough against flapping. But when a job starts, load climbs
+  everywhere, and the last node to report looks the heaviest. Slots moved in a cluster that was perfectly
+  even. Now a slot moves for balance only once its load has stopped climbing.
   **Later** that too proved [not enough among 32 nodes](dormancy.md#when-nothing-needs-to-move).
 - That rule then held moves back for 20 s after a job began, since smoothing from zero makes constant
   work look like a climb. A death in that time was not evened out within 15 s. A new slot's load is now
@@ -83,5 +84,5 @@ Counting from the send went unnoticed at first, and now has a test of its own.
   warmed some slots twice. Now the lightest node is chosen at once.
 - The slot count was a power of two. A job that wraps around the last slot then meets a seam in the
   stripe: one node's six tasks fell 3, 2 and 1 on the survivors. 5,040 has no seam up to ten nodes.
-- A node that waited for a seat in the placement took three seated members for live watchers, and did not read their
-  leases. After a clean shutdown they are all revoked, and the restart waited for nothing.
+- A node that waited for a seat in the placement took three seated members for live watchers, and did not read
+  their leases. After a clean shutdown they are all revoked, and the restart waited for nothing.

@@ -2,10 +2,10 @@
 
 ## The problem
 
-The owner keeps what it has committed until it is durable, sends it to the holder, and lays it over
-every answer. With the open transaction that is the *overlay*, and a *trim* takes out what has become durable.
-Each payment writes three rows into it and looks into it three times, so its cost for a
-row is paid 1.5 million times a second. It must also survive aborts, dropped futures and takeovers.
+The owner keeps what it has committed until it is durable, sends it to the holder, and lays it over every
+answer. With the open transaction that is the *overlay*, and a *trim* takes out what has become durable. Each
+payment writes three rows into it and looks into it three times, so its cost for a row is paid 1.5 million
+times a second. It must also survive aborts, dropped futures and takeovers.
 
 The options that were turned down were reasoned about, not built. The figures are from a shared
 machine, on 8 cores set apart for the run.
@@ -55,17 +55,18 @@ empty store, with storage at 20 to 200 ms and 100 MB/s a request, three runs eac
 | 128 MiB (the default) | 380k, 451k, 439k | 8.8 s, 7.4 s, 8.0 s | 1.6 to 1.8 s |
 | 512 MiB | 776k, 787k, 663k | 5.4 s, 5.5 s, 6.0 s | 2.1 to 2.6 s |
 
-The default misses the aim of 500,000: it waits for flushes two thirds of the time. Among other
-people's builds, with no cores set apart, it ran at 212k to 407k. **Later** work is in [replay](replay.md).
+The default misses the aim of 500,000: it waits for flushes two thirds of the time. Among other people's
+builds, with no cores set apart, it ran at 212k to 407k. **Later** it was [made faster](replay.md).
 
 ## Turning to the standby
 
 - **Hedge every read that is 5 ms late.** A miss in object storage takes 20 to 200 ms, so each miss
   would be fetched twice, and a cold cluster would double its GETs when it can least afford to.
-- **Probe first (chosen).** At half of `hedge_after` the client asks the node something that it answers
-  from memory. Only a node that answers nothing is passed over, and then by all tasks until it answers
-  again. A read that a live node sits on for about half a second is hedged too, two at a time.
-  **Later** hedges fed two overloads, and were restrained: see [failover](failover.md#what-went-wrong-on-the-way) and [overloaded-disk](overloaded-disk.md).
+- **Probe first (chosen).** At half of `hedge_after` the client asks the node something that it answers from
+  memory. Only a node that answers nothing is passed over, and then by all tasks until it answers again. A
+  read that a live node sits on for about half a second is hedged too, two at a time.
+  **Later** hedges fed two overloads, and were restrained: see
+  [failover](failover.md#what-went-wrong-on-the-way) and [overloaded-disk](overloaded-disk.md).
 
 ## What failed
 
@@ -81,8 +82,8 @@ outlive it, and answers are let go only when a read completes.
 swept the whole index. A task that needs a third of its thread cannot also give two thirds away.
 
 Now one sweep goes through the index's buckets, 1,024 records at a time, so each prefix is handled once. It
-runs beside the sending, which used to wait for it. A trim takes 128 steps at most, and 8 once the next is due, so that a
-replay's memory stays bounded. With a tenth of `deep`'s state at its full rate, one run each: p99 63.2 ms before and 7.65 after,
-and 12% less CPU in the worker.
+runs beside the sending, which used to wait for it. A trim takes 128 steps at most, and 8 once the next is
+due, so that a replay's memory stays bounded. With a tenth of `deep`'s state at its full rate, one run each:
+p99 63.2 ms before and 7.65 after, and 12% less CPU in the worker.
 
 **Wrong guess.** The first steps "showed no gain", and we concluded that the cause was elsewhere. They were only too long.

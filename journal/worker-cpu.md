@@ -1,7 +1,7 @@
 # What a payment costs in the worker
 
-**The problem.** At the baseline a payment took about 39 µs in the workers. For the full peak to fit 32 cores it should
-take 15 to 18. **That aim is missed:** the one change that was kept saves about 9%.
+**The problem.** At the baseline a payment took about 39 µs in the workers. For the full peak to fit 32 cores
+it should take 15 to 18. **That aim is missed:** the one change that was kept saves about 9%.
 
 ## How it was measured
 
@@ -55,8 +55,9 @@ The four were not timed apart. Reads that need a node fell only from 1.76 to 1.7
 
 The first two were timed with the third in place on both sides. The allocator and the tick were timed without LTO.
 
-**Later** four of these were taken after all. Seating by holder and larger caches gained [in the nodes](node-cpu.md#the-third-pass), and are now `peak`'s
-settings. jemalloc came in [to save memory](memory.md#the-allocator). Release builds have had fat LTO since `3c74651`.
+**Later** four of these were taken after all. Seating by holder and larger caches gained
+[in the nodes](node-cpu.md#the-third-pass), and are now `peak`'s settings. jemalloc came in
+[to save memory](memory.md#the-allocator). Release builds have had fat LTO since `3c74651`.
 
 ## Wrong guesses
 
@@ -72,9 +73,9 @@ settings. jemalloc came in [to save memory](memory.md#the-allocator). Release bu
   the overlay's index into an ordered map. That is the likely cause. `Range::prefix` has no such trap.
 - **That a build without LTO is good enough for timing.** It took 31.7 µs against 25.1.
 
-What was left to try: looking up all the queries of a read together, so that their misses overlap; pages
-that stay packed from the node to the answer; answers in a buffer that is reused, which may be what
-jemalloc gains; and a build guided by a profile. **Later** [pages stayed packed](node-cpu.md#the-second-pass).
+What was left to try: looking up all the queries of a read together, so that their misses overlap; pages that
+stay packed from the node to the answer; answers in a buffer that is reused, which may be what jemalloc gains;
+and a build guided by a profile. **Later** [pages stayed packed](node-cpu.md#the-second-pass).
 
 ## Replay
 

@@ -1,6 +1,7 @@
 # Alternatives
 
-Designs that were built, measured and not kept, and two small programs that compared several ways at once. None is part of the build.
+Designs that were built, measured and not kept, and two small programs that compared several ways at once.
+None is part of the build.
 
 ## Patches
 
@@ -27,4 +28,5 @@ Run each in its own folder.
 | [codecs](codecs) | lz4_flex, liblz4 and zstd on blocks, for [node-cpu](../node-cpu.md#kept) | `cargo run --release` |
 | [disk-reads](disk-reads) | ways to read 3 KB from a disk, for [disk-cache](../disk-cache.md) | `cargo run --release -- DIR write 1048576` makes the files. Then `cargo run --release -- DIR WAY 20000 8`, where the way is `pool`, `inline`, `ring-task`, `ring-thread`, `ring-deferred` or `crate` |
 
-`disk-reads` links the store's own disk cache, for the way `crate`. Its figures are from commit `226526d`, and the cache has changed since.
+`disk-reads` links the store's own disk cache, for the way `crate`. Its figures are from commit `226526d`, and
+the cache has changed since.
