@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
-use tidemark_protocol::{Direction, Invalid, KeyRange, MAX_KEY_BYTES, Page, wire};
+use tidemark_protocol::{Direction, Invalid, KeyRange, Page, check_key, wire};
 
 use crate::Rows;
 
@@ -82,16 +82,6 @@ impl From<KeyRange> for Range {
     fn from(keys: KeyRange) -> Self {
         Self { keys, direction: Direction::Forward, limit: usize::MAX }
     }
-}
-
-pub(crate) fn check_key(key: &[u8]) -> Result<(), Invalid> {
-    if key.len() > MAX_KEY_BYTES {
-        let len = key.len();
-        return Err(Invalid::new(format!(
-            "a key of {len} bytes is over the limit of {MAX_KEY_BYTES}"
-        )));
-    }
-    Ok(())
 }
 
 /// One read of several that share a round trip.

@@ -8,12 +8,11 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tidemark_env::Instant;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason};
+use tidemark_protocol::{MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason, check_key};
 use tidemark_rpc::{CallError, Lane};
 
 use crate::client::Shared;
 use crate::error::reason;
-use crate::query::check_key;
 use crate::read::checked_page;
 use crate::route::{Node, Router};
 use crate::{Error, Range, Row};

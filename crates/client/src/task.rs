@@ -7,11 +7,10 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tidemark_env::Spawned;
-use tidemark_protocol::{Epoch, Invalid, Record, TARGET_MESSAGE_BYTES, Timestamp};
+use tidemark_protocol::{Epoch, Invalid, Record, TARGET_MESSAGE_BYTES, Timestamp, check_key};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::owner::{Command, Ending, Owner, State};
-use crate::query::check_key;
 use crate::read::{Read, announce, scan_page};
 use crate::{Answer, Error, Offsets, Query, Range, Row, Store};
 

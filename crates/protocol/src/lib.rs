@@ -15,10 +15,10 @@ mod settings;
 pub use crate::codec::Parcel;
 pub use crate::counters::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};
 pub use crate::names::{ChangelogId, Name, PartitionId, TaskId};
-pub use crate::page::Page;
+pub use crate::page::{Page, lay_over};
 pub use crate::prefix::Prefix;
 pub use crate::range::{Direction, KeyRange};
-pub use crate::records::{Record, Records, RecordsBuilder, Segment};
+pub use crate::records::{Record, Records, RecordsBuilder, Segment, check_key};
 pub use crate::refusal::{Invalid, Reason, Refusal};
 pub use crate::settings::Settings;
 

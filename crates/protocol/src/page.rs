@@ -1,6 +1,8 @@
 //! The first rows of a range, packed once by the node and read in place by the client.
 
-use crate::{Invalid, Record, Records, RecordsBuilder, Timestamp, wire};
+use std::cmp::Ordering;
+
+use crate::{Direction, Invalid, Record, Records, RecordsBuilder, Timestamp, wire};
 
 /// The first rows of a range.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,6 +43,28 @@ impl Page {
             written_ms: row.timestamp.0,
         })
     }
+}
+
+/// Lays `newer` rows and deletes over `older` ones, both sorted in `direction`. If `older` has `more`
+/// that is not known, the result ends where `older` does.
+#[inline]
+pub fn lay_over<'a>(
+    newer: impl Iterator<Item = Record<'a>>,
+    older: impl Iterator<Item = Record<'a>>,
+    more: bool,
+    direction: Direction,
+) -> impl Iterator<Item = Record<'a>> {
+    let (mut newer, mut older) = (newer.peekable(), older.peekable());
+    std::iter::from_fn(move || {
+        let Some(old) = older.peek() else {
+            return if more { None } else { newer.next() };
+        };
+        match newer.peek().map_or(Ordering::Greater, |new| direction.order(new.key, old.key)) {
+            Ordering::Less => newer.next(),
+            Ordering::Equal => older.next().and(newer.next()),
+            Ordering::Greater => older.next(),
+        }
+    })
 }
 
 #[cfg(test)]

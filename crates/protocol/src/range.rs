@@ -1,3 +1,5 @@
+use std::cmp::Ordering;
+
 use bytes::Bytes;
 
 /// The order in which a range is read.
@@ -8,6 +10,29 @@ pub enum Direction {
     Forward,
     /// Highest key first.
     Reverse,
+}
+
+impl Direction {
+    /// Compares two keys by which is read first.
+    #[inline]
+    pub fn order(self, left: &[u8], right: &[u8]) -> Ordering {
+        match self {
+            Self::Forward => left.cmp(right),
+            Self::Reverse => right.cmp(left),
+        }
+    }
+
+    /// The items of an ascending sequence, as they are read.
+    #[inline]
+    pub fn arrange<T>(
+        self,
+        mut ascending: impl DoubleEndedIterator<Item = T> + Clone,
+    ) -> impl Iterator<Item = T> + Clone {
+        std::iter::from_fn(move || match self {
+            Self::Forward => ascending.next(),
+            Self::Reverse => ascending.next_back(),
+        })
+    }
 }
 
 /// The keys from `start` up to but not including `end`, in byte order. Empty if `end <= start`.
@@ -51,7 +76,7 @@ impl KeyRange {
     }
 
     /// The first `len` bytes that every key in the range starts with, if there are such.
-    pub fn shared_prefix(&self, len: usize) -> Option<&[u8]> {
+    pub(crate) fn shared_prefix(&self, len: usize) -> Option<&[u8]> {
         let prefix = self.start.get(..len).filter(|prefix| !prefix.is_empty())?;
         let Some(last) = prefix.iter().rposition(|&byte| byte != u8::MAX) else {
             return Some(prefix);

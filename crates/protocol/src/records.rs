@@ -11,11 +11,21 @@ pub struct Record<'a> {
     pub key: &'a [u8],
     /// Its new value, or `None` to delete it.
     pub value: Option<&'a [u8]>,
-    /// The record's own timestamp. Stream time is the highest of these so far.
+    /// In a changelog, the record's own timestamp: stream time is the highest of these so far. In a
+    /// row that was read, the stream time at which it was written.
     pub timestamp: Timestamp,
 }
 
 impl<'a> Record<'a> {
+    /// What a usual record's lengths and timestamp take when it is packed, or a little more.
+    pub const HEADER_BYTES: usize = 12;
+
+    /// About what it takes when it is packed.
+    #[inline]
+    pub fn size_bytes(&self) -> usize {
+        Self::HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
+    }
+
     /// Takes one record off the front of `bytes`.
     #[inline]
     fn take(bytes: &mut &'a [u8]) -> Option<Self> {
@@ -59,17 +69,26 @@ fn put_varint(mut number: u64, bytes: &mut Vec<u8>) {
     bytes.push(number as u8);
 }
 
-fn check_lengths(key_len: usize, value_len: usize) -> Result<(), Invalid> {
-    for (what, len, limit) in
-        [("key", key_len, MAX_KEY_BYTES), ("value", value_len, MAX_VALUE_BYTES)]
-    {
-        if len > limit {
-            return Err(Invalid::new(format!(
-                "a {what} of {len} bytes is over the limit of {limit}"
-            )));
-        }
-    }
-    Ok(())
+/// Refuses a key that no row can have.
+#[inline]
+pub fn check_key(key: &[u8]) -> Result<(), Invalid> {
+    check_length("key", key.len(), MAX_KEY_BYTES)
+}
+
+#[inline]
+fn check_lengths(key: &[u8], value: &[u8]) -> Result<(), Invalid> {
+    check_key(key)?;
+    check_length("value", value.len(), MAX_VALUE_BYTES)
+}
+
+#[inline]
+fn check_length(what: &str, len: usize, limit: usize) -> Result<(), Invalid> {
+    if len > limit { Err(too_long(what, len, limit)) } else { Ok(()) }
+}
+
+#[cold]
+fn too_long(what: &str, len: usize, limit: usize) -> Invalid {
+    Invalid::new(format!("a {what} of {len} bytes is over the limit of {limit}"))
 }
 
 /// Well-formed records in log order. Cloning shares the bytes.
@@ -87,7 +106,7 @@ impl Records {
         while !rest.is_empty() {
             let torn = || Invalid::new("the records end in the middle of one");
             let Record { key, value, timestamp } = Record::take(&mut rest).ok_or_else(torn)?;
-            check_lengths(key.len(), value.map_or(0, <[u8]>::len))?;
+            check_lengths(key, value.unwrap_or_default())?;
             latest = latest.max(timestamp);
             count += 1;
         }
@@ -194,7 +213,7 @@ impl RecordsBuilder {
     /// Adds a record and returns its position. An oversized one changes nothing.
     pub fn push(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
         let value = record.value.unwrap_or_default();
-        check_lengths(record.key.len(), value.len())?;
+        check_lengths(record.key, value)?;
         let position = self.bytes.len();
         put_varint(record.key.len() as u64, &mut self.bytes);
         put_varint(record.value.map_or(0, |value| value.len() as u64 + 1), &mut self.bytes);

@@ -8,8 +8,8 @@ use tidemark_storage::{Error as StorageError, Object};
 use crate::Error;
 use crate::forest::{Counter, Counters, Shared, Standing, Urgency};
 use crate::format::{FileId, Manifest, key};
+use crate::read::Waste;
 use crate::rows::RowCache;
-use crate::waste::Waste;
 
 pub const MANIFESTS: &str = "manifests";
 /// A read gives rows that are on their way this long, before it asks storage itself. Their few GETs

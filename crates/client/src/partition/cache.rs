@@ -13,12 +13,11 @@ use parking_lot::{Mutex, MutexGuard};
 use quick_cache::unsync::DefaultLifecycle;
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use smallvec::SmallVec;
-use tidemark_protocol::{Direction, Page, Settings, Timestamp, wire};
+use tidemark_protocol::{Direction, Page, Record, Settings, Timestamp, wire};
 
 use super::admission::{Credit, Visitors};
 use super::overlay::{Batches, Slot};
 use super::span::Span;
-use super::version::{Version, directed};
 use crate::Range;
 
 /// What an entry takes beside its contents: its place in the lists and the table, and its share of
@@ -243,8 +242,7 @@ impl StoreCache {
     /// Offers the first page of `range`, read at the floor or above.
     pub(crate) fn admit_page(&mut self, range: &Range, page: &Page) {
         if let Some(key) = self.span_key(range) {
-            let rows = page.rows.iter().map(Version::from);
-            self.admit(key, || Span::new(range, rows, page.more).map(Entry::Span));
+            self.admit(key, || Span::new(range, page.rows.iter(), page.more).map(Entry::Span));
         }
     }
 
@@ -255,12 +253,12 @@ impl StoreCache {
         }
         for &slot in slots {
             if slot.is_hot() || self.kinds.contains(&Kind::Row) {
-                self.absorb_row(batches.version(slot), slot.is_hot());
+                self.absorb_row(batches.row(slot), slot.is_hot());
             }
         }
         let prefix = |slot: &Slot| self.settings.prefix.of(batches.key(*slot));
         let live =
-            |row: &Version<'_>| row.value.is_some() && !self.settings.expired(row.written, time);
+            |row: &Record<'_>| row.value.is_some() && !self.settings.expired(row.timestamp, time);
         for &kind in &self.kinds {
             let Kind::Span(direction) = kind else { continue };
             for slots in slots.chunk_by(|left, right| prefix(left) == prefix(right)) {
@@ -269,8 +267,8 @@ impl StoreCache {
                 };
                 let mut shard = self.cache.shard(key);
                 if let Some(Entry::Span(span)) = shard.entries.peek(&key) {
-                    let changes = directed(slots.iter(), direction);
-                    let changes = changes.map(|&slot| batches.version(slot));
+                    let changes = direction.arrange(slots.iter());
+                    let changes = changes.map(|&slot| batches.row(slot));
                     let entry = span.updated(direction, changes, live).map(Entry::Span);
                     shard.replace(key, entry);
                 }
@@ -278,10 +276,10 @@ impl StoreCache {
         }
     }
 
-    fn absorb_row(&mut self, version: Version<'_>, hot: bool) {
+    fn absorb_row(&mut self, row: Record<'_>, hot: bool) {
         self.note(Kind::Row);
-        let key = self.key(Kind::Row, version.key);
-        let entry = || Entry::row(version.value, version.written);
+        let key = self.key(Kind::Row, row.key);
+        let entry = || Entry::row(row.value, row.timestamp);
         let mut shard = self.cache.shard(key);
         if shard.entries.contains_key(&key) {
             shard.replace(key, Some(entry()));

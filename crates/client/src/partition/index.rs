@@ -15,7 +15,6 @@ use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::{Direction, KeyRange, Prefix};
 
 use super::overlay::{Batches, Slot};
-use super::version::directed;
 
 /// What one record takes of an index, with the table's spare room.
 pub(crate) const INDEX_BYTES_PER_RECORD: u64 = 48;
@@ -192,12 +191,12 @@ impl Index {
                 let probe = probe.expect("a range across prefixes has ordered the index");
                 let group = groups.find(widen(probe.hash), |group| probe.matches(group, batches));
                 let slots = group.map(|group| group.within(keys, probe.prefix, batches));
-                Either::Left(directed(slots.unwrap_or_default().iter(), direction))
+                Either::Left(direction.arrange(slots.unwrap_or_default().iter()))
             }
             Shape::Ordered { slots, .. } => {
                 let end = keys.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
                 let slots = slots.range::<[u8], _>((Bound::Included(&keys.start[..]), end));
-                Either::Right(directed(slots.map(|(_, slot)| slot), direction))
+                Either::Right(direction.arrange(slots.map(|(_, slot)| slot)))
             }
         };
         std::iter::from_fn(move || match &mut slots {

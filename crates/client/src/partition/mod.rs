@@ -12,12 +12,13 @@ mod span;
 mod tail;
 #[cfg(test)]
 mod tests;
-mod version;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_protocol::{Offset, Page, Records, Settings, TARGET_MESSAGE_BYTES, Timestamp, wire};
+use tidemark_protocol::{
+    Offset, Page, Record, Records, Settings, TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
+};
 
 pub(crate) use self::cache::Cache;
 use self::cache::StoreCache;
@@ -25,8 +26,6 @@ use self::overlay::Overlay;
 pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};
-pub(crate) use self::version::order;
-use self::version::{Version, lay_over};
 use crate::{Answer, Error, Query, Range, Rows};
 
 pub(crate) struct Partition {
@@ -89,9 +88,9 @@ impl Partition {
 
     pub(crate) fn get(&mut self, key: &[u8]) -> Option<Option<Bytes>> {
         let time = self.overlay.time();
-        if let Some(version) = self.overlay.get(key) {
-            let expired = self.settings.expired(version.written, time);
-            return Some(version.value.filter(|_| !expired).map(Bytes::copy_from_slice));
+        if let Some(row) = self.overlay.get(key) {
+            let expired = self.settings.expired(row.timestamp, time);
+            return Some(row.value.filter(|_| !expired).map(Bytes::copy_from_slice));
         }
         let lookup = self.cache.row(key)?;
         Some(self.value(lookup))
@@ -123,8 +122,7 @@ impl Partition {
         rows: &mut Rows,
     ) -> Option<Range> {
         let len_before = rows.len();
-        let stored = page.rows.iter().map(Version::from);
-        collect(&mut self.overlay, self.settings, range, (stored, page.more), rows);
+        collect(&mut self.overlay, self.settings, range, (page.rows.iter(), page.more), rows);
         range.after(page, rows.len() - len_before)
     }
 }
@@ -134,11 +132,11 @@ fn collect<'a>(
     overlay: &'a mut Overlay,
     settings: Settings,
     range: &Range,
-    (stored, more): (impl Iterator<Item = Version<'a>>, bool),
+    (stored, more): (impl Iterator<Item = Record<'a>>, bool),
     rows: &mut Rows,
 ) {
     let time = overlay.time();
     let live = lay_over(overlay.range(range), stored, more, range.direction)
-        .filter(|version| !settings.expired(version.written, time));
-    rows.extend(live.filter_map(|version| Some((version.key, version.value?))).take(range.limit));
+        .filter(|row| !settings.expired(row.timestamp, time));
+    rows.extend(live.filter_map(|row| Some((row.key, row.value?))).take(range.limit));
 }

@@ -6,13 +6,13 @@ use std::collections::VecDeque;
 use tidemark_protocol::{Invalid, Record, Records, RecordsBuilder, Settings, Timestamp};
 
 use super::index::{Index, Sweep};
-use super::version::{Version, warm};
 use crate::Range;
 use crate::rows::USUAL_ROWS;
 
 /// How much of a record is fetched from memory ahead of a range that will copy it.
 const WARM_BYTES: usize = 256;
-/// A trim takes this many steps at most, and the second number once the next one is due.
+const CACHE_LINE_BYTES: usize = 64;
+/// A trim takes at most the first number of steps, or the second if another trim is waiting.
 const MAX_TRIM_STEPS: [usize; 2] = [128, 8];
 
 /// Where a record lies, and when it was written.
@@ -72,8 +72,9 @@ impl Batches {
         &batch[(slot.bits & !Slot::HOT) as usize..]
     }
 
-    pub(crate) fn version(&self, slot: Slot) -> Version<'_> {
-        Version::new(Record::first(self.packed(slot)), slot.written)
+    /// The record, with the stream time at which it was written for its timestamp.
+    pub(crate) fn row(&self, slot: Slot) -> Record<'_> {
+        Record { timestamp: slot.written, ..Record::first(self.packed(slot)) }
     }
 
     /// Brings the first `len` bytes at each of `slots` into the processor's cache.
@@ -82,8 +83,15 @@ impl Batches {
     }
 
     pub(crate) fn key(&self, slot: Slot) -> &[u8] {
-        self.version(slot).key
+        self.row(slot).key
     }
+}
+
+/// Brings `bytes` into the processor's cache. These loads wait for memory all at once, where those
+/// of a walk from one record to the next would wait in turn.
+#[inline]
+pub(super) fn warm(bytes: &[u8]) {
+    std::hint::black_box(bytes.chunks(CACHE_LINE_BYTES).fold(0, |bits, line| bits | line[0]));
 }
 
 pub(crate) struct Overlay {
@@ -202,21 +210,21 @@ impl Overlay {
     }
 
     /// The newest record of `key`.
-    pub(crate) fn get(&mut self, key: &[u8]) -> Option<Version<'_>> {
+    pub(crate) fn get(&mut self, key: &[u8]) -> Option<Record<'_>> {
         let slot = self.index.get(key, &self.batches)?;
         slot.bits |= Slot::HOT;
-        Some(self.batches.version(*slot))
+        Some(self.batches.row(*slot))
     }
 
     /// The newest record of each key of `range`, which is not empty, whatever its limit.
     pub(crate) fn range<'a>(
         &'a mut self,
         range: &Range,
-    ) -> impl Iterator<Item = Version<'a>> + use<'a> {
+    ) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let batches = &self.batches;
         let slots = self.index.range(&range.keys, range.direction, batches);
         batches.warm(slots.clone().take(range.limit.min(USUAL_ROWS)), WARM_BYTES);
-        slots.map(|slot| batches.version(slot))
+        slots.map(|slot| batches.row(slot))
     }
 
     /// The next `count` batches are below the floor.

@@ -1,16 +1,14 @@
 //! The first rows of a range, known without a gap: a page that the cache keeps up to date.
 
 use smallvec::SmallVec;
-use tidemark_protocol::{Direction, Record, Records, RecordsBuilder, Timestamp};
+use tidemark_protocol::{Direction, Record, Records, RecordsBuilder, Timestamp, lay_over};
 
-use super::version::{Version, lay_over, warm};
+use super::overlay::warm;
 use crate::Range;
 use crate::rows::USUAL_ROWS;
 
 const MAX_ROWS: u8 = 128;
 const MAX_BYTES: usize = 64 << 10;
-/// A packed record's lengths and timestamp, or a little more.
-const HEADER_BYTES: usize = 12;
 
 pub(crate) struct Span {
     /// First the keys that were asked, as a record whose key is their start and whose value is their
@@ -48,7 +46,7 @@ impl Span {
     /// Copies the first `rows` of `range`, so that nothing larger is kept alive.
     pub(crate) fn new<'a>(
         range: &Range,
-        rows: impl Iterator<Item = Version<'a>>,
+        rows: impl Iterator<Item = Record<'a>>,
         more: bool,
     ) -> Option<Self> {
         Self::pack(Asked::of(range), range.limit.min(MAX_ROWS.into()) as u8, rows, more)
@@ -58,21 +56,17 @@ impl Span {
     fn pack<'a>(
         Asked { start, end }: Asked<'_>,
         limit: u8,
-        rows: impl Iterator<Item = Version<'a>>,
+        rows: impl Iterator<Item = Record<'a>>,
         mut more: bool,
     ) -> Option<Self> {
-        let size_of = |record: Record<'_>| {
-            HEADER_BYTES + record.key.len() + record.value.map_or(0, <[u8]>::len)
-        };
         let asked = Record { key: start, value: end, timestamp: Timestamp::ZERO };
-        let (mut kept, mut size_bytes) = (SmallVec::<[_; USUAL_ROWS]>::new(), size_of(asked));
-        for Version { key, value, written } in rows {
-            let row = Record { key, value, timestamp: written };
-            if kept.len() == limit.into() || size_bytes + size_of(row) > MAX_BYTES {
+        let (mut kept, mut size_bytes) = (SmallVec::<[_; USUAL_ROWS]>::new(), asked.size_bytes());
+        for row in rows {
+            if kept.len() == limit.into() || size_bytes + row.size_bytes() > MAX_BYTES {
                 more = true;
                 break;
             }
-            size_bytes += size_of(row);
+            size_bytes += row.size_bytes();
             kept.push(row);
         }
         let (mut packed, mut last) = (RecordsBuilder::with_capacity(size_bytes), None);
@@ -88,7 +82,7 @@ impl Span {
         self.packed.bytes().len()
     }
 
-    fn unpack(&self) -> (Asked<'_>, impl Iterator<Item = Version<'_>>) {
+    fn unpack(&self) -> (Asked<'_>, impl Iterator<Item = Record<'_>>) {
         let mut records = self.packed.iter();
         let asked = records.next().expect("a span starts with what was asked");
         let rows = records.enumerate().map(|(index, record)| {
@@ -96,7 +90,7 @@ impl Span {
             if index == 1 {
                 warm(self.packed.bytes());
             }
-            Version::from(record)
+            record
         });
         (Asked { start: asked.key, end: asked.value }, rows)
     }
@@ -106,7 +100,7 @@ impl Span {
     pub(crate) fn page<'a>(
         &'a self,
         range: &'a Range,
-    ) -> Option<(impl Iterator<Item = Version<'a>>, bool)> {
+    ) -> Option<(impl Iterator<Item = Record<'a>>, bool)> {
         let ((asked, rows), keys) = (self.unpack(), Asked::of(range));
         let whole = keys == asked;
         if !whole && !asked.covers(keys) {
@@ -125,8 +119,8 @@ impl Span {
     pub(crate) fn updated<'a>(
         &'a self,
         direction: Direction,
-        changes: impl Iterator<Item = Version<'a>>,
-        live: impl Fn(&Version<'_>) -> bool,
+        changes: impl Iterator<Item = Record<'a>>,
+        live: impl Fn(&Record<'_>) -> bool,
     ) -> Option<Self> {
         let ((asked, rows), more) = (self.unpack(), self.edge.is_some());
         let changes = changes.filter(|change| asked.contains(change.key));

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use tidemark_protocol::{Direction, KeyRange, Prefix, Record};
+use tidemark_protocol::{Direction, KeyRange, Prefix};
 
 use super::tail::Action;
-use super::version::directed;
 use super::*;
 use crate::{Row, Store};
 
@@ -27,7 +26,9 @@ impl Model {
     }
 
     fn page(&self, settings: Settings, range: &Range, max_rows: usize) -> Page {
-        let mut rows = directed(self.rows.iter(), range.direction)
+        let mut rows = range
+            .direction
+            .arrange(self.rows.iter())
             .filter(|(key, (_, at))| range.keys.contains(key) && !settings.expired(*at, self.time))
             .map(|(key, (value, at))| wire::Row {
                 key: key.clone().into(),

@@ -9,7 +9,6 @@ use tidemark_rpc::Lane;
 
 use super::hedge::Attempt;
 use crate::owner::Owner;
-use crate::partition::order;
 use crate::{Error, Query, Range};
 
 /// After this long a request is sent afresh, wherever the task lives by then.
@@ -144,7 +143,7 @@ fn fits(range: &Range, Page { rows, more }: &Page) -> bool {
     let mut last = None;
     for row in rows.iter() {
         let follows = match last.replace(row.key) {
-            Some(last) => order(range.direction, last, row.key).is_lt(),
+            Some(last) => range.direction.order(last, row.key).is_lt(),
             None => range.keys.contains(row.key),
         };
         if !follows || row.value.is_none() {

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidemark_protocol::{
-    Invalid, MAX_KEY_BYTES, MAX_READS_PER_REQUEST, Page, PartitionId, Reason, Refusal,
-    TARGET_MESSAGE_BYTES, wire,
+    Invalid, MAX_READS_PER_REQUEST, Page, PartitionId, Reason, Refusal, TARGET_MESSAGE_BYTES,
+    check_key, wire,
 };
 use tidemark_tree::Error;
 
@@ -73,9 +73,7 @@ fn check(read: &wire::Read) -> Result<usize, Invalid> {
         let limits = format!("{MAX_READS_PER_REQUEST} keys and ranges, of {MAX_STORES} stores");
         return Err(Invalid::new(format!("a read holds at most {limits}")));
     }
-    if read.stores.iter().flat_map(|store| &store.keys).any(|key| key.len() > MAX_KEY_BYTES) {
-        return Err(Invalid::new(format!("a key is over the limit of {MAX_KEY_BYTES} bytes")));
-    }
+    read.stores.iter().flat_map(|store| &store.keys).try_for_each(|key| check_key(key))?;
     Ok(count)
 }
 

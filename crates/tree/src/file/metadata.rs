@@ -15,8 +15,8 @@ use arc_swap::{ArcSwapOption, Guard};
 use tokio::sync::Notify;
 
 use super::File;
+use super::flight::Flight;
 use crate::Error;
-use crate::flight::Flight;
 use crate::forest::{Charge, Counter, Memory, Purpose, Shared, Urgency};
 use crate::format::Metadata;
 

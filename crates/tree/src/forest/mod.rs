@@ -1,6 +1,6 @@
 //! What all trees of a node share.
 
-mod disk;
+mod file_cache;
 mod gets;
 mod hedges;
 mod lanes;
@@ -16,7 +16,7 @@ use tidemark_env::{Env, Pool, Spawned};
 use tidemark_protocol::PartitionId;
 use tidemark_storage::Storage;
 
-pub use self::disk::FileCache;
+pub use self::file_cache::FileCache;
 use self::gets::GetBudget;
 pub(crate) use self::gets::Urgency;
 use self::hedges::Hedges;

@@ -14,6 +14,7 @@ use lz4::block::{compress_bound, compress_to_buffer, decompress_to_buffer};
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp};
 
 use super::seal::{seal, unseal};
+use super::{FileInfo, Place};
 use crate::error::Problem;
 
 /// A block is closed at this size at the latest, so that every row's start fits 16 bits.
@@ -124,6 +125,12 @@ impl Packed {
     pub fn check(mut sealed: Bytes, seed: u32) -> Result<Self, Problem> {
         sealed.truncate(unseal(&sealed, seed)?.len());
         Ok(Self(sealed))
+    }
+
+    /// The block at `place`, out of `bytes`, which begin at `start` in its file and include it.
+    pub fn cut(info: &FileInfo, place: Place, bytes: &Bytes, start: u32) -> Result<Self, Problem> {
+        let sealed = bytes.slice((place.start - start) as usize..(place.end - start) as usize);
+        Self::check(sealed, info.id().seed(place.start))
     }
 
     /// Always copies, so that a cached block never keeps a larger buffer alive.

@@ -160,8 +160,7 @@ impl FileBuilder {
         stored.append(&mut out, info.id().seed(info.blocks_bytes));
         info.metadata_bytes = out.len() as u32 - info.blocks_bytes;
         let bytes = Bytes::from(out);
-        let metadata = Metadata::parse(&info, &bytes.slice(info.blocks_bytes as usize..))
-            .expect("new metadata cannot be read back");
+        let metadata = Metadata::of_file(&info, &bytes).expect("new metadata cannot be read back");
         Built { info, bytes, metadata, hot }
     }
 }

@@ -64,6 +64,11 @@ impl Metadata {
         })
     }
 
+    /// As [`Metadata::parse`], out of the whole file, which is of the size that `info` gives.
+    pub fn of_file(info: &FileInfo, file: &Bytes) -> Result<Self, Problem> {
+        Self::parse(info, &file.slice(info.blocks_bytes as usize..))
+    }
+
     /// The same, but its filters let everything pass.
     pub fn without_filters(&self) -> Self {
         Self {
@@ -109,11 +114,10 @@ impl Metadata {
         if file.len() as u64 != info.size_bytes() {
             return Err("it is not of the size that the manifest gives");
         }
-        let metadata = Self::parse(info, &file.slice(info.blocks_bytes as usize..))?;
+        let metadata = Self::of_file(info, file)?;
         let (mut rows, mut tombstones) = (0u64, 0u64);
         for place in metadata.index.places(0) {
-            let sealed = file.slice(place.start as usize..place.end as usize);
-            let block = Packed::check(sealed, info.id().seed(place.start))?.unpack()?;
+            let block = Packed::cut(info, place, file, 0)?.unpack()?;
             for row in 0..block.rows() {
                 let entry = block.entry(row);
                 let reachable = info.may_hold(entry.key)

@@ -1,15 +1,24 @@
-//! Gets and ranges.
+//! Gets and ranges, each of one `snapshot`.
+//!
+//! The `sieve` first asks the filters which runs are worth a look. A `get` then goes through those
+//! `layers` until it finds its key. A `walk` has a `cursor` in each, which a `scan` merges.
 
 mod cursor;
+mod get;
+mod layers;
 mod scan;
 mod sieve;
 mod snapshot;
+mod walk;
+mod waste;
 
 use bytes::Bytes;
-pub use tidemark_protocol::Page;
-use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
+use tidemark_protocol::{Page, Record, RecordsBuilder, Timestamp};
 
-pub use self::snapshot::{Get, Snapshot, Walk};
+pub use self::get::Get;
+pub use self::snapshot::Snapshot;
+pub use self::walk::Walk;
+pub(crate) use self::waste::Waste;
 
 /// A live row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,7 +50,6 @@ pub(crate) struct PageBuilder {
 impl PageBuilder {
     /// Room for this many rows like the first is made at once.
     const USUAL_ROWS: usize = 16;
-    const HEADER_BYTES: usize = 12;
 
     pub fn new(max_rows: usize, max_bytes: usize) -> Self {
         Self { rows: RecordsBuilder::default(), rows_left: max_rows, bytes_left: max_bytes }
@@ -53,7 +61,7 @@ impl PageBuilder {
         if self.rows.len_bytes() == 0 {
             let rows = self.rows_left.min(Self::USUAL_ROWS).min(self.bytes_left / (size_bytes + 1));
             self.rows =
-                RecordsBuilder::with_capacity((Self::HEADER_BYTES + size_bytes) * rows.max(1));
+                RecordsBuilder::with_capacity((Record::HEADER_BYTES + size_bytes) * rows.max(1));
         }
         let row = Record { key, value: Some(value), timestamp: written };
         self.rows.push(row).expect("a row's lengths were checked");

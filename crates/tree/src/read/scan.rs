@@ -3,12 +3,11 @@
 use futures::future::try_join_all;
 use smallvec::SmallVec;
 use tidemark_env::yield_now;
-use tidemark_protocol::Direction;
+use tidemark_protocol::Page;
 
-use super::PageBuilder;
 use super::cursor::{Cursor, Query, Stand};
-use crate::waste::Waste;
-use crate::{Error, Page};
+use super::{PageBuilder, Waste};
+use crate::Error;
 
 /// A long page lets other reads run after this many rows, live or not.
 const ROWS_PER_TURN: usize = 1024;
@@ -87,10 +86,7 @@ impl<'a> Scan<'a> {
     fn place(&mut self, cursor: usize) {
         let key = self.key(cursor);
         let position = self.open.partition_point(|&other| {
-            let order = match self.query.direction {
-                Direction::Forward => key.cmp(self.key(other)),
-                Direction::Reverse => self.key(other).cmp(key),
-            };
+            let order = self.query.direction.order(key, self.key(other));
             order.then(cursor.cmp(&other)).is_lt()
         });
         self.open.insert(position, cursor);
@@ -124,8 +120,8 @@ impl<'a> Scan<'a> {
     }
 
     /// Loads for a stalled cursor, and at the same time for older ones that may be needed next.
-    /// From storage that is all of them, while GETs are plenty. From disk, where a wait is short and a needless read costs
-    /// as much as the rest of the page, it is as many as are likely to have `rows`.
+    /// From storage that is all of them, while GETs are plenty. From disk a wait is short, and a
+    /// needless read costs as much as the rest of the page, so it is as many as are likely to have `rows`.
     async fn load(&mut self, mut position: usize, rows: usize) -> Result<(), Error> {
         let (query, first) = (self.query, self.waiting[position]);
         let frugal = self.cursors[first].loads_frugally(query);

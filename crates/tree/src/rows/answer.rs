@@ -4,18 +4,16 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use tidemark_protocol::{
-    Direction, KeyRange, Record, Records, RecordsBuilder, Settings, Timestamp,
+    Direction, KeyRange, Page, Record, Records, RecordsBuilder, Settings, Timestamp, lay_over,
 };
 
 use crate::error::Problem;
 use crate::format::{Entry, StoredAnswer, key};
-use crate::read::{Page, PageBuilder};
+use crate::read::PageBuilder;
 
 /// A longer page is part of a scan, and is not kept.
 const MAX_PAGE_ROWS: usize = 128;
 const MAX_BYTES: usize = 64 << 10;
-/// A packed record's lengths and timestamp, or a little more.
-const HEADER_BYTES: usize = 12;
 const MALFORMED: Problem = "a cached answer is malformed";
 
 /// What an answer is filed under: a key, or a prefix and a direction. Two questions may be equal by
@@ -55,7 +53,7 @@ impl Answer {
     /// `None` if it is too large to keep.
     pub fn of_row(entry: Entry<'_>) -> Option<Self> {
         let record = record(entry);
-        let records = (size_bytes(&record) <= MAX_BYTES).then(|| pack(&[record]))??;
+        let records = (record.size_bytes() <= MAX_BYTES).then(|| pack(&[record]))??;
         Some(Self { records, shape: None })
     }
 
@@ -83,7 +81,7 @@ impl Answer {
         let (mut kept, mut kept_bytes) = (Vec::with_capacity(usize::from(shape.limit) + 1), 0);
         kept.push(bounds);
         for row in rows {
-            kept_bytes += size_bytes(&row);
+            kept_bytes += row.size_bytes();
             if kept.len() > shape.limit.into() || kept_bytes > MAX_BYTES {
                 shape.more = true;
                 break;
@@ -146,25 +144,13 @@ impl Answer {
 
     /// A page after `changes`, which are in key order. `None` if nothing is known any more.
     pub fn updated(&self, changes: &[Entry<'_>]) -> Option<Self> {
-        let (shape, mut old) = (self.shape?, self.records.iter().peekable());
-        let (bounds, forward) = (old.next()?, shape.direction == Direction::Forward);
+        let (shape, mut old) = (self.shape?, self.records.iter());
+        let bounds = old.next()?;
         let is_within = |new: &&Entry<'_>| {
             new.key >= bounds.key && bounds.value.is_none_or(|end| new.key < end)
         };
-        let mut changes = changes.iter().filter(is_within).copied().map(record);
-        let directed = || if forward { changes.next() } else { changes.next_back() };
-        let mut new = std::iter::from_fn(directed).peekable();
-        let rows = std::iter::from_fn(|| {
-            let Some(next_old) = old.peek() else {
-                return if shape.more { None } else { new.next() };
-            };
-            let order = new.peek().map(|next_new| next_new.key.cmp(next_old.key));
-            match order.map(|order| if forward { order } else { order.reverse() }) {
-                Some(Ordering::Less) => new.next(),
-                Some(Ordering::Equal) => old.next().and(new.next()),
-                Some(Ordering::Greater) | None => old.next(),
-            }
-        });
+        let changes = shape.direction.arrange(changes.iter().filter(is_within));
+        let rows = lay_over(changes.copied().map(record), old, shape.more, shape.direction);
         Self::page_of(bounds, shape, rows.filter(|row| row.value.is_some()))
     }
 
@@ -218,13 +204,9 @@ fn record(entry: Entry<'_>) -> Record<'_> {
     Record { key: entry.key, value: entry.value, timestamp: entry.written }
 }
 
-fn size_bytes(record: &Record<'_>) -> usize {
-    HEADER_BYTES + record.key.len() + record.value.map_or(0, <[u8]>::len)
-}
-
 /// `None` if the bound of a range is longer than a key may be.
 fn pack(records: &[Record<'_>]) -> Option<Records> {
-    let mut packed = RecordsBuilder::with_capacity(records.iter().map(size_bytes).sum());
+    let mut packed = RecordsBuilder::with_capacity(records.iter().map(Record::size_bytes).sum());
     records.iter().try_for_each(|&record| packed.push(record).map(drop)).ok()?;
     Some(packed.finish())
 }

@@ -150,9 +150,8 @@ async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
     if newest_older.is_none() || version.purged > through {
         home.rows.with_table(|table| table.doubt_rows_from(newest_older));
     }
-    let parse = |info: &FileInfo, bytes: &Bytes| {
-        Ok((Metadata::parse(info, &bytes.slice(info.blocks_bytes as usize..))?, bytes.clone()))
-    };
+    let parse =
+        |info: &FileInfo, bytes: &Bytes| Ok((Metadata::of_file(info, bytes)?, bytes.clone()));
     let files = runs.iter().flat_map(|run| &run.files).cloned().collect();
     let mut reads = pin!(read_in_order(files, urgency, parse));
     while let Some((file, read, _room)) = reads.next().await {
@@ -160,8 +159,7 @@ async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
         let places: Vec<_> = metadata.index.places(0).collect();
         file.offer_metadata(metadata);
         for place in places {
-            let sealed = bytes.slice(place.start as usize..place.end as usize);
-            let block = file.unpack(place, sealed).map_err(|problem| file.damaged(problem))?;
+            let block = file.cut_block(place, &bytes, 0)?;
             moving.apply(&(0..block.rows()).map(|row| block.entry(row)).collect::<Vec<_>>(), false);
             // They hold what has become hot since the answers were saved.
             if home.forest.disk.is_none() && home.standing.is_served() && file.has_metadata() {

@@ -1,7 +1,13 @@
 //! A file as a node sees it: read from memory, then the disk cache, then object storage.
+//!
+//! A read needs its `metadata`, and then one of its `blocks`. Those that are on no disk wait as
+//! `misses` for one `get`.
 
+mod blocks;
+mod flight;
 mod get;
 mod metadata;
+mod misses;
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -9,31 +15,22 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tidemark_env::yield_now;
 use tokio::sync::OwnedSemaphorePermit;
 
+use self::flight::Flight;
 use self::metadata::Residence;
 pub use self::metadata::{Resident, keep_metadata_room};
+use self::misses::Misses;
 use crate::error::Problem;
-use crate::flight::Flight;
 use crate::forest::{Counter, Part, Purpose, Urgency};
-use crate::format::{Block, FileInfo, Metadata, Packed, Place};
+use crate::format::{FileInfo, Metadata};
 use crate::home::Home;
-use crate::misses::Misses;
 use crate::{Error, warmer};
 
 /// A file is downloaded whole once reads have sent a GET for each this much of it.
 const BYTES_PER_MISS: u64 = 256 << 10;
 const FEWEST_MISSES: u64 = 4;
-/// What one GET for several misses may span, and the part of memory that all of those may take.
-const MAX_SPAN_BYTES: u64 = 1 << 20;
-const SPANS_PART: u64 = 16;
-/// Keeping a block costs about as much as reading it from disk again, and most are not read again.
-/// So few are kept, and a hot one soon has its turn.
-const DISK_READS_PER_KEPT_BLOCK: u64 = 8;
 /// A file takes a whole number of these on a disk.
 const PAGE_BYTES: u64 = 4 << 10;
 
@@ -124,100 +121,11 @@ impl File {
         }
     }
 
-    /// A block, if it is in memory.
-    pub fn block(&self, number: u32) -> Option<Block> {
-        // Most blocks never have been, which the bit shows without a visit to the shared cache.
-        let bits = self.cached.get().map(|it| it[(number / u64::BITS) as usize].load(Relaxed));
-        let has_been = bits.is_some_and(|bits| (bits >> (number % u64::BITS)) & 1 == 1);
-        let block = has_been.then(|| self.home.forest.memory.blocks.get(&(self.serial, number)));
-        let block = block.flatten();
-        self.home.count(if block.is_some() { Counter::CacheHits } else { Counter::CacheMisses }, 1);
-        block
-    }
-
-    /// Whether a block is in memory. Asking does not keep it there.
-    pub fn is_hot(&self, number: u32) -> bool {
-        self.home.forest.memory.blocks.contains_key(&(self.serial, number))
-    }
-
-    pub fn keep_block(&self, number: u32, block: Block) {
-        let cached = self.cached.get().expect("blocks are found through metadata");
-        cached[(number / u64::BITS) as usize].fetch_or(1 << (number % u64::BITS), Relaxed);
-        self.home.forest.memory.blocks.insert((self.serial, number), block);
-    }
-
-    /// Brings a block into memory, for a read.
-    pub async fn load_block(self: &Arc<Self>, place: Place) -> Result<Block, Error> {
-        let parse = |bytes| self.unpack(place, bytes);
-        if let Some(block) = self.read_disk(place.range(), parse).await {
-            if self.disk_reads.fetch_add(1, Relaxed).is_multiple_of(DISK_READS_PER_KEPT_BLOCK) {
-                self.home.standing.note_reads(DISK_READS_PER_KEPT_BLOCK);
-                self.keep_block(place.number, block.clone());
-            }
-            return Ok(block);
-        }
-        self.home.standing.note_reads(1);
-        let (waiter, block) = oneshot::channel();
-        if self.block_loads.lock().want(place, waiter) {
-            self.home.forest.env.detach(self.clone().stand_in_line());
-        }
-        block.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
-    }
-
-    pub fn unpack(&self, place: Place, sealed: Bytes) -> Result<Block, Problem> {
-        Packed::check(sealed, self.info.id().seed(place.start))?.unpack()
-    }
-
     /// Waits until the node's budget allows for one GET. A read's goes behind downloads if the file
     /// is due for one, which ends all its misses for the same turn.
     async fn turn(&self, urgency: Urgency) -> Result<(), Error> {
         let is_cold = urgency == Urgency::Read && warmer::is_due(self);
         self.home.turn(if is_cold { Urgency::ColdRead } else { urgency }).await
-    }
-
-    async fn stand_in_line(self: Arc<Self>) {
-        let forest = &self.home.forest;
-        loop {
-            let turn = self.turn(Urgency::Read).await;
-            let room_bytes = forest.config.memory_bytes / SPANS_PART;
-            let span_bytes =
-                room_bytes.saturating_sub(forest.span_bytes.value()).min(MAX_SPAN_BYTES);
-            let (places, wants_more) = self.block_loads.lock().take_turn(span_bytes as u32);
-            if let Some((first, last)) = places.first().zip(places.last()) {
-                let span = forest.span_bytes.add((last.end - first.start).into());
-                let fetch = self.clone().fetch_blocks(places, turn);
-                forest.env.detach(fetch.map(|()| drop(span)));
-            } else if turn.is_ok() {
-                forest.gets.refund();
-            }
-            if !wants_more {
-                return;
-            }
-        }
-    }
-
-    /// A task of its own, so that a read that gives up harms nobody.
-    async fn fetch_blocks(self: Arc<Self>, places: Vec<Place>, turn: Result<(), Error>) {
-        let (start, end) = (places[0].start, places[places.len() - 1].end);
-        let _buffer = self.home.forest.memory.charge(Purpose::Buffers, (end - start).into());
-        let bytes = match turn {
-            Ok(()) => self.read_storage(start.into()..end.into(), Urgency::Read, Ok).await,
-            Err(error) => Err(error),
-        };
-        self.answer(places, start, &bytes);
-    }
-
-    /// Gives reads the blocks that they wait for, out of `bytes`, which begin at `start`.
-    fn answer(&self, places: Vec<Place>, start: u32, bytes: &Result<Bytes, Error>) {
-        for place in places {
-            let block = bytes.clone().and_then(|bytes| {
-                let sealed =
-                    bytes.slice((place.start - start) as usize..(place.end - start) as usize);
-                self.unpack(place, sealed).map_err(|problem| self.damaged(problem))
-            });
-            block.iter().for_each(|block| self.keep_block(place.number, block.clone()));
-            self.block_loads.lock().answer(place, &block);
-        }
     }
 
     /// Reads the whole object in one request, past the memory cache.
@@ -227,41 +135,6 @@ impl File {
         parse: impl Fn(Bytes) -> Result<T, Problem>,
     ) -> Result<T, Error> {
         self.read(0..self.info.size_bytes(), urgency, parse).await
-    }
-
-    /// Brings its metadata and all its blocks into memory, with one request.
-    pub async fn load_all_blocks(self: &Arc<Self>) -> Result<(), Error> {
-        let _buffer = self.home.forest.memory.charge(Purpose::Buffers, self.info.size_bytes());
-        let blocks_bytes = self.info.blocks_bytes as usize;
-        let parse =
-            |all: Bytes| Ok((Metadata::parse(&self.info, &all.slice(blocks_bytes..))?, all));
-        let (metadata, bytes) = self.read_whole(Urgency::Background, parse).await?;
-        let places: Vec<_> = metadata.index.places(0).collect();
-        self.keep_metadata(metadata);
-        for place in places {
-            let block = self.unpack(place, bytes.slice(place.start as usize..place.end as usize));
-            self.keep_block(place.number, block.map_err(|problem| self.damaged(problem))?);
-            yield_now().await;
-        }
-        Ok(())
-    }
-
-    /// Reads adjacent blocks in one request, past the memory cache.
-    pub async fn read_blocks(
-        self: &Arc<Self>,
-        places: &[Place],
-        urgency: Urgency,
-    ) -> Result<Vec<(u32, Packed)>, Error> {
-        let (start, end) = (places[0].start, places[places.len() - 1].end);
-        let parse = |bytes: Bytes| {
-            let check = |place: &Place| {
-                let sealed =
-                    bytes.slice((place.start - start) as usize..(place.end - start) as usize);
-                Ok((place.number, Packed::check(sealed, self.info.id().seed(place.start))?))
-            };
-            places.iter().map(check).collect()
-        };
-        self.read(start.into()..end.into(), urgency, parse).await
     }
 
     /// Copies the file to the disk cache, and keeps its metadata if there is room.
@@ -283,7 +156,7 @@ impl File {
                 return Err(file.damaged("it is cut short"));
             }
             if !file.has_filters() {
-                let metadata = Metadata::parse(info, &bytes.slice(info.blocks_bytes as usize..));
+                let metadata = Metadata::of_file(info, &bytes);
                 let metadata = metadata.map_err(|problem| file.damaged(problem))?;
                 // It may come faster than the filters of standbys are swept out of its way.
                 match file.home.standing.is_served() {
@@ -380,14 +253,9 @@ fn whole(bytes: Bytes, range: &Range<u64>) -> Result<Bytes, Problem> {
 
 impl Drop for File {
     fn drop(&mut self) {
+        self.home.forest.files.forget(&(self.home.hash, self.info.id()));
+        self.forget_blocks();
         let (forest, doomed) = (&self.home.forest, *self.doomed.get_mut());
-        forest.files.forget(&(self.home.hash, self.info.id()));
-        for (word, bits) in (0..).zip(self.cached.take().unwrap_or_default()) {
-            let bits = bits.into_inner();
-            for bit in (0..u64::BITS).filter(|bit| (bits >> bit) & 1 == 1) {
-                forest.memory.blocks.remove(&(self.serial, word * u64::BITS + bit));
-            }
-        }
         match &forest.disk {
             Some(disk) if doomed || *self.dead.get_mut() => disk.remove(&self.path),
             Some(disk) => disk.set_wanted(&self.path, false),

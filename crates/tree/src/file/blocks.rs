@@ -1,0 +1,149 @@
+//! A file's blocks: those in memory, and how the others get there.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use tidemark_env::yield_now;
+
+use super::File;
+use crate::Error;
+use crate::forest::{Counter, Purpose, Urgency};
+use crate::format::{Block, Metadata, Packed, Place};
+
+/// What one GET for several misses may span, and the part of memory that all of those may take.
+const MAX_SPAN_BYTES: u64 = 1 << 20;
+const SPANS_PART: u64 = 16;
+/// Keeping a block costs about as much as reading it from disk again, and most are not read again.
+/// So few are kept, and a hot one soon has its turn.
+const DISK_READS_PER_KEPT_BLOCK: u64 = 8;
+
+impl File {
+    /// A block, if it is in memory.
+    pub fn block(&self, number: u32) -> Option<Block> {
+        // Most blocks never have been, which the bit shows without a visit to the shared cache.
+        let bits = self.cached.get().map(|it| it[(number / u64::BITS) as usize].load(Relaxed));
+        let has_been = bits.is_some_and(|bits| (bits >> (number % u64::BITS)) & 1 == 1);
+        let block = has_been.then(|| self.home.forest.memory.blocks.get(&(self.serial, number)));
+        let block = block.flatten();
+        self.home.count(if block.is_some() { Counter::CacheHits } else { Counter::CacheMisses }, 1);
+        block
+    }
+
+    /// Whether a block is in memory. Asking does not keep it there.
+    pub fn is_hot(&self, number: u32) -> bool {
+        self.home.forest.memory.blocks.contains_key(&(self.serial, number))
+    }
+
+    pub fn keep_block(&self, number: u32, block: Block) {
+        let cached = self.cached.get().expect("blocks are found through metadata");
+        cached[(number / u64::BITS) as usize].fetch_or(1 << (number % u64::BITS), Relaxed);
+        self.home.forest.memory.blocks.insert((self.serial, number), block);
+    }
+
+    /// Brings a block into memory, for a read.
+    pub async fn load_block(self: &Arc<Self>, place: Place) -> Result<Block, Error> {
+        let parse = |sealed| Packed::check(sealed, self.info.id().seed(place.start))?.unpack();
+        if let Some(block) = self.read_disk(place.range(), parse).await {
+            if self.disk_reads.fetch_add(1, Relaxed).is_multiple_of(DISK_READS_PER_KEPT_BLOCK) {
+                self.home.standing.note_reads(DISK_READS_PER_KEPT_BLOCK);
+                self.keep_block(place.number, block.clone());
+            }
+            return Ok(block);
+        }
+        self.home.standing.note_reads(1);
+        let (waiter, block) = oneshot::channel();
+        if self.block_loads.lock().want(place, waiter) {
+            self.home.forest.env.detach(self.clone().stand_in_line());
+        }
+        block.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
+    }
+
+    /// The block at `place`, out of `bytes`, which begin at `start`.
+    pub fn cut_block(&self, place: Place, bytes: &Bytes, start: u32) -> Result<Block, Error> {
+        let block = Packed::cut(&self.info, place, bytes, start).and_then(|it| it.unpack());
+        block.map_err(|problem| self.damaged(problem))
+    }
+
+    /// Holds the file's place in the line for GETs, for as long as reads want blocks of it.
+    async fn stand_in_line(self: Arc<Self>) {
+        let forest = &self.home.forest;
+        loop {
+            let turn = self.turn(Urgency::Read).await;
+            let room_bytes = forest.config.memory_bytes / SPANS_PART;
+            let span_bytes =
+                room_bytes.saturating_sub(forest.span_bytes.value()).min(MAX_SPAN_BYTES);
+            let (places, wants_more) = self.block_loads.lock().take_turn(span_bytes as u32);
+            if let Some((first, last)) = places.first().zip(places.last()) {
+                let span = forest.span_bytes.add((last.end - first.start).into());
+                let fetch = self.clone().fetch_blocks(places, turn);
+                forest.env.detach(fetch.map(|()| drop(span)));
+            } else if turn.is_ok() {
+                forest.gets.refund();
+            }
+            if !wants_more {
+                return;
+            }
+        }
+    }
+
+    /// A task of its own, so that a read that gives up harms nobody.
+    async fn fetch_blocks(self: Arc<Self>, places: Vec<Place>, turn: Result<(), Error>) {
+        let (start, end) = (places[0].start, places[places.len() - 1].end);
+        let _buffer = self.home.forest.memory.charge(Purpose::Buffers, (end - start).into());
+        let bytes = match turn {
+            Ok(()) => self.read_storage(start.into()..end.into(), Urgency::Read, Ok).await,
+            Err(error) => Err(error),
+        };
+        self.answer(places, start, &bytes);
+    }
+
+    /// Gives reads the blocks that they wait for, out of `bytes`, which begin at `start`.
+    pub(super) fn answer(&self, places: Vec<Place>, start: u32, bytes: &Result<Bytes, Error>) {
+        for place in places {
+            let block = bytes.clone().and_then(|bytes| self.cut_block(place, &bytes, start));
+            block.iter().for_each(|block| self.keep_block(place.number, block.clone()));
+            self.block_loads.lock().answer(place, &block);
+        }
+    }
+
+    /// Brings its metadata and all its blocks into memory, with one request.
+    pub async fn load_all_blocks(self: &Arc<Self>) -> Result<(), Error> {
+        let _buffer = self.home.forest.memory.charge(Purpose::Buffers, self.info.size_bytes());
+        let parse = |all: Bytes| Ok((Metadata::of_file(&self.info, &all)?, all));
+        let (metadata, bytes) = self.read_whole(Urgency::Background, parse).await?;
+        let places: Vec<_> = metadata.index.places(0).collect();
+        self.keep_metadata(metadata);
+        for place in places {
+            self.keep_block(place.number, self.cut_block(place, &bytes, 0)?);
+            yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Reads adjacent blocks in one request, past the memory cache.
+    pub async fn read_blocks(
+        self: &Arc<Self>,
+        places: &[Place],
+        urgency: Urgency,
+    ) -> Result<Vec<(u32, Packed)>, Error> {
+        let (start, end) = (places[0].start, places[places.len() - 1].end);
+        let parse = |bytes: Bytes| {
+            let check =
+                |place: &Place| Ok((place.number, Packed::cut(&self.info, *place, &bytes, start)?));
+            places.iter().map(check).collect()
+        };
+        self.read(start.into()..end.into(), urgency, parse).await
+    }
+
+    pub(super) fn forget_blocks(&mut self) {
+        for (word, bits) in (0..).zip(self.cached.take().unwrap_or_default()) {
+            let bits = bits.into_inner();
+            for bit in (0..u64::BITS).filter(|bit| (bits >> bit) & 1 == 1) {
+                self.home.forest.memory.blocks.remove(&(self.serial, word * u64::BITS + bit));
+            }
+        }
+    }
+}

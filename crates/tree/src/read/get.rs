@@ -1,0 +1,152 @@
+//! Looks a key up: in the unflushed batches, the cache of rows, and then the runs that may have it.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::join_all;
+
+use super::layers::{Layer, Layers};
+use super::sieve::{RunSet, Several, sift};
+use super::{Row, Snapshot};
+use crate::file::{File, Resident};
+use crate::forest::Urgency;
+use crate::format::{Entry, key};
+use crate::rows::{Answer, Question};
+use crate::{Batch, Error};
+
+/// A key of which it is known which runs may have it.
+pub struct Get<'a> {
+    snapshot: &'a Snapshot,
+    key: &'a Bytes,
+    hash: u64,
+    runs: RunSet,
+}
+
+impl Snapshot {
+    /// One row, unless it is absent, deleted or expired.
+    pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
+        let get = self.gets([key]).next().expect("there is one for each key");
+        get.row().await
+    }
+
+    /// Begins to look up each of `keys`. Together that costs far less than one by one.
+    pub fn gets<'a>(
+        &'a self,
+        keys: impl IntoIterator<Item = &'a Bytes>,
+    ) -> impl Iterator<Item = Get<'a>> {
+        let keys: Several<_> = keys.into_iter().map(|key| (key, key::hash(key))).collect();
+        if !keys.is_empty() {
+            self.version.home.rows.note_get();
+        }
+        let sets = sift(
+            &self.version.runs,
+            &keys,
+            |run, (key, _)| run.files_for(key),
+            |_, metadata, &(_, hash)| metadata.may_hold_key(hash),
+        );
+        keys.into_iter().zip(sets).map(|((key, hash), runs)| Get {
+            snapshot: self,
+            key,
+            hash,
+            runs,
+        })
+    }
+
+    /// What `found` makes of the key's youngest row or tombstone, and of what that is a slice of.
+    async fn search<T>(
+        &self,
+        batches: &[Batch],
+        runs: RunSet,
+        key: &[u8],
+        hash: u64,
+        found: impl Fn(Entry<'_>, &Bytes) -> T,
+    ) -> Result<Option<T>, Error> {
+        let settings = self.head().settings;
+        let runs = runs.of(&self.version.runs);
+        for layer in Layers::new(batches, &runs) {
+            let run = match layer {
+                Layer::Run(run) => run,
+                Layer::Held(held) => match held.find(key) {
+                    Some(entry) => return Ok(Some(found(entry, held.bytes()))),
+                    None => continue,
+                },
+            };
+            for file in run.files_for(key) {
+                if file.info.expired(settings, self.now) {
+                    continue;
+                }
+                let locate = |metadata: &Arc<Resident>| metadata.locate(&file.info, key, hash);
+                let located = file.metadata().as_ref().map(locate);
+                let located = match located {
+                    Some(located) => located,
+                    None => locate(&Box::pin(self.load_metadata(file, key)).await?),
+                };
+                let Some(place) = located else { continue };
+                let block = match file.block(place.number) {
+                    Some(block) => block,
+                    None => file.load_block(place).await?,
+                };
+                if let Some(entry) = block.find(key) {
+                    return Ok(Some(found(entry, block.bytes())));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Loads what the other runs need for `key` at the same time, so that a cold get waits once.
+    async fn load_metadata(&self, file: &Arc<File>, key: &[u8]) -> Result<Arc<Resident>, Error> {
+        let mut loads = vec![file.load_metadata(Urgency::Read)];
+        for run in &self.version.runs {
+            let other = run.files_for(key).next().filter(|other| !other.has_metadata());
+            loads.extend(other.map(|other| other.load_metadata(Urgency::Read)));
+        }
+        join_all(loads).await.swap_remove(0)
+    }
+}
+
+impl Get<'_> {
+    /// Whether it is certain to have no row.
+    pub fn is_absent(&self) -> bool {
+        self.runs.is_empty() && self.snapshot.batches().is_empty()
+    }
+
+    /// See [`Snapshot::get`].
+    pub async fn row(self) -> Result<Option<Row>, Error> {
+        match self.find().await {
+            Err(error) => Err(Box::pin(self.snapshot.explain(error)).await),
+            found => found,
+        }
+    }
+
+    async fn find(&self) -> Result<Option<Row>, Error> {
+        let Self { snapshot, key, hash, runs } = *self;
+        let (settings, version, now) = (snapshot.head().settings, &*snapshot.version, snapshot.now);
+        let row = |entry: Entry<'_>, bytes: &Bytes| {
+            let value = entry.value.filter(|_| !settings.expired(entry.written, now))?;
+            Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
+        };
+        if let batches @ [_, ..] = snapshot.batches()
+            && let Some(found) = snapshot.search(batches, RunSet::NONE, key, hash, row).await?
+        {
+            return Ok(found);
+        }
+        let (rows, question) = (&version.home.rows, Question::row(hash));
+        let cached = |answer: Answer| {
+            let (entry, bytes) = answer.is_of(key).then(|| answer.entry())?;
+            Some(row(entry, bytes))
+        };
+        // An absent key is not kept, since the filters answer for it.
+        let keep = |entry: Entry<'_>, bytes: &Bytes| {
+            // An expired row may not be the youngest: files that have expired are passed over.
+            if !settings.expired(entry.written, now) {
+                rows.admit(question, version.edition, || Answer::of_row(entry));
+            }
+            row(entry, bytes)
+        };
+        let read = pin!(snapshot.search(&[], runs, key, hash, keep).map_ok(Option::flatten));
+        snapshot.cached_or(question, cached, read).await
+    }
+}
