@@ -22,6 +22,9 @@ polls; and a choice among ready tasks that does not depend on the order in which
 A hash covers which task ran when, every message and every object written. A test compares it within
 a process and across two. It was also the same for 300 seeds in two processes.
 
+Sorting tasks does not help where several futures of one task wait on the same `watch`. Storage's gate had such
+waiters, and 1 seed of 200 gave another hash on each run. The gate now wakes them in order, and 1,000 seeds gave the same hashes twice.
+
 ## What a seed does
 
 It draws 1 to 4 nodes, tiny blocks, files, tails and caches, a workload, and some of 25 kinds of fault
