@@ -45,6 +45,8 @@ pub(crate) struct Roster {
 pub(crate) struct Post {
     pub worker: usize,
     pub idle: bool,
+    /// No witness asks a node about it.
+    pub unwatched: bool,
     pub commits: u64,
     /// Each store's end after the last confirmed commit.
     pub ends: [u64; STORES.len()],

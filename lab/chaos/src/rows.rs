@@ -8,12 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_checker::{Key, OwnerId, Query, Row, Value, Write};
-use tidemark_client::{Direction, KeyRange, PartitionId, Range, StoreSpec};
+use tidemark_client::{Direction, KeyRange, PartitionId, Range, StoreSpec, TaskId};
 use tidemark_protocol::Record;
 
 pub(crate) const STORES: [&str; 3] = ["plain", "grouped", "window"];
 pub(crate) const RETENTIONS_MS: [u64; 3] = [0, 0, 8000];
 const PREFIX_BYTES: [u32; 3] = [0, 3, 3];
+
+/// The default number of slots. Tasks whose numbers differ by it share one.
+const SLOTS: u32 = 5040;
 
 const GROUPS: u32 = 1024;
 const HOT_GROUPS: u32 = 16;
@@ -53,7 +56,27 @@ pub(crate) fn specs() -> Vec<StoreSpec> {
 }
 
 pub(crate) fn partition(job: &str, task: u32, store: usize) -> PartitionId {
-    PartitionId::new(job, STORES[store], task).expect("the job's name was checked")
+    PartitionId::new(job, STORES[store], number(task)).expect("the job's name was checked")
+}
+
+pub(crate) fn task_id(job: &str, task: u32) -> TaskId {
+    TaskId::new(job, number(task)).expect("the job's name was checked")
+}
+
+/// Whether the task shares the slot of the one before it. Only such a one can be dormant.
+pub(crate) fn is_lodger(task: u32) -> bool {
+    matches!(task % 5, 2 | 4)
+}
+
+/// What the store and the log call the task. Each lap of the slots has another for its lodgers.
+fn number(task: u32) -> u32 {
+    let own = task + task / SLOTS * SLOTS;
+    if is_lodger(task) { own - 1 + SLOTS } else { own }
+}
+
+pub(crate) fn task_of(number: u32) -> u32 {
+    let lap = number / SLOTS;
+    lap / 2 * SLOTS + number % SLOTS + lap % 2
 }
 
 /// Whether the task's log forgets what is durable. Its stores can then never be made anew.
@@ -77,6 +100,11 @@ pub(crate) fn random_key(rng: &mut Rng) -> Key {
     let groups = if rng.bool() { HOT_GROUPS } else { GROUPS };
     // The slots wrap round to 255, which lies at the very end of its prefix.
     rng.u32(..groups) * GROUP_SPAN + u32::from(rng.u8(..16).wrapping_sub(1))
+}
+
+/// How many keys a large read has: enough for a path of its own, and at times for two requests.
+pub(crate) fn large_count(rng: &mut Rng) -> usize {
+    if rng.u8(..8) == 0 { rng.usize(4000..6000) } else { rng.usize(512..1500) }
 }
 
 pub(crate) fn random_range(rng: &mut Rng) -> Query {
@@ -167,6 +195,14 @@ mod tests {
             damaged[index] ^= 1;
             assert_ne!(parse_value(&damaged), value);
             assert_ne!(parse_value(&bytes[..index]), value);
+        }
+    }
+
+    #[test]
+    fn a_lodger_has_a_number_of_its_own_in_the_slot_before() {
+        for task in 0..3 * SLOTS {
+            assert_eq!(task_of(number(task)), task);
+            assert_eq!(number(task) % SLOTS, (task - u32::from(is_lodger(task))) % SLOTS);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use tidemark_checker::{Entry, Event, Micros, Observation, Promise, Sighting};
-use tidemark_client::{Client, PartitionId, TaskId};
+use tidemark_client::{Client, PartitionId};
 use tidemark_harness::Process;
 use tidemark_log::LogClient;
 use tidemark_protocol::wire::{self, reply, request};
@@ -22,6 +22,7 @@ use crate::rows::{self, STORES};
 use crate::site::Site;
 
 const CALL_LIMIT: Duration = Duration::from_secs(20);
+const MAX_RUNS: u32 = 12;
 
 pub(crate) struct Stage {
     pub options: Options,
@@ -92,12 +93,16 @@ impl Stage {
         let stream_time_ms = Some(description.stream_time_ms);
         let state = Observation { incarnation, applied, durable, stream_time_ms };
         self.sight(task, store, sent, Sighting::Offsets(state)).await;
+        if description.runs > MAX_RUNS {
+            let what = format!("{partition} has {} runs", description.runs);
+            self.broken(Promise::Recovers, what).await;
+        }
         Ok(description)
     }
 
     /// The address that the task's holder advertises.
     pub async fn holder(&self, task: u32) -> Result<String> {
-        Ok(self.client.locate(&TaskId::new(&self.options.job, task)?).await?.holder)
+        Ok(self.client.locate(&rows::task_id(&self.options.job, task)).await?.holder)
     }
 
     pub async fn call(&self, address: &str, body: request::Body) -> Result<reply::Body, CallError> {
@@ -105,9 +110,12 @@ impl Stage {
     }
 
     /// Asks once, and does not wait for a node that is stopped.
+    pub async fn glance(&self, address: &str, body: request::Body) -> Result<reply::Body> {
+        Ok(self.peers.call(address, Lane::Quick, body, Duration::from_secs(1)).await?)
+    }
+
     pub async fn status(&self, address: &str) -> Result<wire::NodeStatus> {
-        let body = request::Body::Status(wire::Status {});
-        match self.peers.call(address, Lane::Quick, body, Duration::from_secs(1)).await? {
+        match self.glance(address, request::Body::Status(wire::Status {})).await? {
             reply::Body::Status(status) => Ok(status),
             _ => bail!("the answer is no status"),
         }

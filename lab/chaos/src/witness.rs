@@ -64,6 +64,9 @@ impl<'a> Follower<'a> {
             let (stage, mut start) = (self.stage, 0);
             loop {
                 sleep(FOLLOW_EVERY).await;
+                if stage.crew.post(*task).unwatched {
+                    continue;
+                }
                 let Ok(description) = stage.describe(*task, *store).await else { continue };
                 let below = description.durable.min(cursor.lock().await.0);
                 let partition = stage.partition(*task, *store);
@@ -113,6 +116,9 @@ pub(crate) async fn read_outside(stage: &Stage, task: u32) {
     let mut rng = Rng::with_seed(stage.options.seed ^ u64::from(task) << 8);
     loop {
         sleep(READ_EVERY).await;
+        if stage.crew.post(task).unwatched {
+            continue;
+        }
         let store = rng.usize(..STORES.len());
         let committed = stage.crew.post(task).ends[store];
         // Any state will do, or the last commit, or one that is yet to come.
@@ -123,11 +129,20 @@ pub(crate) async fn read_outside(stage: &Stage, task: u32) {
             100..500 => scan(stage, task, store, at_least, rows::random_range(&mut rng)).await,
             _ => get(stage, task, store, at_least, &mut rng).await,
         };
-        if let Err(error @ Error::Corrupt(_)) = result {
-            stage
-                .broken(Promise::Recovers, format!("an outside read of task {task}: {error}"))
-                .await;
-        }
+        expect_sound(stage, task, &result).await;
+    }
+}
+
+/// Whether it was answered.
+pub(crate) async fn read_everything(stage: &Stage, task: u32, store: usize, at_least: u64) -> bool {
+    let result = scan(stage, task, store, at_least, EVERYTHING).await;
+    expect_sound(stage, task, &result).await;
+    result.is_ok()
+}
+
+async fn expect_sound(stage: &Stage, task: u32, result: &Result<(), Error>) {
+    if let Err(error @ Error::Corrupt(_)) = result {
+        stage.broken(Promise::Recovers, format!("an outside read of task {task}: {error}")).await;
     }
 }
 
@@ -138,12 +153,17 @@ async fn get(
     at_least: u64,
     rng: &mut Rng,
 ) -> Result<(), Error> {
-    let keys: Vec<_> = (0..rng.usize(1..24)).map(|_| rows::random_key(rng)).collect();
+    let is_large = rng.u16(..500) == 0;
+    let count = if is_large { rows::large_count(rng) } else { rng.usize(1..24) };
+    let keys: Vec<_> = (0..count).map(|_| rows::random_key(rng)).collect();
     let bytes: Vec<_> = keys.iter().map(|&key| rows::key_bytes(key)).collect();
     let reader = stage.client.reader(stage.partition(task, store), Offset(at_least), READ_WAIT);
     let sent = stage.clock.now();
     let answer = reader.multi_get(&bytes).await?;
     assert_eq!(answer.value.len(), keys.len(), "each key has one answer");
+    if is_large {
+        stage.reach("large_outside_read");
+    }
     let event = |(key, value)| {
         let (offset, rows) = (answer.offset.0, rows::parse_lookup(key, value));
         let sighting = Sighting::Read { at_least, offset, query: Query::Get(key), rows };

@@ -6,6 +6,7 @@ mod links;
 mod nodes;
 mod owners;
 mod services;
+mod sleepers;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -58,6 +59,9 @@ pub(crate) static FAULTS: &[Fault] = &[
     anywhere("zombie_opens_late", |s| Box::pin(owners::open_late(s))),
     anywhere("store_drop", |s| Box::pin(owners::drop_store(s))),
     anywhere("forged_requests", |s| Box::pin(forgeries::forge(s))),
+    anywhere("dormant_tasks_wake", |s| Box::pin(sleepers::wait_for_a_move(s))),
+    on_site("dormant_tasks_stay_behind", |s| Box::pin(sleepers::stay_behind(s))),
+    on_site("dormant_tasks_lose_their_holder", |s| Box::pin(sleepers::lose_holder(s))),
     on_site("old_owner_and_holder_wake", |s| Box::pin(owners::wake_with_holder(s))),
     on_site("idle_owner_loses_its_holder", |s| Box::pin(nodes::kill_under_idle_owner(s))),
     on_site("node_kill", |s| Box::pin(nodes::kill(s, nodes::Target::Any))),
@@ -66,6 +70,7 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_site("planner_stop", |s| Box::pin(nodes::stop(s, nodes::Target::Planner))),
     on_site("every_node_wiped", |s| Box::pin(nodes::wipe_all(s))),
     on_site("node_drain_and_join", |s| Box::pin(nodes::drain_and_join(s))),
+    on_site("node_kill_in_a_drain", |s| Box::pin(nodes::kill_in_drain(s))),
     on_site("heir_fails_in_a_move", |s| Box::pin(nodes::fail_heir(s))),
     on_site("node_kill_then_stop", |s| Box::pin(nodes::kill_then_stop(s))),
     on_site("disk_old", |s| Box::pin(nodes::bring_back_old_disk(s))),

@@ -5,8 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
+use tidemark_checker::Promise;
 use tidemark_protocol::wire::{self, request};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -53,9 +54,32 @@ impl<'a> Strike<'a> {
         Ok((node, claim))
     }
 
-    async fn kill_node(&self, node: &Node) {
+    pub(super) async fn kill_node(&self, node: &Node) {
         self.remark(format_args!("{} is killed", node.server.process.spec().name)).await;
         self.stage.kill(&node.server.process).await;
+    }
+
+    /// Other faults may hold a drain up, but it must end, and well. The node is dead afterwards.
+    async fn expect_drained(&self, node: &Node) {
+        let (stage, process) = (self.stage, &node.server.process);
+        let name = &process.spec().name;
+        let ended = async {
+            loop {
+                if let Ok(status) = timeout(WAIT, process.wait()).await {
+                    return status;
+                }
+                stage.reach("slow_drain");
+                let metrics = stage.status(&node.direct()).await.unwrap_or_default().metrics;
+                let [held, views] = ["held_partitions", "pinned_views"].map(|it| metrics.get(it));
+                self.remark(format_args!("{name} has {held:?} partitions, {views:?} views")).await;
+            }
+        };
+        match timeout(stage.options.patience, ended).await {
+            Ok(status) if status.success() => {}
+            Ok(_) => stage.expect_alive(process).await,
+            Err(_) => stage.broken(Promise::Recovers, format!("{name}'s drain never ended")).await,
+        }
+        process.kill().await;
     }
 
     /// Stops a node whose requests to storage are held back. Once others have taken over, the
@@ -116,13 +140,23 @@ pub(super) async fn drain_and_join(mut strike: Strike<'_>) -> Result<()> {
     let process = &node.server.process;
     strike.remark(&process.spec().name).await;
     strike.stage.call(&node.direct(), request::Body::Drain(wire::Drain {})).await?;
-    let drained = timeout(2 * WAIT, process.wait()).await;
-    process.kill().await;
+    strike.expect_drained(node).await;
     let wiped = node.wipe();
     strike.linger(4).await;
     strike.stage.restart(process).await;
-    ensure!(drained.context("it did not finish draining")?.success(), "it ended in an error");
     Ok(wiped?)
+}
+
+pub(super) async fn kill_in_drain(mut strike: Strike<'_>) -> Result<()> {
+    let (node, _claim) = strike.node()?;
+    let process = &node.server.process;
+    strike.remark(&process.spec().name).await;
+    strike.stage.call(&node.direct(), request::Body::Drain(wire::Drain {})).await?;
+    let drained = timeout(LEASE.mul_f64(strike.rng.f64()), process.wait()).await;
+    process.kill().await;
+    strike.stage.restart(process).await;
+    ensure!(drained.is_err(), "the drain was over already");
+    Ok(())
 }
 
 /// One node drains, and another is killed or stopped while it warms up for the moves.
@@ -141,10 +175,8 @@ pub(super) async fn fail_heir(mut strike: Strike<'_>) -> Result<()> {
     } else {
         strike.stop_for_a_while(inheriting, 8).await;
     }
-    let drained = timeout(2 * WAIT, giving.wait()).await;
-    giving.kill().await;
+    strike.expect_drained(giver).await;
     stage.restart(giving).await;
-    ensure!(drained.context("it did not finish draining")?.success(), "it ended in an error");
     ensure!(was_in_time, "the moves were over already");
     Ok(())
 }

@@ -79,7 +79,7 @@ impl Strike<'_> {
     }
 
     /// Moves the task, and waits until it is open there.
-    async fn hand_over(&self, task: u32, former: Duty) -> Result<()> {
+    pub(super) async fn hand_over(&self, task: u32, former: Duty) -> Result<()> {
         let (crew, worker) = (&self.stage.crew, self.vacant_worker(task)?);
         let before = crew.seat(task, worker).opens;
         self.remark(format_args!("task {task} goes to worker-{worker}")).await;

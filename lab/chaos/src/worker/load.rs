@@ -129,24 +129,49 @@ impl Load {
             1000..3000 => self.session.range(store, rows::random_range(&mut self.rng)).await,
             3000..8000 => self.session.get(store, key).await,
             8000..12_000 => {
-                let queries = self.random_queries();
+                let count = self.rng.usize(1..64);
+                let queries = self.random_queries(count);
                 self.session.read(&queries).await
             }
             12_000..18_000 => {
-                let next = self.random_queries();
+                let count = self.rng.usize(1..64);
+                let next = self.random_queries(count);
                 self.session.prefetch(&next);
                 let due = std::mem::replace(&mut self.prefetched, next);
                 self.session.read(&due).await
             }
             18_000..32_000 => self.write(store, key, None),
             32_000..33_000 => self.write(store, key, Some(EMPTY)),
+            33_000..33_025 => self.read_large_batch(store).await,
             _ => self.put(store, key),
         }
     }
 
-    fn random_queries(&mut self) -> Vec<(usize, Query)> {
+    /// It comes on top of the rate, so that the task does not rest for seconds after it.
+    async fn read_large_batch(&mut self, store: usize) -> Result<(), Error> {
+        let count = rows::large_count(&mut self.rng);
+        let mut queries = self.random_queries(count);
+        if self.rng.bool() {
+            queries.iter_mut().for_each(|query| query.0 = store);
+        }
+        if self.rng.u8(..3) == 0 {
+            // The answers on their way know nothing of these writes.
+            self.session.prefetch(&queries);
+            for &(store, query) in &queries[..8] {
+                if let Query::Get(key) = query {
+                    self.put(store, key)?;
+                }
+            }
+        }
+        let before = self.session.operations;
+        self.session.read(&queries).await?;
+        self.session.operations = before;
+        self.worker.tell(News::Counted("large_reads".into(), 1));
+        Ok(())
+    }
+
+    fn random_queries(&mut self, count: usize) -> Vec<(usize, Query)> {
         let rng = &mut self.rng;
-        let count = rng.usize(1..64);
         let query = |_| match rng.u8(..10) {
             0 => (rng.usize(..STORES.len()), rows::random_range(rng)),
             _ => (rng.usize(..STORES.len()), Query::Get(rows::random_key(rng))),

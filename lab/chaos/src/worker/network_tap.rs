@@ -162,7 +162,7 @@ impl Stream {
 impl Call {
     fn of(body: &request::Body) -> Option<Self> {
         Some(match body {
-            request::Body::Read(read) => Self::Read { task: read.task },
+            request::Body::Read(read) => Self::Read { task: rows::task_of(read.task) },
             request::Body::Open(open) => {
                 Self::Open { place: Place::of(&open.partition)?, log_end: open.log_end }
             }
@@ -186,7 +186,7 @@ impl Place {
     fn of(partition: &Option<wire::Partition>) -> Option<Self> {
         let partition = partition.as_ref()?;
         let store = STORES.iter().position(|&name| name == partition.store)?;
-        Some(Self { task: partition.task, store })
+        Some(Self { task: rows::task_of(partition.task), store })
     }
 
     fn event(self, sent: Micros, sighting: Sighting) -> Event {

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use tidemark_checker::{Act, Event, Key, OwnerId, Query, Row, Value, Write};
-use tidemark_client::{
-    self as client, Client, Error, PendingCommit, Store, Task, TaskId, Timestamp,
-};
+use tidemark_client::{self as client, Client, Error, PendingCommit, Store, Task, Timestamp};
 
 use super::log_tap::LogTap;
 
@@ -14,7 +12,7 @@ use crate::rows::{self, STORES, Size};
 
 pub(super) struct Session {
     pub task: Task,
-    /// Reads and writes so far.
+    /// The reads and writes so far that count towards the rate.
     pub operations: u64,
     tap: LogTap,
     owner: OwnerId,
@@ -28,7 +26,7 @@ impl Session {
     pub async fn open(client: &Client, tap: LogTap) -> Result<Self, Error> {
         let briefing = &tap.worker.briefing;
         let began = briefing.clock.now();
-        let id = TaskId::new(&briefing.job, tap.task).expect("the job's name was checked");
+        let id = rows::task_id(&briefing.job, tap.task);
         let task = client.open(id, Arc::new(tap.clone()), &rows::specs()).await?;
         let owner = {
             let mut opens = tap.worker.opens.lock();
