@@ -10,12 +10,17 @@ public final class Backoff {
   private long nextMs = FIRST_MS;
 
   public void pause() {
+    pause(nextMs);
+    nextMs = Math.min(2 * nextMs, LONGEST_MS);
+  }
+
+  /** Waits for between half of {@code longestMs} and all of it. */
+  static void pause(long longestMs) {
     try {
-      Thread.sleep(ThreadLocalRandom.current().nextLong(nextMs / 2, nextMs + 1));
+      Thread.sleep(ThreadLocalRandom.current().nextLong(longestMs / 2, longestMs + 1));
     } catch (InterruptedException e) {
       throw Failure.interrupted();
     }
-    nextMs = Math.min(2 * nextMs, LONGEST_MS);
   }
 
   void reset() {

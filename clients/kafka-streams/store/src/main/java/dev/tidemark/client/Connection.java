@@ -16,8 +16,10 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.protobuf.lite.ProtoLiteUtils;
 import java.io.IOException;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 
 /** The caller's side of one stream. Once broken it stays so, and is replaced. */
@@ -26,7 +28,7 @@ final class Connection extends ClientCall.Listener<Replies> {
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int CONNECT_LIMIT_MS = 2000;
 
-  private static final MethodDescriptor<Requests, Replies> EXCHANGE =
+  static final MethodDescriptor<Requests, Replies> EXCHANGE =
       MethodDescriptor.newBuilder(
               ProtoLiteUtils.marshaller(Requests.getDefaultInstance()),
               ProtoLiteUtils.marshaller(Replies.getDefaultInstance()))
@@ -38,6 +40,10 @@ final class Connection extends ClientCall.Listener<Replies> {
   private final ManagedChannel channel;
   private final ClientCall<Requests, Replies> stream;
   private final Map<Long, CompletableFuture<Reply>> waiting = new ConcurrentHashMap<>();
+
+  /** gRPC buffers all that it is given, so requests wait here, where they can be taken back. */
+  private final NavigableMap<Long, Request> unsent = new ConcurrentSkipListMap<>();
+
   private volatile CallError broken;
   private long lastId;
   private boolean admitted;
@@ -69,14 +75,17 @@ final class Connection extends ClientCall.Listener<Replies> {
     return broken == null;
   }
 
-  /** The reply fails with a {@link CallError}. Cancelling it withdraws the call. */
+  /**
+   * The reply fails with a {@link CallError}. Cancelling it takes back a request that has not left.
+   */
   CompletableFuture<Reply> call(Request.Builder request) {
     var reply = new CompletableFuture<Reply>();
     synchronized (this) {
       long id = ++lastId;
       waiting.put(id, reply);
-      reply.whenComplete((body, error) -> waiting.remove(id));
-      stream.sendMessage(Requests.newBuilder().addRequests(request.setId(id)).build());
+      unsent.put(id, request.setId(id).build());
+      reply.whenComplete((body, error) -> forget(id));
+      onReady();
     }
     if (broken != null) {
       reply.completeExceptionally(broken);
@@ -84,8 +93,24 @@ final class Connection extends ClientCall.Listener<Replies> {
     return reply;
   }
 
+  private void forget(long id) {
+    waiting.remove(id);
+    unsent.remove(id);
+  }
+
   void close() {
     channel.shutdownNow();
+  }
+
+  @Override
+  public synchronized void onReady() {
+    while (stream.isReady()) {
+      var oldest = unsent.pollFirstEntry();
+      if (oldest == null) {
+        return;
+      }
+      stream.sendMessage(Requests.newBuilder().addRequests(oldest.getValue()).build());
+    }
   }
 
   @Override

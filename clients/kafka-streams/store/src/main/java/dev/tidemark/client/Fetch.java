@@ -84,20 +84,28 @@ final class Fetch {
     }
   }
 
-  /** Ends a prefetch, however it went. */
+  /** Lets another prefetch ask for the spans. This one's answer still counts, if it comes. */
   void finish() {
-    keys.forEach(span -> span.fetch = null);
-    gaps.forEach(gap -> gap.span.fetch = null);
-    done.complete(null);
+    if (!done.isDone()) {
+      keys.forEach(span -> span.fetch = null);
+      gaps.forEach(gap -> gap.span.fetch = null);
+      done.complete(null);
+    }
   }
 
-  /** Waits for a prefetch, unless its node is silent or slow. */
-  void await() {
+  /**
+   * Waits for a prefetch, unless its node is silent or slow. Says whether to give it up: a node
+   * that is merely slow would be no faster with another.
+   */
+  boolean await() {
     var sent = hedge;
-    if (sent != null && !sent.isOverdue()) {
-      CallError.await(done, Router.DOUBT_AFTER_NANOS);
-    } else if (sent != null) {
-      sent.reply.cancel(false);
+    if (sent == null) {
+      return false;
     }
+    if (sent.isOverdue()) {
+      return sent.isAstray();
+    }
+    CallError.await(done, Router.DOUBT_AFTER_NANOS);
+    return false;
   }
 }

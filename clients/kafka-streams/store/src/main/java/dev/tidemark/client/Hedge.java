@@ -5,6 +5,7 @@ import dev.tidemark.client.Router.Route;
 import dev.tidemark.client.Wire.Refusal.Reason;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -18,6 +19,10 @@ import java.util.function.Supplier;
 final class Hedge {
   /** A read that a live node has left unanswered for this many waits is hedged after all. */
   private static final int SLOW_WAITS = 40;
+
+  /** Only the holder's word on the store's fate, or the token's, is final. */
+  private static final Set<Reason> FATES =
+      Set.of(Reason.UNKNOWN_STORE, Reason.DAMAGED, Reason.DENIED);
 
   private final Router router;
   private final Counters counters;
@@ -107,15 +112,22 @@ final class Hedge {
           return true;
         }
       }
-      // The standby may be a new one that is still cold, so a holder that is back is not kept
-      // waiting.
-      boolean holderIsBack = second != null && second == route.holder() && !second.suspect;
-      if (holderIsBack || System.nanoTime() - started > SLOW_WAITS * afterNanos) {
+      if (holderIsBack() || System.nanoTime() - started > SLOW_WAITS * afterNanos) {
         return true;
       }
       seen = first.replies();
     }
     return false;
+  }
+
+  /** Whether new requests would no longer go to the first node. */
+  boolean isAstray() {
+    return first.suspect || holderIsBack();
+  }
+
+  /** The standby may be a new one that is still cold, so the holder is not kept waiting. */
+  private boolean holderIsBack() {
+    return second != null && second == route.holder() && !second.suspect;
   }
 
   private Reply race(CompletableFuture<Reply> other, int trust) throws CallError {
@@ -154,8 +166,7 @@ final class Hedge {
     try {
       return CallError.outcome(done);
     } catch (CallError error) {
-      // Only the holder's word on the store's fate is final.
-      boolean fate = error.reason() == Reason.UNKNOWN_STORE || error.reason() == Reason.DAMAGED;
+      boolean fate = FATES.contains(error.reason());
       throw fate && node != route.holder() ? new CallError(error.getMessage()) : error;
     }
   }

@@ -61,6 +61,7 @@ public final class Memory {
 
   void remove(Partition partition) {
     partitions.remove(partition);
+    wake();
   }
 
   void addBytes(long bytes) {
@@ -69,6 +70,10 @@ public final class Memory {
 
   void addTailBytes(long bytes) {
     tailBytes.addAndGet(bytes);
+  }
+
+  private synchronized void wake() {
+    notifyAll();
   }
 
   /** A partition with a smaller share would free little, at the price of a tiny file. */
@@ -82,9 +87,7 @@ public final class Memory {
       long worthwhileBytes = worthwhileBytes();
       partitions.stream().filter(p -> p.tailBytes() >= worthwhileBytes).forEach(Partition::relieve);
     }
-    synchronized (this) {
-      notifyAll();
-    }
+    wake();
     if (usedBytes.get() > budgetBytes && evicting.tryLock()) {
       try {
         // The first turn may only take away second chances.

@@ -283,9 +283,9 @@ public final class Partition implements AutoCloseable {
   public synchronized Failure fail(Failure cause) {
     if (failure == null) {
       failure = cause;
-      client.memory.remove(this);
       client.memory.addTailBytes(-tailBytes);
       tailBytes = 0;
+      client.memory.remove(this);
       report();
       sender.wake();
       notifyAll();

@@ -102,9 +102,7 @@ final class Reader {
         fetch.add(span, range.start());
       }
       if (underWay != null) {
-        long started = System.nanoTime();
-        underWay.await();
-        counters.waitNanos.add(System.nanoTime() - started);
+        await(underWay);
         continue;
       }
       Function<Answer, List<Row>> learn =
@@ -119,6 +117,16 @@ final class Reader {
         return rows;
       }
     }
+  }
+
+  private void await(Fetch prefetch) {
+    long started = System.nanoTime();
+    if (prefetch.await()) {
+      synchronized (owner) {
+        prefetch.finish();
+      }
+    }
+    counters.waitNanos.add(System.nanoTime() - started);
   }
 
   private Span use(Span span) {

@@ -143,11 +143,13 @@ final class Router {
         if (error.isFinal()) {
           throw error.failure();
         }
+        if (System.nanoTime() - deadline < 0) {
+          recover(error, backoff);
+        }
         if (System.nanoTime() - deadline >= 0) {
           forgetVersion();
           throw error.failure();
         }
-        recover(error, backoff);
       }
     }
   }

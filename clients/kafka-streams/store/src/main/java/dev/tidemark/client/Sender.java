@@ -24,6 +24,9 @@ final class Sender implements Runnable {
   /** A task that keeps committing hears of the floor in the replies to its segments. */
   private static final long WATCH_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** A busy holder has room again once a flush has ended, which takes two requests to storage. */
+  private static final long BUSY_PAUSE_MS = 100;
+
   private static final int WATCH_WAIT_MS = 3000;
   private static final long CALL_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -98,11 +101,18 @@ final class Sender implements Runnable {
     if (error.isFinal()) {
       throw error.failure();
     }
-    if (error.reason() == Reason.WRONG_OFFSET) {
-      synchronized (owner) {
-        tail.resumeFrom(error.refusal.getApplied());
+    synchronized (owner) {
+      switch (error.reason()) {
+        case WRONG_OFFSET -> {
+          tail.resumeFrom(error.refusal.getApplied());
+          backoff.reset();
+        }
+        case BUSY, NOT_HOLDER, UNAVAILABLE -> tail.turnedAway();
+        default -> {}
       }
-      backoff.reset();
+    }
+    if (error.reason() == Reason.BUSY) {
+      Backoff.pause(BUSY_PAUSE_MS);
     }
     LOG.debug("The tail of {} will try again: {}", owner, error.getMessage());
     router.recover(error, backoff);

@@ -39,6 +39,9 @@ final class Tail {
   /** The holder is asked to flush until this is durable. */
   private long flushTo;
 
+  /** The holder did not take the last request. */
+  private boolean unwelcome;
+
   /** For a store that was opened at {@code offset}. */
   Tail(long offset) {
     committed = applied = durable = floor = sent = flushTo = offset;
@@ -72,6 +75,11 @@ final class Tail {
     return due;
   }
 
+  /** The holder is busy, or has no lease. Until it takes something, one segment will do to ask. */
+  void turnedAway() {
+    unwelcome = true;
+  }
+
   boolean wantsFlush() {
     return durable < flushTo && durable < applied;
   }
@@ -88,7 +96,8 @@ final class Tail {
     long sizeBytes = 0;
     for (var segment : segments.tailMap(applied, false).values()) {
       sizeBytes += segment.packedBytes();
-      if (segment.end > held || (sizeBytes > Records.TARGET_MESSAGE_BYTES && end > applied)) {
+      boolean enough = unwelcome || sizeBytes > Records.TARGET_MESSAGE_BYTES;
+      if (segment.end > held || (enough && end > applied)) {
         break;
       }
       batches.addAll(segment.batches);
@@ -120,6 +129,7 @@ final class Tail {
     checkBoundary(risen);
     durable = Math.max(durable, progress.getDurable());
     floor = risen;
+    unwelcome = false;
     var below = segments.headMap(floor, true);
     var left = List.copyOf(below.values());
     below.clear();

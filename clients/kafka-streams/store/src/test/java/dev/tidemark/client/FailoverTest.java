@@ -3,6 +3,8 @@ package dev.tidemark.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest {
@@ -68,5 +70,36 @@ class FailoverTest {
         assertEquals("1", next.get("a"));
       }
     }
+  }
+
+  @Test
+  void aTaskThatStayedBehindWhenItsSlotMovedReadsAndWritesAsBefore() {
+    try (var dev = new Dev("--nodes=3", "--", "--threads=2", "--slots=1", "--flush-age=200ms");
+        var idle = withStandby(dev, Dev.newJob());
+        var busy = withStandby(dev, Dev.newJob())) {
+      Dev.chill(idle.put("a", "1").commit().partition);
+      var stale = idle.partition.router.route();
+      // A node finds a task dormant at the second of its sweeps, which are 3 s apart.
+      long until = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+      Dev.await("a busy spell", () -> saves(busy) && System.nanoTime() - until > 0);
+      dev.signalNode("KILL", stale.standby().address);
+      Dev.await("a standby that lacks it", () -> saves(busy) && copiesLeftBehind(busy) > 0);
+      dev.signalNode("KILL", stale.holder().address);
+      assertTrue(saves(busy));
+      assertEquals(stale, idle.partition.router.route());
+      assertEquals("1", idle.get("a"));
+      Dev.chill(idle.put("b", "2").commit().partition);
+      assertEquals(List.of("a", "b"), idle.keys(Range.ALL));
+    }
+  }
+
+  private static boolean saves(Owner owner) {
+    return owner.put("k", "v").commit().partition.flush(Dev.LIMIT);
+  }
+
+  private static long copiesLeftBehind(Owner owner) throws CallError {
+    var status = Wire.Request.newBuilder().setStatus(Wire.Status.getDefaultInstance());
+    var reply = owner.partition.router.call(status, Dev.LIMIT.toNanos());
+    return reply.getStatus().getMetricsOrThrow("copies_left_behind");
   }
 }

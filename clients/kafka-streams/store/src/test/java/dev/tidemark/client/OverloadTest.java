@@ -1,0 +1,126 @@
+package dev.tidemark.client;
+
+import static dev.tidemark.client.Owner.bytes;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import dev.tidemark.client.Wire.Append;
+import dev.tidemark.client.Wire.Refusal.Reason;
+import dev.tidemark.client.Wire.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An owner whose nodes are alive, but say no or are slow. */
+class OverloadTest {
+  private final ScriptedNode holder = new ScriptedNode();
+
+  @AfterEach
+  void stop() {
+    holder.close();
+  }
+
+  private Owner owner(Duration hedgeAfter) {
+    var seeds = List.of(holder.address);
+    return new Owner(new Config(seeds, 64 << 20, hedgeAfter, Dev.LIMIT, Credentials.NONE), "job");
+  }
+
+  private List<Long> ends() {
+    return holder.heard.stream().map(request -> request.getAppend().getEnd()).distinct().toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BUSY", "NOT_HOLDER", "UNAVAILABLE"})
+  void aHolderThatTakesNothingIsAskedWithOneSegmentAndThenGetsTheRestTogether(Reason reason) {
+    holder.script = request -> ScriptedNode.refuse(reason);
+    try (var owner = owner(Dev.LIMIT)) {
+      owner.put("first", "v").commit();
+      Dev.await("a refusal", () -> !holder.heard.isEmpty());
+      IntStream.range(0, 9).forEach(at -> owner.put("k" + at, "v").commit());
+      int tries = holder.heard.size();
+      Dev.await("more tries", () -> holder.heard.size() > tries + 2);
+      assertEquals(List.of(1L), ends());
+      holder.script = ScriptedNode::serve;
+      assertTrue(owner.partition.drain(Dev.LIMIT));
+      assertEquals(List.of(1L, 10L), ends());
+    }
+  }
+
+  @Test
+  void requestsThatWereGivenUpDoNotPileUpForANodeThatTakesNone() throws IOException {
+    holder.reading = new CompletableFuture<>();
+    var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
+    var connection = new Connection(holder.address, Credentials.NONE);
+    try {
+      for (int tries = 0; tries < 50; tries++) {
+        var reply = connection.call(Request.newBuilder().setAppend(megabyte));
+        CallError.await(reply, Duration.ofMillis(10).toNanos());
+        reply.cancel(false);
+      }
+      var last = connection.call(Request.newBuilder().setAppend(megabyte.setEnd(7)));
+      holder.reading.complete(null);
+      assertEquals(7, last.join().getProgress().getApplied());
+      assertTrue(holder.heard.size() <= 4, "" + holder.heard.size());
+    } finally {
+      connection.close();
+    }
+  }
+
+  @Test
+  void aReplayThatWaitsForRoomEndsWithItsPartition() {
+    try (var owner = owner(Dev.LIMIT)) {
+      IntStream.range(0, 4).forEach(at -> owner.put("k" + at, "v".repeat(3 << 20)).commit());
+      assertTrue(owner.partition.drain(Dev.LIMIT));
+      var memory = owner.client.memory();
+      var replay = new Thread(() -> memory.awaitRoomToReplay(owner.partition, Duration.ofDays(1)));
+      replay.setDaemon(true);
+      replay.start();
+      Dev.await("the wait", () -> replay.getState() == Thread.State.TIMED_WAITING);
+      owner.partition.close();
+      Dev.await("its end", () -> !replay.isAlive());
+    }
+  }
+
+  @Test
+  void aPrefetchThatIsLateStillCounts() {
+    var late = new CompletableFuture<Void>();
+    holder.script =
+        request ->
+            request.getRead().getStores(0).getKeysCount() > 1
+                ? late.thenCompose(none -> ScriptedNode.serve(request))
+                : ScriptedNode.serve(request);
+    try (var owner = owner(Duration.ofMillis(10))) {
+      owner.get("a route");
+      owner.partition.prefetch(List.of(bytes("a"), bytes("b"), bytes("c")));
+      assertEquals("a", owner.get("a"));
+      late.complete(null);
+      // Its reply comes behind the prefetch's.
+      owner.get("another");
+      assertEquals("bc", owner.get("b") + owner.get("c"));
+      assertEquals(3, owner.partition.counters().misses.sum());
+    }
+  }
+
+  @Test
+  void aStandbyThatDoesNotKnowTheTokenYetFailsNoRead() {
+    try (var standby = new ScriptedNode()) {
+      holder.route = standby.route = holder.route.toBuilder().setStandby(standby.address).build();
+      standby.script = request -> ScriptedNode.refuse(Reason.DENIED);
+      holder.script =
+          request ->
+              standby.heard.isEmpty()
+                  ? ScriptedNode.refuse(Reason.BUSY)
+                  : ScriptedNode.serve(request);
+      try (var owner = owner(Dev.LIMIT)) {
+        assertEquals("k", owner.get("k"));
+      }
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.Wire.Refusal;
+import dev.tidemark.client.Wire.Replies;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.Wire.Requests;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+
+/** A node for the replies that a real one cannot be made to give. Its one store starts empty. */
+final class ScriptedNode implements AutoCloseable {
+  /** Answers reads and segments, which are also noted in {@link #heard}. */
+  volatile Function<Request, CompletableFuture<Reply.Builder>> script = ScriptedNode::serve;
+
+  /** A new stream is not read until this completes. */
+  volatile CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+
+  volatile Wire.Route route;
+  final List<Request> heard = new CopyOnWriteArrayList<>();
+  final String address;
+  private final Server server;
+
+  ScriptedNode() {
+    var service = ServerServiceDefinition.builder(Connection.EXCHANGE.getServiceName());
+    var builder = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0));
+    builder.addService(service.addMethod(Connection.EXCHANGE, this::listen).build());
+    try {
+      server = builder.flowControlWindow(1 << 20).build().start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    address = "127.0.0.1:" + server.getPort();
+    route = Wire.Route.newBuilder().setHolder(address).setVersion(1).build();
+  }
+
+  /** Applies any segment, and finds any key, with itself as its value. */
+  static CompletableFuture<Reply.Builder> serve(Request request) {
+    var reply = Reply.newBuilder();
+    if (request.hasAppend()) {
+      reply.getProgressBuilder().setApplied(request.getAppend().getEnd());
+    } else {
+      var answer = reply.getAnswersBuilder().addStoresBuilder();
+      var keys = request.getRead().getStores(0).getKeysList();
+      keys.forEach(key -> answer.addLookupsBuilder().setValue(key));
+    }
+    return CompletableFuture.completedFuture(reply);
+  }
+
+  static CompletableFuture<Reply.Builder> refuse(Refusal.Reason reason) {
+    var refusal = Refusal.newBuilder().setReason(reason);
+    return CompletableFuture.completedFuture(Reply.newBuilder().setRefusal(refusal));
+  }
+
+  private CompletableFuture<Reply.Builder> answer(Request request) {
+    var reply = Reply.newBuilder();
+    switch (request.getBodyCase()) {
+      case LOCATE -> reply.setRoute(route);
+      case DESCRIBE, OPEN -> reply.getDescriptionBuilder().setIncarnation(1);
+      case WATCH -> {
+        return new CompletableFuture<>();
+      }
+      default -> {
+        heard.add(request);
+        return script.apply(request);
+      }
+    }
+    return CompletableFuture.completedFuture(reply);
+  }
+
+  private ServerCall.Listener<Requests> listen(ServerCall<Requests, Replies> call, Metadata sent) {
+    call.sendHeaders(new Metadata());
+    reading.thenRun(() -> call.request(Integer.MAX_VALUE));
+    return new ServerCall.Listener<>() {
+      @Override
+      public void onMessage(Requests requests) {
+        for (var request : requests.getRequestsList()) {
+          answer(request).thenAccept(reply -> send(reply.setId(request.getId())));
+        }
+      }
+
+      private synchronized void send(Reply.Builder reply) {
+        call.sendMessage(Replies.newBuilder().addReplies(reply).build());
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+  }
+}
