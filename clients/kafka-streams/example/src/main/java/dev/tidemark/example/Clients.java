@@ -1,6 +1,7 @@
 package dev.tidemark.example;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -27,6 +28,8 @@ public final class Clients extends DefaultKafkaClientSupplier {
 
   /** Says when the poll began that brought tasks, since Streams makes them inside it. */
   private static final class Announcer extends KafkaConsumer<byte[], byte[]> {
+    private static final Duration REBALANCE_POLL = Duration.ofMillis(10);
+
     private boolean hasTasks;
 
     Announcer(Map<String, Object> config) {
@@ -35,16 +38,29 @@ public final class Clients extends DefaultKafkaClientSupplier {
 
     @Override
     public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
-      if (isRebalanceDue) {
-        isRebalanceDue = false;
-        enforceRebalance();
-      }
       long began = System.currentTimeMillis();
-      var records = super.poll(timeout);
+      var records = isRebalanceDue ? rebalance(timeout) : super.poll(timeout);
       if (!hasTasks && !assignment().isEmpty()) {
         hasTasks = true;
         System.out.println(ASSIGNED + began);
       }
+      return records;
+    }
+
+    /** A poll in which a whole rebalance takes place. Records would end it sooner. */
+    private ConsumerRecords<byte[], byte[]> rebalance(Duration timeout) {
+      isRebalanceDue = false;
+      var running = new HashSet<>(assignment());
+      running.removeAll(paused());
+      pause(running);
+      int generation = groupMetadata().generationId();
+      enforceRebalance();
+      var records = super.poll(timeout);
+      while (records.isEmpty() && groupMetadata().generationId() == generation) {
+        records = super.poll(REBALANCE_POLL);
+      }
+      running.retainAll(assignment());
+      resume(running);
       return records;
     }
   }

@@ -16,11 +16,15 @@ final class Instance implements AutoCloseable {
   volatile Throwable death;
 
   Instance(Topology topology, Properties props) {
+    this(topology, props, StreamThreadExceptionResponse.SHUTDOWN_CLIENT);
+  }
+
+  Instance(Topology topology, Properties props, StreamThreadExceptionResponse onDeath) {
     streams = new KafkaStreams(topology, props);
     streams.setUncaughtExceptionHandler(
         thrown -> {
-          death = thrown;
-          return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
+          death = onDeath == StreamThreadExceptionResponse.REPLACE_THREAD ? null : thrown;
+          return onDeath;
         });
     streams.start();
   }

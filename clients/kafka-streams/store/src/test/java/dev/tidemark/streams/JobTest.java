@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse.REPLACE_THREAD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -140,6 +141,33 @@ class JobTest {
       awaitCount(second, "last", 1);
       var counts = Broker.committed(out).stream().filter(record -> record.key().equals("k2"));
       assertEquals("2", counts.reduce((earlier, later) -> later).orElseThrow().value());
+    }
+  }
+
+  @Test
+  void theThreadThatReplacesAnInstancesOnlyOneGoesOnWithItsStores() {
+    var poisoned = new AtomicBoolean(true);
+    var builder = new StreamsBuilder();
+    builder.<String, String>stream(in)
+        .groupByKey()
+        .count(Materialized.as("counts"))
+        .toStream()
+        .peek(
+            (key, count) -> {
+              if (count == 2 && poisoned.getAndSet(false)) {
+                throw new IllegalStateException("on purpose");
+              }
+            })
+        .mapValues(count -> Long.toString(count))
+        .to(out);
+    var props = Instance.onTidemark(job, Map.of("session.timeout.ms", 6000));
+    try (var instance = new Instance(builder.build(), props, REPLACE_THREAD)) {
+      for (int count = 1; count <= 3; count++) {
+        send("k", "v");
+        awaitCount(instance, "k", count);
+      }
+      assertFalse(poisoned.get());
+      assertEquals(3, Broker.committed(out).size());
     }
   }
 

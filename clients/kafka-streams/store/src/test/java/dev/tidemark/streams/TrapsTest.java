@@ -98,6 +98,18 @@ class TrapsTest {
     assertEquals(commitsAnyway ? "in doubt" : "saved", another().start(newStore()).get("k"));
   }
 
+  /** Streams has closed the stores and made them anew by then, so none of them has failed. */
+  @Test
+  void aThreadWhoseCommitTimedOutGivesUpItsRevivedTasksOnce() {
+    store.put("k", "in doubt");
+    rig.writer.trouble = new TimeoutException();
+    assertThrows(TimeoutException.class, rig::commit);
+    store.close();
+    assertNull(rig.start(newStore()).get("k"));
+    assertThrows(TaskMigratedException.class, rig.seat::admitsInput);
+    assertTrue(rig.seat.admitsInput());
+  }
+
   @Test
   void aCorruptedTaskAndADirtyCloseLeaveTheRemoteStateAsItWas() {
     save("k", "saved");
