@@ -4,6 +4,9 @@ import java.lang.reflect.Method;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 
 /**
  * A stream thread's producer. Streams calls a store's {@code commit} even after some commits that
@@ -19,12 +22,22 @@ final class Outlet extends Wrapper<Producer<byte[], byte[]>> {
   }
 
   @Override
-  @SuppressWarnings("unchecked")
   public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
     var seat = Seat.current();
-    if (seat == null) {
-      return forward(method, args);
+    try {
+      return seat == null ? forward(method, args) : observe(seat, method, args);
+    } catch (KafkaException e) {
+      // So a broker refuses to commit what it has timed out, and Streams would end the thread.
+      if (e instanceof InvalidTxnStateException
+          || e.getCause() instanceof InvalidTxnStateException) {
+        throw new ProducerFencedException("The broker has ended the transaction: " + e);
+      }
+      throw e;
     }
+  }
+
+  @SuppressWarnings("unchecked")
+  private Object observe(Seat seat, Method method, Object[] args) throws Throwable {
     switch (method.getName()) {
       case "send" -> {
         var record = (ProducerRecord<byte[], byte[]>) args[0];

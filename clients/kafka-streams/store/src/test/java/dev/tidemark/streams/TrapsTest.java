@@ -16,6 +16,7 @@ import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
@@ -108,6 +109,14 @@ class TrapsTest {
     assertNull(rig.start(newStore()).get("k"));
     assertThrows(TaskMigratedException.class, rig.seat::admitsInput);
     assertTrue(rig.seat.admitsInput());
+  }
+
+  @Test
+  void aTransactionThatTheBrokerHasTimedOutIsFencedAndNotFatal() {
+    store.put("k", "too late");
+    rig.writer.trouble = new InvalidTxnStateException("it is aborted");
+    assertThrows(ProducerFencedException.class, rig::commit);
+    assertNull(another().start(newStore()).get("k"));
   }
 
   @Test
