@@ -1,4 +1,4 @@
-//! The caller's side.
+//! The caller's side: what it shows to nodes, and how it connects to them.
 
 use std::io;
 use std::path::PathBuf;

@@ -23,6 +23,7 @@ use crate::{Gate, Pass, Socket, Unauthenticated};
 const STRANGER_LIMIT: Duration = Duration::from_secs(10);
 /// A connection whose token is revoked stays this long, so that its streams can say why they end.
 const FAREWELL: Duration = Duration::from_secs(1);
+/// Calls that need no token, such as health checks, on one connection at once.
 const MAX_ERRANDS: usize = 4;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -84,9 +85,11 @@ struct Room {
     len: usize,
 }
 
+/// What the door knows of one connection.
 struct Seat {
     id: u64,
     host: IpAddr,
+    /// Set once it is no stranger.
     party: OnceLock<Party>,
     /// The first pass that it showed. The connection lasts no longer than that.
     pass: watch::Sender<Option<Pass>>,
@@ -138,11 +141,13 @@ impl Shared {
         seat.leave.notify_one();
     }
 
+    /// As [`Shared::dismiss`], to make room for another.
     fn displace(&self, rooms: &mut Rooms, seat: &Seat) {
         self.dismiss(rooms, seat);
         self.displaced.fetch_add(1, Relaxed);
     }
 
+    /// Ends the heaviest connections until the buffers fit.
     fn relieve(&self) {
         let mut rooms = self.rooms.lock();
         while self.buffer_bytes.load(Relaxed) > self.capacity.buffer_bytes
@@ -235,7 +240,7 @@ impl Visit {
         serve: impl FnOnce(Socket, Self) -> F,
     ) {
         // In a task of its own, so that the connection's many wakeups do not poll it.
-        let _warden = env.spawn(self.clone().outstay(env.clone()));
+        let _expiring = env.spawn(self.clone().expire(env.clone()));
         let served = async {
             match self.door.gate.accept(socket).await {
                 Ok(socket) => serve(socket, self.clone()).await,
@@ -250,7 +255,7 @@ impl Visit {
     }
 
     /// Ends the connection if it stays a stranger, or once its token is revoked.
-    async fn outstay(self, env: Env) {
+    async fn expire(self, env: Env) {
         let mut passes = self.seat.pass.subscribe();
         let first = async { passes.wait_for(Option::is_some).await.ok()?.clone() };
         if let Ok(Some(pass)) = env.timeout(STRANGER_LIMIT, first).await {
@@ -289,7 +294,7 @@ impl Visit {
         Ok(pass)
     }
 
-    /// Leave for a call that needs no token, unless the connection has a few of those already.
+    /// A permit for a call that needs no token, unless the connection has a few of those already.
     pub fn errand(&self) -> Option<OwnedSemaphorePermit> {
         self.seat.errands.clone().try_acquire_owned().ok()
     }

@@ -1,26 +1,21 @@
-//! The node's side.
+//! The node's side: TLS, and the look-up of tokens.
 
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tidemark_env::Env;
-use tidemark_protocol::Name;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use crate::files::Files;
+use crate::fresh::Fresh;
 use crate::roaming::Roaming;
 use crate::token::Digest;
-use crate::{Error, Grant, Keyring, Right, ServerTls, Socket};
-
-/// A change counts once two looks in a row have seen it, so a file is not used half written.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+use crate::{Error, Keyring, Pass, ServerTls, Socket};
 
 /// Who may come in. The default is anyone, without TLS.
 #[derive(Clone, Debug, Default)]
@@ -89,13 +84,10 @@ impl Gate {
     /// Judges the value of an `authorization` header: `Bearer TOKEN`, or from a browser, `Basic`
     /// with the token as the password.
     pub fn check(&self, authorization: Option<&[u8]>) -> Result<Pass, Unauthenticated> {
-        let Some(keyring) = &self.0.keyring else { return Ok(Pass(None)) };
+        let Some(keyring) = &self.0.keyring else { return Ok(Pass::FOR_ANYONE) };
         let find = || {
             let digest = authorization.and_then(digest).ok_or(Unauthenticated::Missing)?;
-            let keyring = keyring.value.subscribe();
-            let found = keyring.borrow().find(&digest).map(|(name, grant)| (name.clone(), grant));
-            let (name, grant) = found.ok_or(Unauthenticated::Unknown)?;
-            Ok(Pass(Some(Bearer { name, grant, digest, keyring })))
+            Pass::find(digest, keyring.value.subscribe()).ok_or(Unauthenticated::Unknown)
         };
         find().inspect_err(|_| _ = self.0.unauthenticated_calls.fetch_add(1, Relaxed))
     }
@@ -103,13 +95,19 @@ impl Gate {
     /// Counters and gauges, each name ending in its unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         let Shared { keyring, acceptor, unauthenticated_calls, failed_handshakes } = &*self.0;
-        let unusable = keyring.iter().map(|it| &it.unusable);
-        let unusable = unusable.chain(acceptor.iter().map(|it| &it.unusable));
+        let unusable = keyring.iter().map(Fresh::is_unusable);
+        let unusable = unusable.chain(acceptor.iter().map(Fresh::is_unusable));
         vec![
             ("unauthenticated_calls", unauthenticated_calls.load(Relaxed)),
             ("failed_handshakes", failed_handshakes.load(Relaxed)),
-            ("unusable_access_files", unusable.map(|count| count.load(Relaxed)).sum()),
+            ("unusable_access_files", unusable.map(u64::from).sum()),
         ]
+    }
+}
+
+async fn follow<T>(env: &Env, fresh: Option<&Fresh<T>>) {
+    if let Some(fresh) = fresh {
+        fresh.follow(env).await;
     }
 }
 
@@ -132,90 +130,4 @@ fn digest(authorization: &[u8]) -> Option<Digest> {
         return Some(Digest::of(pair.split_once(':')?.1.as_bytes()));
     }
     scheme.eq_ignore_ascii_case("bearer").then(|| Digest::of(rest.trim().as_bytes()))
-}
-
-/// What a caller who was let in may do.
-#[derive(Clone)]
-pub struct Pass(Option<Bearer>);
-
-#[derive(Clone)]
-struct Bearer {
-    name: Name,
-    grant: Grant,
-    digest: Digest,
-    keyring: watch::Receiver<Keyring>,
-}
-
-impl Pass {
-    /// The token's name in the keyring, which is fit for a log. `None` if nobody needs a token.
-    pub fn name(&self) -> Option<&Name> {
-        self.0.as_ref().map(|bearer| &bearer.name)
-    }
-
-    /// What the token allows. `None` if nobody needs a token, and everything is allowed.
-    pub fn grant(&self) -> Option<&Grant> {
-        self.0.as_ref().map(|bearer| &bearer.grant)
-    }
-
-    /// Whether the caller may see the status and the metrics, which tell of all jobs.
-    pub fn may_monitor(&self) -> bool {
-        self.grant().is_none_or(|grant| grant.covers_cluster(Right::Monitor))
-    }
-
-    /// Whether the caller may speak as a node.
-    pub fn is_node(&self) -> bool {
-        self.grant().is_none_or(|grant| grant.covers_cluster(Right::Node))
-    }
-
-    /// Completes once the token has left the keyring, or its grant has changed.
-    pub async fn revoked(self) {
-        if let Some(Bearer { grant, digest, mut keyring, .. }) = self.0 {
-            let differs = |now: &Keyring| now.find(&digest).is_none_or(|(_, now)| now != grant);
-            drop(keyring.wait_for(differs).await);
-        } else {
-            std::future::pending().await
-        }
-    }
-}
-
-type Make<T> = Box<dyn Fn(&Files) -> Result<T, Error> + Send + Sync>;
-
-/// The last sound thing that was made of some files.
-struct Fresh<T> {
-    paths: Vec<PathBuf>,
-    make: Make<T>,
-    first: Files,
-    value: watch::Sender<T>,
-    /// 1 while the files are not what `value` was made of.
-    unusable: AtomicU64,
-}
-
-impl<T> Fresh<T> {
-    fn new(
-        paths: Vec<PathBuf>,
-        make: impl Fn(&Files) -> Result<T, Error> + Send + Sync + 'static,
-    ) -> Result<Self, Error> {
-        let first = Files::read(paths.clone());
-        let value = watch::Sender::new(make(&first)?);
-        Ok(Self { paths, make: Box::new(make), first, value, unusable: AtomicU64::new(0) })
-    }
-}
-
-async fn follow<T>(env: &Env, fresh: Option<&Fresh<T>>) {
-    let Some(fresh) = fresh else { return };
-    let (mut tried, mut seen) = (fresh.first.clone(), fresh.first.clone());
-    loop {
-        env.sleep(LOOK_EVERY).await;
-        let before = std::mem::replace(&mut seen, Files::fetch(fresh.paths.clone()).await);
-        if seen != before || seen == tried {
-            continue;
-        }
-        tried = before;
-        let made = (fresh.make)(&tried).map(|value| fresh.value.send_replace(value));
-        fresh.unusable.store(made.is_err().into(), Relaxed);
-        match made {
-            Ok(_) => tracing::info!(file = %fresh.paths[0].display(), "read again, and in force"),
-            Err(error) => tracing::error!("what was read before stays in force: {error}"),
-        }
-    }
 }

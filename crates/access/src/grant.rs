@@ -94,7 +94,7 @@ impl Grant {
             Need::Nothing => return Ok(()),
             Need::Job(right, job) if self.covers(right, job) => return Ok(()),
             Need::Cluster(right) if self.covers_cluster(right) => return Ok(()),
-            // The least right that this one request needs would not be what its caller is after.
+            // The token is for another job. Naming a right would only mislead.
             Need::Job(_, job) if !self.covers(Right::Monitor, job) => {
                 format!("a token for job {}", Name::new(job)?)
             }

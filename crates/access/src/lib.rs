@@ -8,9 +8,11 @@
 mod credentials;
 mod door;
 mod files;
+mod fresh;
 mod gate;
 mod grant;
 mod keyring;
+mod pass;
 mod roaming;
 mod tls;
 mod token;
@@ -19,9 +21,10 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use crate::credentials::{Credentials, Dialer};
 pub use crate::door::{Buffer, Capacity, Door, Party, TurnedAway, Visit};
-pub use crate::gate::{Gate, GateConfig, Pass, Unauthenticated};
+pub use crate::gate::{Gate, GateConfig, Unauthenticated};
 pub use crate::grant::{Grant, Jobs, Right};
 pub use crate::keyring::Keyring;
+pub use crate::pass::Pass;
 pub use crate::tls::{ClientTls, Identity, ServerTls};
 pub use crate::token::Token;
 

@@ -1,4 +1,6 @@
-//! A TCP stream that can move between threads, each of which waits for its own sockets.
+//! A TCP stream that follows its task from one runtime to another.
+//!
+//! Each thread that answers requests is a runtime of its own, and waits only for its own sockets.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -27,7 +29,7 @@ impl Roaming {
             && let Some(stream) = self.stream.take()
         {
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
-            // A wait in the other direction has been forgotten.
+            // The task may also be waiting in the other direction, and the move has lost that waker.
             cx.waker().wake_by_ref();
         }
         self.stream.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())

@@ -1,3 +1,5 @@
+//! A caller's secret, and the digest by which a node knows it.
+
 use std::fmt;
 use std::str::FromStr;
 

@@ -16,19 +16,21 @@ use crate::placement::Placement;
 /// A shorter gap between listings is never taken for an outage, however short the lease.
 const MIN_OUTAGE: Duration = Duration::from_secs(1);
 
-/// The planner and its deputies watch all the time. So when it dies, its successor has been
-/// counting from the start.
+/// The planner and its deputies, this many in all, watch all the time.
+/// So when the planner dies, its successor has been counting from the start.
 pub(crate) const WATCHERS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Duty {
+    /// It revokes leases and writes the placement.
     Planner,
+    /// It only watches, so that it can take over at once.
     Deputy,
     None,
 }
 
 pub(crate) struct Census {
-    /// The observer's own.
+    /// The length of the observer's own lease.
     lease: Duration,
     listed_at: Instant,
     pub entries: BTreeMap<MemberId, Entry>,
@@ -36,7 +38,8 @@ pub(crate) struct Census {
 
 #[derive(Default)]
 pub(crate) struct Entry {
-    /// The ETag in the last listing. `None` if the object was not there.
+    /// The ETag in the last listing. `None` if the object was not there, and `Some(None)` if it was
+    /// listed without one.
     listed: Option<Option<String>>,
     /// Never more than the time since that version was first listed.
     silence: Duration,

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 pub(crate) const FOLDER: &str = "cluster/leases";
 
-/// A member stops at this share of its lease, and a planner waits for this share of it. So their
-/// clocks may run at rates that are a sixth apart.
+/// A member stops accepting segments at this share of its lease.
 pub(crate) const HOLDER_SHARE: f64 = 0.9;
+/// A planner waits for this share of it. So the two clocks may run at rates that are a sixth apart.
 pub(crate) const PLANNER_SHARE: f64 = 1.05;
 
 /// Names one life of a node. It is admitted to the placement at most once.
@@ -80,4 +80,9 @@ impl Lease {
     pub fn duration(&self) -> Duration {
         Duration::from_millis(self.duration_ms)
     }
+}
+
+/// As leases are stored. Rounded up, so that nobody waits for less than the member counts on.
+pub(crate) fn whole_ms(lease: Duration) -> u64 {
+    lease.as_nanos().div_ceil(1_000_000) as u64
 }

@@ -3,15 +3,16 @@
 //! Tasks hash into slots. One object, the placement, names each slot's holder and standby. Each
 //! [`Member`] polls it, and renews a lease object of its own (`renewal`), in which it also reports
 //! its load (`meter`). The senior members watch the leases (`census`), and the most senior that is
-//! alive (`planner`) revokes the silent ones and writes the next placement (`plan`, `balance`, `room`).
+//! alive (`planner`) revokes the silent ones and writes the next placement (`plan`).
 //!
 //! A slot changes hands only once its holder has released it or its lease is revoked. Neither can
 //! be undone, and the placement changes only by compare-and-swap, so two planners do no harm.
+//!
+//! A *member* is one life of a node: one that restarts, or whose lease is revoked, joins as another.
+//! Its *seat* is its place in the placement's list of members. Those who came first are *senior*.
 
-mod balance;
 mod census;
 mod format;
-mod hedge;
 mod lease;
 mod member;
 mod meter;
@@ -20,8 +21,7 @@ mod plan;
 mod planner;
 mod renewal;
 mod reset;
-mod room;
-mod stripe;
+mod retry;
 mod tenant;
 mod view;
 

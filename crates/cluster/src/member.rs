@@ -8,8 +8,7 @@ use tidemark_protocol::{TaskId, wire};
 use tidemark_storage::Storage;
 use tokio::sync::{Notify, watch};
 
-use crate::placement::MAX_SLOTS;
-use crate::placement::Phase;
+use crate::placement::{MAX_SLOTS, Phase};
 use crate::planner::Planner;
 use crate::view::{Shared, View};
 use crate::{Role, Tenant, Tenure, renewal};
@@ -31,7 +30,8 @@ pub struct Config {
 impl Config {
     /// The defaults, for a node at `address`.
     pub fn new(address: String) -> Self {
-        // A multiple of n × (n - 1) up to ten nodes, so the stripe has no seam where a job wraps around.
+        // A multiple of n × (n - 1) for up to ten nodes. So holders and standbys are dealt evenly
+        // even to a job whose tasks wrap around from the last slot to the first.
         Self { address, lease: Duration::from_secs(4), slots: 5040 }
     }
 }
@@ -142,7 +142,7 @@ impl Member {
         self.shared.wait_for(|view| view.left).await;
     }
 
-    /// Everything but `metrics`.
+    /// The node's status, but for its `metrics`, which the caller fills in.
     pub fn status(&self) -> wire::NodeStatus {
         let view = self.shared.view.read();
         wire::NodeStatus {

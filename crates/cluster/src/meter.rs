@@ -11,7 +11,7 @@ use tidemark_protocol::TaskId;
 use crate::TaskReport;
 use crate::placement::{Move, Placement, Slot};
 
-/// What a task weighs for being loaded, in work a second. So idle tasks spread out too.
+/// The load of a task that does nothing, in work a second. So idle tasks spread out too.
 pub(crate) const TASK_LOAD: u64 = 10;
 const SMOOTHING: Duration = Duration::from_secs(10);
 const SHORTEST_SPAN: Duration = Duration::from_millis(100);
@@ -31,21 +31,23 @@ const WARMING_PATIENCE: Duration = Duration::from_secs(300);
 #[derive(Default)]
 pub(crate) struct Meter {
     measured: Instant,
+    /// Each task's count of work at that time.
     work: BTreeMap<TaskId, u64>,
     gauges: BTreeMap<u32, Gauge>,
-    last_without_line: Instant,
+    last_without_waiting_gets: Instant,
     strained_until: Instant,
 }
 
+/// What is known of one slot.
 #[derive(Clone, Copy)]
 struct Gauge {
     tenure: u64,
     load: f64,
     size: u64,
-    /// Most of `load` is for being loaded.
+    /// Most of `load` is [`TASK_LOAD`], and not work.
     idle: bool,
-    /// How long a past `load` stands for. Were it always [`SMOOTHING`], a new slot's constant work
-    /// would look like a climb for twice that long.
+    /// The span over which `load` is the mean. It grows from nothing to [`SMOOTHING`]: if it began
+    /// there, a new slot's constant work would look like a climb for twice that long.
     past: Duration,
     last_loaded: Instant,
     last_climbed: Instant,
@@ -66,8 +68,8 @@ impl Meter {
     ) {
         let elapsed = now - std::mem::replace(&mut self.measured, now);
         if !tasks.iter().any(|report| report.gets_wait) {
-            self.last_without_line = now;
-        } else if now - self.last_without_line >= STRAINED_AFTER || self.is_strained() {
+            self.last_without_waiting_gets = now;
+        } else if now - self.last_without_waiting_gets >= STRAINED_AFTER || self.is_strained() {
             self.strained_until = now + STEADY_AFTER;
         }
         let mut by_slot = BTreeMap::<_, Vec<_>>::new();

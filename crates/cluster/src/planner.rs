@@ -9,10 +9,10 @@ use tidemark_storage::{Object, Swap, Tag};
 
 use crate::census::{Census, Duty, WATCHERS};
 use crate::format::seal;
-use crate::hedge::{if_found, persist};
 use crate::lease::{self, Lease, MemberId};
 use crate::placement::{self, Placement, Seat};
 use crate::plan::{Report, plan};
+use crate::retry::{if_found, persist};
 use crate::view::Shared;
 
 const MAX_READS_IN_FLIGHT: usize = 512;
@@ -21,13 +21,20 @@ const MIN_STEP_LIMIT: Duration = Duration::from_millis(500);
 pub(crate) struct Planner<'a> {
     shared: &'a Shared,
     census: Census,
-    /// The first seat's lease as last seen by a member that does not watch, and how many times since.
-    senior: (Option<Tag>, u32),
+    senior: Senior,
+}
+
+/// What a member that does not watch has seen of the first seat's lease.
+#[derive(Default)]
+struct Senior {
+    tag: Option<Tag>,
+    /// How many looks in a row have found that tag again.
+    unchanged: u32,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(shared: &'a Shared) -> Self {
-        Self { shared, census: Census::new(shared.config.lease), senior: (None, 0) }
+        Self { shared, census: Census::new(shared.config.lease), senior: Senior::default() }
     }
 
     pub async fn run(mut self) {
@@ -50,12 +57,14 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// One cheap request, so that the cluster outlives all its watchers dying together. The further
-    /// back its seat, the longer a member waits, so that only a few ever start to watch.
+    /// The round of a member that is too junior to watch: it only looks whether the most senior
+    /// still renews, in case all the watchers have died together. The further back its seat, the
+    /// longer it waits before it starts to watch, so that only a few ever do.
     async fn stand_by(&mut self, me: MemberId, seat: u32, senior: &Seat) -> Duration {
         let tag = self.get(senior.id).await.map(|object| object.tag);
-        let unchanged = if tag == self.senior.0 { self.senior.1.saturating_add(1) } else { 0 };
-        self.senior = (tag, unchanged);
+        let unchanged =
+            if tag == self.senior.tag { self.senior.unchanged.saturating_add(1) } else { 0 };
+        self.senior = Senior { tag, unchanged };
         if unchanged >= 2 * seat.ilog2() {
             return self.round(me).await;
         }
@@ -142,7 +151,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// What is missed is still listed in the next round.
+    /// Deletes the leases of those who have left. What is missed is listed again in the next round.
     async fn collect_garbage(&self, placement: &Placement) {
         let barred = self.census.entries.keys().filter(|&&id| placement.bars(id));
         let paths: Vec<_> = barred.map(|id| id.path()).collect();

@@ -6,10 +6,10 @@ use tidemark_env::Instant;
 use tidemark_storage::{Swap, Tag};
 
 use crate::format::seal;
-use crate::hedge::persist;
-use crate::lease::{HOLDER_SHARE, Lease, MemberId};
+use crate::lease::{HOLDER_SHARE, Lease, MemberId, whole_ms};
 use crate::meter::Meter;
 use crate::placement::Seat;
+use crate::retry::persist;
 use crate::view::{Shared, View};
 use crate::{Role, Tenant};
 
@@ -26,6 +26,7 @@ pub(crate) async fn until_drained(shared: &Shared, tenant: &dyn Tenant) {
     }
 }
 
+/// One member, from its first lease to its last.
 struct Life<'a> {
     shared: &'a Shared,
     tenant: &'a dyn Tenant,
@@ -55,6 +56,7 @@ impl Life<'_> {
         tracing::info!(member = %self.id, "gave up the lease");
     }
 
+    /// It can never have a seat again, or it is draining and nobody needs it any more.
     fn is_over(&self, view: &View) -> bool {
         let placement = &view.placement;
         let is_needed = |seat: u32| {
@@ -77,7 +79,7 @@ impl Life<'_> {
         Lease {
             nonce: env.random(),
             address: config.address.clone(),
-            duration_ms: config.lease.as_nanos().div_ceil(1_000_000) as u64,
+            duration_ms: whole_ms(config.lease),
             acted_on: placement.version,
             draining,
             revoked: false,

@@ -12,12 +12,13 @@ use tidemark_storage::{Error, Storage, Swap, Tag};
 
 use crate::Config;
 use crate::format::{UNKNOWN_FORMAT, seal, unseal};
-use crate::hedge::if_found;
 use crate::lease::{self, Lease, MemberId};
 use crate::placement::{self, Placement, Seat, Slot};
+use crate::retry::if_found;
 
-/// Far more versions than can pass between two renewals of a lease. A member that has seen a higher
-/// one all the same holds nothing, and says so in its next lease.
+/// How far the new version is above the highest in any lease: far more than can pass between two
+/// renewals. A member that has seen a still higher one says so in its next lease, and the reset
+/// is done again.
 const LEAP: u64 = 1024;
 
 /// What is stored as the placement.
@@ -89,7 +90,7 @@ impl Loss {
         let longest = ended.iter().map(Lease::duration).fold(config.lease, Duration::max);
         let nobody = Seat {
             id: MemberId { born: version, random: env.random() },
-            lease_ms: longest.as_nanos().div_ceil(1_000_000) as u64,
+            lease_ms: lease::whole_ms(longest),
             ..Seat::default()
         };
         let slot = Slot { since: version, ..Slot::default() };

@@ -9,9 +9,9 @@ use tidemark_storage::{Object, Storage, Tag};
 use tokio::sync::{Notify, watch};
 
 use crate::Config;
-use crate::hedge::{if_found, persist};
 use crate::lease::MemberId;
 use crate::placement::{self, Placement};
+use crate::retry::{if_found, persist};
 
 const REPAIR: &str = "run `tidemark reset-placement`";
 /// Half of what S3 allows to one prefix.
@@ -41,6 +41,7 @@ pub(crate) struct View {
     pub moving: bool,
     pub planning: bool,
     pub draining: bool,
+    /// The drain has finished.
     pub left: bool,
     /// The placement in storage was damaged or missing when it was last read.
     pub is_lost: bool,
@@ -65,19 +66,20 @@ impl Shared {
         }
     }
 
-    /// Acts on a stored placement, if it is the newest seen. False if it is damaged.
-    /// It was read once version `seen` was known.
+    /// Acts on a stored placement, if it is the newest seen. False if it is damaged. Version `seen`
+    /// was known before the read began, so a lower one means that storage has gone back.
     pub fn adopt(&self, object: Object, seen: u64) -> bool {
         let placement = match Placement::read(&object.bytes) {
             Ok(placement) => placement,
             Err(damage) => {
-                return self.lose(&format!("the placement is damaged: {damage}"));
+                self.report_loss(&format!("the placement is damaged: {damage}"));
+                return false;
             }
         };
         // The node joins all the same, so that its lease tells a reset which version to pass.
         let went_back = placement.version < seen;
         if went_back {
-            self.lose("the placement has gone back to an older version");
+            self.report_loss("the placement has gone back to an older version");
         }
         self.update(|view| {
             view.is_lost = went_back;
@@ -106,7 +108,10 @@ impl Shared {
         };
         match persist(&self.env, self.config.lease, get).await {
             Some(Some(object)) => self.adopt(object, seen),
-            None if known.is_some() => self.lose("the placement has been deleted"),
+            None if known.is_some() => {
+                self.report_loss("the placement has been deleted");
+                false
+            }
             Some(None) | None => {
                 self.view.write().is_lost = false;
                 true
@@ -114,11 +119,10 @@ impl Shared {
         }
     }
 
-    fn lose(&self, how: &str) -> bool {
+    fn report_loss(&self, how: &str) {
         if !std::mem::replace(&mut self.view.write().is_lost, true) {
             tracing::error!(path = placement::PATH, "{how}; {REPAIR}");
         }
-        false
     }
 
     /// Follows the placement, more closely while a move or a join waits for this node.

@@ -30,17 +30,20 @@ async fn nodes_that_start_together_share_a_new_job_evenly() {
     }
 }
 
+/// The 24 tasks must end up even on the survivors, and each on a node that was warm for it.
+async fn lose_one_of_four(mut world: World, is_planner: bool) {
+    let victim = world.nodes.iter().position(|node| node.member.status().planner == is_planner);
+    world.nodes.remove(victim.unwrap());
+    world.run(15).await;
+    assert_stalls_within(&world, TAKEOVER);
+    assert_eq!((world.held(), world.cold_starts()), (vec![8; 3], 0));
+    world.assert_settled();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_death_costs_one_lease_even_if_it_is_the_planners() {
     for seed in 0..20 {
-        let mut world = World::running(seed, 4, 24).await;
-        let victim =
-            world.nodes.iter().position(|node| node.member.status().planner == (seed < 10));
-        world.nodes.remove(victim.unwrap());
-        world.run(15).await;
-        assert_stalls_within(&world, TAKEOVER);
-        assert_eq!((world.held(), world.cold_starts()), (vec![8; 3], 0));
-        world.assert_settled();
+        lose_one_of_four(World::running(seed, 4, 24).await, seed < 10).await;
     }
 }
 
@@ -54,13 +57,7 @@ async fn a_death_is_evened_out_where_the_stripe_has_a_seam() {
         world.run(5).await;
         world.open(24);
         world.run(5).await;
-        let victim =
-            world.nodes.iter().position(|node| node.member.status().planner == (seed < 10));
-        world.nodes.remove(victim.unwrap());
-        world.run(15).await;
-        assert_stalls_within(&world, TAKEOVER);
-        assert_eq!((world.held(), world.cold_starts()), (vec![8; 3], 0));
-        world.assert_settled();
+        lose_one_of_four(world, seed < 10).await;
     }
 }
 

@@ -7,8 +7,8 @@ use rdkafka::admin::{AdminOptions, ResourceSpecifier};
 use tidemark_client::LogError;
 use tidemark_protocol::{Invalid, Name, PartitionId, Settings};
 
-use crate::config::{coded_error, log_error};
-use crate::log::{Shared, Topic, invalid};
+use crate::calls::{coded_error, invalid, log_error};
+use crate::log::{Shared, Topic};
 use crate::{KafkaLog, Kind};
 
 /// How many keys tell windows from sessions.
@@ -19,7 +19,7 @@ const SAMPLE_KEYS: usize = 200;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wanted {
     name: Name,
-    /// A window or session store's, or more. By default, that of its topic.
+    /// How long a store of windows or sessions keeps its rows. By default, as long as its topic.
     pub retention: Option<Duration>,
 }
 
@@ -36,9 +36,9 @@ impl FromStr for Wanted {
 pub struct Source {
     /// What wrote it.
     pub kind: Kind,
-    /// One for each of the topic's.
+    /// One for each of the topic's partitions.
     pub partitions: Vec<PartitionId>,
-    /// For those that are new.
+    /// What those partitions are given, if they are new.
     pub settings: Settings,
 }
 
@@ -89,10 +89,11 @@ impl KafkaLog {
         .await
     }
 
-    /// Every partition that the job's topics could be the changelogs of. Few of them exist.
+    /// Every partition that the job's topics could be the changelogs of. A topic's name does not tell
+    /// its kind, so most of them are not in the store.
     pub async fn candidates(&self, job: &Name) -> Result<Vec<PartitionId>, LogError> {
         let mut partitions = Vec::new();
-        for kind in [Kind::Plain, Kind::KeyValue, Kind::Window, Kind::Session] {
+        for kind in Kind::ALL {
             for (store, count) in self.stores(job, kind).await? {
                 partitions.extend(numbered(job, &store, kind, count).unwrap_or_default());
             }
@@ -118,7 +119,7 @@ impl KafkaLog {
             let found = [Kind::KeyValue, Kind::Window, Kind::Session].into_iter().find_map(find);
             let ((store, count), mut kind) =
                 found.ok_or_else(|| invalid(format!("{job} has no changelog for {name}")))?;
-            let topic = format!("{job}-{store}{}", kind.topic_ending());
+            let topic = kind.topic(job, store);
             let policy = self.policy(&topic).await?;
             if kind == Kind::KeyValue && policy.expires {
                 let Some(guessed) = self.call(move |shared| guess(shared, topic)).await? else {

@@ -1,17 +1,16 @@
+//! The properties of the consumers, producers and administrators that we make.
+
 use std::collections::BTreeMap;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rdkafka::ClientConfig;
 use rdkafka::admin::AdminClient;
 use rdkafka::client::DefaultClientContext;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::BaseConsumer;
-use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::error::KafkaError;
 use rdkafka::producer::{ProducerContext, ThreadedProducer};
 use tidemark_client::LogError;
-
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// What the user's properties may change. Each keeps a reader from idling, or bounds its memory.
 const CONSUMER_DEFAULTS: [(&str, &str); 3] = [
@@ -24,7 +23,7 @@ const CONSUMER_DEFAULTS: [(&str, &str); 3] = [
 const PRODUCER_DEFAULTS: [(&str, &str); 2] = [("linger.ms", "1"), ("message.max.bytes", "9000000")];
 
 const READ_COMMITTED: (&str, &str) = ("isolation.level", "read_committed");
-/// What the promises rest on.
+/// What the promises rest on, so the user's properties cannot change it.
 const CONSUMER_FIXED: [(&str, &str); 6] = [
     ("auto.offset.reset", "error"),
     ("check.crcs", "true"),
@@ -50,7 +49,8 @@ impl KafkaConfig {
         Self { properties, patience: Duration::from_secs(30) }
     }
 
-    fn between(&self, defaults: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
+    /// The user's properties come over `defaults`, and `fixed` over those.
+    fn layered(&self, defaults: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
         let given = self.properties.iter().map(|(name, value)| (&name[..], &value[..]));
         let mut config = ClientConfig::new();
         config.set("client.id", "tidemark").set("allow.auto.create.topics", "false");
@@ -64,14 +64,14 @@ impl KafkaConfig {
 
     /// It never joins `group`.
     pub(crate) fn consumer(&self, group: &str) -> Result<BaseConsumer, LogError> {
-        self.between(&CONSUMER_DEFAULTS, &CONSUMER_FIXED)
+        self.layered(&CONSUMER_DEFAULTS, &CONSUMER_FIXED)
             .set("group.id", group)
             .create()
             .map_err(refusal)
     }
 
     pub(crate) fn admin(&self) -> Result<AdminClient<DefaultClientContext>, LogError> {
-        self.between(&[], &[READ_COMMITTED]).create().map_err(refusal)
+        self.layered(&[], &[READ_COMMITTED]).create().map_err(refusal)
     }
 
     pub(crate) fn producer<C: ProducerContext>(
@@ -81,7 +81,7 @@ impl KafkaConfig {
     ) -> Result<ThreadedProducer<C>, LogError> {
         let fixed =
             [("transactional.id", transactional_id), ("delivery.report.only.error", "false")];
-        self.between(&PRODUCER_DEFAULTS, &fixed).create_with_context(context).map_err(refusal)
+        self.layered(&PRODUCER_DEFAULTS, &fixed).create_with_context(context).map_err(refusal)
     }
 }
 
@@ -91,53 +91,4 @@ fn refusal(error: KafkaError) -> LogError {
         KafkaError::ClientConfig(_, why, name, _) => format!("the property {name} is wrong: {why}"),
         error => error.to_string(),
     })
-}
-
-/// What the caller can do about an error of Kafka's.
-pub(crate) fn log_error(error: KafkaError) -> LogError {
-    let code = match &error {
-        KafkaError::Transaction(error) => Some(error.code()),
-        error => error.rdkafka_error_code(),
-    };
-    coded_error(code.unwrap_or(RDKafkaErrorCode::Unknown), error.to_string())
-}
-
-pub(crate) fn coded_error(code: RDKafkaErrorCode, message: String) -> LogError {
-    use RDKafkaErrorCode as Code;
-    match code {
-        Code::Fenced | Code::ProducerFenced | Code::InvalidProducerEpoch => LogError::Fenced,
-        Code::AutoOffsetReset | Code::OffsetOutOfRange | Code::BadMessage => {
-            LogError::Lost(message)
-        }
-        Code::Authentication
-        | Code::SaslAuthenticationFailed
-        | Code::GroupAuthorizationFailed
-        | Code::TopicAuthorizationFailed
-        | Code::TransactionalIdAuthorizationFailed
-        | Code::MessageSizeTooLarge
-        | Code::NotImplemented => LogError::Invalid(message),
-        _ => LogError::Unavailable(message),
-    }
-}
-
-/// Calls again while leaders and coordinators move, which the client leaves to its caller.
-pub(crate) fn persist<T>(
-    patience: Duration,
-    call: impl Fn() -> Result<T, KafkaError>,
-) -> Result<T, LogError> {
-    let since = Instant::now();
-    loop {
-        match call().map_err(log_error) {
-            Err(LogError::Unavailable(_)) if since.elapsed() < patience => sleep(RETRY_PAUSE),
-            outcome => return outcome,
-        }
-    }
-}
-
-/// Runs a call of Kafka's client, all of which block.
-pub(crate) async fn blocking<T: Send + 'static>(
-    call: impl FnOnce() -> Result<T, LogError> + Send + 'static,
-) -> Result<T, LogError> {
-    let outcome = tokio::task::spawn_blocking(call).await;
-    outcome.map_err(|error| LogError::Unavailable(error.to_string()))?
 }

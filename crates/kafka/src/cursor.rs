@@ -11,7 +11,7 @@ use tidemark_client::LogError;
 use tidemark_protocol::Offset;
 
 use crate::KafkaConfig;
-use crate::config::{coded_error, log_error};
+use crate::calls::{coded_error, log_error};
 use crate::native::Polled;
 
 /// Beyond this many, the one that has been idle longest is used again, and loses its read-ahead.

@@ -17,7 +17,8 @@ use crate::mark::Mark;
 const FOLLOW_PAUSE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REPORT_PAUSE: Duration = Duration::from_millis(100);
-/// A follower saves its mark this many times while one lasts, and no more often than it looks.
+/// A follower saves its mark this many times within the time for which one is good, but no more
+/// often than it looks.
 const SAVES_PER_MARK: u32 = 100;
 /// An import that does not follow gives up after this many failures with no progress between them.
 const MAX_FAILURES: u32 = 3;
@@ -64,10 +65,11 @@ impl Progress {
 pub struct Importer {
     client: Client,
     log: KafkaLog,
+    /// Of the group that keeps the marks.
     marks: Arc<BaseConsumer>,
-    /// Bounds the consumers, and the tails that are full.
+    /// For partitions that are far behind. It bounds the consumers, and the tails that are full.
     turns: Semaphore,
-    /// Those that are in step must not wait for hours behind those that are not.
+    /// For those that are in step, which must not wait for hours behind the others.
     short_turns: Semaphore,
 }
 
@@ -120,7 +122,8 @@ impl Importer {
         }
     }
 
-    /// An open fences before it is durable, and only then does it show.
+    /// An owner's open fences the import before it is durable, and shows only after. So an import
+    /// that `is_fenced` waits for it to show.
     async fn is_owned(&self, partition: &PartitionId, is_fenced: bool) -> bool {
         let since = Instant::now();
         while !self.client.describe(partition).await.is_ok_and(|store| store.owned) {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use tidemark_client::KeyTime;
-use tidemark_protocol::{Invalid, Prefix, Record, Settings, Timestamp};
+use tidemark_protocol::{Invalid, Name, Prefix, Record, Settings, Timestamp};
 
 const TIME_BYTES: usize = 8;
 /// Milliseconds since 1970 stay below this for some thousand years.
@@ -32,6 +32,8 @@ pub(crate) struct Scratch {
 }
 
 impl Kind {
+    pub(crate) const ALL: [Self; 4] = [Self::Plain, Self::KeyValue, Self::Window, Self::Session];
+
     /// What the store's name in Tidemark has after its name in the job.
     pub(crate) fn store_ending(self) -> &'static str {
         match self {
@@ -43,6 +45,11 @@ impl Kind {
 
     pub(crate) fn topic_ending(self) -> &'static str {
         if self == Self::Plain { "-tidemark" } else { "-changelog" }
+    }
+
+    /// The changelog of the store that has this name in the job.
+    pub(crate) fn topic(self, job: &Name, store: &str) -> String {
+        format!("{job}-{store}{}", self.topic_ending())
     }
 
     /// What the Java client would give a new store with this retention. `None`: rows never expire.

@@ -4,9 +4,11 @@
 //! those of jobs that use the Rust client (`producer`). An [`Importer`] fills the store from them,
 //! and keeps a `mark` of how recently it was in step, since a compacted topic forgets its deletes.
 
+mod calls;
 mod catalog;
 mod config;
 mod cursor;
+mod group;
 mod import;
 mod kind;
 mod log;

@@ -1,3 +1,5 @@
+//! The topics of one Kafka cluster, as a [`Changelog`].
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -12,7 +14,7 @@ use tidemark_protocol::{
     Timestamp,
 };
 
-use crate::config::{blocking, persist};
+use crate::calls::{blocking, invalid, persist};
 use crate::cursor::{Cursors, Place};
 use crate::kind::Scratch;
 use crate::native::{Polled, describe_topic};
@@ -78,11 +80,11 @@ impl Shared {
         let kinds = match known {
             Some(topic) if !afresh && partition.task.index < topic.partitions => return Ok(topic),
             Some(topic) => vec![topic.kind],
-            None => vec![Kind::Plain, Kind::KeyValue, Kind::Window, Kind::Session],
+            None => Kind::ALL.into(),
         };
         for kind in kinds {
             let Some(own) = store.strip_suffix(kind.store_ending()) else { continue };
-            let topic = self.describe(format!("{job}-{own}{}", kind.topic_ending()), kind)?;
+            let topic = self.describe(kind.topic(job, own), kind)?;
             if let Some(topic) = topic.filter(|topic| partition.task.index < topic.partitions) {
                 self.topics.lock().insert(key, topic.clone());
                 return Ok(topic);
@@ -142,10 +144,6 @@ fn plain<'a>(key: &'a [u8], polled: &'a Polled<'_>) -> Result<Record<'a>, Invali
     let time =
         time.ok_or_else(|| Invalid::new("the record was not written by Tidemark's client"))?;
     Ok(Record { key, value: polled.value(), timestamp: Timestamp(u64::from_be_bytes(time)) })
-}
-
-pub(crate) fn invalid(error: impl ToString) -> LogError {
-    LogError::Invalid(error.to_string())
 }
 
 impl KafkaLog {

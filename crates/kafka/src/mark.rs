@@ -10,11 +10,11 @@ use std::time::{Duration, SystemTime};
 
 use rdkafka::TopicPartitionList;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
-use rdkafka::error::KafkaError;
 use tidemark_client::LogError;
 use tidemark_protocol::Offset;
 
-use crate::config::{log_error, persist};
+use crate::calls::{log_error, persist};
+use crate::group::{add_offset, committed};
 
 /// At `time` the log was decided up to `offset`, or the store was empty and `offset` is 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,40 +65,9 @@ impl Mark {
         let ms = self.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
         let mut list = TopicPartitionList::new();
         let text = format!("{} {ms}", self.incarnation);
-        entry(&mut list, partition, self.offset.0, &text).map_err(log_error)?;
+        add_offset(&mut list, partition, self.offset.0, &text).map_err(log_error)?;
         persist(patience, || group.commit(&list, CommitMode::Sync))
     }
-}
-
-pub(crate) fn entry(
-    list: &mut TopicPartitionList,
-    (topic, partition): (&str, i32),
-    offset: u64,
-    metadata: &str,
-) -> Result<(), KafkaError> {
-    let mut entry = list.add_partition(topic, partition);
-    entry.set_metadata(metadata);
-    entry.set_offset(rdkafka::Offset::Offset(offset.cast_signed()))
-}
-
-/// The group's offsets and their metadata, for those of `topics` that have one in `partition`.
-pub(crate) fn committed(
-    group: &BaseConsumer,
-    topics: &[String],
-    partition: i32,
-    patience: Duration,
-) -> Result<Vec<(u64, String)>, LogError> {
-    persist(patience, || {
-        let (mut list, mut found) = (TopicPartitionList::new(), Vec::new());
-        topics.iter().for_each(|topic| _ = list.add_partition(topic, partition));
-        for entry in group.committed_offsets(list, patience)?.elements() {
-            entry.error()?;
-            if let rdkafka::Offset::Offset(offset) = entry.offset() {
-                found.push((offset.cast_unsigned(), entry.metadata().into()));
-            }
-        }
-        Ok(found)
-    })
 }
 
 #[cfg(test)]

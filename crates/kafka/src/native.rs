@@ -13,7 +13,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::RDKafkaErrorCode;
 use tidemark_client::LogError;
 
-use crate::config::coded_error;
+use crate::calls::coded_error;
 
 /// Something of librdkafka's that is ours to destroy.
 struct Owned<T>(NonNull<T>, unsafe extern "C" fn(*mut T));

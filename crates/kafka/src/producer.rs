@@ -20,9 +20,9 @@ use tidemark_client::{LogError, Ownership, Producer};
 use tidemark_protocol::{Name, Offset, Records, TaskId};
 
 use crate::Kind;
-use crate::config::{blocking, coded_error, log_error};
-use crate::log::{Shared, invalid};
-use crate::mark::{committed, entry};
+use crate::calls::{blocking, coded_error, invalid, log_error};
+use crate::group::{add_offset, committed};
+use crate::log::Shared;
 
 /// Holds a record's timestamp, which may be any number. Kafka's own must be near the wall clock.
 pub(crate) const TIME_HEADER: &CStr = c"tidemark-time";
@@ -148,7 +148,7 @@ impl Transactions {
         self.commits += 1;
         let mut list = TopicPartitionList::new();
         for topic in &self.topics {
-            entry(&mut list, (topic, self.partition), self.commits, &position.to_string())?;
+            add_offset(&mut list, (topic, self.partition), self.commits, &position.to_string())?;
         }
         self.producer.send_offsets_to_transaction(&list, &self.group, self.patience)
     }
@@ -191,7 +191,8 @@ impl Producer for KafkaProducer {
         self.call(|open| open.end(false)).await
     }
 
-    /// Kafka takes a position only from the owner. This one is aborted, or replaced by the commit's.
+    /// Kafka takes a position only from the owner, so sending one proves that we still are. This one
+    /// never counts: it is aborted here, or replaced by that of the open transaction's commit.
     async fn confirm(&mut self) -> Result<(), LogError> {
         self.call(|open| {
             let was_open = open.written.is_some();

@@ -7,6 +7,7 @@ use tidemark_protocol::wire::{self, NodeReport, request};
 use tidemark_rpc::CallError;
 
 use crate::Observer;
+use crate::survey::members;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -19,10 +20,6 @@ pub struct Drain<'a> {
 
 fn held(report: &NodeReport) -> u32 {
     report.jobs.iter().filter_map(|job| job.health).map(|health| health.partitions).sum()
-}
-
-fn members(report: &NodeReport) -> &[String] {
-    report.status.as_ref().map_or(&[], |status| &status.members)
 }
 
 impl Observer {
@@ -64,7 +61,7 @@ impl Drain<'_> {
                 // It may only be cut off from us, so the others have the last word.
                 Err(_) => {
                     let is_seated =
-                        |other: &NodeReport| members(other).contains(&self.before.address);
+                        |other: &NodeReport| members(other).any(|it| *it == self.before.address);
                     if !self.others().await.iter().any(is_seated) {
                         return;
                     }
@@ -75,7 +72,7 @@ impl Drain<'_> {
     }
 
     async fn others(&self) -> Vec<NodeReport> {
-        let others = members(&self.before).iter().filter(|&other| *other != self.before.address);
+        let others = members(&self.before).filter(|&other| *other != self.before.address);
         let asked = others.map(|other| self.observer.report(other, wire::Report::default()));
         join_all(asked).await.into_iter().flatten().collect()
     }

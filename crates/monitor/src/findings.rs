@@ -7,15 +7,15 @@ use serde::Serialize;
 use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 
 use crate::NodeState;
-use crate::overview::by_job;
 use crate::survey::Survey;
+use crate::wording::{Names, percent, time};
 
 /// A move or a slow request can hold segments back, or fill a tail, for less than this.
 const STALL_MS: u64 = 2000;
 /// A standby that has just been named needs some time.
 const COLD_MS: u64 = 5000;
 const SLOW_FLUSH_MS: u64 = 10_000;
-/// At rest, even the deepest tree has fewer runs. At one more its writer is slowed.
+/// A tree whose merges keep up has fewer runs than this. At one more, its writer is slowed.
 const DEBT_RUNS: u32 = 11;
 const FAILURE_SHARE: f64 = 0.05;
 /// With more misses than this, the slowest 1% of reads wait for object storage.
@@ -23,7 +23,6 @@ const MISS_SHARE: f64 = 0.01;
 /// A share of fewer events says little.
 const FEWEST_FAILURES: u64 = 5;
 const FEWEST_MISSES: u64 = 100;
-const NAMES_SHOWN: usize = 3;
 const MAX_FINDINGS: usize = 20;
 
 /// How much a finding matters.
@@ -66,7 +65,9 @@ pub(crate) fn findings(survey: &Survey) -> Vec<Finding> {
     list.storage();
     list.nodes();
     list.room();
-    by_job(survey).into_iter().for_each(|(job, parts)| list.job(job, &parts));
+    for (job, parts) in survey.by_job() {
+        list.job(job, &parts);
+    }
     let mut found = list.found;
     found.sort_by_key(|finding| Reverse(finding.severity));
     found.truncate(MAX_FINDINGS);
@@ -93,7 +94,7 @@ impl<'a> List<'a> {
     /// Jobs that suffer from one cause share a sentence.
     fn stalls(&mut self) {
         let mut stalls = BTreeMap::<(bool, String), Vec<&str>>::new();
-        for (job, parts) in by_job(self.survey) {
+        for (job, parts) in self.survey.by_job() {
             let healths = parts.iter().filter_map(|(node, job)| Some((*node, job.health?)));
             let stalled = healths.filter(|(_, it)| it.held_back_ms.max(it.blocked_ms) >= STALL_MS);
             let worst = stalled.max_by_key(|(_, it)| (it.blocked_ms, it.held_back_ms));
@@ -162,7 +163,7 @@ impl<'a> List<'a> {
     fn nodes(&mut self) {
         use Severity::{Notice, Warning};
         let Survey { reports, silent } = self.survey;
-        if let Some(nodes) = Names::of("node", silent.keys().map(String::as_str)) {
+        if let Some(nodes) = Names::of("node", silent.iter().map(String::as_str)) {
             let effect =
                 nodes.pick("its tasks read from standbys", "their tasks read from standbys");
             let verb = nodes.pick("does", "do");
@@ -187,7 +188,8 @@ impl<'a> List<'a> {
             self.say(Notice, "there is only one node, so no partition has a standby".into());
         }
         let versions: BTreeSet<_> = reports.values().map(|node| node.version.as_str()).collect();
-        if let Some(versions) = Names::of("version", versions).filter(|it| it.names.len() > 1) {
+        let are_several = versions.len() > 1;
+        if let Some(versions) = Names::of("version", versions).filter(|_| are_several) {
             self.say(Notice, format!("the nodes run {versions}"));
         }
     }
@@ -248,50 +250,6 @@ fn outage(survey: &Survey) -> Option<String> {
         true => format!("object storage has failed for {longest}"),
         false => format!("object storage has failed for {longest} on {nodes}"),
     })
-}
-
-fn time(ms: u64) -> String {
-    match ms / 1000 {
-        seconds @ ..120 => format!("{seconds} s"),
-        seconds @ ..7200 => format!("{} min", seconds / 60),
-        seconds => format!("{} h", seconds / 3600),
-    }
-}
-
-fn percent(share: f64) -> String {
-    format!("{:.0}%", share.min(1.0) * 100.0)
-}
-
-/// Shown as "job a", "jobs a and b", or "jobs a, b, c and 9 more".
-struct Names<'a> {
-    noun: &'static str,
-    names: Vec<&'a str>,
-}
-
-impl<'a> Names<'a> {
-    fn of(noun: &'static str, names: impl IntoIterator<Item = &'a str>) -> Option<Self> {
-        Some(Self { noun, names: names.into_iter().collect() }).filter(|it| !it.names.is_empty())
-    }
-
-    fn pick(&self, one: &'static str, several: &'static str) -> &'static str {
-        if self.names.len() == 1 { one } else { several }
-    }
-}
-
-impl std::fmt::Display for Names<'_> {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { noun, names } = self;
-        match &names[..] {
-            [only] => write!(f, "{noun} {only}"),
-            [rest @ .., last] if rest.len() <= NAMES_SHOWN => {
-                write!(f, "{noun}s {} and {last}", rest.join(", "))
-            }
-            _ => {
-                let (shown, more) = names.split_at(NAMES_SHOWN.min(names.len()));
-                write!(f, "{noun}s {} and {} more", shown.join(", "), more.len())
-            }
-        }
-    }
 }
 
 #[cfg(test)]

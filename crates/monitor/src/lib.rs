@@ -12,13 +12,16 @@ mod observer;
 mod overview;
 mod port;
 mod rates;
+mod state;
 mod stores;
 mod survey;
+mod wording;
 
 pub use crate::drain::Drain;
 pub use crate::findings::{Finding, Severity};
 pub use crate::observer::Observer;
-pub use crate::overview::{Detail, Figures, JobView, NodeState, NodeView, Overview, PartitionView};
+pub use crate::overview::{Detail, Figures, JobView, NodeView, Overview, PartitionView};
 pub use crate::port::Port;
 pub use crate::rates::Rates;
+pub use crate::state::NodeState;
 pub use crate::stores::StoreView;

@@ -60,7 +60,7 @@ pub(crate) const JOB_COUNTERS: [JobValue<Activity, u64>; 7] = [
     ("job_storage_puts", "PUTs and listings of the job's objects.", |it| it.puts),
 ];
 
-/// Of a name in a node's status.
+/// The type and the help of a metric that a node lists in its status.
 pub(crate) fn meaning(name: &str) -> (MetricType, &'static str) {
     let counter =
         COUNTERS.iter().find(|(known, _)| *known == name).map(|(_, help)| (Counter, *help));
@@ -78,28 +78,28 @@ const COUNTERS: &[(&str, &str)] = &[
     ("cache_hits", "Blocks found in memory."),
     ("cache_misses", "Blocks not found in memory."),
     ("claims", "Partitions that this node became the holder of."),
+    ("copies_left_behind", "Times that a dormant partition was not warmed on another node."),
     ("cpu_us", "The process's CPU time."),
     ("crowded_requests", "Requests refused, since their caller had too many waiting."),
-    ("copies_left_behind", "Times that a dormant partition was not warmed on another node."),
     ("damaged_disk_reads", "Reads of the disk cache that failed their checksum."),
     ("denied_requests", "Requests that their token did not allow."),
     ("disk_hits", "Reads of the disk cache."),
     ("displaced_connections", "Connections closed to make room for another caller's."),
     ("failed_handshakes", "TLS handshakes that failed."),
     ("failed_merges", "Merges that failed."),
-    ("merge_stages", "How often a long merge has swapped in a part of its output."),
     ("fenced_segments", "Segments refused, since a newer owner had opened."),
     ("flushed_bytes", "Written by flushes."),
     ("flushes", "Flushes that are durable."),
-    ("overlapped_flushes", "Flushes that began before the last had ended, as in a replay."),
     ("hedged_gets", "GETs that were sent again, since the first was slow."),
     ("hot_sets_loaded", "Hot sets read from storage."),
     ("hot_sets_saved", "Hot sets written to storage."),
     ("late_probes", "Times that a holder was slow to tell this standby that it is alive."),
+    ("merge_stages", "How often a long merge has swapped in a part of its output."),
     ("merged_bytes", "Written by merges."),
     ("metadata_evictions", "Files of held partitions whose filters had no room in memory."),
     ("miss_gets", "GETs that a read waited for."),
     ("opens", "Opens by owners."),
+    ("overlapped_flushes", "Flushes that began before the last had ended, as in a replay."),
     ("reads", "Keys and ranges read."),
     ("reclaiming_merges", "Merges that were started early, since the disk cache is nearly full."),
     ("row_hits", "Rows and pages found in the row cache."),

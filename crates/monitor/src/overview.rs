@@ -1,15 +1,14 @@
 //! The reports of all nodes, as one picture. No I/O.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tidemark_protocol::Name;
-use tidemark_protocol::wire::{self, Activity, Health, JobReport, NodeReport};
+use tidemark_protocol::wire::{self, Activity, Health, NodeReport};
 
 use crate::findings::{Finding, findings, trouble};
 use crate::survey::Survey;
-use crate::{Rates, Severity};
+use crate::{NodeState, Rates, Severity};
 
 /// What an overview should hold.
 #[derive(Clone, Debug, Default)]
@@ -53,40 +52,24 @@ pub struct Figures {
     pub rates: Rates,
 }
 
-/// What a node is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum NodeState {
-    /// It has a seat, and its lease runs.
-    Serving,
-    /// It has no seat yet.
-    Joining,
-    /// It is handing over what it holds.
-    Draining,
-    /// Its lease has run out. It answers owners' reads, and takes no segment.
-    Lapsed,
-    /// It did not answer.
-    Silent,
-}
-
 /// One node.
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeView {
     /// Where clients reach it.
     pub address: String,
-    /// What it is about. Nothing else is known of one that is silent.
+    /// How it stands. Nothing else is known of one that is silent.
     pub state: NodeState,
     /// Whether it writes the placement.
     pub planner: bool,
     /// The URL of its status page.
     pub page: String,
-    /// Of its binary.
+    /// The version of its binary.
     pub version: String,
     /// Since its process started.
     pub uptime_s: u64,
     /// Its resident size. Not told to one job.
     pub rss_bytes: Option<u64>,
-    /// Its budget.
+    /// What its `--memory` says.
     pub memory_bytes: u64,
     /// Of the partitions that it holds.
     #[serde(flatten)]
@@ -114,9 +97,9 @@ pub struct PartitionView {
     pub task: u32,
     /// Its holder's address.
     pub holder: String,
-    /// Its standby's, or nothing.
+    /// Its standby's address. Empty if it has none.
     pub standby: String,
-    /// Its owner's.
+    /// Its owner's epoch.
     pub epoch: u64,
     /// The worst that is amiss with it, in two words.
     pub trouble: Option<&'static str>,
@@ -139,28 +122,16 @@ impl Detail {
     }
 }
 
-impl NodeState {
-    pub(crate) fn of(report: &NodeReport) -> Self {
-        match &report.status {
-            Some(status) if status.draining => Self::Draining,
-            Some(status) if !status.members.contains(&report.address) => Self::Joining,
-            Some(status) if status.lease_running => Self::Serving,
-            Some(status) if !status.member.is_empty() => Self::Lapsed,
-            _ => Self::Joining,
-        }
-    }
-}
-
 impl Overview {
     pub(crate) fn new(survey: &Survey, detail: &Detail) -> Self {
         let reports = || survey.reports.values();
-        let silent = survey.silent.keys().map(|address| NodeView {
+        let silent = survey.silent.iter().map(|address| NodeView {
             state: NodeState::Silent,
             ..node(&NodeReport { address: address.clone(), ..NodeReport::default() })
         });
         let mut nodes: Vec<_> = reports().map(node).chain(silent).collect();
         nodes.sort_by(|a, b| a.address.cmp(&b.address));
-        let jobs = by_job(survey).into_iter().map(|(job, parts)| JobView {
+        let jobs = survey.by_job().into_iter().map(|(job, parts)| JobView {
             job: job.into(),
             figures: Figures {
                 health: parts.iter().filter_map(|(_, job)| job.health.as_ref()).sum(),
@@ -187,17 +158,6 @@ impl Overview {
     pub fn is_well(&self) -> bool {
         self.findings.iter().all(|finding| finding.severity == Severity::Notice)
     }
-}
-
-/// What each node says of each job.
-pub(crate) fn by_job(survey: &Survey) -> BTreeMap<&str, Vec<(&NodeReport, &JobReport)>> {
-    let mut jobs = BTreeMap::<_, Vec<_>>::new();
-    for node in survey.reports.values() {
-        node.jobs
-            .iter()
-            .for_each(|job| jobs.entry(job.job.as_str()).or_default().push((node, job)));
-    }
-    jobs
 }
 
 fn node(report: &NodeReport) -> NodeView {

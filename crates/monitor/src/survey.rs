@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidemark_protocol::wire::{self, NodeReport};
+use tidemark_protocol::wire::{self, JobReport, NodeReport};
 use tidemark_rpc::CallError;
 
 use crate::observer::no_address;
@@ -14,11 +14,25 @@ use crate::{Detail, Observer, Overview};
 pub(crate) struct Survey {
     /// By the address that each node gives itself.
     pub reports: BTreeMap<String, NodeReport>,
-    /// The members that gave none, and why.
-    pub silent: BTreeMap<String, String>,
+    /// The members that gave none.
+    pub silent: BTreeSet<String>,
 }
 
-fn members(report: &NodeReport) -> impl Iterator<Item = &String> {
+impl Survey {
+    /// What each node says of each job.
+    pub fn by_job(&self) -> BTreeMap<&str, Vec<(&NodeReport, &JobReport)>> {
+        let mut jobs = BTreeMap::<_, Vec<_>>::new();
+        for node in self.reports.values() {
+            for job in &node.jobs {
+                jobs.entry(job.job.as_str()).or_default().push((node, job));
+            }
+        }
+        jobs
+    }
+}
+
+/// Their addresses. After a reset of the placement, one seat has none.
+pub(crate) fn members(report: &NodeReport) -> impl Iterator<Item = &String> {
     let members = report.status.iter().flat_map(|status| &status.members);
     members.filter(|address| !address.is_empty())
 }
@@ -70,7 +84,7 @@ fn conclude(
         let telling = failures.into_values().max_by_key(|it| matches!(it, CallError::Refused(_)));
         return Err(telling.unwrap_or_else(no_address));
     };
-    let silent = members(newest).filter(|&address| !reports.contains_key(address));
-    let why = |address: &String| Some((address.clone(), failures.get(address)?.to_string()));
-    Ok(Survey { silent: silent.filter_map(why).collect(), reports })
+    let is_silent =
+        |address: &&String| failures.contains_key(*address) && !reports.contains_key(*address);
+    Ok(Survey { silent: members(newest).filter(is_silent).cloned().collect(), reports })
 }

@@ -1,3 +1,5 @@
+//! Times, as histograms that can be added up and sent.
+
 use std::time::Duration;
 
 use hdrhistogram::Histogram;

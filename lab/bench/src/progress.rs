@@ -1,3 +1,5 @@
+//! What a run says while it goes on.
+
 /// What a run tells the person who watches it.
 #[derive(Clone, Debug)]
 pub enum Progress {

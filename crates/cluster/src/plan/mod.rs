@@ -1,11 +1,21 @@
-//! The next placement, as a pure function of the present one and the leases.
+//! The next placement, as a pure function of the present one and the leases. No I/O.
+//!
+//! Each slot is first taken one step on by itself: past the members that have left, and through the
+//! phases of its move. Unused slots go to their place in the `stripe`. Then `balance` starts new
+//! moves for those in use, by their load and by the `room` that they need.
+
+mod balance;
+mod room;
+mod stripe;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::balance::{Side, Usage, balance};
+use self::balance::{Side, Usage, balance};
+use self::stripe::Stripe;
 use crate::lease::{Lease, MemberId};
 use crate::placement::{Move, Phase, Placement, Seat, Slot};
-use crate::stripe::Stripe;
 
 /// Far above any real load or size, and low enough that sums cannot overflow.
 const MAX_LOAD: u64 = 1 << 32;
@@ -78,25 +88,26 @@ fn next_seats(present: &Placement, reports: &Reports) -> Vec<Seat> {
 }
 
 /// What holds for all slots in one step from a placement to the next.
-pub(crate) struct Step<'a> {
-    pub version: u64,
-    pub seats: &'a [Seat],
-    pub stripe: Stripe<'a>,
+struct Step<'a> {
+    version: u64,
+    seats: &'a [Seat],
+    stripe: Stripe<'a>,
     /// No member is late. Otherwise the members may be about to change, and evening out can wait.
-    pub calm: bool,
+    calm: bool,
     /// For each seat, whether it is to be spared moves that can wait.
-    pub strained: Vec<bool>,
+    strained: Vec<bool>,
     /// The next position of each present seat, unless it has left.
     renumbered: Vec<Option<u32>>,
 }
 
 impl Step<'_> {
-    pub fn is_draining(&self, seat: u32) -> bool {
+    fn is_draining(&self, seat: u32) -> bool {
         self.seats[seat as usize].draining
     }
 
     /// The slot's next state, and how it is used. `lease` is its holder's.
     fn advance(&self, number: usize, slot: &Slot, lease: Option<&Lease>) -> (Slot, Usage) {
+        // A lease says nothing of a tenure or a move that its member had not heard of.
         let since = |version| lease.filter(|lease| lease.acted_on >= version);
         let among = |all: &BTreeMap<u32, u64>| all.get(&(number as u32)).copied().unwrap_or(0);
         let measured = |lease: &Lease| (among(&lease.loads), among(&lease.sizes));
@@ -130,7 +141,8 @@ impl Step<'_> {
         (next, Usage { load, size, idle, steady, new_standby: kept.is_none() })
     }
 
-    /// The slot without the members that have left. Only here does a holder lose it unasked.
+    /// The slot without the members that have left. Only here does a slot change hands without
+    /// its holder's release.
     fn survive(&self, number: usize, slot: &Slot, load: u64) -> Slot {
         let renumber = |seat: u32| self.renumbered[seat as usize];
         let standby = slot.standby.and_then(renumber);
@@ -155,7 +167,8 @@ impl Step<'_> {
         }
     }
 
-    /// Takes the slot's move one phase on, if the holder has `answered` the present one.
+    /// Takes the slot's move one phase on, if the holder's lease shows that it has seen the present
+    /// phase (`answered`) and, before a release, that the target is `warm`.
     fn carry_on(&self, slot: &mut Slot, load: u64, answered: bool, warm: bool) {
         let Some(moving @ Move { to, .. }) = slot.moving else { return };
         match moving.phase() {
@@ -195,6 +208,3 @@ impl Step<'_> {
         Slot { holder, since: self.version, standby, load, size: 0, moving: None }
     }
 }
-
-#[cfg(test)]
-mod tests;

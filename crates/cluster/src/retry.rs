@@ -36,7 +36,7 @@ where
     }
 }
 
-/// For [`persist`]: that there is no such object is an answer too.
+/// Turns "not found" into `None`, which [`persist`] takes for a success.
 pub(crate) fn if_found<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(Error::NotFound) => Ok(None),

@@ -6,7 +6,7 @@ use crate::placement::Seat;
 
 /// Deals slots out in turn, so that a job's consecutive tasks spread evenly, and deals each
 /// holder's slots out to all the others as standbys, so that its death falls on all of them.
-pub(crate) struct Stripe<'a> {
+pub(super) struct Stripe<'a> {
     seats: &'a [Seat],
     /// The seats that may be given more, in order.
     pub open: Vec<u32>,

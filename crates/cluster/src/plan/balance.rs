@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::Step;
+use super::room::Room;
 use crate::meter::TASK_LOAD;
 use crate::placement::{Move, Phase, Slot};
-use crate::plan::Step;
-use crate::room::Room;
 
 /// The cost of a move falls on its target, which has to warm up.
 const MAX_MOVES_TO_A_SEAT: usize = 16;
@@ -22,11 +22,13 @@ const AT_REST_PERCENT: Range<u64> = 80..112;
 /// How many of the lightest seats are tried, when the very lightest has no room.
 const TAKERS_TRIED: usize = 4;
 
+/// How one slot is used.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Usage {
+pub(super) struct Usage {
     pub load: u64,
     pub size: u64,
-    /// To move it would relieve nobody, so it moves only to where far fewer are idle.
+    /// Its tasks do next to nothing. To move it would relieve nobody, so it moves only to a seat
+    /// that has far fewer idle slots.
     pub idle: bool,
     /// Only a steady slot is moved for the sake of balance.
     pub steady: bool,
@@ -36,14 +38,14 @@ pub(crate) struct Usage {
 
 /// Holders and standbys are evened out alike, but apart.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Side {
+pub(super) enum Side {
     Holder,
     Standby,
 }
 
 impl Side {
-    /// A move takes at most this share of the difference, so it never calls for a move back. One
-    /// standby too many costs little, and is not worth warming another copy.
+    /// A move takes at most this share of the difference between two loads, so it never calls for
+    /// a move back. Standbys take less: one too many costs little, and a move warms another copy.
     fn max_step_percent(self) -> u64 {
         match self {
             Self::Holder => 60,
@@ -65,7 +67,7 @@ impl Side {
     }
 }
 
-pub(crate) fn balance(side: Side, step: &Step, slots: &mut [Slot], usage: &[Usage]) {
+pub(super) fn balance(side: Side, step: &Step, slots: &mut [Slot], usage: &[Usage]) {
     let mut accounts = vec![Account::default(); step.seats.len()];
     for (number, slot) in slots.iter().enumerate().filter(|&(number, _)| usage[number].load > 0) {
         if let Some(target) = slot.target() {
@@ -96,12 +98,15 @@ pub(crate) fn balance(side: Side, step: &Step, slots: &mut [Slot], usage: &[Usag
     }
 }
 
+/// What one seat has, on one side.
 #[derive(Clone, Default)]
 struct Account {
     /// As it will be once all moves are over.
     load: u64,
     idle: usize,
+    /// Moves to it that are under way.
     incoming: usize,
+    /// The numbers of its slots that are in use and not being moved.
     movable: Vec<usize>,
 }
 
@@ -117,6 +122,7 @@ struct Scales<'a> {
 }
 
 impl Scales<'_> {
+    /// Gives a standby that has just been dealt to a lighter seat, before it has begun to warm up.
     /// The stripe knows no loads, and to even its choices out later would warm each slot twice.
     fn choose_new_standbys(&mut self) {
         for (number, usage) in self.usage.iter().enumerate() {
@@ -145,6 +151,7 @@ impl Scales<'_> {
         }
     }
 
+    /// Moves slots off the seats whose copies crowd their memory or disk, fullest first.
     fn make_room(&mut self, mean_load: u64) {
         // A holder is never overloaded for the sake of room. To even that out again would take a
         // move to a crowded seat, where nothing gets warm.
@@ -175,6 +182,7 @@ impl Scales<'_> {
         }
     }
 
+    /// Moves slots from the heaviest seats to the lightest.
     fn even_out(&mut self, mean: u64) {
         let open = self.step.stripe.open.iter();
         let mut givers: BTreeSet<_> = open.map(|&seat| (self.load(seat), seat)).collect();
@@ -261,6 +269,7 @@ impl Scales<'_> {
         }
     }
 
+    /// Lists the seat among the takers, unless it has all the moves that it may.
     fn offer(&mut self, seat: u32) {
         if self.accounts[seat as usize].incoming < MAX_MOVES_TO_A_SEAT {
             self.takers.insert((self.load(seat), seat));

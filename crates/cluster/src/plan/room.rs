@@ -2,7 +2,7 @@
 //!
 //! While every seat has room to spare, size counts for nothing, and load alone decides.
 
-use crate::balance::{Side, Usage};
+use super::balance::{Side, Usage};
 use crate::placement::Slot;
 use crate::tenant::NODE_ROOM;
 
@@ -15,7 +15,7 @@ const FULL_TOLERANCE_PERCENT: u64 = 4;
 /// A seat without room reads from object storage, which is worse than being busy.
 const WEIGHT: f64 = 4.0;
 
-pub(crate) struct Room {
+pub(super) struct Room {
     /// As they will be once all moves are over.
     sizes: Vec<u64>,
     mean: u64,
