@@ -16,6 +16,7 @@ pub(crate) enum Thing {
     Log,
     Storage,
     Clocks,
+    Tokens,
 }
 
 #[derive(Default)]

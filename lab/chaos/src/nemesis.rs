@@ -30,7 +30,7 @@ struct Nemesis<'a> {
 pub(crate) async fn rage(stage: &Stage) {
     let options = &stage.options;
     let wanted = |fault: &&Fault| match options.faults.is_empty() {
-        true => stage.site.is_some() || !fault.needs_site,
+        true => fault.is_possible(stage),
         false => options.faults.iter().any(|name| name == fault.name),
     };
     let nemesis = Nemesis {

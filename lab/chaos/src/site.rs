@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use fastrand::Rng;
 use futures::future::try_join_all;
-use tidemark_harness::{BUCKET, ClusterSpec, Process, ProcessSpec};
+use tidemark_harness::{BUCKET, ClusterSpec, Process, ProcessSpec, Secrets};
 use tidemark_s3::{Control, Faults, Latency};
 
 use crate::link::Link;
@@ -55,6 +55,7 @@ pub(crate) struct Site {
     pub nodes: Vec<Node>,
     /// From each worker to the log.
     pub log_links: Vec<Link>,
+    pub secrets: Option<Secrets>,
 }
 
 impl Build {
@@ -116,7 +117,7 @@ impl Site {
             nodes.push(Node { server, build, cache_dir, from_peers, from_workers, to_storage });
         }
         let log_links = links_to(log.process.address()).await?;
-        Ok(Self { storage, log, nodes, log_links })
+        Ok(Self { storage, log, nodes, log_links, secrets: spec.secrets })
     }
 
     pub fn healthy_storage() -> Faults {

@@ -7,6 +7,7 @@ mod nodes;
 mod owners;
 mod services;
 mod sleepers;
+mod tokens;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -31,19 +32,39 @@ const WAIT: Duration = Duration::from_secs(12);
 
 pub(crate) struct Fault {
     pub name: &'static str,
-    /// It cannot be done to a cluster that was started by hand.
-    pub needs_site: bool,
+    needs: Needs,
     pub strike: Striker,
+}
+
+enum Needs {
+    Nothing,
+    /// It cannot be done to a cluster that was started by hand.
+    Site,
+    SecureSite,
+}
+
+impl Fault {
+    pub fn is_possible(&self, stage: &Stage) -> bool {
+        match self.needs {
+            Needs::Nothing => true,
+            Needs::Site => stage.site.is_some(),
+            Needs::SecureSite => stage.site.as_ref().is_some_and(|site| site.secrets.is_some()),
+        }
+    }
 }
 
 type Striker = for<'a> fn(Strike<'a>) -> LocalBoxFuture<'a, Result<()>>;
 
 const fn anywhere(name: &'static str, strike: Striker) -> Fault {
-    Fault { name, needs_site: false, strike }
+    Fault { name, needs: Needs::Nothing, strike }
 }
 
 const fn on_site(name: &'static str, strike: Striker) -> Fault {
-    Fault { name, needs_site: true, strike }
+    Fault { name, needs: Needs::Site, strike }
+}
+
+const fn if_secure(name: &'static str, strike: Striker) -> Fault {
+    Fault { name, needs: Needs::SecureSite, strike }
 }
 
 pub(crate) static FAULTS: &[Fault] = &[
@@ -97,6 +118,7 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_site("storage_loses_answers", |s| Box::pin(services::lose_answers(s))),
     on_site("storage_applies_puts_late", |s| Box::pin(services::apply_late(s))),
     on_site("wall_clocks_jump", |s| Box::pin(services::jump_clocks(s))),
+    if_secure("token_replaced", |s| Box::pin(tokens::replace(s))),
 ];
 
 /// The name of every kind of fault.

@@ -1,0 +1,76 @@
+//! Tokens are replaced as docs/security.md says, while other faults go on.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tidemark_checker::Promise;
+use tidemark_client::Credentials;
+use tidemark_env::Env;
+use tidemark_harness::Secrets;
+use tidemark_protocol::wire::{self, request};
+use tidemark_rpc::{Grpc, Lane, Peers};
+use tokio::process::Command;
+
+use super::{Strike, WAIT};
+use crate::claims::Thing;
+use crate::clock::eventually;
+use crate::site::{NODES, Node};
+
+/// Replaces the workers' token or the nodes'. No task may notice, and the old one must stop working.
+pub(super) async fn replace(mut strike: Strike<'_>) -> Result<()> {
+    let (stage, site) = (strike.stage, strike.stage.site()?);
+    let secrets = site.secrets.as_ref().context("the cluster has no tokens")?;
+    let _claim = stage.claims.take([Thing::Tokens])?;
+    let (right, jobs) = if strike.rng.u8(..3) == 0 { ("node", "") } else { ("admin", " --job *") };
+    let [file, new, old, label] =
+        ["token", "new", "old", "name"].map(|kind| secrets.path(&format!("{right}.{kind}")));
+    let name = format!("{right}-{}", stage.clock.now());
+    let old_name = fs::read_to_string(&label).unwrap_or_else(|_| right.into());
+
+    // Every node must know a token before it is used, and a stopped one cannot learn of it.
+    let all_nodes = || async { stage.claims.take((0..NODES).map(Thing::Node)) };
+    let nodes = eventually(WAIT, all_nodes).await?;
+    fs::write(&new, strike.token(secrets, &format!("add {name} --right {right}{jobs}")).await?)?;
+    for node in &site.nodes {
+        eventually(WAIT, || present(secrets, &new, node)).await?;
+    }
+    drop(nodes);
+
+    strike.remark(format_args!("{name} takes the place of {old_name}")).await;
+    fs::copy(&file, &old)?;
+    fs::rename(&new, &file)?;
+    fs::write(&label, name)?;
+    strike.linger(8).await;
+    strike.token(secrets, &format!("revoke {old_name}")).await?;
+    for node in &site.nodes {
+        let refused = eventually(stage.options.patience, || async {
+            ensure!(present(secrets, &old, node).await.is_err(), "a revoked token still works");
+            Ok(())
+        });
+        if let Err(error) = refused.await {
+            stage.broken(Promise::Recovers, format!("{error:#}")).await;
+        }
+    }
+    Ok(())
+}
+
+impl Strike<'_> {
+    /// What `tidemark token` prints.
+    async fn token(&self, secrets: &Secrets, words: &str) -> Result<Vec<u8>> {
+        let mut command = Command::new(&self.stage.options.binary);
+        command.arg("token").args(words.split(' '));
+        let output = command.arg("--keyring").arg(secrets.path("keyring.toml")).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(output.stdout)
+    }
+}
+
+/// Succeeds if the node answers a new connection that shows this token.
+async fn present(secrets: &Secrets, token: &Path, node: &Node) -> Result<()> {
+    let credentials = Credentials { token_file: Some(token.into()), ..secrets.credentials() };
+    let peers = Peers::new(Env::system(), Arc::new(Grpc::new(credentials)));
+    peers.call(&node.direct(), Lane::Quick, request::Body::Status(wire::Status {}), WAIT).await?;
+    Ok(())
+}
