@@ -1,4 +1,4 @@
-//! Holds the crates' dependencies to the table in `ARCHITECTURE.md`.
+//! Holds the crates' dependencies and modules to what `ARCHITECTURE.md` says of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -33,4 +33,22 @@ fn each_crate_uses_exactly_what_the_map_says() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     assert!(declared(&root).contains_key("client"));
     assert_eq!(declared(&root), documented(&root));
+}
+
+#[test]
+fn each_module_that_the_map_names_is_there() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let text = fs::read_to_string(root.join("ARCHITECTURE.md")).unwrap();
+    // Paths in the bucket follow, and some of those start as a crate's name does.
+    let (map, _) = text.split_once("## In the bucket").unwrap();
+    let module = |name: &str| {
+        let (name, module) = name.split_once('/')?;
+        let source = root.join("crates").join(name).join("src");
+        source.is_dir().then(|| source.join(module))
+    };
+    let modules: Vec<_> = map.split('`').skip(1).step_by(2).filter_map(module).collect();
+    assert!(modules.len() > 30);
+    for module in modules {
+        assert!(module.is_dir() || module.with_extension("rs").is_file(), "{module:?} is gone");
+    }
 }

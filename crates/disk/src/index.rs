@@ -95,8 +95,8 @@ impl Index {
         true
     }
 
-    /// Whether it is new, whether it was ever read, which a standby's file is not, and then its rate
-    /// of reads for each byte that it takes.
+    /// The lowest goes first. A new file ranks above an old one, and one that was read above one that
+    /// never was, as a standby's is not. Among equals, the rate of reads for each byte decides.
     fn worth(&self, entry: &Entry) -> (bool, bool, u64) {
         let age_bytes = self.written_bytes - entry.added_at;
         let cost = footprint_bytes(entry.name.size_bytes) as f64 * (age_bytes + 1) as f64;

@@ -89,8 +89,8 @@ impl Ring {
         })
     }
 
-    /// Until the cache is dropped. It runs once the thread's other tasks
-    /// have had their turn, so all the reads that they want share one system call.
+    /// Goes on until the cache is dropped. It is polled once the thread's other tasks have had their
+    /// turn, so all the reads that they want share one system call.
     async fn run(mut self, mut requests: Receiver<(Request, Arc<File>)>) {
         let mut taken = Vec::new();
         loop {

@@ -34,6 +34,7 @@ struct Offer {
     done: oneshot::Sender<()>,
 }
 
+/// What the thread shares with those who offer it files.
 struct Desk {
     shelf: Arc<Shelf>,
     capacity_bytes: u64,

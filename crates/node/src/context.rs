@@ -43,7 +43,7 @@ pub(crate) struct Context {
     /// They have filled it, and a segment was refused.
     pub memory_exhausted: Notify,
     pub stand_in: StandIn,
-    /// Each pinned view holds a receiver.
+    /// Each pinned view holds a receiver, so a drain can wait for the last to go.
     pub scans: watch::Sender<()>,
     pub life: watch::Sender<Life>,
 }
@@ -92,7 +92,7 @@ impl Context {
     }
 }
 
-/// Says a tree's error in the protocol's words.
+/// Says a tree's error in the protocol's words. [`Context::refuse`] also tells operators of damage.
 pub(crate) fn refusal(error: tidemark_tree::Error) -> Refusal {
     use tidemark_tree::Error;
     let reason = match error {

@@ -67,9 +67,9 @@ struct Exchange {
     requests: Option<BoxStream<'static, Requests>>,
     /// What is left of the last message.
     unread: std::vec::IntoIter<Request>,
-    /// For what is left of it while the caller takes no replies.
+    /// Counts `unread` while the caller takes no replies.
     held: Option<Buffer>,
-    /// For that message, while any of its requests waits.
+    /// Counts the last message's bytes, while any of its requests waits.
     message: Weak<Charge>,
     /// Bounds the channel.
     unanswered: usize,

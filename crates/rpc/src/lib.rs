@@ -1,9 +1,15 @@
 //! Batched calls to nodes, over gRPC or any other network.
 //!
 //! A caller's [`Peers`] keeps a few streams to each node and packs whatever calls are waiting into
-//! one message. The node's side of a stream is an [`exchange`]. Between the two lies a [`Network`]:
+//! one message. The node's side of a stream is an [`exchange()`]. Between the two lies a [`Network`]:
 //! [`Grpc`] in production, something crueller in the simulation. A [`Server`] learns who is calling
 //! once for each stream, and keeps what its callers hold within [`Limits`].
+//!
+//! - The caller's side: `peers` has a `connection` for each node and lane, which `grpc` carries.
+//! - The node's side: `server` takes a call to one of the `services`. An `exchange` starts each
+//!   request, and gathers the replies in an `outbox`.
+//! - What a `caller` holds is counted: its buffers in `bodies`, and what waits in its `share`.
+//! - Connections run on `threads`, as `packing` deals them out.
 
 mod bodies;
 mod caller;

@@ -2,7 +2,7 @@
 //!
 //! A thread that is busy finds its next request waiting, and sends many disk reads at once. One that
 //! mostly sleeps pays for a wake-up and cold caches each time. So connections share as few threads as
-//! leave room for a burst: see `journal/node-cpu.md`.
+//! leave room for a burst: see `journal/serving-threads.md`.
 
 /// A thread that is busier than this sheds connections, until it is down to [`FULL`].
 const CROWDED: f64 = 0.6;

@@ -45,7 +45,7 @@ struct Roster {
     threads_in_use: AtomicU64,
 }
 
-/// A connection's tasks. As a platform, it takes in those that are started for serving.
+/// A connection's tasks. It is also their [`Platform`], so that any task that they start joins them.
 struct Group {
     env: Env,
     new_jobs: mpsc::UnboundedSender<Job>,

@@ -1,6 +1,9 @@
 //! Object storage as Tidemark needs it: deadlines, retries and compare-and-swap.
 //!
 //! A [`Bucket`] makes single attempts. [`Storage`] is what the rest of the store uses.
+//!
+//! The buckets are a `cloud`, several of those `striped`, and a `meter` around either. A node starts
+//! with a `probe` of its storage, and the `gate` holds requests back while that is away.
 
 mod bucket;
 mod cloud;
@@ -21,7 +24,7 @@ use tidemark_env::{Backoff, Env};
 pub use crate::bucket::{Bucket, Condition, Error, Listed, Object, Tag};
 pub use crate::cloud::{Cloud, OpenError};
 use crate::gate::Gate;
-pub use crate::meter::{AccountOf, Meter, Requests};
+pub use crate::meter::{Meter, Requests};
 pub use crate::probe::ProbeError;
 pub use crate::striped::Striped;
 

@@ -28,8 +28,8 @@ pub struct Requests {
     pub failures: u64,
 }
 
-/// Says whose request one for this path is.
-pub type AccountOf = fn(&str) -> Option<&str>;
+/// Gives the account that a request for this path is charged to.
+type AccountOf = fn(&str) -> Option<&str>;
 
 /// A bucket that counts.
 pub struct Meter {

@@ -1,3 +1,5 @@
+//! A partition's paths in the bucket, and what its files share.
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +14,8 @@ use crate::read::Waste;
 use crate::rows::RowCache;
 
 pub const MANIFESTS: &str = "manifests";
-/// A read gives rows that are on their way this long, before it asks storage itself. Their few GETs
-/// began earlier, and answer nearly all reads.
+/// While the cache of rows is being loaded, a read waits this long for it before it sends a GET of its
+/// own. The few GETs of that load began earlier, and answer nearly all reads.
 const HEAD_START: Duration = Duration::from_millis(250);
 
 /// What follows the folders in the path of a manifest, a file or a folder of either: `JOB/...`.
@@ -36,7 +38,7 @@ pub fn partition_of(path: &str) -> Option<PartitionId> {
     PartitionId::new(steps.next()?, steps.next()?, steps.next()?.parse().ok()?).ok()
 }
 
-/// Where a partition's objects are.
+/// What all of a tree's files and versions need to know of it. Unlike the tree, it holds none of them.
 pub struct Home {
     pub forest: Arc<Shared>,
     pub partition: PartitionId,
@@ -44,7 +46,7 @@ pub struct Home {
     pub manifest_path: String,
     pub standing: Standing,
     pub waste: Waste,
-    /// Its job's.
+    /// Shared by all trees of its job.
     pub counters: Arc<Counters>,
     pub rows: Arc<RowCache>,
     /// Starts with a hash, since object storage limits the rate of requests to each prefix.

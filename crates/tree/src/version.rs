@@ -65,6 +65,7 @@ pub struct Version {
     /// Oldest first.
     pub runs: Vec<Arc<Run>>,
     pub edition: Edition,
+    /// See [`Manifest::purged`].
     pub purged: Edition,
     pub hot_set: Option<HotSet>,
 }

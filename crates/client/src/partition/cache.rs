@@ -26,7 +26,7 @@ const ENTRY_BYTES: usize = size_of::<(Key, Entry)>() + 48;
 const USUAL_ENTRY_BYTES: u64 = 1 << 10;
 const SHARD_BYTES: u64 = 16 << 20;
 const MAX_SHARDS: u64 = 64;
-/// The share of the budget kept for entries that have been used again.
+/// The share of the budget that entries may take once they have been used a second time.
 const PROVEN_SHARE: f64 = 0.95;
 /// A shard that holds this share of its budget admits a key only on its second visit.
 const FULL_SHARE: f64 = 0.95;

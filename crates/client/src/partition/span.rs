@@ -14,7 +14,7 @@ pub(crate) struct Span {
     /// First the keys that were asked, as a record whose key is their start and whose value is their
     /// end. Then the rows in the range's order, each with the stream time at which it was written.
     packed: Records,
-    /// What was asked. It bounds the rows, however many are added.
+    /// The range's limit. The span keeps no more rows than this, however many are written.
     limit: u8,
     /// The position of the last row, if the range may have more beyond it.
     edge: Option<u32>,

@@ -24,8 +24,8 @@ use crate::route::{DOUBT_AFTER, Node, Route, Router};
 const SLOW_ROUNDS: u32 = 12;
 /// The most such hedges that a client has under way.
 pub(crate) const MAX_SLOW_HEDGES: usize = 2;
-/// One that was in vain keeps its place for this many times as long as it ran, up to a limit. Nodes
-/// that are slow from overload would otherwise get each large read twice.
+/// A hedge that lost still counts as under way, for this many times as long as it ran, up to a limit.
+/// Nodes that are slow from overload would otherwise get each large read twice.
 const VAIN_HEDGE_RATIO: u32 = 16;
 const LONGEST_VAIN_HEDGE: Duration = Duration::from_secs(8);
 /// How long a node that failed a probe is left alone.

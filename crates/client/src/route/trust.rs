@@ -25,8 +25,8 @@ impl Trust {
         1 << self.doublings.saturating_sub(faded)
     }
 
-    /// The node answered first after all, though it was passed over after `factor` waits. All the
-    /// reads that one delay caught count as one.
+    /// The node was passed over after `factor` times the usual wait, and answered first all the same.
+    /// Many reads may report one delay, so only the first with the present factor doubles it.
     pub(crate) fn vindicate(&mut self, factor: u32, now: Instant) {
         if factor >= self.factor(now) {
             *self = Self { doublings: (factor.ilog2() + 1).min(MAX_DOUBLINGS), since: now };

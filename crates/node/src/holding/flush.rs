@@ -20,13 +20,14 @@ pub(crate) struct Schedule {
     pub flushing_bytes: Option<u64>,
     /// When the last flush started.
     began: Option<Instant>,
-    /// Its own moment in each span of the flush age, as a share of that.
+    /// Time is cut into spans of the flush age. This is how far into each the partition flushes, from
+    /// 0 to 1. It is random, so that partitions do not flush together.
     phase: f64,
 }
 
 struct Flush {
     batches: Vec<Batch>,
-    /// In place of them, if they are being written already.
+    /// In place of `batches`, if their run is being written already, beside the flush before.
     ahead: Option<Spawned<Result<Batch, Error>>>,
     head: Head,
     size_bytes: u64,
@@ -38,8 +39,8 @@ impl Schedule {
         Self { phase: env.random() as f64 / u64::MAX as f64, ..Self::default() }
     }
 
-    /// When to flush what comes `now`. Whatever makes partitions flush together, an outage or a job's
-    /// start, each goes back to its own moment. That is passed over if it would make a tiny run.
+    /// When to flush a segment that comes `now`: at the partition's phase, so that partitions spread out
+    /// again after an outage. But not within `rest` of the last flush, which would make a tiny run.
     fn deadline(&self, now: Instant, age: Duration, rest: Duration) -> Instant {
         let spans = (now - Instant::default()).div_duration_f64(age.max(Duration::from_nanos(1)));
         let moment = now + age.mul_f64((self.phase - spans.fract()).rem_euclid(1.0));

@@ -41,7 +41,7 @@ pub(crate) struct Holding {
     pub context: Arc<Context>,
     pub id: PartitionId,
     pub writer: Writer,
-    /// What the copy had done already, as a standby or under an earlier tenure.
+    /// The partition's count of work when this began. The planner is told only of what came since.
     pub work_before: u64,
     tenure: Tenure,
     state: Mutex<State>,

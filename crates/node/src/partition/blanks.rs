@@ -1,5 +1,5 @@
-//! A bound on copies that are not known to have anything behind them. Anyone who may read can make
-//! a node note a name, and each takes memory until a sweep finds it unused.
+//! A bound on *blanks*: copies of partitions that may not exist at all. A request can name any
+//! partition, and the node's copy of it takes memory until upkeep finds it empty and unused.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use tidemark_protocol::{Name, Reason, Refusal};
 const MAX_OF_JOB: usize = 16_384;
 const MAX_OF_NODE: usize = 4 * MAX_OF_JOB;
 
-/// Those that the last sweep had to leave, and all copies made since.
+/// Counts those that upkeep last found in use, and every copy that has been made since.
 #[derive(Default)]
 pub(crate) struct Blanks {
     by_job: BTreeMap<Name, usize>,

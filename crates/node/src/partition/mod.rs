@@ -32,7 +32,7 @@ pub(crate) struct Partition {
     pub vitals: Arc<Vitals>,
     /// Set by each request, and cleared by upkeep.
     pub used: AtomicBool,
-    /// When upkeep last found that set.
+    /// When upkeep last found `used` set.
     pub last_used: Mutex<Instant>,
     /// As of the last [`review_dormancy`].
     pub dormant: AtomicBool,
@@ -122,8 +122,9 @@ impl Partition {
     }
 }
 
-/// A number above every counter that a lost manifest can have held. Those rise by ones, or by an
-/// earlier leap: another holder's, under an older placement, or one of this node's own.
+/// Where the epoch, the generation and the other counters start again after a manifest is lost. It
+/// must be above all that they can have been. They rise by ones, for which the low bits leave room, or
+/// by a leap: another holder's, under an older placement, or an earlier one of this node's.
 fn leap(context: &Context) -> u64 {
     (context.placement_version() << 38) + ((context.counters.salvages.add(1) + 1) << 24)
 }

@@ -69,7 +69,7 @@ impl Partitions {
         self.find(forest, &partition.job, &partition.store, partition.task)
     }
 
-    /// Asking is no use of the partition.
+    /// Whether all of its task's partitions are. Asking does not count as a use.
     pub fn is_dormant(&self, id: &PartitionId) -> bool {
         let jobs = self.jobs.read();
         let stores = jobs.get(&id.task.job).and_then(|tasks| tasks.get(&id.task.index));
@@ -85,6 +85,7 @@ impl Partitions {
     /// Says whether it is gone.
     pub fn forget(&self, partition: &Arc<Partition>) -> bool {
         let (task, mut jobs) = (&partition.id.task, self.jobs.write());
+        // One reference is the map's, and one is the caller's.
         if Arc::strong_count(partition) > 2 {
             return false;
         }

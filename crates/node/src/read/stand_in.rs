@@ -26,7 +26,7 @@ use crate::partition::Partition;
 const PROBE_LIMIT: Duration = Duration::from_millis(500);
 /// The same, while a read waits to hear it.
 const READ_PROBE_LIMIT: Duration = Duration::from_millis(100);
-/// What such a read found holds for this long, which is until the copies are awake.
+/// A holder that such a read found silent is not probed again for this long. By then the copies are awake.
 const SILENCE_LASTS: Duration = Duration::from_millis(700);
 /// A holder that has answered a probe late is overloaded, and to take its reads cold would only add
 /// to that. So for a while it gets this many times as long.

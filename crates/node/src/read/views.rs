@@ -12,8 +12,9 @@ use super::source::Source;
 use crate::context::Context;
 
 const MAX_VIEWS: usize = 256;
-/// Of all streams together. A job may have three times as many as are left, so it leaves some.
+/// Of all streams together.
 const MAX_NODE_VIEWS: usize = 1024;
+/// A job may have this many times as many views as are left, so it always leaves some for others.
 const GREED: usize = 3;
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
 /// A view older than this gives up the segments that it pins if writers are refused for lack of memory.
@@ -30,7 +31,7 @@ struct View {
     _place: Arc<()>,
 }
 
-/// How many views each job has on the node: one for each other reference to its entry.
+/// Counts each job's views on the node. Each view holds a clone of its job's `Arc`.
 #[derive(Default)]
 pub(crate) struct Pinned(Mutex<BTreeMap<Name, Arc<()>>>);
 

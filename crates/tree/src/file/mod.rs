@@ -39,7 +39,9 @@ pub struct File {
     pub info: FileInfo,
     pub path: String,
     pub home: Arc<Home>,
+    /// Names it in the cache of blocks.
     serial: u64,
+    /// Counts it toward what the disk cache would have to hold.
     _footprint: [Part; 2],
     residence: Residence,
     /// A bit for each block that has been in the memory cache.

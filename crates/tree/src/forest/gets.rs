@@ -13,7 +13,7 @@ use crate::Error;
 
 /// Unused turns are saved up for this long.
 const BURST: Duration = Duration::from_millis(25);
-/// Background work that is in line leaves the rest of that to reads.
+/// Background work that is in line may use only this much of the burst, and leaves the rest to reads.
 const BACKGROUND_BURST: Duration = Duration::from_millis(5);
 /// A job's reads are refused once this many seconds of the whole budget are waiting.
 const LONGEST_LINE_S: usize = 5;

@@ -49,8 +49,8 @@ impl Lane {
         Self { room, units, memory: Some(memory.clone()), front: Mutex::default() }
     }
 
-    /// One that keeps its width. Flushes free more memory than they take, and to hold merges back
-    /// adds runs, whose filters take what was saved.
+    /// A lane that does not narrow while memory is short. That is for flushes, which free more than they
+    /// take, and for merges: to hold them back adds runs, whose filters take what was saved.
     pub fn steady(memory: &Arc<Memory>, part: u64) -> Self {
         Self { memory: None, ..Self::new(memory, part) }
     }

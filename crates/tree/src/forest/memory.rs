@@ -13,14 +13,14 @@ use tokio::sync::Notify;
 
 use crate::format::Block;
 
-/// Unflushed batches have what the other purposes leave, within these eighths of the budget. With
-/// less, flushes are so small that they and their merges take more memory than was saved.
+/// The least and the most eighths of the budget that unflushed batches get of what other purposes
+/// leave. With less, flushes are so small that they and their merges take more memory than was saved.
 const UNFLUSHED_EIGHTHS: (u64, u64) = (2, 2);
 const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 3);
 /// However much the process holds beside the budget, only this part is given up for it.
 const OVERHEAD_PART: u64 = 3;
-/// What all metadata may take before a standby's goes, and before any other does. Without a disk
-/// cache, a row that it displaced would cost a GET just as a missing filter does.
+/// Past the first share of the budget the metadata of standbys goes, and past the second any may. They
+/// are lower without a disk cache, where a displaced row costs a GET just as a missing filter does.
 const METADATA_SHARES: [f64; 2] = [0.4, 0.5];
 const METADATA_SHARES_WITH_DISK: [f64; 2] = [0.5, 0.75];
 /// The cache is resized in steps of this part of the budget, and never shrinks below one.
@@ -71,7 +71,7 @@ pub struct Memory {
     pub budget_bytes: u64,
     held_bytes: [AtomicU64; 6],
     cache_bytes: AtomicU64,
-    /// What blocks give up beyond the overhead.
+    /// Beside a disk cache, the uncounted memory that exceeds the overhead. Only blocks make way for it.
     ceded_bytes: AtomicU64,
     resizing: Mutex<()>,
     serials: AtomicU64,

@@ -1,3 +1,5 @@
+//! What trees count.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -122,6 +124,7 @@ impl JobCounters {
 #[derive(Default)]
 pub struct Gauge(Arc<AtomicU64>);
 
+/// An amount that counts in a [`Gauge`] until this is dropped.
 pub struct Part(Arc<AtomicU64>, u64);
 
 impl Gauge {

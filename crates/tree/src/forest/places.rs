@@ -129,7 +129,7 @@ impl DiskRoom {
 /// What a merge must free to be worth starting for the sake of room alone.
 #[derive(Clone, Copy)]
 pub struct Bargain {
-    /// Of what it reads.
+    /// The least share of the bytes that it reads.
     pub share: f64,
     pub least_bytes: u64,
 }

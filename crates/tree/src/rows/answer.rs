@@ -154,9 +154,12 @@ impl Answer {
         Self::page_of(bounds, shape, rows.filter(|row| row.value.is_some()))
     }
 
-    /// What to lay later runs over, if those may have lost a tombstone together with its row. Only a
-    /// row of the older runs is safe from that, and `newest_older` is when the last of those was
-    /// written, if there are any. `None` if there is no telling.
+    /// What can still be believed of it, before the runs of later editions are laid over it.
+    ///
+    /// A merge of those runs may have dropped a cached row together with its tombstone, and then
+    /// nothing would delete it here. A row of the older runs is safe, since its tombstone has to stay.
+    /// `newest_older` is when the last of those was written, if there are any. A row that is newer is
+    /// forgotten, and the later runs bring it back if it lives. `None` if there is no telling.
     pub fn doubted(&self, newest_older: Option<Timestamp>) -> Option<Self> {
         let Some(newest_older) = newest_older else { return Some(self.emptied()) };
         let rows = self.records.iter().skip(self.shape.is_some().into());

@@ -4,6 +4,8 @@
 //! no merge disturbs it. Each publish starts an *edition* of the tree. A `table` of `answer`s is
 //! right for one edition, and each flush takes it to the next. A table that is behind, as a
 //! `hot_set` is, is brought up to date by the `keeper` from the runs of later editions.
+//!
+//! Reads reach a table through its `cache`, and `eviction` keeps all tables within their memory.
 
 mod answer;
 mod cache;
