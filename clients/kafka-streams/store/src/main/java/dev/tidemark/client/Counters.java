@@ -2,7 +2,7 @@ package dev.tidemark.client;
 
 import java.util.concurrent.atomic.LongAdder;
 
-/** What one partition has done since it was opened. */
+/** What one partition has done, through all the opens that are given this. */
 public final class Counters {
   /** Reads that the task's memory answered. */
   public final LongAdder hits = new LongAdder();

@@ -21,9 +21,6 @@ import java.nio.file.Path;
  */
 public record Credentials(
     Path authority, String serverName, Path certificate, Path key, Path token) {
-  /** No TLS and no token. */
-  public static final Credentials NONE = new Credentials(null, null, null, null, null);
-
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 

@@ -20,6 +20,7 @@ final class Overlay {
   private final long retentionMs;
   private final Map<Prefix, Span> spans = new HashMap<>();
 
+  /** The spans that are a {@link Span#copy}. */
   private final Map<Prefix, Span> copies = new HashMap<>();
 
   /** A bit for each length that a copy's prefix has had. */

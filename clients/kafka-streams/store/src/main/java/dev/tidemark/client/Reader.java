@@ -50,12 +50,10 @@ final class Reader {
         return value(use(span).get(key));
       }
     }
-    var rows = load(prefix, false, new Range(key, Range.after(key)));
-    if (rows != null) {
-      return rows.isEmpty() ? null : rows.get(0).value;
-    }
-    try (var cursor = new Cursor(owner, new Range(key, Range.after(key)), false)) {
-      return cursor.hasNext() ? cursor.next().value : null;
+    var range = new Range(key, Range.after(key));
+    var loaded = load(prefix, false, range);
+    try (var rows = loaded != null ? Rows.of(loaded) : new Cursor(owner, range, false)) {
+      return rows.hasNext() ? rows.next().value : null;
     }
   }
 

@@ -104,18 +104,22 @@ final class Router {
   /** Sends a request to the holder, once. Gives up after the limit, or sooner if the task moves. */
   Reply call(Request.Builder request, long limitNanos) throws CallError {
     var holder = holder(limitNanos);
-    return await(holder, holder.call(Lane.BULK, request, limitNanos));
-  }
-
-  private Reply await(Node holder, CompletableFuture<Reply> reply) throws CallError {
+    var reply = holder.call(Lane.BULK, request, limitNanos);
     try {
-      while (!CallError.await(reply, DOUBT_AFTER_NANOS) && route.holder == holder) {
-        refreshInBackground();
-      }
+      await(reply, holder, 0);
     } finally {
       reply.cancel(false);
     }
     return CallError.outcome(reply);
+  }
+
+  /** Waits until {@code done}, or the task has left a holder that may take {@code dueNanos}. */
+  void await(CompletableFuture<?> done, Node holder, long dueNanos) {
+    long quietNanos = dueNanos + DOUBT_AFTER_NANOS;
+    while (!CallError.await(done, quietNanos) && route.holder == holder) {
+      refreshInBackground();
+      quietNanos = DOUBT_AFTER_NANOS;
+    }
   }
 
   /** Gets ready for another try after {@code error}: finds the holder if it may have moved. */

@@ -71,14 +71,11 @@ final class Sender implements Runnable {
   private void step() throws CallError {
     work = new CompletableFuture<>();
     Outgoing segment;
-    Watch.Builder watch = null;
+    Watch.Builder watch;
     synchronized (owner) {
       owner.check();
       segment = tail.next();
-      if (segment == null && tail.floor < tail.applied) {
-        watch = Watch.newBuilder().setApplied(tail.applied).setFloor(tail.floor);
-        watch.setFlush(tail.wantsFlush());
-      }
+      watch = tail.watch();
     }
     if (segment == null && watch == null) {
       work.join();
@@ -128,11 +125,7 @@ final class Sender implements Runnable {
     var holder = router.holder(CALL_LIMIT_NANOS);
     var reply = holder.call(Lane.BULK, Request.newBuilder().setWatch(watch), CALL_LIMIT_NANOS);
     var either = CompletableFuture.anyOf(reply, work);
-    long quietNanos = TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS) + Router.DOUBT_AFTER_NANOS;
-    while (!CallError.await(either, quietNanos) && router.route().holder() == holder) {
-      router.refreshInBackground();
-      quietNanos = Router.DOUBT_AFTER_NANOS;
-    }
+    router.await(either, holder, TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS));
     return reply.cancel(false) ? null : CallError.outcome(reply);
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import com.google.protobuf.ByteString;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Wire.Progress;
+import dev.tidemark.client.Wire.Watch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -80,10 +81,6 @@ final class Tail {
     unwelcome = true;
   }
 
-  boolean wantsFlush() {
-    return durable < flushTo && durable < applied;
-  }
-
   boolean hasUnsent() {
     var next = segments.higherKey(applied);
     return next != null && next <= held;
@@ -110,6 +107,15 @@ final class Tail {
         new Outgoing(applied, end, batches, durable < flushTo && flushTo <= end, applied < sent);
     sent = Math.max(sent, end);
     return outgoing;
+  }
+
+  /** What to wait for while there is nothing to send, or null if all that was sent is safe. */
+  Watch.Builder watch() {
+    if (floor >= applied) {
+      return null;
+    }
+    boolean flush = durable < flushTo && durable < applied;
+    return Watch.newBuilder().setApplied(applied).setFloor(floor).setFlush(flush);
   }
 
   /** The holder is at {@code offset}, which may be lower than before if it is a new one. */

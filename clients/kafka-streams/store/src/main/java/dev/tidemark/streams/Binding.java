@@ -78,9 +78,9 @@ final class Binding {
     return context.taskType() == TaskType.ACTIVE;
   }
 
+  /** For a {@code promotion} it also replays what Streams has skipped for the standby. */
   private synchronized void open(boolean promotion) {
-
-    long until = restored;
+    long catchUpTo = promotion ? restored : -1;
     promoted = promotion;
     var attempt = new CompletableFuture<Feed>();
     var member = seat.member;
@@ -89,7 +89,7 @@ final class Binding {
         () -> seat.worker.log.hasMember(member) && !attempt.isDone() && isActive();
     var plan = new Opening(seat.worker, spec, id, changelog, isOwner, counters);
     opening = attempt;
-    seat.worker.opener.execute(() -> run(plan, promotion ? until : -1, attempt));
+    seat.worker.opener.execute(() -> run(plan, catchUpTo, attempt));
   }
 
   private static void run(Opening plan, long catchUpTo, CompletableFuture<Feed> attempt) {

@@ -27,7 +27,7 @@ final class Outlet extends Wrapper<Producer<byte[], byte[]>> {
     try {
       return seat == null ? forward(method, args) : observe(seat, method, args);
     } catch (KafkaException e) {
-      // So a broker refuses to commit what it has timed out, and Streams would end the thread.
+      // A broker that has timed the transaction out says this. Streams would end the thread.
       if (e instanceof InvalidTxnStateException
           || e.getCause() instanceof InvalidTxnStateException) {
         throw new ProducerFencedException("The broker has ended the transaction: " + e);

@@ -47,11 +47,11 @@ final class Prefetcher {
   private long restUntil = System.nanoTime();
 
   Prefetcher(Binding binding, Spec spec, StateStoreContext context, boolean scans) {
-    this.scans = scans;
-    named = scans ? null : binding.seat.worker.prefetchKeys;
     this.binding = binding;
     this.spec = spec;
     this.context = context;
+    this.scans = scans;
+    named = scans ? null : binding.seat.worker.prefetchKeys;
   }
 
   /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
@@ -68,11 +68,8 @@ final class Prefetcher {
 
   /** The record that is being processed, and those that were polled behind it. Empty if unknown. */
   List<ConsumerRecord<byte[], byte[]>> inputFromNow() {
-    var input = context.recordMetadata().orElse(null);
-    return input == null || input.topic() == null
-        ? List.of()
-        : binding.seat.polledFrom(
-            new TopicPartition(input.topic(), input.partition()), input.offset());
+    var input = context.recordMetadata().filter(metadata -> metadata.topic() != null);
+    return input.map(binding.seat.polls::from).orElse(List.of());
   }
 
   /** The first of {@code records} has needed {@code key}. */
@@ -149,7 +146,6 @@ final class Prefetcher {
   private List<byte[]> keys(ConsumerRecord<byte[], byte[]> record, List<KeyRule> known) {
     var keys = new ArrayList<byte[]>(2);
     known.forEach(rule -> keys.add(rule.apply(record)));
-
     try {
       keys.addAll(named == null ? List.of() : named.keys(spec.name(), record));
     } catch (RuntimeException e) {

@@ -2,14 +2,13 @@ package dev.tidemark.streams;
 
 import dev.tidemark.client.Backoff;
 import dev.tidemark.client.Failure;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -27,12 +26,10 @@ final class Seat {
   private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
   private static final ThreadLocal<Seat> CURRENT = new ThreadLocal<>();
 
-  /** Streams has processed a poll's records long before this many more have come. */
-  private static final int KEPT_POLLS = 4;
-
   private static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   final Worker worker;
+  final Polls polls = new Polls();
 
   /** Who this thread was in its group at the last poll. */
   volatile String member = "";
@@ -46,7 +43,6 @@ final class Seat {
 
   private final List<Binding> bindings = new CopyOnWriteArrayList<>();
   private volatile Map<TopicPartition, Binding> byChangelog = Map.of();
-  private final Deque<ConsumerRecords<byte[], byte[]>> polls = new ArrayDeque<>();
   private volatile Thread thread;
   private long blockedSince;
   private boolean blocked;
@@ -138,32 +134,11 @@ final class Seat {
     this.member = member;
     if (!records.isEmpty() && worker.prefetches) {
       polls.add(records);
-      if (polls.size() > KEPT_POLLS) {
-        polls.remove();
-      }
       for (var binding : bindings) {
         binding.prefetcher.polled(records);
         binding.scanPrefetcher.polled(records);
       }
     }
-  }
-
-  /** The polled records of {@code source} from {@code offset} on, as far as they are remembered. */
-  List<ConsumerRecord<byte[], byte[]>> polledFrom(TopicPartition source, long offset) {
-    for (var poll : polls) {
-      var records = poll.records(source);
-      if (!records.isEmpty() && offset <= records.get(records.size() - 1).offset()) {
-        // Offsets rise by at least one, so the record is no later than this.
-        int at = (int) Math.min(offset - records.get(0).offset(), records.size() - 1);
-        while (at >= 0 && records.get(at).offset() > offset) {
-          at--;
-        }
-        if (at >= 0 && records.get(at).offset() == offset) {
-          return records.subList(at, records.size());
-        }
-      }
-    }
-    return List.of();
   }
 
   /** A record is on its way to Kafka. Gives the callback to send it with. */
@@ -187,14 +162,15 @@ final class Seat {
   }
 
   void committed() {
-    bindings.stream().map(Binding::openFeed).filter(feed -> feed != null).forEach(Feed::committed);
+    feeds().forEach(Feed::committed);
   }
 
   /** The open transaction has not committed, or may not have. */
   void lose(String why) {
-    bindings.stream()
-        .map(Binding::openFeed)
-        .filter(feed -> feed != null)
-        .forEach(feed -> feed.lose(why));
+    feeds().forEach(feed -> feed.lose(why));
+  }
+
+  private Stream<Feed> feeds() {
+    return bindings.stream().map(Binding::openFeed).filter(Objects::nonNull);
   }
 }

@@ -28,7 +28,6 @@ public final class Tidemark {
     // Any instance can take any task at once, so none needs warming up. This assignor does none,
     // and moves as few tasks as it can, so the others keep their caches.
     props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, StickyTaskAssignor.class.getName());
-
     return props;
   }
 }

@@ -19,6 +19,8 @@ public final class Dev implements AutoCloseable {
   /** Only a test that has hung waits this long. */
   public static final Duration LIMIT = Duration.ofMinutes(3);
 
+  static final Credentials NO_CREDENTIALS = new Credentials(null, null, null, null, null);
+
   private static Dev shared;
 
   public final Path folder;
@@ -67,7 +69,7 @@ public final class Dev implements AutoCloseable {
   }
 
   public Config config(long memoryBytes) {
-    return new Config(nodes(), memoryBytes, Duration.ofMillis(10), LIMIT, Credentials.NONE);
+    return new Config(nodes(), memoryBytes, Duration.ofMillis(10), LIMIT, NO_CREDENTIALS);
   }
 
   /** Sends a signal, such as STOP, to the node at {@code address}. */

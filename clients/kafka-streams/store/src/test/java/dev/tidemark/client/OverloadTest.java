@@ -29,7 +29,7 @@ class OverloadTest {
 
   private Owner owner(Duration hedgeAfter) {
     var seeds = List.of(holder.address);
-    return new Owner(new Config(seeds, 64 << 20, hedgeAfter, Dev.LIMIT, Credentials.NONE), "job");
+    return new Owner(new Config(seeds, 64 << 20, hedgeAfter, Dev.LIMIT, Dev.NO_CREDENTIALS), "job");
   }
 
   private List<Long> ends() {
@@ -57,7 +57,7 @@ class OverloadTest {
   void requestsThatWereGivenUpDoNotPileUpForANodeThatTakesNone() throws IOException {
     holder.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection = new Connection(holder.address, Credentials.NONE);
+    var connection = new Connection(holder.address, Dev.NO_CREDENTIALS);
     try {
       for (int tries = 0; tries < 50; tries++) {
         var reply = connection.call(Request.newBuilder().setAppend(megabyte));
