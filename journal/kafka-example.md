@@ -18,8 +18,12 @@ A client that was changed to send after a failed commit fails the test.
   to go back to its committed offsets once it is restored. If a rebalance ends in the very next poll, it
   closes that task and makes a new one, which reads on from where the consumer is. With a rebalance forced
   after each of 10 timeouts, a job on RocksDB wrote 19,187 of its 24,212 records. The client now gives up the
-  thread's tasks after any failed transaction, at the price of a rebalance. `RevivalTest` makes that sequence likely, not
-  certain: without the guard it has stalled in four runs, and passed in two.
+  thread's tasks after any failed transaction, at the price of a rebalance. `RevivalTest` at first only
+  made that sequence likely: without the guard it stalled in five runs, gave a wrong output in one, and passed in two. Its
+  rebalance now ends within the one poll, and without the guard the output was wrong in six runs of six. The one stall
+  that we looked into was the test's own: its producer had committed behind Streams' back, and then never closed.
+- **A commit that came after the broker's timeout ended the thread.** The broker calls that an invalid state, and
+  Streams takes only a fenced producer for a lost task. The audit found it. The client now turns the one into the other.
 - **A lone broker that restarts can lose a transaction's markers**, killed or stopped cleanly. Its segment
   files then show a producer's records of one epoch followed by those of a later one. Either the next marker
   decides both, or none comes and every restore waits for ever. After kills we saw it with no Tidemark code

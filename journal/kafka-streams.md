@@ -51,7 +51,8 @@ with tombstones a busy key would scan a whole flush's worth on each record.
 ## Speed
 
 `scripts/kafka-example throughput --runs 1`, on 8 cores that the broker, two nodes and the instance
-share. Each figure is one run, with a seed of its own.
+share. Each figure is one run, with a seed of its own. The next two rows add `tidemark.memory.bytes=33554432` and
+`tidemark.prefetch=false`. The last two are of a smaller job, which the example does not offer, so no command repeats them.
 
 | job | how | events/s | instance's CPU for each | nodes' |
 | --- | --- | --- | --- | --- |
@@ -69,6 +70,21 @@ learns instead, from reads that waited, which bytes of the record were the key.
 With 32 MiB the tails were often full, since a flush took longer than filling the other half. In the
 profile, a fifth of the stream threads' time is in looking spans up, most likely for cache misses. A table
 without pointers would be the next step.
+
+## Compared with the Rust client
+
+The Rust client went on changing after this one was written, so the two were read side by side, rule by rule. The seven
+rules held in both. These differences were brought over, each with a test in `OverloadTest` that failed before:
+
+| what happened | now |
+| --- | --- |
+| gRPC for Java buffers whatever it is given. A node that took no requests later got all 51 tries of a megabyte, which had waited in memory. | Requests wait in the client until the stream is ready, and those that are given up never leave. |
+| A holder that was busy or had no lease got up to a megabyte of the tail with each try. | It is asked with one segment, and a busy one after a pause. |
+| A prefetch that a live node was 400 ms late with was thrown away and sent again, for each record in turn. | Its answer counts whenever it comes. Only a silent node's is sent again. |
+| A standby that did not know a new token yet ended the stream thread. | Only the holder's refusal is final. |
+
+The Rust client also limits its hedges of slow reads, since a worker has thousands of reads under way. That was left out:
+a stream thread has one, and prefetches are not hedged. A task that [stayed behind](dormancy.md) needed no change.
 
 ## Wrong guesses
 

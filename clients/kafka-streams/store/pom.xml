@@ -38,8 +38,10 @@
       <version>${protobuf.version}</version>
     </dependency>
     <dependency>
+      <!-- Kafka brings it. A newer one would silence a job whose logger was made for Kafka's. -->
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+      <scope>provided</scope>
     </dependency>
 
     <dependency>
