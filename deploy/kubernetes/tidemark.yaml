@@ -18,6 +18,8 @@ data:
     memory_limit = "14GiB"
     cache_dir = "/cache/files"
     cache_size = "450GiB"
+    # Within terminationGracePeriodSeconds.
+    drain_patience = "12min"
     log_format = "json"
     keyring = "/etc/tidemark/tokens/keyring.toml"
     token_file = "/etc/tidemark/tokens/node.token"

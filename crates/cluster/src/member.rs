@@ -25,14 +25,17 @@ pub struct Config {
     pub lease: Duration,
     /// How many slots tasks are hashed into. Only the node that creates the cluster decides.
     pub slots: u32,
+    /// How long a drain waits, in all, for other nodes to warm up. Then it hands the rest over cold.
+    pub drain_patience: Duration,
 }
 
 impl Config {
     /// The defaults, for a node at `address`.
     pub fn new(address: String) -> Self {
+        let (lease, drain_patience) = (Duration::from_secs(4), Duration::from_secs(45));
         // A multiple of n × (n - 1) for up to ten nodes. So holders and standbys are dealt evenly
         // even to a job whose tasks wrap around from the last slot to the first.
-        Self { address, lease: Duration::from_secs(4), slots: 5040 }
+        Self { address, lease, slots: 5040, drain_patience }
     }
 }
 
@@ -137,7 +140,7 @@ impl Member {
     /// Asks for everything to be moved away, and completes once the node has left. The last node
     /// has nobody to hand over to, and just releases.
     pub async fn drain(&self) {
-        self.shared.view.write().draining = true;
+        self.shared.view.write().draining_since.get_or_insert(self.shared.env.now());
         self.shared.renew_now.notify_one();
         self.shared.wait_for(|view| view.left).await;
     }
@@ -149,7 +152,7 @@ impl Member {
             member: view.id.map(|id| id.to_string()).unwrap_or_default(),
             lease_running: self.lease_runs(&view),
             planner: view.planning,
-            draining: view.draining,
+            draining: view.is_draining(),
             placement_version: view.placement.version,
             members: view.placement.seats.iter().map(|seat| seat.address.clone()).collect(),
             metrics: Default::default(),

@@ -120,6 +120,10 @@ impl Meter {
         self.slots(|gauge| gauge.warm)
     }
 
+    pub fn moving(&self) -> Vec<u32> {
+        self.slots(|gauge| gauge.moving.is_some())
+    }
+
     pub fn unsteady(&self) -> Vec<u32> {
         self.slots(|gauge| gauge.load > 0.0 && self.measured - gauge.last_climbed < STEADY_AFTER)
     }

@@ -8,14 +8,14 @@ use tidemark_storage::{Swap, Tag};
 use crate::format::seal;
 use crate::lease::{HOLDER_SHARE, Lease, MemberId, whole_ms};
 use crate::meter::Meter;
-use crate::placement::Seat;
+use crate::placement::{Seat, Slot};
 use crate::retry::persist;
 use crate::view::{Shared, View};
 use crate::{Role, Tenant};
 
 /// Lives as one member after another, until a drain has finished.
 pub(crate) async fn until_drained(shared: &Shared, tenant: &dyn Tenant) {
-    while !shared.view.read().draining {
+    while !shared.view.read().is_draining() {
         if shared.refresh().await {
             let born = shared.view.read().placement.version;
             let id = MemberId { born, random: shared.env.random() };
@@ -61,17 +61,27 @@ impl Life<'_> {
         let placement = &view.placement;
         let is_needed = |seat: u32| {
             let stays = |(other, heir): (u32, &Seat)| other != seat && !heir.draining;
-            placement.slots.iter().any(|slot| slot.role(seat) != Role::None)
-                && (0..).zip(&placement.seats).any(stays)
+            // Other holders decide when its standbys are replaced, so it can only stop waiting.
+            let needs = |slot: &Slot| match self.is_out_of_patience(view) {
+                true => slot.holder == seat,
+                false => slot.role(seat) != Role::None,
+            };
+            placement.slots.iter().any(needs) && (0..).zip(&placement.seats).any(stays)
         };
-        placement.bars(self.id) || (view.draining && !view.seat.is_some_and(is_needed))
+        placement.bars(self.id) || (view.is_draining() && !view.seat.is_some_and(is_needed))
+    }
+
+    /// A node that is busy with reads may never catch up, and a cache is not worth waiting for.
+    fn is_out_of_patience(&self, view: &View) -> bool {
+        let Shared { env, config, .. } = self.shared;
+        view.draining_since.is_some_and(|since| env.now() - since >= config.drain_patience)
     }
 
     fn next_lease(&mut self) -> Lease {
         let Shared { env, config, view, .. } = self.shared;
-        let (placement, draining) = {
+        let (placement, draining, hurries) = {
             let view = view.read();
-            (view.placement.clone(), view.draining)
+            (view.placement.clone(), view.is_draining(), self.is_out_of_patience(&view))
         };
         if let Some(seat) = placement.seat_of(self.id) {
             self.meter.measure(env.now(), &placement, seat, self.tenant.report());
@@ -87,7 +97,7 @@ impl Life<'_> {
             sizes: self.meter.sizes(),
             idle: self.meter.idle(),
             strained: self.meter.is_strained(),
-            warm: self.meter.warm(),
+            warm: if hurries { self.meter.moving() } else { self.meter.warm() },
             unsteady: self.meter.unsteady(),
         }
     }

@@ -40,11 +40,17 @@ pub(crate) struct View {
     /// The node is the holder or the target of a slot that is being moved.
     pub moving: bool,
     pub planning: bool,
-    pub draining: bool,
+    pub draining_since: Option<Instant>,
     /// The drain has finished.
     pub left: bool,
     /// The placement in storage was damaged or missing when it was last read.
     pub is_lost: bool,
+}
+
+impl View {
+    pub fn is_draining(&self) -> bool {
+        self.draining_since.is_some()
+    }
 }
 
 impl Shared {
@@ -88,7 +94,7 @@ impl Shared {
             }
         });
         let view = self.view.read();
-        if view.moving || view.draining || view.seat.is_none() {
+        if view.moving || view.is_draining() || view.seat.is_none() {
             self.renew_now.notify_one();
         }
         true

@@ -252,6 +252,26 @@ async fn joining_and_draining_warm_the_target_first_and_stall_briefly() {
     }
 }
 
+/// It holds more slots than may move at once, and stands by for as many.
+#[tokio::test(start_paused = true)]
+async fn a_drain_waits_for_its_patience_and_no_longer_for_nodes_that_never_get_warm() {
+    for (seed, nodes) in [(0, 2), (1, 3), (2, 3)] {
+        let mut world = World::running(seed, nodes, 120).await;
+        world.nodes.iter_mut().for_each(|node| node.stays_cold = true);
+        let (leaving, held) = (seed as usize / 2, world.held());
+        let member = world.nodes[leaving].member.clone();
+        assert!(member.drain().now_or_never().is_none());
+        world.run(44).await;
+        assert_eq!(world.held(), held);
+        world.run(15).await;
+        assert!(member.drain().now_or_never().is_some(), "{:?}", world.held());
+        world.nodes.remove(leaving);
+        world.run(3).await;
+        assert_stalls_within(&world, RELEASE);
+        assert_eq!(world.held().iter().sum::<usize>(), 120);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_cluster_that_was_drained_starts_again_without_waiting_out_a_lease() {
     let mut world = World::running(1, 3, 12).await;

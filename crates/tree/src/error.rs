@@ -23,7 +23,13 @@ pub enum Error {
 /// What is wrong with some bytes. It never quotes them.
 pub(crate) type Problem = &'static str;
 
+const MISSING: Problem = "it is missing";
+
 impl Error {
+    pub(crate) fn is_missing(&self) -> bool {
+        matches!(self, Self::Damaged { problem, .. } if problem == MISSING)
+    }
+
     pub(crate) fn damaged(object: &str, problem: Problem) -> Self {
         Self::Damaged { object: object.into(), problem: problem.into() }
     }
@@ -31,7 +37,7 @@ impl Error {
     /// For a request about an object that has to exist.
     pub(crate) fn from_storage(object: &str, error: tidemark_storage::Error) -> Self {
         match error {
-            tidemark_storage::Error::NotFound => Self::damaged(object, "it is missing"),
+            tidemark_storage::Error::NotFound => Self::damaged(object, MISSING),
             other => Self::Unavailable(other.to_string()),
         }
     }

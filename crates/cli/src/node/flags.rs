@@ -1,7 +1,7 @@
 //! A node's flags, and the configuration that they stand for.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, default_value = "127.0.0.1:7400", value_name = "ADDR")]
     pub(super) listen: SocketAddr,
     /// The address at which others reach this node [default: the one it listens on]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_parser = parse_address, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// The address of the status page, /metrics, /live and /ready [default: the IP of --listen, with
     /// port 7480 if that has 7400, or else any free one]
@@ -63,6 +63,9 @@ pub struct Args {
     /// How long a silent node keeps what it holds
     #[arg(long, default_value = "4s", value_parser = parse_duration, value_name = "TIME")]
     lease: Duration,
+    /// How long a drain waits for other nodes to warm up, before it hands the rest over cold
+    #[arg(long, default_value = "45s", value_parser = parse_duration, value_name = "TIME")]
+    drain_patience: Duration,
     /// How many slots tasks are hashed into: 16 or more for each node that the cluster may ever
     /// have. Only the node that creates the cluster decides
     #[arg(long, default_value = "5040", value_parser = clap::value_parser!(u32).range(1..=32_768), value_name = "N")]
@@ -155,6 +158,7 @@ impl Args {
         config.tree.file_bytes = self.file_size.as_u64().min(u32::MAX.into()) as usize;
         config.flush_age = self.flush_age;
         config.cluster.lease = self.lease;
+        config.cluster.drain_patience = self.drain_patience;
         config.cluster.slots = self.slots;
         config.disk_bytes = self.cache_dir.as_ref().map(|_| self.cache_size.as_u64());
         config.tree.memory_bytes = self.memory.as_u64();
@@ -167,5 +171,13 @@ impl Args {
             Standby::Everything => Warmth::Everything,
         };
         config
+    }
+}
+
+/// A node would be given slots all the same, and their tasks could never reach it.
+fn parse_address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':').map(|(host, port)| (host, port.parse::<NonZeroU16>())) {
+        Some((host, Ok(_))) if !host.is_empty() => Ok(text.into()),
+        _ => Err("an address is written host:port"),
     }
 }

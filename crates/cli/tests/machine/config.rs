@@ -59,6 +59,7 @@ async fn a_mistake_is_named_with_what_was_probably_meant() {
         ("[tls]\ncert = 'a'", "unknown key `tls.cert`: did you mean `tls_cert`?"),
         ("xyzzy = 1", "unknown key `xyzzy`: `tidemark node --help` lists them"),
         ("storage = 's3://a'\nflush_age = 5", "it is set in node.toml"),
+        ("storage = 's3://a'\nadvertise = 'node-1'", "an address is written host:port"),
         ("insecure = 'yes'", "`insecure` is true or false"),
         ("\ns3cret", "node.toml: line 2"),
         ("", "--storage"),

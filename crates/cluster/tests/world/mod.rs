@@ -67,6 +67,8 @@ pub struct Node {
     pub link: Arc<Link>,
     pub paused: watch::Sender<bool>,
     pub gets_wait: bool,
+    /// As a follower it never catches up.
+    pub stays_cold: bool,
     reports: Arc<Reports>,
 }
 
@@ -127,7 +129,15 @@ impl World {
         let storage = Storage::new(env.clone(), link.clone());
         let config = Config { slots: self.slots, ..Config::new(address.clone()) };
         let member = Arc::new(Member::join(env, storage, config, reports.clone()));
-        self.nodes.push(Node { address, member, link, paused, gets_wait: false, reports });
+        self.nodes.push(Node {
+            address,
+            member,
+            link,
+            paused,
+            gets_wait: false,
+            stays_cold: false,
+            reports,
+        });
     }
 
     pub fn open(&mut self, tasks: u32) {
@@ -249,8 +259,10 @@ impl Task {
         let followers = node.member.followers(&self.id);
         assert!(!followers.contains(&node.address), "{} follows itself", node.address);
         let since = |address: &String| self.warming.get(address).copied().unwrap_or(now);
-        let warm_on =
-            followers.iter().filter(|&address| is_warm(&since(address))).cloned().collect();
+        let warms =
+            |address: &String| nodes.iter().all(|it| it.address != *address || !it.stays_cold);
+        let warm_on = followers.iter().filter(|&it| warms(it) && is_warm(&since(it)));
+        let warm_on = warm_on.cloned().collect();
         let copies = followers.iter().chain([&node.address]);
         self.warming = copies.map(|address| (address.clone(), since(address))).collect();
         self.work += 10;

@@ -130,8 +130,14 @@ pub async fn keep_rows(tree: Weak<Local>, filling: Filling, urgency: Urgency) {
 }
 
 fn report(home: &Home, outcome: Result<(), Error>) {
-    if let Err(error) = outcome {
-        tracing::info!(partition = %home.partition, "cannot warm the cache: {error}");
+    let partition = &home.partition;
+    match outcome {
+        Ok(()) => {}
+        // It has almost surely been merged away. If it is lost, a read that needs it will say so.
+        Err(error) if error.is_missing() => {
+            tracing::debug!(%partition, "a file was gone before it could warm the cache");
+        }
+        Err(error) => tracing::info!(%partition, "cannot warm the cache: {error}"),
     }
 }
 
