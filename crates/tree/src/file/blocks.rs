@@ -139,11 +139,8 @@ impl File {
     }
 
     pub(super) fn forget_blocks(&mut self) {
-        for (word, bits) in (0..).zip(self.cached.take().unwrap_or_default()) {
-            let bits = bits.into_inner();
-            for bit in (0..u64::BITS).filter(|bit| (bits >> bit) & 1 == 1) {
-                self.home.forest.memory.blocks.remove(&(self.serial, word * u64::BITS + bit));
-            }
+        if let Some(cached) = self.cached.take() {
+            self.home.forest.janitor.forget(self.serial, cached);
         }
     }
 }

@@ -3,6 +3,7 @@
 mod file_cache;
 mod gets;
 mod hedges;
+mod janitor;
 mod lanes;
 mod memory;
 mod metrics;
@@ -21,6 +22,7 @@ use self::gets::GetBudget;
 pub(crate) use self::gets::Urgency;
 use self::hedges::Hedges;
 pub(crate) use self::hedges::{MAX_HEDGED_BYTES, MAX_HEDGES};
+use self::janitor::Janitor;
 pub(crate) use self::lanes::{BUFFERED_FILES, Lane, MergeQueue};
 pub(crate) use self::memory::{Charge, Memory, Purpose};
 pub use self::metrics::Hits;
@@ -61,6 +63,7 @@ pub(crate) struct Shared {
     /// For what a flush has to merge, so that a tree at its cap holds up no other tree's flush.
     pub overflows: Lane,
     pub warming: WarmingLanes,
+    pub janitor: Janitor,
     pub reaper: Reaper,
     pub counters: JobCounters,
     /// One [`File`] stands for each object, however many manifests and trees name it. The number is
@@ -97,6 +100,7 @@ impl Forest {
             flushes: Lane::steady(&memory, 8),
             overflows: Lane::new(&memory, 8),
             warming: WarmingLanes::new(&memory),
+            janitor: Janitor::new(&env, memory.clone()),
             reaper: Reaper::new(env.clone(), storage.clone(), config.delete_grace),
             counters: JobCounters::default(),
             files: Registry::default(),

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, Warmth};
 
-use crate::world::{Disk, LATENCY, World, all_rows, head, key, put, records, value};
+use crate::world::{Disk, LATENCY, World, all_rows, head, key, partition, put, records, value};
 
 async fn filled(rows: u64, config: &Config) -> World {
     let world = World::new(1);
@@ -24,6 +24,21 @@ async fn duplicate_misses_share_one_get_that_outlives_its_first_caller() {
     let rows = join_all((0..10).map(|_| snapshot.get(&key))).await;
     assert!(rows.into_iter().all(|row| row.unwrap().unwrap().value == value(500)));
     assert_eq!(node.metric("miss_gets"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_file_gives_up_its_blocks_but_not_at_the_cost_of_its_last_reader() {
+    let world = filled(1000, &Config::default()).await;
+    let node = world.node(&Config::default(), None);
+    let snapshot = node.forest.tree(partition()).refresh().await.unwrap().unwrap();
+    for number in (0..2000).step_by(100) {
+        snapshot.get(&key(number)).await.unwrap().unwrap();
+    }
+    world.settle().await;
+    drop(snapshot);
+    assert!(node.metric("cache_bytes") > 0);
+    world.settle().await;
+    assert_eq!(node.metric("cache_bytes"), 0);
 }
 
 #[tokio::test(start_paused = true)]
