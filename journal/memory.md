@@ -148,7 +148,8 @@ and what is not counted is more than the rest. A small node's 150 MB cannot hold
 
 ## The line for a turn
 
-A large read that waits for its turn keeps its whole request, and only `--caller-memory` bounded those. Now the line holds
+A large read that waits for its turn keeps its whole request, and only `--caller-memory` bounds those.
+[alternatives/bounded-line.patch](alternatives/bounded-line.patch) holds the line to
 about an eighth of `--memory`. A read that finds it full is turned away, but only while half of the places for reads that wait for
 object storage are taken, and never while [the disk is busy](overloaded-disk.md). So those that join just before a node
 proves cold, or behind a busy disk, still have only the old bound.
@@ -156,13 +157,13 @@ proves cold, or behind a busy disk, still have only the old bound.
 `outage --scale 0.1 --tasks 600 --cache-on-tmpfs`, on 5 cores of a busy machine, one run each. The second pair has
 half the memory and only the wipe, so that the line fills.
 
-| | 130 s: before | now | half the memory: before | now |
+| | 130 s: without | with | half the memory: without | with |
 | --- | --- | --- | --- | --- |
 | counted for waiting requests late in the wipe, MB a node | 27 to 37 | 31 to 40 | 33 to 45 | 28 to 32 |
 | reads turned away, thousands a node | 8.4 | 10.0 | 8.7 | 11.7 |
 | the longest wait | 19.8 s | 20.8 s | 21.1 s | 19.5 s |
 | steady again | within 44 s | **never** | | |
 
-**It is a bound and no gain.** Resident memory at its highest did not change. The run that was never steady had caught up as
+**Not kept: it turned more reads away, and gained nothing.** Resident memory at its highest did not change. The run that was never steady had caught up as
 soon as the other, but its read p99 stayed over 10 ms. So it did before the wipe, when no read had been turned away, so we
-put that down to the machine. It has not run at full scale.
+put that down to the machine.

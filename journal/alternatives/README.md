@@ -19,6 +19,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [thread-per-connection](thread-per-connection.patch) | `47ed2eb` | Gives each connection a thread and an io_uring. | [No clear gain](../node-cpu.md#not-kept-at-first-a-thread-for-each-connection). With fewer threads the idea [later won](../serving-threads.md). |
 | [squeezed-spans](squeezed-spans.patch) | `ae7a584` | Compresses the seldom read ranges in a task's cache. | [It saved 2%](../client-cache.md#compressed-spans). |
 | [read-ahead](read-ahead.patch) | `b49c2e0` | Has the benchmark's job send its next batch's reads before it processes the one at hand. | [A better median, the same p99, and a third more of the worker's CPU](../stalls.md#reading-ahead). |
+| [bounded-line](bounded-line.patch) | `7b6e20f` | Turns large reads away sooner on a cold node. | [It saved no memory](../memory.md#the-line-for-a-turn). |
 
 ## Programs
 

@@ -101,9 +101,9 @@ async fn answer(
         (context.env.now(), 0, 0, FIRST_ROUND_LEN);
     loop {
         let round = &queries[done..queries.len().min(done + round_len)];
-        let lookups = run_round(context, sources, round, page_bytes);
+        let results = run_round(context, sources, round, page_bytes);
         let disk_is_busy = || context.forest.disk_is_busy();
-        let results = context.waiting.run(&context.env, round.len(), count, disk_is_busy, lookups);
+        let results = context.waiting.run(&context.env, round.len(), disk_is_busy, results);
         let Some(results) = results.await else {
             context.counters.busy_reads.add(1);
             let crowded =
