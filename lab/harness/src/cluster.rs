@@ -12,6 +12,7 @@ use tidemark_env::Env;
 use tidemark_monitor::{Detail, Observer};
 use tidemark_rpc::Grpc;
 use tidemark_s3::Control;
+use tidemark_storage::{Cloud, Storage};
 
 use crate::{Process, ProcessSpec, Secrets, variables};
 
@@ -147,6 +148,13 @@ impl Cluster {
     pub fn storage_url(&self) -> String {
         let urls = self.s3.iter().map(|s3| format!("http://{}/{BUCKET}", s3.address()));
         urls.collect::<Vec<_>>().join(",")
+    }
+
+    /// The bucket, to look into it or to damage it. Panics unless there is just one S3 process.
+    pub fn storage(&self) -> Storage {
+        assert_eq!(self.s3.len(), 1, "the objects are spread over several processes");
+        let bucket = Cloud::open(&self.storage_url(), Env::system()).expect("the URL is ours");
+        Storage::new(Env::system(), Arc::new(bucket))
     }
 
     /// The faults and counts of all S3 processes together.

@@ -106,6 +106,7 @@ enum Standby {
 impl Args {
     pub(super) fn check(&self) -> anyhow::Result<()> {
         ensure!(self.memory >= ByteSize::mib(1), "--memory must be at least 1MiB");
+        ensure!(self.memory <= ByteSize::tib(64), "--memory must be at most 64TiB");
         ensure!(self.memory_limit() >= self.memory, "--memory-limit must be at least --memory");
         ensure!(self.file_size >= ByteSize::kib(4), "--file-size must be at least 4KiB");
         ensure!(self.flush_size.as_u64() > 0, "--flush-size must be above zero");

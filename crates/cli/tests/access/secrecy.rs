@@ -1,18 +1,15 @@
 //! Keys, values and tokens are planted, and then looked for in all that a node or a client says.
 
 use std::fmt::Write;
-use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use tempfile::TempDir;
 use tidemark_access::Credentials;
 use tidemark_client::{Offset, Range, Timestamp};
-use tidemark_env::Env;
 use tidemark_harness::{BUCKET, ClusterSpec};
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tidemark_rpc::Lane;
-use tidemark_storage::{Cloud, Storage};
 use tokio::process::Command;
 
 use crate::raw::{Connection, EXCHANGE, header};
@@ -73,8 +70,7 @@ impl World {
     }
 
     async fn damage_files(&self) {
-        let bucket = Cloud::open(&self.cluster.storage_url(), Env::system()).unwrap();
-        let storage = Storage::new(Env::system(), Arc::new(bucket));
+        let storage = self.cluster.storage();
         self.cluster.nodes[0].kill().await;
         let objects = self.cluster.control().list(BUCKET).await.unwrap();
         for object in objects.iter().filter(|object| object.key.starts_with("files/")) {

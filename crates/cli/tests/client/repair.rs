@@ -9,7 +9,6 @@ use tidemark_harness::BUCKET;
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Record, RecordsBuilder};
 use tidemark_rpc::{Grpc, Lane, Peers};
-use tidemark_storage::{Cloud, Storage};
 use tokio::process::Command;
 
 use crate::{BINARY, PATIENCE, World, partition};
@@ -48,18 +47,13 @@ impl World {
         assert!(output.status.success() == success && printed.contains(text), "{args}: {printed}");
     }
 
-    fn storage(&self) -> Storage {
-        let bucket = Cloud::open(&self.cluster.storage_url(), Env::system()).unwrap();
-        Storage::new(Env::system(), Arc::new(bucket))
-    }
-
     /// Flips a bit in the one object of `job/cards/0` that is its manifest, or that is not, and has
     /// the node forget what it knew.
     async fn damage(&self, manifest: bool) -> String {
         let listed = self.cluster.control().list(BUCKET).await.unwrap().into_iter();
         let mut paths = listed.map(|object| object.key).filter(|path| path.contains("cards"));
         let path = paths.find(|path| path.contains("manifest") == manifest).unwrap();
-        let storage = self.storage();
+        let storage = self.cluster.storage();
         let mut bytes = storage.get(&path).await.unwrap().bytes.to_vec();
         bytes[20] ^= 1;
         self.cluster.nodes[0].kill().await;
@@ -99,7 +93,7 @@ async fn a_partition_with_a_damaged_manifest_is_rebuilt_once_its_settings_are_gi
 #[tokio::test]
 async fn a_cluster_whose_placement_was_deleted_as_documented_carries_on() {
     let (world, client) = filled().await;
-    let (mut task, storage) = (world.open(&client, &specs()).await, world.storage());
+    let (mut task, storage) = (world.open(&client, &specs()).await, world.cluster.storage());
     world.cluster.nodes[0].kill().await;
     task.put(Store(1), b"in the tail", b"value", Timestamp::ZERO).unwrap();
     task.commit(2).await.unwrap();

@@ -4,14 +4,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tempfile::TempDir;
 use tidemark_client::{Error, Offset, PartitionId, Reader};
-use tidemark_env::Env;
 use tidemark_harness::{BUCKET, Cluster, ClusterSpec, Process};
-use tidemark_storage::{Cloud, Storage};
 
 use crate::job::{self, PATIENCE, client, row};
 use crate::{BINARY, eventually};
@@ -22,11 +19,6 @@ const PLACEMENT: &str = "cluster/placement";
 
 fn fixtures() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
-}
-
-fn storage(cluster: &Cluster) -> Storage {
-    let bucket = Cloud::open(&cluster.storage_url(), Env::system()).unwrap();
-    Storage::new(Env::system(), Arc::new(bucket))
 }
 
 /// By name. In the name of an object, `+` stands for `/`.
@@ -42,7 +34,7 @@ async fn restore(fixture: &Path, dir: &TempDir) -> Cluster {
     let spec = ClusterSpec { node_count: 0, ..ClusterSpec::new(BINARY, dir.path()) };
     let cluster = Cluster::start(spec).await.unwrap();
     for (name, bytes) in files(&fixture.join("bucket")) {
-        storage(&cluster).put(&name.replace('+', "/"), bytes.into()).await.unwrap();
+        cluster.storage().put(&name.replace('+', "/"), bytes.into()).await.unwrap();
     }
     cluster
 }
@@ -108,28 +100,28 @@ async fn a_node_reads_from_the_disk_cache_of_each_earlier_version() {
 async fn a_manifest_of_an_unknown_format_is_refused_and_left_alone() {
     let dir = TempDir::new().unwrap();
     let mut cluster = restore(&fixtures().join("0.1"), &dir).await;
-    let old = storage(&cluster).get(MANIFEST).await.unwrap().bytes;
+    let old = cluster.storage().get(MANIFEST).await.unwrap().bytes;
     let (old, checksum) = old.split_last_chunk::<4>().unwrap();
     assert_eq!(old[..2], [8, 1], "the first field is the format");
     let new = [&[8, 99], &old[2..]].concat();
     let seed = u32::from_le_bytes(*checksum) ^ crc_fast::crc32_iscsi(old);
     let new = Bytes::from([&new[..], &(crc_fast::crc32_iscsi(&new) ^ seed).to_le_bytes()].concat());
-    storage(&cluster).put(MANIFEST, new.clone()).await.unwrap();
+    cluster.storage().put(MANIFEST, new.clone()).await.unwrap();
 
     let error = reader(&cluster.add_node().await.unwrap()).get(b"key").await.unwrap_err();
     let says_why = |why: &str| why.contains(MANIFEST) && why.contains("format is unknown");
     assert!(matches!(&error, Error::Corrupt(why) if says_why(why)), "{error}");
-    assert_eq!(storage(&cluster).get(MANIFEST).await.unwrap().bytes, new);
+    assert_eq!(cluster.storage().get(MANIFEST).await.unwrap().bytes, new);
 }
 
 #[tokio::test]
 async fn a_placement_of_an_unknown_format_is_refused_and_left_alone() {
     let dir = TempDir::new().unwrap();
     let cluster = restore(&fixtures().join("0.1"), &dir).await;
-    let old = storage(&cluster).get(PLACEMENT).await.unwrap().bytes;
+    let old = cluster.storage().get(PLACEMENT).await.unwrap().bytes;
     let mut new = [&[99], &old[1..old.len() - 8]].concat();
     new.extend(xxhash_rust::xxh3::xxh3_64(&new).to_le_bytes());
-    storage(&cluster).put(PLACEMENT, new.clone().into()).await.unwrap();
+    cluster.storage().put(PLACEMENT, new.clone().into()).await.unwrap();
 
     let node = cluster.spec.node(0, &cluster.storage_url());
     let refuses = eventually("it says why", async || logged(&node.log, "format is unknown"));
@@ -137,7 +129,7 @@ async fn a_placement_of_an_unknown_format_is_refused_and_left_alone() {
         _ = Process::start(node.clone()) => panic!("the node has joined, or ended"),
         () = refuses => {}
     }
-    assert_eq!(storage(&cluster).get(PLACEMENT).await.unwrap().bytes, new);
+    assert_eq!(cluster.storage().get(PLACEMENT).await.unwrap().bytes, new);
 }
 
 /// `TIDEMARK_FIXTURE=0.2 cargo test --test machine -- --ignored record`, with `TIDEMARK_BINARY` set
@@ -166,7 +158,7 @@ async fn record_what_a_version_leaves() {
     let [_, bucket, cache] =
         folders.map(|folder| fs::create_dir(&folder).map(|()| folder).unwrap());
     for object in cluster.control().list(BUCKET).await.unwrap() {
-        let bytes = storage(&cluster).get(&object.key).await.unwrap().bytes;
+        let bytes = cluster.storage().get(&object.key).await.unwrap().bytes;
         fs::write(bucket.join(object.key.replace('/', "+")), bytes).unwrap();
     }
     for (name, bytes) in files(&dir.path().join("node-0")) {

@@ -110,12 +110,12 @@ async fn inspect_needs_no_node_tells_no_key_and_finds_damage() {
     world.run(&format!("inspect {path}0")).await.expect(3, "does not name this file");
     let elsewhere = format!("inspect fraud/cards/0 --storage {}/typo", world.cluster.storage_url());
     world.run(&elsewhere).await.expect(3, "no cluster");
-    assert_eq!(world.storage().list("typo").await.unwrap(), []);
+    assert_eq!(world.cluster.storage().list("typo").await.unwrap(), []);
 
     for object in [path, "manifests/fraud/seen/1"] {
-        let mut bytes = world.storage().get(object).await.unwrap().bytes.to_vec();
+        let mut bytes = world.cluster.storage().get(object).await.unwrap().bytes.to_vec();
         bytes[20] ^= 1;
-        world.storage().put(object, bytes.into()).await.unwrap();
+        world.cluster.storage().put(object, bytes.into()).await.unwrap();
         world.run(&format!("inspect {object}")).await.expect(5, "a checksum does not match");
     }
     world.cluster.nodes[0].restart().await.unwrap();

@@ -17,11 +17,9 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use tempfile::TempDir;
 use tidemark_client::{Client, Config, StoreSpec, Task, TaskId};
-use tidemark_env::Env;
 use tidemark_harness::{Cluster, ClusterSpec};
 use tidemark_log::LogClient;
 use tidemark_s3::{Faults, Outage};
-use tidemark_storage::{Cloud, Storage};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
@@ -75,11 +73,6 @@ impl World {
         let (id, log) = (TaskId::new(job, task).unwrap(), Arc::new(log.with_patience(PATIENCE)));
         let stores: Vec<_> = stores.iter().map(|store| StoreSpec::new(store)).collect();
         client.open(id, log, &stores).await.unwrap()
-    }
-
-    fn storage(&self) -> Storage {
-        let bucket = Cloud::open(&self.cluster.storage_url(), Env::system()).unwrap();
-        Storage::new(Env::system(), Arc::new(bucket))
     }
 
     async fn set_outage(&self, outage: Option<Outage>) {

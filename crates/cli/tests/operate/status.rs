@@ -166,7 +166,7 @@ async fn a_damaged_placement_is_named_and_reset_under_load() {
     let world = World::start(2, "--flush-age 1s").await;
     let load = Load::start(&world, 4, world.config()).await;
     world.run("reset-placement --yes").await.expect(0, "the placement is sound");
-    world.storage().put("cluster/placement", "noise noise noise".into()).await.unwrap();
+    world.cluster.storage().put("cluster/placement", "noise noise noise".into()).await.unwrap();
     let effect = "so no node can join or take over: run `tidemark reset-placement`";
     world.until_status(&format!("critical: the placement is damaged or missing, {effect}")).await;
     world.answer("reset-placement", "no\n").await.expect(1, "nothing was changed");
