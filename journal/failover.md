@@ -53,6 +53,7 @@ The first moments after a kill or a freeze were fine from the start. The trouble
    quarter of the GET budget.
 4. **"Warm" was not.** A follower counted as warm when it answered quickly, even with downloads to go
    or a full disk. It now says whether it has its files, and a move waits for that.
+   **Later** a drain's wait [got a limit](drain-patience.md).
 5. **A full disk evicted the wrong files.** By reads for each byte, a holder's large file could lose to a
    standby's small one. Files that were never read now go first.
    **Later** whole trees [got places](room.md#disk-whole-trees-have-places).

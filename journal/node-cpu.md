@@ -152,5 +152,5 @@ At 60% of it, read p99 is 6 ms but for waves of merges: 600 to 800 MB/s for thre
 mean near 200, with 17 cores in the nodes against 12. All trees were loaded together, so their large merges
 fall due together. In five minutes at half the rate the only large wave came in the warm-up. We tried to prove
 the cause by holding merges to their mean, but the limit was worked out from the preload, and never bit. **Not
-built:** letting a large merge wait for a flush or two while others run. [Later](stalls.md#waves-of-merges) we found no such
-waves at smaller scales.
+built:** letting a large merge wait for a flush or two while others run.
+**Later** we [found no such waves](stalls.md#waves-of-merges) at smaller scales.

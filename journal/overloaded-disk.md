@@ -37,7 +37,8 @@ full rate does not reach it.
 **Wrong guesses.** That the benchmark's habit of dropping a slow read was the cause: it drops only the first.
 And that 57,000 was the disk's limit. It was our own queue that held it there.
 
-**Not explained at the time** ([later, it was](stalls.md): the job's aborts). With one very busy task on a real disk, a read waits 50 to 80 ms every few seconds, with
+**Not explained.** With one very busy task on a real disk, a read waits 50 to 80 ms every few seconds, with
 all threads idle. A probe beside it, of blocks that the host had probably cached, never waited over 10 ms, and
 on tmpfs there are no such waits. We had set io_uring's `COOP_TASKRUN` when we saw them, and took it out again
 since its gain was never measured.
+**Later** the waits proved to be [the job's aborts](stalls.md), and not the disk.
