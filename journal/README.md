@@ -87,6 +87,7 @@ either what was chosen or a target that was missed.
 | --- | --- | --- |
 | [chaos](chaos.md) | Do the promises hold on real processes and real machines? | Every answer is checked against the committed log, under faults. It lists every run, and every test that was changed. |
 | [audit](audit.md) | Do they hold for a Kafka Streams job? | Every call is recorded and checked. It found a way in which Streams itself loses input. |
+| [last-check](last-check.md) | Which promises does a recorded run check, and do they hold on the final code? | It lists both kinds. It found a drain that never ended and a stream thread that died, and no wrong answer. |
 | [simulation](simulation.md) | Do they hold in histories too rare for that, and can the checks fail? | It found stray files and false alarms, and no wrong answer. It catches each of nine broken rules. |
 | [fuzzing](fuzzing.md) | What did bad bytes find? | Panics and large allocations behind good checksums, and no wrong row. |
 | [s3-stand-in](s3-stand-in.md) | Which S3 can the tests trust? | Our own, with atomic conditions and faults. |

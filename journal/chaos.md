@@ -272,7 +272,7 @@ and had no violation. Nor had seed 8190, with 3 tasks for 100 s on a build of ab
 | 8192 | as 8204 | 260 | 7,520,823 |
 | 8193 | as 8201, with steps of 8 records, and reads of 16 queries taken as large | 113,334 | 6,413,921 |
 
-Chaos never has a dormant task, since its few tasks seldom share a slot and all are busy. Only the simulation checks those.
+Chaos had no dormant task then, since its few tasks seldom shared a slot and all were busy. [The last check](last-check.md) added them.
 
 ## Tests that were changed after they failed
 
