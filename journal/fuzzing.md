@@ -88,3 +88,13 @@ checksum, and the log's test of whether a bad group is the last. `tree-object`, 
 A second long run was stopped after 13 million inputs, before the RPC targets had finished. It found one
 panic (`tree-resealed --seed 3680 --scale 0`): a claim asserted that the runs of a forged manifest, with
 a good checksum, were still in order once loaded. It now reports the manifest as damaged.
+
+## The last run
+
+The full run again, on the last code. The first eleven targets passed, and then `request` stood still. An idle node had come
+to call its own address, the made-up name `node`, and each round waited for the system's resolver. That may be why the run
+before never finished. The address is now on loopback.
+
+`request --seed 1991 --scale 0` then failed: one message of 8,193 requests to verify a partition took 90 MB, where the limit is 64.
+Each held 11 KB while it waited, and counted for 4 against its caller. A node now runs 64 such checks at a time, and makes
+each only when its turn comes. After that, `request --scale 6` passed with 12 million inputs. `socket` had passed just before.

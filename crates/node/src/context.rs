@@ -29,6 +29,8 @@ pub(crate) struct Context {
     /// A permit for each lookup that may be shared out among threads.
     pub spreading: Semaphore,
     pub pinned: Pinned,
+    /// A permit for each partition whose files may be under a check.
+    pub verifying: Semaphore,
     /// For listings of the bucket, which no budget of GETs holds back.
     pub listing: tokio::sync::Mutex<()>,
     /// For reports, which are made on the threads that flush and must not crowd them.

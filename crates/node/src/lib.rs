@@ -32,6 +32,8 @@ use crate::partition::Partitions;
 use crate::read::{MAX_SPREAD_QUERIES, WaitingRoom};
 use crate::report::History;
 
+const MAX_VERIFIES: usize = 64;
+
 /// A store node. Dropping it stops it, as a crash would.
 pub struct Node {
     context: Arc<Context>,
@@ -58,6 +60,7 @@ impl Node {
             waiting: WaitingRoom::new(config.tree.memory_bytes),
             spreading: Semaphore::new(MAX_SPREAD_QUERIES),
             pinned: Default::default(),
+            verifying: Semaphore::new(MAX_VERIFIES),
             listing: Default::default(),
             reporting: Default::default(),
             counters: Default::default(),

@@ -159,8 +159,8 @@ async fn drop_store(context: Arc<Context>, drop: wire::DropStore) -> Result<(), 
 
 async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Verified, Refusal> {
     let partition = context.partitions.named(&context.forest, verify.partition.as_ref())?;
-    partition.hold(&context, IfDamaged::Refuse).await?;
-    let check = async {
+    let check = async || {
+        partition.hold(&context, IfDamaged::Refuse).await?;
         let snapshot = partition.tree.refresh().await.map_err(refusal)?;
         let snapshot = snapshot
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
@@ -169,7 +169,12 @@ async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Ver
             bytes: snapshot.stored_bytes(),
         })
     };
-    context.within(VERIFY_LIMIT, check).await
+    // A check is larger than a waiting request counts for, so it is made only when its turn has come.
+    let in_turn = async {
+        let _turn = context.verifying.acquire().await;
+        Box::pin(check()).await
+    };
+    context.within(VERIFY_LIMIT, in_turn).await
 }
 
 async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<wire::Followed, Refusal> {

@@ -13,6 +13,12 @@ fn every_target_survives_a_short_run_that_reaches_behind_its_decoder() {
     }
 }
 
+/// Its input 327 is 8,193 requests to verify a partition, which once took 90 MB.
+#[test]
+fn a_round_that_once_failed_passes() {
+    assert!(TARGETS.iter().find(|it| it.name == "request").unwrap().round(1991).is_some());
+}
+
 #[test]
 fn a_round_fails_on_too_much_memory_and_on_a_panic_that_nobody_waits_for() {
     static GREEDY: Target = Target {

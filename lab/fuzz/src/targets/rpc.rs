@@ -41,7 +41,8 @@ impl Victim {
     /// Half of the bystander's rows are flushed, and half are not.
     async fn start(random: &mut Rng) -> Self {
         let (env, bucket) = (Env::seeded(random.u64(..)), Memory::default());
-        let mut config = Config::new("node:1".into());
+        // The node may call itself, and a name would go to the system's resolver.
+        let mut config = Config::new("127.0.0.1:1".into());
         (config.cluster.slots, config.cluster.lease) = (4, Duration::from_secs(600));
         (config.flush_bytes, config.tree.block_bytes) = (1000, 128);
         let node =
