@@ -23,7 +23,7 @@ A check in bold is new.
 | A task can move to any worker. Nothing sticks once faults end. | moves; the five steps of recovery | moves; recovery |
 | An idle owner sends its tail to a new holder. | yes | yes |
 | A dormant task is right when it is next used. | **left behind by a move or a death, then read, moved or resumed** | |
-| A drain ends, and exits with 0. | **each drain** | that it ends |
+| A drain ends, and exits with 0. | **each drain that it waits for** | that it ends |
 | No tree has over 12 runs. | **each description** | |
 | Dead files are deleted, and live ones pass their checksums. | after the faults | |
 | TLS and tokens change no answer. A token is replaced unnoticed, and then stops working. | `--secure`; **replaced while nodes fail** | |
@@ -65,26 +65,27 @@ A warm-up that meets a damaged cache disk can log the *object* as damaged. That 
 
 ## The runs on the final code
 
-A release build of commit 4f3d55e. Each seed ran once. The first five shared 8 cores, three at a time.
+A release build of commit fecd049, run by a second person who wrote none of the store. Each seed ran once. The first five shared
+8 cores, three at a time.
 
 | seed | how | seconds | faults | checked | violations |
 | --- | --- | --- | --- | --- | --- |
-| 920001 | `chaos --rate 60000 --patience 90s` | 300 | 67 | 8,263,696 | 0 |
-| 920002 | `chaos --secure --tasks 120` | 300 | 63 | 14,683,401 | 0 |
-| 920003 | `audit --delay-one-commit-in 1000` | 300 | 61, and 34 failed commits | 1,981,545 calls, 9,817 outside reads | 0 |
-| 920004 | `audit --import-seconds 60 --delay-one-commit-in 500 num.standby.replicas=1` | 60 and 150 | 43, and 16 failed commits | 770,496 calls, 4,962 outside reads | 0 |
-| 920005 | the command below | 180 | 24 | 7,375,136 | 0 |
-| 920006 | `chaos --rate 40000 --patience 90s`, on separate machines | 270 | 58, and 21 from outside | 8,478,301 | 0 |
-| 920007 | `audit --delay-one-commit-in 1000`, beside it | 270 | 19, the same 21, and 23 failed commits | 853,052 calls, 2,192 outside reads | 0 |
+| 930001 | `chaos --rate 60000 --patience 90s` | 300 | 65 | 10,603,923 | 0 |
+| 930002 | `chaos --secure --tasks 120` | 300 | 61 | 14,541,046 | 0 |
+| 930003 | `audit --delay-one-commit-in 1000` | 300 | 59, and 19 failed commits | 1,442,509 calls, 7,626 outside reads | 0 |
+| 930004 | `audit --import-seconds 60 --delay-one-commit-in 500 num.standby.replicas=1` | 60 and 150 | 42, and 12 failed commits | 584,463 calls, 4,481 outside reads | 0 |
+| 930005 | the command below | 180 | 22 | 5,467,728 | 0 |
+| 930006 | `chaos --rate 40000 --patience 90s`, on separate machines | 270 | 66, and 21 from outside | 6,860,752 | 0 |
+| 930007 | `audit --delay-one-commit-in 1000`, beside it | 270 | 19, the same 21, and 21 failed commits | 1,089,290 calls, 3,100 outside reads | 0 |
 
 ```sh
-tidemark chaos --seed 920005 --seconds 180 --rate 60000 --patience 90s --secure --faults dormant_tasks_wake,\
+tidemark chaos --seed 930005 --seconds 180 --rate 60000 --patience 90s --secure --faults dormant_tasks_wake,\
 dormant_tasks_stay_behind,dormant_tasks_lose_their_holder,token_replaced,node_drain_and_join,\
 node_kill_in_a_drain,worker_stop,cut_worker_node_one_way,storage_slow
 ```
 
-Each of chaos's 51 kinds of fault struck. A dormant task was seen left behind 12 times, and 3 of those then lost their holder. There were
-1,958 large reads by owners and 297 from outside, 4 new tokens, and 12 late commits. 84 segments were too old to check.
+Each of chaos's 51 kinds of fault struck. A dormant task was seen left behind 14 times, and 2 of those then lost their holder. There were
+1,960 large reads by owners and 265 from outside, 2 new tokens, and 9 late commits. 66 segments were too old to check.
 
 **Separate machines.** There were nine: four nodes, storage, the log, the broker, the Rust workers and the Streams
 instances. They were [started as before](chaos.md#on-separate-machines), and both jobs used the same nodes. Power went twice under storage, twice under the
@@ -95,24 +96,28 @@ to 30 s. One node was destroyed for good. In the end storage, the log and the no
 ## The runs before that
 
 Seeds 910006, 910010 and 910011 ran a second time, to check the fix. No other was repeated, or is left out.
+After those on 4f3d55e, [the fuzzer](fuzzing.md#the-last-run) led to one more fix, so the whole check was run again.
 
 | seed | store | how | seconds | checked | violations |
 | --- | --- | --- | --- | --- | --- |
-| 910001, 910002 | 2e44860 | as 920001 and 920002, with the old checks | 300 | 7,137,479; 11,996,870 | 0, but three drains timed out |
+| 910001, 910002 | 2e44860 | as 930001 and 930002, with the old checks | 300 | 7,137,479; 11,996,870 | 0, but three drains timed out |
 | 910003 | 2e44860 | only drains | 70 | 1,341,531 | 0 |
 | 910004 | 2e44860 | the audit, with one commit in 60 late | 40 | 81,168 calls | **5 threads died** |
 | 910005 | before c14cf79 | dormant tasks | 200 | 5,772,723 | 0 |
 | 910006 | before c14cf79 | drains, with 40 tasks | 200 | 8,635,258 | **a drain never ended** |
 | 910007, 910008 | before c14cf79 | the audit, on a cluster started by hand; as usual | 15; 300 | not kept; 2,705,633 calls | 0 |
 | 910009 | b49c2e0 | new tokens, with kills, stops and cuts | 200 | 5,139,872 | 0 |
-| 910010, 910011 | b49c2e0 | as 920002 and 920001 | 300 | 19,038,509; 8,451,044 | **a drain never ended, in each** |
-| 910020, 910021 | b49c2e0 | as 920006 and 920007 | 270 | 8,283,028; 1,019,379 calls | 0 |
+| 910010, 910011 | b49c2e0 | as 930002 and 930001 | 300 | 19,038,509; 8,451,044 | **a drain never ended, in each** |
+| 910020, 910021 | b49c2e0 | as 930006 and 930007 | 270 | 8,283,028; 1,019,379 calls | 0 |
 | 910006, 910010, 910011 | 496fd65 | as before | as before | 12,267,955; 13,578,846; 8,007,067 | 0 |
-| 910012 | 496fd65 | as 920004 | 60 and 150 | 753,669 calls | 0 |
+| 910012 | 496fd65 | as 930004 | 60 and 150 | 753,669 calls | 0 |
+| 920001, 920002, 920005 | 4f3d55e | as 930001, 930002 and 930005 | 300; 300; 180 | 8,263,696; 14,683,401; 7,375,136 | 0 |
+| 920003, 920004 | 4f3d55e | as 930003 and 930004 | 300; 60 and 150 | 1,981,545 calls; 770,496 calls | 0 |
+| 920006, 920007 | 4f3d55e | as 930006 and 930007 | 270 | 8,478,301; 853,052 calls | 0 |
 
 ## Tests that were changed
 
-After the runs, the same person read each change to a test from 2e44860 to 4f3d55e. **No fault test got weaker.** No test or assertion was
+The first person read each change to a test from 2e44860 to 4f3d55e. **No fault test got weaker.** No test or assertion was
 removed, no scenario changed, and all mutants still apply.
 
 | change | as strict? |
@@ -122,5 +127,19 @@ removed, no scenario changed, and all mutants still apply.
 | The Java tests' `Instance` can replace a dead thread. | Yes. Only one new test asks for that. |
 | All the others | Yes. They add cases, or follow a move or a change of an interface. |
 
-The changes to chaos and the audit are the reviewer's own, and so are not part of this review. They add five kinds of fault, so a seed draws
-another order than before. And a slow drain is now waited for, and must end, where it was killed and not counted.
+The changes to chaos and the audit are that reviewer's own. The second person read those, and the harness's and the fuzzer's, up to
+fecd049. **No check was removed or loosened, but one moment is no longer struck:** a kill late in a drain.
+
+| change | as strict? |
+| --- | --- |
+| A slow drain is waited for, and must end well. It used to be killed after 24 s, and not counted. | The check is stricter. It failed three runs above, and seed 930101, whose draining node was killed by hand. |
+| A kill in a drain is a fault of its own. | Narrower. It struck 6 times in the final runs, but always comes in a drain's first 2 s. Only the simulation can now kill a node later in one, by chance. |
+| Five more kinds of fault, so a seed draws another order. | Yes. The runs of 300 s have 61 and 65 faults, and had 65 and 66. Seed 1 of `scripts/test` has 15, and had 18. Of those 18 kinds it keeps 8, and no longer meets a failing planner. |
+| A revoked token must stop working. | New. It failed seed 930102, whose keyring was put back by hand. Any error passes for a refusal, so a node that is down just then is not checked. |
+| Dormant tasks, large reads, and at most 12 runs. | New. The reads go through the old checks. Up to eight tasks have no outside reader while they sleep. The limit on runs has not been seen to fail. |
+| The audit's late commits, and its use of a cluster elsewhere. | Yes. Both are off unless asked for. The first failed seed 910004. |
+| The fuzzer's node is on loopback, and the harness opens the bucket. | Yes. Limits and seeds are the same. Seed 1991 failed with the new address, and is now a test. |
+
+One gap is open. `node_kill_in_a_drain` does not look at how a node ended if it ended before the kill, so only a panic would be
+noticed. Seed 930103, whose node was killed by hand just then, passed. Four drains of the final runs ended that early. By their logs, each
+gave up its lease in order.
