@@ -1,4 +1,4 @@
-//! A short chaos run. `tidemark chaos --seconds 600` with other seeds is the long one.
+//! Short chaos runs. `tidemark chaos --seconds 600` with other seeds is the long one.
 
 use std::path::Path;
 use std::process::{Command, Output};
@@ -33,6 +33,23 @@ fn the_promises_hold_under_faults() {
     let dir = tempfile::tempdir().unwrap();
     let report = chaos(dir.path(), &["--seconds", "30", "--seed", "1"]);
     assert!(faults(&report) > 0, "{report}");
+}
+
+/// A run with only this fault, so that no order of faults, and no slow machine, can leave it out.
+fn only(fault: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let report = chaos(dir.path(), &["--seconds", "15", "--seed", "2", "--faults", fault]);
+    assert!(report["faults"][fault].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn the_promises_hold_when_the_planner_is_killed() {
+    only("planner_kill");
+}
+
+#[test]
+fn the_promises_hold_when_the_planner_is_stopped() {
+    only("planner_stop");
 }
 
 #[tokio::test]

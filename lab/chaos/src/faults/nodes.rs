@@ -147,15 +147,26 @@ pub(super) async fn drain_and_join(mut strike: Strike<'_>) -> Result<()> {
     Ok(wiped?)
 }
 
+/// Most drains are short, so most kills come early. One in three waits for 2 to 32 s.
 pub(super) async fn kill_in_drain(mut strike: Strike<'_>) -> Result<()> {
     let (node, _claim) = strike.node()?;
     let process = &node.server.process;
     strike.remark(&process.spec().name).await;
     strike.stage.call(&node.direct(), request::Body::Drain(wire::Drain {})).await?;
-    let drained = timeout(LEASE.mul_f64(strike.rng.f64()), process.wait()).await;
-    process.kill().await;
+    let (share, is_late) = (strike.rng.f64(), strike.rng.u8(..3) == 0);
+    let wait = LEASE.mul_f64(if is_late { 16_f64.powf(share) } else { share });
+    let drained = timeout(wait, process.wait()).await;
+    match drained {
+        Ok(status) if status.success() => {}
+        Ok(_) => strike.stage.expect_alive(process).await,
+        Err(_) => process.kill().await,
+    }
     strike.stage.restart(process).await;
-    ensure!(drained.is_err(), "the drain was over already");
+    ensure!(drained.is_err(), "the drain was over within {wait:.1?}");
+    strike.remark(format_args!("the kill came after {wait:.1?}")).await;
+    if is_late {
+        strike.stage.reach("kill_late_in_a_drain");
+    }
     Ok(())
 }
 

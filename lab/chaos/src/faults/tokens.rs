@@ -4,13 +4,14 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tidemark_checker::Promise;
 use tidemark_client::Credentials;
 use tidemark_env::Env;
 use tidemark_harness::Secrets;
+use tidemark_protocol::Reason;
 use tidemark_protocol::wire::{self, request};
-use tidemark_rpc::{Grpc, Lane, Peers};
+use tidemark_rpc::{CallError, Grpc, Lane, Peers};
 use tokio::process::Command;
 
 use super::{Strike, WAIT};
@@ -34,7 +35,7 @@ pub(super) async fn replace(mut strike: Strike<'_>) -> Result<()> {
     let nodes = eventually(WAIT, all_nodes).await?;
     fs::write(&new, strike.token(secrets, &format!("add {name} --right {right}{jobs}")).await?)?;
     for node in &site.nodes {
-        eventually(WAIT, || present(secrets, &new, node)).await?;
+        eventually(WAIT, || async { Ok(present(secrets, &new, node).await?) }).await?;
     }
     drop(nodes);
 
@@ -45,9 +46,13 @@ pub(super) async fn replace(mut strike: Strike<'_>) -> Result<()> {
     strike.linger(8).await;
     strike.token(secrets, &format!("revoke {old_name}")).await?;
     for node in &site.nodes {
+        // A node that is down has denied nothing, so it is asked until it is back.
         let refused = eventually(stage.options.patience, || async {
-            ensure!(present(secrets, &old, node).await.is_err(), "a revoked token still works");
-            Ok(())
+            match present(secrets, &old, node).await {
+                Err(CallError::Refused(refusal)) if refusal.reason() == Reason::Denied => Ok(()),
+                Err(error) => bail!("a revoked token was not denied: {error}"),
+                Ok(()) => bail!("a revoked token still works"),
+            }
         });
         if let Err(error) = refused.await {
             stage.broken(Promise::Recovers, format!("{error:#}")).await;
@@ -68,7 +73,7 @@ impl Strike<'_> {
 }
 
 /// Succeeds if the node answers a new connection that shows this token.
-async fn present(secrets: &Secrets, token: &Path, node: &Node) -> Result<()> {
+async fn present(secrets: &Secrets, token: &Path, node: &Node) -> Result<(), CallError> {
     let credentials = Credentials { token_file: Some(token.into()), ..secrets.credentials() };
     let peers = Peers::new(Env::system(), Arc::new(Grpc::new(credentials)));
     peers.call(&node.direct(), Lane::Quick, request::Body::Status(wire::Status {}), WAIT).await?;
