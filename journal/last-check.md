@@ -128,18 +128,41 @@ removed, no scenario changed, and all mutants still apply.
 | All the others | Yes. They add cases, or follow a move or a change of an interface. |
 
 The changes to chaos and the audit are that reviewer's own. The second person read those, and the harness's and the fuzzer's, up to
-fecd049. **No check was removed or loosened, but one moment is no longer struck:** a kill late in a drain.
+fecd049. **No check was removed or loosened, but one moment was no longer struck:** a kill late in a drain. The gaps that this review
+found have [since been closed](#tightened-after-the-final-runs).
 
 | change | as strict? |
 | --- | --- |
 | A slow drain is waited for, and must end well. It used to be killed after 24 s, and not counted. | The check is stricter. It failed three runs above, and seed 930101, whose draining node was killed by hand. |
-| A kill in a drain is a fault of its own. | Narrower. It struck 6 times in the final runs, but always comes in a drain's first 2 s. Only the simulation can now kill a node later in one, by chance. |
+| A kill in a drain is a fault of its own. | Narrower. It struck 6 times in the final runs, but always in a drain's first 2 s. |
 | Five more kinds of fault, so a seed draws another order. | Yes. The runs of 300 s have 61 and 65 faults, and had 65 and 66. Seed 1 of `scripts/test` has 15, and had 18. Of those 18 kinds it keeps 8, and no longer meets a failing planner. |
-| A revoked token must stop working. | New. It failed seed 930102, whose keyring was put back by hand. Any error passes for a refusal, so a node that is down just then is not checked. |
+| A revoked token must stop working. | New. It failed seed 930102, whose keyring was put back by hand. Any error passed for a refusal, so a node that was down just then was not checked. |
 | Dormant tasks, large reads, and at most 12 runs. | New. The reads go through the old checks. Up to eight tasks have no outside reader while they sleep. The limit on runs has not been seen to fail. |
 | The audit's late commits, and its use of a cluster elsewhere. | Yes. Both are off unless asked for. The first failed seed 910004. |
 | The fuzzer's node is on loopback, and the harness opens the bucket. | Yes. Limits and seeds are the same. Seed 1991 failed with the new address, and is now a test. |
 
-One gap is open. `node_kill_in_a_drain` does not look at how a node ended if it ended before the kill, so only a panic would be
+Also, `node_kill_in_a_drain` did not look at how a node ended if it ended before the kill, so only a panic would have been
 noticed. Seed 930103, whose node was killed by hand just then, passed. Four drains of the final runs ended that early. By their logs, each
 gave up its lease in order.
+
+## Tightened after the final runs
+
+A third person closed those four gaps. The store did not change. **The runs above had the looser checks,** and nobody else has read these changes.
+
+| gap | now | seen to work |
+| --- | --- | --- |
+| No kill came late in a drain. | One attempt in three waits for 2 to 32 s. The others come in the first 2 s, as before. | Four of the seven kills below came late: after 2.2, 3.1, 8.9 and 22.3 s. |
+| A node could end in any way before its kill. | It must exit with 0. | It failed seed 940101, whose node was killed by hand just then. |
+| Any error passed for a revoked token's refusal. | Each node must answer `DENIED`. One that is down is asked until `--patience` is up. | It failed seed 940102, whose node was stopped by hand for longer than that. |
+| `scripts/test` met no failing planner. | Two more runs of 15 s, one with only `planner_kill` and one with only `planner_stop`. Each requires that its fault struck. Seed 1 is as it was. | All four tests of chaos passed on 8 cores and on 2. On 2, the new ones take 52 s together. |
+
+This ran once, on a debug build and 6 cores. It had 29 faults, of which 5 were new tokens and 10 struck the planner. It checked
+5,096,495 operations, and found no violation.
+
+```sh
+tidemark chaos --seed 940001 --seconds 150 --tasks 40 --rate 40000 --secure \
+  --faults node_kill_in_a_drain,token_replaced,planner_kill,planner_stop,storage_slow
+```
+
+All five tokens were the workers'. So seed 940002 ran for 45 s with only `token_replaced`, `--tasks 6` and `--rate 6000`. Three of its eight
+tokens were the nodes'. It checked 380,335 operations, and found no violation.
