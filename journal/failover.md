@@ -97,3 +97,19 @@ One `rebalance` reported 3 stale segments as applied, beside 237 refused. The no
 too. The check took a task for caught at any commit, and a commit of nothing but repeats has no
 segment, so its end was "reached" already. With half of all payments repeats it reported 24 of 60. It
 now catches only commits that wrote something: 0 of 51 on the same seed.
+
+## A node that comes back
+
+**Found in the last runs, and not fixed.** In `failover`, reads wait 0.3 to 1.6 s some 3 to 5 s after the frozen node wakes. That is when it
+has joined again, and claims its first slots. It showed in all four runs at `--scale 0.15` and all three at full scale:
+
+```
+tidemark bench failover --scale 0.15 --cache-on-tmpfs --series FILE    # read_max_ms, at about second 175
+```
+
+It is not new: a full-scale run at `bd3a007` has 544 ms in that second. But we had shown one small run whose longest wait was
+49 ms, and taken it for typical. Two shortened runs of `2e44860` on a busy machine did not have the pause, and one of `fecd049` beside them did, so it may
+have become more likely.
+
+A few reads, 3 to 58, wait for object storage in that second. **Our guess** is that the node passes for warm on the strength of copies that
+are 30 s old. A node that joins or restarts causes no such pause: `rolling-restart` had 39 ms.

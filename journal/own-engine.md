@@ -44,11 +44,11 @@ engine. So we wrote the tree, took libraries for what is around it, and kept Sla
 
 ## What became of it
 
-From [performance.md](../docs/performance.md) as of `2e44860`. It has the commands, and any later figures.
+From [performance.md](../docs/performance.md) as of `fecd049`. It has the commands, and any later figures.
 
-- For each core, Tidemark commits 2.5 to 2.9 times as many payments as embedded SlateDB, and 1.2 to 1.4 times
+- For each core, Tidemark commits 2.5 to 2.9 times as many payments as embedded SlateDB, and 1.3 to 1.5 times
   as many as embedded RocksDB 11.12.
-- A task of 33 GB moves in 0.5 to 0.6 s, and a partition that is idle and stays where it is makes no request.
+- A task of 33 GB moves in 0.3 to 0.4 s, and a partition that is idle and stays where it is makes no request.
 - **The aim of twice RocksDB was not reached, and 7 cores was far off.** The full rate takes 25, with the
   clients. Most of that is what the prototype left out: reading blocks from a disk, messages, and waking
   threads ([node-cpu](node-cpu.md), [worker-cpu](worker-cpu.md)). Merges were only a tenth of a node's first
