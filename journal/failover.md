@@ -107,9 +107,8 @@ has joined again, and claims its first slots. It showed in all four runs at `--s
 tidemark bench failover --scale 0.15 --cache-on-tmpfs --series FILE    # read_max_ms, at about second 175
 ```
 
-It is not new: a full-scale run at `bd3a007` has 544 ms in that second. But we had shown one small run whose longest wait was
-49 ms, and taken it for typical. Two shortened runs of `2e44860` on a busy machine did not have the pause, and one of `fecd049` beside them did, so it may
-have become more likely.
+**At the small scale it is a regression.** `2e44860` had pauses of 73, 101 and 97 ms in three runs, and none when the node woke. That build had thin LTO and
+the later one the full release profile, which we have not ruled out. We first took the pause for an old one, since a full-scale run at `bd3a007` has 544 ms in the same second.
 
 A few reads, 3 to 58, wait for object storage in that second. **Our guess** is that the node passes for warm on the strength of copies that
 are 30 s old. A node that joins or restarts causes no such pause: `rolling-restart` had 39 ms.
