@@ -1,15 +1,10 @@
 package dev.tidemark.example;
 
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
-import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
@@ -18,10 +13,6 @@ import org.apache.kafka.common.utils.Time;
 
 /** A real Kafka broker that is its own controller. Started again in its folder, it recovers. */
 final class Broker {
-  private static final int FIRST_PORT = 12_000;
-  private static final int PORTS = 20_000;
-  private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(PORTS));
-
   private Broker() {}
 
   static void run(List<String> words) throws IOException {
@@ -44,7 +35,7 @@ final class Broker {
 
   /** Kafka's defaults, but for one machine and for starting quickly. */
   private static Properties properties(Path logs, String listeners) throws IOException {
-    String controller = "127.0.0.1:" + freePort();
+    String controller = Addresses.reserve();
     Properties properties = new Properties();
     properties.put("process.roles", "broker,controller");
     properties.put("node.id", "1");
@@ -74,20 +65,6 @@ final class Broker {
     String[] words = {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + file};
     if (StorageTool.execute(words, System.err) != 0) {
       throw new IOException("cannot format the broker's folder");
-    }
-  }
-
-  /** One below those that the system hands out, or any connection could take it before its use. */
-  static int freePort() throws IOException {
-    for (int tries = 1; ; tries++) {
-      int port = FIRST_PORT + Math.floorMod(NEXT_PORT.getAndIncrement(), PORTS);
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (BindException taken) {
-        if (tries == PORTS) {
-          throw taken;
-        }
-      }
     }
   }
 }

@@ -61,7 +61,7 @@ final class Site implements AutoCloseable {
     this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
     this.plan = plan;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    kafka = "127.0.0.1:" + Broker.freePort();
+    kafka = Addresses.reserve();
     broker =
         example(
             "broker", plan.brokerJava, "broker --dir {dir} --listen " + kafka + " " + plan.broker);
@@ -75,7 +75,7 @@ final class Site implements AutoCloseable {
         .build()
         .send(create, BodyHandlers.discarding());
     for (int i = 0; i < plan.nodeCount; i++) {
-      nodeAddresses.add("127.0.0.1:" + Broker.freePort());
+      nodeAddresses.add(Addresses.reserve());
       String words =
           "node --storage %s --listen %s %s".formatted(bucket, nodeAddresses.get(i), plan.node);
       nodes.add(tidemark("node-" + i, words));
