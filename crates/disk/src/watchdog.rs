@@ -45,10 +45,13 @@ impl Watchdog {
         let (mut answer, mut before) = (pin!(answer), 0);
         for _ in 0..BUSY_DEADLINES {
             before = self.finished.load(Relaxed);
+            let began = tokio::time::Instant::now();
             if let Ok(answer) = tokio::time::timeout(limit, &mut answer).await {
                 return Some(answer);
             }
-            if self.finished.load(Relaxed) - before < BUSY_REQUESTS {
+            // If the whole process was stopped, the disk has not had its time.
+            let was_stopped = began.elapsed() > limit * 2;
+            if !was_stopped && self.finished.load(Relaxed) - before < BUSY_REQUESTS {
                 break;
             }
         }
@@ -88,5 +91,16 @@ mod tests {
         assert!(is_answered(1000, 3).await);
         assert!(!is_answered(10, 3).await);
         assert!(!is_answered(1000, 30).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_whole_process_is_not_taken_for_a_hung_disk() {
+        let (watchdog, (sender, answer)) = (Watchdog::new(DEADLINE), oneshot::channel());
+        let disk = async {
+            tokio::time::advance(DEADLINE * 100).await;
+            tokio::time::sleep(DEADLINE / 2).await;
+            _ = sender.send(());
+        };
+        assert!(tokio::join!(biased; watchdog.wait(0, answer), disk).0.is_some());
     }
 }
