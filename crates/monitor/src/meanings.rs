@@ -101,6 +101,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("opens", "Opens by owners."),
     ("overlapped_flushes", "Flushes that began before the last had ended, as in a replay."),
     ("reads", "Keys and ranges read."),
+    ("reads_behind", "Owners' reads that waited for a manifest, since this copy was too old."),
     ("reclaiming_merges", "Merges that were started early, since the disk cache is nearly full."),
     ("row_hits", "Rows and pages found in the row cache."),
     ("row_misses", "Rows and pages not found in the row cache."),

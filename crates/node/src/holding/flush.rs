@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_tree::{Batch, Error, Head};
 
-use super::{Holding, LONGEST_WAIT, State};
+use super::{Follower, Holding, LONGEST_WAIT, State};
 
 /// A flush starts beside another once it is this many times the usual size.
 const OVERLAP_RATIO: u64 = 2;
@@ -175,11 +175,11 @@ impl Holding {
         let (mut state, took) = (self.state(), self.context.env.now() - began);
         tracing::debug!(partition = %self.id, size_bytes, ?took, "flushed");
         state.floor.flushed(head.offset, self.context.env.now());
-        // An owner reads nothing until its replay ends, so its floor need not wait for the standby.
+        // An owner reads nothing until its replay ends, so its floor need not wait for followers.
         // Nor does one's whose flushes overlap, since its full tail would make it wait too.
         let overlaps = was_ahead || state.schedule.flushing_bytes > Some(size_bytes);
         if overlaps || head.offset < head.ready_at.max(state.replay_end) {
-            state.floor.standby_lost();
+            Follower::ALL.into_iter().for_each(|follower| state.floor.give_up_on(follower));
         }
         state.ledger.finish_flush(head);
         let all_bytes = state.schedule.flushing_bytes.take();

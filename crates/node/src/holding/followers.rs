@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_env::Backoff;
-use tidemark_protocol::Offset;
 use tidemark_protocol::wire::{Follow, reply, request};
 use tidemark_rpc::Lane;
+use tidemark_tree::News;
 
-use super::{Holding, State};
+use super::{Follower, Holding};
 
 /// How long a follower works on one request. A cold one needs several, and keeps what it has loaded.
 pub(crate) const FOLLOW_LIMIT: Duration = Duration::from_secs(30);
@@ -38,7 +38,10 @@ impl Holding {
                 feeds.retain(|address, _| stays(address));
                 self.state().followers.retain(|address, _| stays(address));
                 if followers.first() != named.first() {
-                    self.give_up_on_standby(&mut self.state());
+                    self.give_up_on(Follower::Standby);
+                }
+                if heir != named_heir {
+                    self.give_up_on(Follower::Heir);
                 }
                 for address in &followers {
                     let feed =
@@ -50,25 +53,31 @@ impl Holding {
             tokio::select! {
                 biased;
                 Ok(()) = placement.changed() => {}
-                never = self.limit_floor_wait() => match never {},
+                never = self.limit_floor_wait(named_heir.as_deref()) => match never {},
             }
         }
     }
 
-    async fn limit_floor_wait(&self) -> Infallible {
+    async fn limit_floor_wait(&self, heir: Option<&str>) -> Infallible {
         let env = &self.context.env;
         loop {
             let deadline = self.state().floor.deadline();
             match deadline {
                 None => self.floor_waits.notified().await,
-                Some(deadline) if deadline > env.now() => env.sleep_until(deadline).await,
-                Some(_) => self.give_up_on_standby(&mut self.state()),
+                Some((deadline, _)) if deadline > env.now() => env.sleep_until(deadline).await,
+                Some((_, follower)) => {
+                    self.give_up_on(follower);
+                    // It is below the floor now, so the owner's first reads there would be cold.
+                    if let Some(heir) = heir.filter(|_| follower == Follower::Heir) {
+                        self.state().followers.insert(heir.to_owned(), false);
+                    }
+                }
             }
         }
     }
 
-    fn give_up_on_standby(&self, state: &mut State) {
-        state.floor.standby_lost();
+    fn give_up_on(&self, follower: Follower) {
+        self.state().floor.give_up_on(follower);
         self.changed.notify_waiters();
     }
 
@@ -84,14 +93,18 @@ impl Holding {
             let (latest, sent) = (news.borrow_and_update().clone(), context.env.now());
             let mut warm = true;
             if !latest.bytes.is_empty() {
+                if inherits {
+                    self.state().floor.wait_for(Follower::Heir, sent);
+                    self.floor_waits.notify_one();
+                }
                 let follow = request::Body::Follow(Follow {
                     partition: Some(self.id.to_wire()),
-                    news: latest.bytes,
+                    news: latest.bytes.clone(),
                     inherits,
                 });
                 let reply = context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2);
                 let Ok(reply::Body::Followed(followed)) = reply.await else {
-                    self.note_follower(&address, None, false);
+                    self.note_follower(&address, inherits, None, false);
                     backoff.wait(&context.env).await;
                     continue;
                 };
@@ -100,7 +113,7 @@ impl Holding {
                 self.writer.note_followers_disk(followed.disk_percent);
                 let quick = context.env.now() - sent < context.config.standby_patience;
                 let level = quick || !news.has_changed().unwrap_or(false);
-                self.note_follower(&address, Some(latest.offset), warm && level);
+                self.note_follower(&address, inherits, Some(&latest), warm && level);
             }
             tokio::select! {
                 biased;
@@ -123,15 +136,18 @@ impl Holding {
         }
     }
 
-    fn note_follower(&self, address: &str, loaded: Option<Offset>, caught_up: bool) {
+    fn note_follower(&self, address: &str, inherits: bool, loaded: Option<&News>, caught_up: bool) {
         let followers = self.context.member.followers(&self.id.task);
         let Some(rank) = followers.iter().position(|follower| follower == address) else { return };
         let mut state = self.state();
         state.followers.insert(address.to_owned(), caught_up);
-        if rank == 0 {
+        // An offset from before a drop need not be the end of any segment since.
+        let loaded = loaded.filter(|news| news.incarnation >= state.ledger.durable().incarnation);
+        let roles = [(rank == 0).then_some(Follower::Standby), inherits.then_some(Follower::Heir)];
+        for follower in roles.into_iter().flatten() {
             match loaded {
-                Some(offset) => state.floor.standby_loaded(offset, self.context.env.now()),
-                None => state.floor.standby_lost(),
+                Some(news) => state.floor.loaded(follower, news.offset, self.context.env.now()),
+                None => state.floor.give_up_on(follower),
             }
             self.changed.notify_waiters();
         }

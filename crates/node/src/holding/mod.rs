@@ -22,6 +22,7 @@ use tidemark_tree::{Batch, Head, Snapshot, Writer};
 use tokio::sync::Notify;
 
 use self::floor::Floor;
+pub(crate) use self::floor::Follower;
 use self::flush::Schedule;
 pub(crate) use self::followers::FOLLOW_LIMIT;
 use self::ingest::Upload;
@@ -49,7 +50,7 @@ pub(crate) struct Holding {
     pub changed: Notify,
     /// Wakes the flushing loop.
     pub flush_wanted: Notify,
-    /// Wakes the loop that gives up on a slow standby.
+    /// Wakes the loop that gives up on a slow follower.
     pub floor_waits: Notify,
     end_wanted: Notify,
 }

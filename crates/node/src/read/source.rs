@@ -83,6 +83,7 @@ impl Partition {
         match judge(self.tree.snapshot(), incarnation, floor) {
             Err(stale) if stale.reason() != Reason::Fenced => {
                 Box::pin(self.defer_to_holder(context)).await?;
+                context.counters.reads_behind.add(1);
                 judge(Box::pin(self.tree.refresh()).await.map_err(refusal)?, incarnation, floor)
             }
             verdict => verdict,

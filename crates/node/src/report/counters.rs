@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tidemark_protocol::wire;
 
 use crate::context::Context;
+use crate::holding::Follower;
 
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -33,6 +34,7 @@ pub(crate) struct Counters {
     pub busy_segments: Counter,
     pub reads: Counter,
     pub busy_reads: Counter,
+    pub reads_behind: Counter,
     pub opens: Counter,
     pub claims: Counter,
     pub salvages: Counter,
@@ -52,7 +54,8 @@ impl Context {
         let (counters, partitions) = (&self.counters, self.partitions.all());
         let holdings: Vec<_> =
             partitions.iter().filter_map(|partition| partition.holding()).collect();
-        let cold = holdings.iter().filter(|holding| !holding.state().floor.standby_keeps_up());
+        let cold =
+            holdings.iter().filter(|holding| !holding.state().floor.waits_for(Follower::Standby));
         let own = [
             ("loaded_partitions", partitions.len() as u64),
             ("held_partitions", holdings.len() as u64),
@@ -64,6 +67,7 @@ impl Context {
             ("busy_segments", counters.busy_segments.get()),
             ("reads", counters.reads.get()),
             ("busy_reads", counters.busy_reads.get()),
+            ("reads_behind", counters.reads_behind.get()),
             ("opens", counters.opens.get()),
             ("claims", counters.claims.get()),
             ("salvages", counters.salvages.get()),

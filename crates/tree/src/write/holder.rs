@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_protocol::{Generation, Offset};
+use tidemark_protocol::{Generation, Incarnation, Offset};
 use tidemark_storage::{Object, Swap, Tag};
 use tokio::sync::{Notify, watch};
 
@@ -31,8 +31,8 @@ pub struct Holder {
     current: ArcSwap<Version>,
     seat: tokio::sync::Mutex<Seat>,
     pub upkeep: Mutex<Upkeep>,
-    /// The offset and the bytes of the last manifest. Locked before `upkeep`.
-    announced: Mutex<(Offset, Bytes)>,
+    /// Where the last manifest stands, and its bytes. Locked before `upkeep`.
+    announced: Mutex<(Incarnation, Offset, Bytes)>,
     pub news: watch::Sender<News>,
     pub superseded: watch::Sender<bool>,
     /// Asks the saver for a new hot set, and tells that it is done.
@@ -155,12 +155,12 @@ impl Holder {
     }
 
     fn adopt(&self, version: Arc<Version>, bytes: Bytes) {
-        let offset = version.head.as_ref().map(|head| head.offset);
+        let position = version.head.as_ref().map(|head| (head.incarnation, head.offset));
         self.current.store(version.clone());
         self.tree.switch(version);
         self.tree.set_served(true);
-        if let Some(offset) = offset {
-            *self.announced.lock() = (offset, bytes);
+        if let Some((incarnation, offset)) = position {
+            *self.announced.lock() = (incarnation, offset, bytes);
             self.announce();
         }
     }
@@ -168,9 +168,10 @@ impl Holder {
     /// Tells standbys of the manifest, and of the files that merges have written so far.
     pub fn announce(&self) {
         let announced = self.announced.lock();
+        let (incarnation, offset, manifest) = announced.clone();
         let upcoming = self.upkeep.lock().upcoming();
         let heat = self.home.standing.measure_heat(self.home.forest.env.now());
-        let bytes = Bulletin { manifest: announced.1.clone(), upcoming, heat }.to_bytes();
-        self.news.send_replace(News { offset: announced.0, bytes });
+        let bytes = Bulletin { manifest, upcoming, heat }.to_bytes();
+        self.news.send_replace(News { incarnation, offset, bytes });
     }
 }

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_env::{Pool, Spawned};
-use tidemark_protocol::{Generation, Offset, Records, Timestamp};
+use tidemark_protocol::{Generation, Incarnation, Offset, Records, Timestamp};
 use tokio::sync::watch;
 
 use super::holder::Holder;
@@ -16,7 +16,9 @@ use crate::{Batch, Error, Head, Snapshot};
 /// What a standby needs to keep up.
 #[derive(Clone, Debug, Default)]
 pub struct News {
-    /// The durable offset of the manifest in it.
+    /// The incarnation of the manifest in it.
+    pub incarnation: Incarnation,
+    /// The durable offset of that manifest.
     pub offset: Offset,
     /// For [`Tree::follow`](crate::Tree::follow). Empty while there is no manifest.
     pub bytes: Bytes,

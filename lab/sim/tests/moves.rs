@@ -1,0 +1,86 @@
+//! Planned moves of tasks that flush all the time, to a node that is slow to load what they flush.
+
+mod rig;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use tidemark_client::{Client, Config, Store, Task};
+use tidemark_env::Env;
+use tidemark_protocol::Timestamp;
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
+
+use self::rig::{Wires, busy_once};
+
+const SLOTS: u32 = 12;
+const NODES: [&str; 3] = ["first", "second", "third"];
+
+/// Slow with the parts of files, which leaves leases and manifests alone.
+struct SlowFiles(Env, Arc<Cloud>);
+
+#[async_trait]
+impl Bucket for SlowFiles {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.1.get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.0.sleep(Duration::from_millis(800)).await;
+        self.1.get_range(path, range).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.1.put(path, bytes, condition).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.1.list(prefix).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.1.delete(paths).await
+    }
+}
+
+/// Flushes about once a second, and reads in between.
+async fn work(env: &Env, task: &mut Task, rounds: u8) {
+    for round in 0..rounds {
+        task.put(Store(0), &[9], &[round], Timestamp(1)).unwrap();
+        task.commit(9).await.unwrap();
+        // During a move it would end only after the claim, and no read would meet that.
+        _ = env.timeout(Duration::from_millis(10), task.flush()).await;
+        for _ in 0..20 {
+            assert_eq!(task.get(Store(0), &[9]).await.unwrap().unwrap(), [round][..]);
+            assert!(task.get(Store(0), &[0, 0, 1]).await.unwrap().is_some());
+            env.sleep(env.jitter(Duration::from_millis(50))).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_finds_the_new_holder_below_its_floor() {
+    let env = Env::seeded(1);
+    let cloud = Arc::new(Cloud::in_memory(env.clone()));
+    let wires = Wires::new(&env, SLOTS);
+    for address in &NODES[..2] {
+        wires.start(address, &Storage::new(env.clone(), cloud.clone())).await;
+    }
+    let config = Config { cache_bytes: 0, ..Config::new(NODES[..2].iter().copied()) };
+    let client = &Client::on(env.clone(), wires.clone(), config);
+    let mut tasks = join_all((0..SLOTS).map(|index| busy_once(client, "job", index))).await;
+
+    let slow = Storage::new(env.clone(), Arc::new(SlowFiles(env.clone(), cloud)));
+    let join = async {
+        env.sleep(Duration::from_secs(20)).await;
+        wires.start(NODES[2], &slow).await;
+    };
+    tokio::join!(biased; join_all(tasks.iter_mut().map(|task| work(&env, task, 90))), join);
+
+    let metrics = client.status(NODES[2]).await.unwrap().metrics;
+    assert!(metrics["held_partitions"] >= 3, "{metrics:?}");
+    assert_eq!(metrics["reads_behind"], 0);
+}
