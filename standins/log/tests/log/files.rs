@@ -19,6 +19,8 @@ async fn fill(log: &Log, count: u64, value_bytes: usize) -> Vec<usize> {
             producer.send(store, records(id..id + 1, value_bytes)).await.unwrap();
         }
         producer.commit(id).await.unwrap();
+        // The log starts a new file after it has answered a commit, and before its next answer.
+        producer.confirm().await.unwrap();
         sizes.push(size());
     }
     sizes
