@@ -5,12 +5,14 @@
 
 mod child;
 mod cluster;
+mod port;
 mod process;
 mod secrets;
 mod usage;
 
 pub use crate::child::die_with_parent;
 pub use crate::cluster::{BUCKET, Cluster, ClusterSpec};
+pub use crate::port::Port;
 pub use crate::process::{Pipes, Process, ProcessSpec};
 pub use crate::secrets::{Secrets, variables};
 pub use crate::usage::Usage;

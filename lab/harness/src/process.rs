@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -13,12 +13,11 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::net::TcpSocket;
 use tokio::process::{ChildStdin, ChildStdout};
 use tokio::time::timeout;
 
-use crate::Usage;
 use crate::child::Child;
+use crate::{Port, Usage};
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 const LOG_END_BYTES: u64 = 2000;
@@ -56,6 +55,7 @@ pub struct Process(Arc<Shared>);
 
 struct Shared {
     spec: ProcessSpec,
+    /// A server's address, the same in every life.
     port: Option<Port>,
     life: Mutex<Life>,
     restarting: tokio::sync::Mutex<()>,
@@ -65,14 +65,6 @@ struct Life {
     child: Arc<Child>,
     pipes: Option<Pipes>,
     used_before: Usage,
-}
-
-/// A server's address, the same in every life.
-struct Port {
-    address: SocketAddr,
-    /// Bound but never listening. Linux lets the server bind beside it, and while the server is
-    /// down gives the port to nobody else and refuses connections.
-    _reservation: Option<TcpSocket>,
 }
 
 impl Process {
@@ -248,14 +240,4 @@ async fn listening(stdout: &mut BufReader<ChildStdout>) -> Result<()> {
         }
     }
     bail!("it exited")
-}
-
-impl Port {
-    fn reserve() -> std::io::Result<Self> {
-        let socket = TcpSocket::new_v4()?;
-        socket.set_reuseaddr(true)?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        let address = socket.local_addr()?;
-        Ok(Self { address, _reservation: cfg!(target_os = "linux").then_some(socket) })
-    }
 }

@@ -13,7 +13,7 @@ use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedPr
 use serde_json::Value;
 use tempfile::TempDir;
 use tidemark_client::{Changelog, Client, Config, Offset, PartitionId, Range};
-use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
+use tidemark_harness::{Cluster, ClusterSpec, Port, Process, ProcessSpec};
 use tidemark_kafka::{KafkaConfig, KafkaLog};
 use tokio::process::Command;
 use tokio::task::block_in_place;
@@ -46,11 +46,8 @@ impl World {
         let spec = ClusterSpec::new(BINARY, dir.path());
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/kafka-example");
         assert!(Command::new(&script).arg("help").output().await.unwrap().status.success());
-        // Bound until the broker has it, so that nobody else gets the port.
-        let reserved = tokio::net::TcpSocket::new_v4().unwrap();
-        reserved.set_reuseaddr(true).unwrap();
-        reserved.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let guarded_address = reserved.local_addr().unwrap().to_string();
+        let guarded = Port::reserve().unwrap();
+        let guarded_address = guarded.address.to_string();
         let args = [
             "broker --dir {dir} log.cleaner.backoff.ms=100 sasl.enabled.mechanisms=PLAIN",
             &format!("--also-listen SASL_SSL://{guarded_address} ssl.keystore.password=secret"),

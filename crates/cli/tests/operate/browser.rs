@@ -6,6 +6,7 @@ use rustix::process::{Pid, Signal, geteuid, kill_process_group};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidemark_access::Credentials;
+use tidemark_harness::Port;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -21,19 +22,20 @@ impl Browser {
     pub async fn start() -> Self {
         let (mut command, profile) =
             (Command::new(tool("chromedriver").await), TempDir::new().unwrap());
+        // Given port 0, it takes one that is free on IPv6, and ends if that is taken on IPv4.
+        let port = Port::reserve().unwrap();
         command
-            .arg("--port=0")
+            .arg(format!("--port={}", port.address.port()))
             .env("TMPDIR", profile.path())
             .stdout(Stdio::piped())
             .process_group(0);
         let mut driver = command.spawn().unwrap();
         let mut lines = BufReader::new(driver.stdout.take().unwrap()).lines();
-        let port = loop {
-            let line = lines.next_line().await.unwrap().expect("chromedriver has ended");
-            if let Some((_, port)) = line.split_once("started successfully on port ") {
-                break port.trim_end_matches('.').to_owned();
-            }
-        };
+        let mut line = String::new();
+        while !line.contains("started successfully") {
+            let next = lines.next_line().await.unwrap();
+            line = next.unwrap_or_else(|| panic!("chromedriver has ended: {line}"));
+        }
         let mut args = vec![
             "--headless",
             "--disable-gpu",
@@ -48,7 +50,7 @@ impl Browser {
             "goog:loggingPrefs": {"browser": "SEVERE"},
         });
         let mut browser =
-            Self { driver, url: format!("http://127.0.0.1:{port}"), _profile: profile };
+            Self { driver, url: format!("http://{}", port.address), _profile: profile };
         let session =
             browser.post("session", json!({"capabilities": {"alwaysMatch": wanted}})).await;
         browser.url += &format!("/session/{}", session["sessionId"].as_str().unwrap());
