@@ -1,10 +1,12 @@
 //! Taking a node out of its cluster, and seeing it go.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_protocol::wire::{self, NodeReport, request};
 use tidemark_rpc::CallError;
+use tokio::net::TcpStream;
 
 use crate::Observer;
 use crate::survey::members;
@@ -16,17 +18,37 @@ pub struct Drain<'a> {
     observer: &'a Observer,
     address: &'a str,
     before: NodeReport,
+    has_heir: bool,
 }
 
 fn held(report: &NodeReport) -> u32 {
     report.jobs.iter().filter_map(|job| job.health).map(|health| health.partitions).sum()
 }
 
+fn placement_version(report: &NodeReport) -> Option<u64> {
+    report.status.as_ref().map(|status| status.placement_version)
+}
+
 impl Observer {
     /// Looks at the node at `address`, and changes nothing yet.
     pub async fn plan_drain<'a>(&'a self, address: &'a str) -> Result<Drain<'a>, CallError> {
         let before = self.report(address, wire::Report::default()).await?;
-        Ok(Drain { observer: self, address, before })
+        let stays = |other: &NodeReport| other.status.as_ref().is_some_and(|it| !it.draining);
+        let has_heir = self.others(&before).await.iter().any(stays);
+        Ok(Drain { observer: self, address, before, has_heir })
+    }
+
+    /// The reports of the other members that `node` names, if they answer.
+    async fn others(&self, node: &NodeReport) -> Vec<NodeReport> {
+        let others = members(node).filter(|&other| *other != node.address);
+        let asked = others.map(|other| self.report(other, wire::Report::default()));
+        join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    /// Whether the host is there, and says that nothing listens. Silence would prove nothing.
+    async fn is_vacant(&self, address: &str) -> bool {
+        let connected = self.env.timeout(self.patience, TcpStream::connect(address)).await;
+        matches!(connected, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
 }
 
@@ -36,9 +58,9 @@ impl Drain<'_> {
         held(&self.before)
     }
 
-    /// Whether any other node answers, and is not draining itself.
-    pub async fn has_heir(&self) -> bool {
-        self.others().await.iter().any(|other| other.status.as_ref().is_some_and(|it| !it.draining))
+    /// Whether any other node answered at first, and was not draining itself.
+    pub fn has_heir(&self) -> bool {
+        self.has_heir
     }
 
     /// Asks the node to hand over all that it holds, and then to exit. That cannot be taken back.
@@ -48,32 +70,45 @@ impl Drain<'_> {
     }
 
     /// Waits until the node has left. `progress` is told how many partitions it still holds.
-    pub async fn finished(&self, progress: impl Fn(u32)) {
-        let (observer, mut uptime_s) = (self.observer, self.before.uptime_s);
+    /// It fails, with the node's last error, once no node has told anything for the observer's
+    /// patience. The drain may then be over or not.
+    pub async fn finished(&self, progress: impl Fn(u32)) -> Result<(), CallError> {
+        let Observer { env, patience, .. } = self.observer;
+        let (mut last, mut heard) = (self.before.clone(), env.now());
         loop {
-            match observer.report(self.address, wire::Report::default()).await {
+            match self.observer.report(self.address, wire::Report::default()).await {
                 // Whatever supervises it has started it again.
-                Ok(report) if report.uptime_s < uptime_s => return,
+                Ok(report) if report.uptime_s < last.uptime_s => return Ok(()),
                 Ok(report) => {
-                    uptime_s = report.uptime_s;
                     progress(held(&report));
+                    (last, heard) = (report, env.now());
                 }
                 // It may only be cut off from us, so the others have the last word.
-                Err(_) => {
-                    let is_seated =
-                        |other: &NodeReport| members(other).any(|it| *it == self.before.address);
-                    if !self.others().await.iter().any(is_seated) {
-                        return;
-                    }
-                }
+                Err(error) => match self.is_seated(&last).await {
+                    Some(true) => heard = env.now(),
+                    Some(false) => return Ok(()),
+                    None if !self.has_heir && self.all_have_exited(&last).await => return Ok(()),
+                    None if env.now() - heard >= *patience => return Err(error),
+                    None => {}
+                },
             }
-            observer.env.sleep(LOOK_EVERY).await;
+            env.sleep(LOOK_EVERY).await;
         }
     }
 
-    async fn others(&self) -> Vec<NodeReport> {
-        let others = members(&self.before).filter(|&other| *other != self.before.address);
-        let asked = others.map(|other| self.observer.report(other, wire::Report::default()));
-        join_all(asked).await.into_iter().flatten().collect()
+    /// By the word of the others, if any answers that knows as much as its `last` report did.
+    async fn is_seated(&self, last: &NodeReport) -> Option<bool> {
+        let mut others = self.observer.others(last).await;
+        others.retain(|other| placement_version(other) >= placement_version(last));
+        let seats = |other: &NodeReport| members(other).any(|member| *member == last.address);
+        (!others.is_empty()).then(|| others.iter().any(seats))
+    }
+
+    /// The last node leaves no witness but its closed port. A firewall can feign that, so it does
+    /// not count while some node was meant to stay.
+    async fn all_have_exited(&self, last: &NodeReport) -> bool {
+        let addresses = members(last).map(String::as_str).chain([self.address]);
+        let probes = addresses.map(|address| self.observer.is_vacant(address));
+        join_all(probes).await.into_iter().all(|is_vacant| is_vacant)
     }
 }

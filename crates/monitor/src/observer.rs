@@ -14,7 +14,7 @@ pub struct Observer {
     pub(crate) seeds: Vec<String>,
     peers: Peers,
     /// How long a node has for its report.
-    patience: Duration,
+    pub(crate) patience: Duration,
 }
 
 impl Observer {

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
@@ -32,7 +33,7 @@ pub struct Args {
 pub async fn run(Args { node, wait, consent, output, caller }: Args) -> anyhow::Result<ExitCode> {
     let observer = observer(&caller, Vec::new(), PATIENCE)?;
     let drain = observer.plan_drain(&node).await?;
-    if !drain.has_heir().await {
+    if !drain.has_heir() {
         consent.ask("No other node can take over. Jobs will stall until one starts.", "drain")?;
     }
     drain.begin().await?;
@@ -41,8 +42,9 @@ pub async fn run(Args { node, wait, consent, output, caller }: Args) -> anyhow::
     let finished = drain.finished(|held| bar.set_position(partitions.saturating_sub(held.into())));
     let outcome = tokio::time::timeout(wait, finished).await;
     bar.finish_and_clear();
-    let late = format!("{node} is still draining after {}", format_duration(wait));
-    outcome.map_err(|_| Exit::Unavailable.because(late))?;
+    let late = format!("{node} was not seen to leave within {}", format_duration(wait));
+    let unheard = format!("cannot tell whether {node} has left");
+    outcome.map_err(|_| Exit::Unavailable.because(late))?.context(unheard)?;
     let text = || format!("{node} has left; it held {}", some(partitions, "partition"));
     output.print(&json!({"node": node, "partitions": partitions}), text)?;
     Ok(ExitCode::SUCCESS)

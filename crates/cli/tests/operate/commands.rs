@@ -2,10 +2,12 @@
 
 use serde_json::{Value, json};
 use tidemark_client::{Client, Error, Store, Task, Timestamp};
+use tidemark_harness::Process;
+use tidemark_s3::Outage;
 use tokio::process::Command;
 
 use crate::load::{JOB, key};
-use crate::{BINARY, CARD, World, run};
+use crate::{BINARY, CARD, World, eventually, run};
 
 /// Two tasks of two stores, with rows in `fraud/cards/0`, whose owner is returned.
 async fn filled(nodes: usize) -> (World, Task) {
@@ -139,6 +141,36 @@ async fn drain_waits_for_the_node_to_leave_and_asks_before_it_takes_the_last() {
     world.run("get fraud/cards/0 a1").await.expect(0, "one");
     world.run(&format!("drain {} --yes", world.address(1))).await.expect(0, "has left");
     assert!(world.cluster.nodes[1].wait().await.success());
+}
+
+/// Drains the first node, which cannot finish without storage, and then loses all nodes.
+async fn drain_and_lose_sight(node_count: usize, lose: impl AsyncFn(&Process)) {
+    let (world, _task) = filled(node_count).await;
+    world.set_outage(Some(Outage::Refuse)).await;
+    let lose_all = async {
+        let is_draining = async || {
+            let ran = world.run("status --json").await;
+            if ran.out.contains("\"draining\"") { Ok(()) } else { Err(ran) }
+        };
+        eventually("the drain begins", is_draining).await;
+        for node in &world.cluster.nodes {
+            lose(node).await;
+        }
+    };
+    let drain = format!("drain {} --yes", world.address(0));
+    let (ran, ()) = tokio::join!(world.run(&drain), lose_all);
+    ran.expect(4, "cannot tell whether");
+}
+
+#[tokio::test]
+async fn drain_does_not_take_silence_for_a_departure() {
+    let pause = async |node: &Process| node.pause();
+    tokio::join!(drain_and_lose_sight(1, pause), drain_and_lose_sight(2, pause));
+}
+
+#[tokio::test]
+async fn drain_does_not_take_closed_ports_for_a_departure_if_a_node_was_to_stay() {
+    drain_and_lose_sight(2, Process::kill).await;
 }
 
 #[tokio::test]
