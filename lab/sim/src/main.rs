@@ -1,6 +1,8 @@
 //! `tidemark-sim`: runs many seeds, or tells the story of one.
 
+use std::num::NonZero;
 use std::process::ExitCode;
+use std::thread::available_parallelism;
 
 use clap::{Parser, Subcommand};
 use tidemark_sim::{Campaign, Outcome, narrate};
@@ -25,10 +27,10 @@ enum Command {
         from: u64,
         /// How many run at once [default: one for each core]
         #[arg(long)]
-        threads: Option<usize>,
+        threads: Option<NonZero<usize>>,
         /// Stop once this many have failed
-        #[arg(long, default_value_t = 20)]
-        max_failures: usize,
+        #[arg(long, default_value = "20")]
+        max_failures: NonZero<usize>,
         /// Print each seed's hash too
         #[arg(long)]
         hashes: bool,
@@ -43,10 +45,10 @@ enum Command {
 fn main() -> ExitCode {
     let passed = match Cli::parse().command {
         Command::Run { seeds, from, threads, max_failures, hashes } => {
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            let threads = threads.or(available_parallelism().ok()).map_or(1, usize::from);
             let watch = |outcome: &Outcome| report(outcome, hashes);
             let campaign =
-                Campaign::run(from..from + seeds, threads.unwrap_or(cores), max_failures, watch);
+                Campaign::run(from..from.saturating_add(seeds), threads, max_failures.get(), watch);
             summarize(&campaign);
             campaign.failures.is_empty()
         }

@@ -6,11 +6,15 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use clap::value_parser;
 use tidemark_bench::{Contest, Existing, Local, Place, Scenario};
 use tidemark_peers::Peer;
 
 use super::report::{ReportFiles, verdict};
 use super::watch::watch;
+
+/// No time in a scenario may be longer.
+const DAY_S: u64 = 86_400;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,10 +33,10 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     node_count: Option<u32>,
     /// Measure for this long instead; events keep their parts of the run
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=DAY_S))]
     seconds: Option<u64>,
     /// Warm up for this many seconds instead
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=DAY_S))]
     warm_up: Option<u64>,
     /// Offer this many payments a second instead, on the same state
     #[arg(long, value_name = "N")]

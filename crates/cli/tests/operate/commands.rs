@@ -177,6 +177,9 @@ async fn drain_does_not_take_closed_ports_for_a_departure_if_a_node_was_to_stay(
 async fn a_wrong_argument_and_an_unknown_job_have_their_own_exit_codes() {
     let world = World::start(1, "").await;
     world.run("node --memory 1KiB").await.expect(2, "--memory must be at least");
+    for command in ["chaos --seconds", "bench failover --seconds", "bench failover --warm-up"] {
+        world.run(&format!("{command} {}", u64::MAX)).await.expect(2, "is not in");
+    }
     world.run("node --listen 127.0.0.1:0 --storage nowhere").await.expect(2, "try s3://");
     let log = world.cluster.logs[0].address();
     world.run(&format!("verify nothing --logs {log}")).await.expect(3, "no job named");
