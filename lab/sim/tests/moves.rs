@@ -2,6 +2,7 @@
 
 mod rig;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,52 +21,45 @@ const SLOTS: u32 = 12;
 const NODES: [&str; 3] = ["first", "second", "third"];
 
 /// Slow with the parts of files, which leaves leases and manifests alone.
-struct SlowFiles(Env, Arc<Cloud>);
+struct SlowFiles {
+    env: Env,
+    delay: Duration,
+    cloud: Arc<Cloud>,
+}
 
 #[async_trait]
 impl Bucket for SlowFiles {
     async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
-        self.1.get(path, unless).await
+        self.cloud.get(path, unless).await
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        self.0.sleep(Duration::from_millis(800)).await;
-        self.1.get_range(path, range).await
+        self.env.sleep(self.delay).await;
+        self.cloud.get_range(path, range).await
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
-        self.1.put(path, bytes, condition).await
+        self.cloud.put(path, bytes, condition).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        self.1.list(prefix).await
+        self.cloud.list(prefix).await
     }
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
-        self.1.delete(paths).await
+        self.cloud.delete(paths).await
     }
 }
 
-/// Flushes about once a second, and reads in between.
-async fn work(env: &Env, task: &mut Task, rounds: u8) {
-    for round in 0..rounds {
-        task.put(Store(0), &[9], &[round], Timestamp(1)).unwrap();
-        task.commit(9).await.unwrap();
-        // During a move it would end only after the claim, and no read would meet that.
-        _ = env.timeout(Duration::from_millis(10), task.flush()).await;
-        for _ in 0..20 {
-            assert_eq!(task.get(Store(0), &[9]).await.unwrap().unwrap(), [round][..]);
-            assert!(task.get(Store(0), &[0, 0, 1]).await.unwrap().is_some());
-            env.sleep(env.jitter(Duration::from_millis(50))).await;
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_read_finds_the_new_holder_below_its_floor() {
-    let env = Env::seeded(1);
+/// Has every task do its `work` while a third node joins, and gives that node's metrics.
+async fn join_during(
+    delay: Duration,
+    work: impl AsyncFn(&Env, &mut Task, u8),
+) -> BTreeMap<String, u64> {
+    let env = &Env::seeded(1);
     let cloud = Arc::new(Cloud::in_memory(env.clone()));
-    let wires = Wires::new(&env, SLOTS);
+    let mut wires = Wires::new(env, SLOTS);
+    Arc::get_mut(&mut wires).unwrap().config.flush_age = Duration::from_secs(1);
     for address in &NODES[..2] {
         wires.start(address, &Storage::new(env.clone(), cloud.clone())).await;
     }
@@ -73,14 +67,45 @@ async fn no_read_finds_the_new_holder_below_its_floor() {
     let client = &Client::on(env.clone(), wires.clone(), config);
     let mut tasks = join_all((0..SLOTS).map(|index| busy_once(client, "job", index))).await;
 
-    let slow = Storage::new(env.clone(), Arc::new(SlowFiles(env.clone(), cloud)));
+    let slow = Storage::new(env.clone(), Arc::new(SlowFiles { env: env.clone(), delay, cloud }));
     let join = async {
         env.sleep(Duration::from_secs(20)).await;
         wires.start(NODES[2], &slow).await;
     };
-    tokio::join!(biased; join_all(tasks.iter_mut().map(|task| work(&env, task, 90))), join);
+    let rounds = async |task: &mut Task| {
+        for round in 0..90 {
+            task.put(Store(0), &[9], &[round], Timestamp(1)).unwrap();
+            task.commit(9).await.unwrap();
+            work(env, task, round).await;
+        }
+    };
+    tokio::join!(biased; join_all(tasks.iter_mut().map(&rounds)), join);
+    client.status(NODES[2]).await.unwrap().metrics.into_iter().collect()
+}
 
-    let metrics = client.status(NODES[2]).await.unwrap().metrics;
+#[tokio::test(start_paused = true)]
+async fn no_read_finds_the_new_holder_below_its_floor() {
+    let work = async |env: &Env, task: &mut Task, round: u8| {
+        for _ in 0..20 {
+            assert_eq!(task.get(Store(0), &[9]).await.unwrap().unwrap(), [round][..]);
+            assert!(task.get(Store(0), &[0, 0, 1]).await.unwrap().is_some());
+            env.sleep(env.jitter(Duration::from_millis(50))).await;
+        }
+    };
+    let metrics = join_during(Duration::from_millis(800), work).await;
     assert!(metrics["held_partitions"] >= 3, "{metrics:?}");
     assert_eq!(metrics["reads_behind"], 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_that_cannot_keep_up_does_not_hold_up_a_flush_that_the_owner_asks_for() {
+    let work = async |env: &Env, task: &mut Task, _| {
+        // It would return only with the floor.
+        _ = env.timeout(Duration::from_millis(10), task.flush()).await;
+        env.sleep(Duration::from_millis(700)).await;
+        let offsets = task.offsets(Store(0));
+        assert_eq!(offsets.floor, offsets.committed);
+    };
+    let metrics = join_during(Duration::from_secs(3), work).await;
+    assert!(metrics["loaded_partitions"] >= 3, "{metrics:?}");
 }

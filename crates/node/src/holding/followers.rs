@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_env::Backoff;
+use tidemark_env::{Backoff, Instant};
 use tidemark_protocol::wire::{Follow, reply, request};
 use tidemark_rpc::Lane;
 use tidemark_tree::News;
@@ -59,20 +59,28 @@ impl Holding {
     }
 
     async fn limit_floor_wait(&self, heir: Option<&str>) -> Infallible {
-        let env = &self.context.env;
         loop {
-            let deadline = self.state().floor.deadline();
-            match deadline {
+            match self.give_up_on_overdue(heir) {
                 None => self.floor_waits.notified().await,
-                Some((deadline, _)) if deadline > env.now() => env.sleep_until(deadline).await,
-                Some((_, follower)) => {
-                    self.give_up_on(follower);
-                    // It is below the floor now, so the owner's first reads there would be cold.
-                    if let Some(heir) = heir.filter(|_| follower == Follower::Heir) {
-                        self.state().followers.insert(heir.to_owned(), false);
-                    }
-                }
+                Some(deadline) => self.context.env.sleep_until(deadline).await,
             }
+        }
+    }
+
+    /// Gives the next deadline. It keeps the lock, or it could undo an answer that has just come.
+    fn give_up_on_overdue(&self, heir: Option<&str>) -> Option<Instant> {
+        let (mut state, now) = (self.state(), self.context.env.now());
+        loop {
+            let (deadline, follower) = state.floor.deadline()?;
+            if deadline > now {
+                return Some(deadline);
+            }
+            state.floor.give_up_on(follower);
+            // It is below the floor now, so the owner's first reads there would be cold.
+            if let Some(heir) = heir.filter(|_| follower == Follower::Heir) {
+                state.followers.insert(heir.to_owned(), false);
+            }
+            self.changed.notify_waiters();
         }
     }
 

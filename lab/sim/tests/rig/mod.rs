@@ -24,7 +24,7 @@ use tidemark_storage::Storage;
 /// Delivers at once, and counts the messages of clients and nodes alike.
 pub struct Wires {
     env: Env,
-    config: tidemark_node::Config,
+    pub config: tidemark_node::Config,
     nodes: Mutex<BTreeMap<String, Node>>,
     pub messages: Arc<AtomicU64>,
 }
