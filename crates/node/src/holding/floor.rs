@@ -12,6 +12,8 @@ use tidemark_protocol::Offset;
 pub(crate) struct Floor {
     offset: Offset,
     durable: Offset,
+    /// The owner is waiting to forget this much.
+    asked_for: Offset,
     patience: Duration,
     /// For each [`Follower`], unless there is none, or it is slow or silent.
     waits: [Option<Wait>; 2],
@@ -38,7 +40,7 @@ impl Follower {
 
 impl Floor {
     pub fn new(durable: Offset, patience: Duration) -> Self {
-        Self { offset: durable, durable, patience, waits: [None; 2] }
+        Self { offset: durable, durable, asked_for: Offset::ZERO, patience, waits: [None; 2] }
     }
 
     pub fn offset(&self) -> Offset {
@@ -90,7 +92,17 @@ impl Floor {
         self.settle();
     }
 
+    /// No heir holds the floor below `offset`, which must be the end of a segment. An heir that is
+    /// left behind costs one cold read, and that is less than a full tail would.
+    pub fn hurry_to(&mut self, offset: Offset) {
+        self.asked_for = offset;
+        self.settle();
+    }
+
     fn settle(&mut self) {
+        if let Some(heir) = &mut self.waits[Follower::Heir as usize] {
+            heir.limit = heir.limit.max(self.asked_for.min(self.durable));
+        }
         self.offset = self.waits.iter().flatten().fold(self.durable, |low, it| low.min(it.limit));
     }
 }
@@ -149,6 +161,18 @@ mod tests {
         assert_eq!((floor.offset(), floor.deadline()), (Offset(10), Some((NOW + PATIENCE, Heir))));
         floor.give_up_on(Heir);
         assert_eq!((floor.offset(), floor.deadline()), (Offset(20), None));
+    }
+
+    #[test]
+    fn an_owner_in_a_hurry_waits_for_the_standby_but_not_for_the_heir() {
+        let mut floor = level();
+        floor.hurry_to(Offset(15));
+        floor.flushed(Offset(20), NOW);
+        floor.wait_for(Heir, NOW);
+        assert_eq!(floor.offset(), Offset(10));
+        floor.loaded(Standby, Offset(20), NOW);
+        floor.hurry_to(Offset::ZERO);
+        assert_eq!((floor.offset(), floor.deadline()), (Offset(15), Some((NOW + PATIENCE, Heir))));
     }
 
     #[test]

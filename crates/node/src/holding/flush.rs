@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tidemark_env::{Env, Instant, Spawned};
-use tidemark_protocol::Offset;
 use tidemark_tree::{Batch, Error, Head};
 
 use super::{Follower, Holding, LONGEST_WAIT, State};
@@ -19,8 +18,6 @@ pub(crate) struct Schedule {
     pub waiting_bytes: u64,
     /// The size of the flushes that are under way.
     pub flushing_bytes: Option<u64>,
-    /// The owner has asked for this much to be durable.
-    asked_for: Offset,
     /// When the last flush started.
     began: Option<Instant>,
     /// Time is cut into spans of the flush age. This is how far into each the partition flushes, from
@@ -77,10 +74,9 @@ impl Holding {
     /// An owner asks with every request while its tail is long. Relief may be on its way already,
     /// and then another flush would only make a tiny run.
     pub fn flush_for_owner(&self, state: &mut State) {
-        // An heir below the floor costs one cold read, which is less than a full tail would.
-        state.schedule.asked_for = state.ledger.applied().offset;
-        if state.floor.waits_for(Follower::Heir) {
-            state.floor.give_up_on(Follower::Heir);
+        let floor = state.floor.offset();
+        state.floor.hurry_to(state.ledger.applied().offset);
+        if state.floor.offset() > floor {
             self.changed.notify_waiters();
         }
         if state.schedule.flushing_bytes.is_none()
@@ -189,9 +185,6 @@ impl Holding {
         let overlaps = was_ahead || state.schedule.flushing_bytes > Some(size_bytes);
         if overlaps || head.offset < head.ready_at.max(state.replay_end) {
             Follower::ALL.into_iter().for_each(|follower| state.floor.give_up_on(follower));
-        }
-        if state.ledger.durable().offset < state.schedule.asked_for {
-            state.floor.give_up_on(Follower::Heir);
         }
         state.ledger.finish_flush(head);
         let all_bytes = state.schedule.flushing_bytes.take();

@@ -222,6 +222,7 @@ impl Holding {
     fn begin(&self, state: &mut State, head: Head) {
         if head != *state.ledger.applied() {
             state.ledger.begin(head);
+            state.floor.hurry_to(Offset::ZERO);
             state.upload = None;
             self.changed.notify_waiters();
         }
