@@ -385,3 +385,4 @@ met stopped storage, and the others were not examined.
 Two tests failed on the way. `a_standby_that_does_not_fit_its_disk_is_told_of` found a real race, which a pause put in the gap made certain: a review of
 the disk's places could run before the file that caused it was counted. The store was fixed. The Java `FaultTest` never began, since another connection had taken its broker's
 port. Ports now come from below those that the system hands out, and the reviewer found the test as strict.
+**Later** one was taken all the same, and ports are now [kept bound](last-check.md#tests-that-passed-by-luck).

@@ -100,24 +100,5 @@ now catches only commits that wrote something: 0 of 51 on the same seed.
 
 ## A node that comes back
 
-**Found in the last runs, and not fixed.** In `failover`, reads wait 0.3 to 1.6 s some 3 to 5 s after the frozen node wakes. That is when it
-has joined again, and claims its first slots. It showed in all four runs at `--scale 0.15` and all three at full scale:
-
-```
-tidemark bench failover --scale 0.15 --cache-on-tmpfs --series FILE    # read_max_ms, at about second 175
-```
-
-**At the small scale it seems to be a regression,** but we have not found the change. The longest pause of each run, with thin LTO:
-
-| build | ms |
-| --- | --- |
-| `2e44860` | 73, 101, 97 |
-| `33894db`, with a first version of [reading ahead](stalls.md#reading-ahead) in the job | **414** |
-| `b49c2e0`, with the second, and the janitor | 61 |
-| `fecd049` | **489** |
-
-Up to `33894db` the code was only regrouped, but for how a status reads its gauges, and the simulation's hashes stayed the same. And a full-scale run at `bd3a007` has 544 ms in
-that second. So it may instead be an old race that the timing now favours.
-
-A few reads, 1 to 58, wait for object storage in that second. **Our guess** is that the node passes for warm on the strength of copies that
-are 30 s old. A node that joins or restarts causes no such pause: `rolling-restart` had 39 ms.
+Reads used to wait 0.3 to 1.6 s when the frozen node was given its first slots. The fault lay in all planned moves:
+[the floor did not wait for the heir](heir.md).

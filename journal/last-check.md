@@ -44,7 +44,11 @@ A check in bold is new.
 - **A log that is compacted, is another, or has lost records.** Monotonic clocks that drift.
 - **Rights and limits:** one job's token on another job, hostile callers, new certificates, and keys and values of the largest sizes.
 - **Of Kafka Streams:** the DSL's operators, interactive queries, going back to RocksDB, what is refused at the start, and TLS.
-- **Of operating:** old formats, status, metrics, alerts, exit codes and settings.
+- **Of operating:** old formats, status, metrics, alerts, exit codes and settings, and when `drain` says that a node has left.
+- **How, and not what:** that a standby answers for a silent holder, that a move is warm and the floor waits for it, and that an
+  outage of storage moves no task. The runs check only the answers.
+- **Refusals:** of storage without conditional writes, and of an open with other settings.
+- **Rare paths:** damaged hot sets, transactions larger than memory, views that expire, an interrupted import, and the Rust client on Kafka.
 - **By no test at all:** real S3, GCS and Azure, a replicated Kafka, Docker and Kubernetes.
 
 ## What it found
@@ -65,7 +69,38 @@ A warm-up that meets a damaged cache disk can log the *object* as damaged. That 
 
 ## The runs on the final code
 
-A release build of commit fecd049, run by a second person who wrote none of the store. Each seed ran once. The first five shared
+A release build of d72bcc6, run by someone who wrote none of the store. Each seed ran once. The options, the machines and the faults
+from outside are as [in the next section](#the-runs-on-fecd049). The machine was busy with other runs. **No answer was wrong and no update lost, but one run failed.**
+
+| seed | as | seconds | faults | checked | violations |
+| --- | --- | --- | --- | --- | --- |
+| 960001 | 930001 | 300 | 66 | 6,232,613 | 0 |
+| 960002 | 930002 | 300 | 57 | 13,543,635 | 0 |
+| 960003 | 930003 | 300 | 64, and 27 failed commits | 1,954,043 calls, 10,174 outside reads | 0 |
+| 960004 | 930004 | 60 and 150 | 41, and 11 failed commits | 734,078 calls, 4,995 outside reads | **a thread died, on RocksDB** |
+| 960005 | 930005 | 180 | 23 | 6,786,992 | 0 |
+| 960006 | 930006, on separate machines | 270 | 66, and 21 from outside | 8,382,503 | 0 |
+| 960007 | 930007, beside it | 270 | 19, the same 21, and 26 failed commits | 1,187,170 calls, 3,547 outside reads | 0 |
+| 960008 | the command below | 180 | 30 | 5,925,350 | 0 |
+
+```sh
+tidemark chaos --seed 960008 --seconds 180 --tasks 40 --rate 60000 --patience 90s --faults node_drain_and_join,\
+node_kill_in_a_drain,heir_fails_in_a_move,store_drop,old_holder_wakes_after_a_drop,storage_slow,node_stop
+```
+
+**Seed 960004** is [the known case](#what-it-found). An instance was stopped for 14 s, 35 s before the job switched to Tidemark, and stock Streams took the
+broker's answer to its commit as fatal. Only Kafka's code was on the stack, so there is nothing of ours to fix. We neither loosened the audit nor ran the seed again.
+
+All 51 kinds of fault struck. Of 34 drains none timed out, and the longest took about 63 s. After a last loss of power and a wipe, `verify` found that 30 partitions
+agreed with their logs, and 18 had been trimmed.
+
+The same eight ran on ccbdc2e, the commit before, as seeds 950001 to 950008. Another person ran those, and compared the list above with the documents anew. They found no violation. But
+with 120 tasks, recovery's first step took 87 s there and 59 s here, against 25 to 49 before. In 960002 a node with no disk was at its budget of GETs all that time. The machine
+was also busier than before, but a regression is not ruled out.
+
+## The runs on fecd049
+
+A release build, run by a second person who wrote none of the store. Each seed ran once. The first five shared
 8 cores, three at a time.
 
 | seed | how | seconds | faults | checked | violations |
@@ -129,7 +164,7 @@ removed, no scenario changed, and all mutants still apply.
 
 The changes to chaos and the audit are that reviewer's own. The second person read those, and the harness's and the fuzzer's, up to
 fecd049. **No check was removed or loosened, but one moment was no longer struck:** a kill late in a drain. The gaps that this review
-found have [since been closed](#tightened-after-the-final-runs).
+found have [since been closed](#tightened-after-the-runs-on-fecd049).
 
 | change | as strict? |
 | --- | --- |
@@ -145,9 +180,9 @@ Also, `node_kill_in_a_drain` did not look at how a node ended if it ended before
 noticed. Seed 930103, whose node was killed by hand just then, passed. Four drains of the final runs ended that early. By their logs, each
 gave up its lease in order.
 
-## Tightened after the final runs
+## Tightened after the runs on fecd049
 
-A third person closed those four gaps. The store did not change. **The runs above had the looser checks,** and nobody else has read these changes.
+A third person closed those four gaps. The store did not change. The runs up to fecd049 had the looser checks, and those since have these.
 
 | gap | now | seen to work |
 | --- | --- | --- |
@@ -166,3 +201,14 @@ tidemark chaos --seed 940001 --seconds 150 --tasks 40 --rate 40000 --secure \
 
 All five tokens were the workers'. So seed 940002 ran for 45 s with only `token_replaced`, `--tasks 6` and `--rate 6000`. Three of its eight
 tokens were the nodes'. It checked 380,335 operations, and found no violation.
+
+## Tests that passed by luck
+
+The tests twice failed on another machine, by a race. So someone ran their binaries about 1,280 times, and Maven's 5 times, on 2 to 16 cores and under a load of up to 115.
+A reviewer who wrote none of these changes found each test as strict as before.
+
+| race | how often | now |
+| --- | --- | --- |
+| The Java example found a port free, and its broker could not bind it 3 s later. We did not see what took it. | once | The port stays bound. Of 40,000 other binds none got one of 500 such ports, against 2,252 before. |
+| `chromedriver --port=0` chose a port that was taken on IPv4. | 6 starts in 200, beside 200 servers | It gets a reserved port: none in 200. |
+| A test of the log measured a file while it was being replaced. | 4 to 11% of busy runs | It waits for one more answer first: none in 200. |
