@@ -46,7 +46,7 @@ outlived a drop. Now the floor itself knows what the owner has asked for.
 | the longest wait after the node wakes, ms | 32, **569**, 28 | 19, 20, 44 |
 | GETs that reads waited for after that | 0, 39, 0 | 0, 0, 0 |
 | payments a core-second | 8,954, 8,147, 7,995 | 9,056, 9,041, 8,244 |
-| the longest wait after the node wakes, on 8 cores each and at other times, ms | **324, 336, 643, 614** | EIGHT_WAKE |
+| the longest wait after the node wakes, on 8 cores each and at other times, ms | **324, 336, 643, 614** | 21, 18, 20 |
 
 With 16 cores the race is rarer, so the last row and the test say more than the first. Moves are no slower: in shortened runs, the woken node
 had 21 to 24 partitions within 8 s in all seven without the wait, and 20 to 24 in all five with it.
