@@ -1,5 +1,8 @@
 # The floor and the heir of a move
 
+**Decision.** The floor does not wait for the target of a move. The move's last step waits for the target instead: after
+its release the holder flushes no more, has the target switch to its last manifest, and only then lets the placement change.
+
 **The problem.** In `failover`, reads waited 0.3 to 1.6 s some 3 to 5 s after the frozen node woke. It showed in all four
 runs of `fecd049` at `--scale 0.15` on 8 cores, and in all three at full scale. Three runs of `2e44860` had no such pause.
 
@@ -22,23 +25,35 @@ same lane. The floor had never waited for an heir, so the race was old, and timi
 
 ## The options
 
-`lab/sim/tests/moves.rs` has twelve tasks flush each second while a slow node joins. It counts `reads_behind`, and watches the floor of owners that ask for a flush.
+`lab/sim/tests/moves.rs` has twelve tasks flush about once a second while a node joins whose ranged GETs take 0.8 s. It counts
+`reads_behind`, and watches the floor of owners that ask for a flush.
 
 | | reads that found the heir behind | slots move | an owner that asks for a flush |
 | --- | --- | --- | --- |
 | As it was. | 3 or 4 | yes | does not wait |
-| The floor waits for the heir too, from each request, for up to 2 s. | none | yes | can wait 2 s each time, for as long as the heir is slow |
+| The floor waits for the heir too, from each request, for up to 2 s (`f57151d`). | none | yes | can wait 2 s each time, for as long as the heir is slow |
 | The same, but [only after a quick answer](alternatives/proven-heir.patch). | | **none did**, in an earlier form of the test: it takes two quick answers in a row | should not wait |
-| **The floor waits for the heir, unless the owner asks for a flush.** | none | yes | does not wait |
+| The floor waits for the heir, unless the owner asks for a flush (`d72bcc6`). | **3**, if the owners ask | yes | does not wait |
+| After the release, the holder waits 2 s for the heir to load its last manifest as it would any other. | 3 or 4 | yes | waits once |
+| **After the release, the heir warms up for at most 2 s and then switches, and the holder waits for that.** | none | yes | waits once: 1.6 to 2.3 s in the test |
 
-A review found the cost of the second. To hold the floor is free until a tail fills, and an owner says when that is near. So the last
-takes the old risk for those owners alone: one cold read costs less than a blocked task. An heir that is overdue no longer counts as warm.
+The fourth was our choice for a time. It passed only because the same commit took the owners' `flush()` out of the test,
+which was against our rules. The test has its first form again.
 
-Its first form gave up on the heir at each such flush. A second review found that the heir's next request could undo that, and that it
-outlived a drop. Now the floor itself knows what the owner has asked for.
+The second and the fourth both held the floor all through a warm-up, for the sake of one moment at its end. But from the release on, the floor
+stands still anyway, and the old holder still answers reads. The new holder's claim already waited up to 2 s there for the files that it lacked.
+That wait now comes before the placement changes and not after, so reads are still going to a warm copy. An heir that is level at the release, as most are when
+flushes are a minute apart, costs no request and no wait. The floor is back to knowing only the standby.
+
+**A wrong guess.** We expected one more manifest to cost the heir one GET, so we tried the fifth first. But with 5 MiB of memory it loads one file's
+metadata at a time, and three slots were released together. Hence the limit is the heir's own, and it switches whether or not it is warm. Its first
+reads can then wait for a file's metadata and a block, but not for a manifest. The test's heir has no disk, and reads there waited for 4 GETs in all after 4 moves.
+
+An heir whose answer is 2 s overdue still stops counting as warm, so a move does not go ahead on the strength of an old answer.
 
 ## Measured
 
+This is the fourth option against the first. **The handover has not been benchmarked.**
 `tidemark bench failover --scale 0.15 --cache-on-tmpfs`, with both builds side by side on 16 cores each:
 
 | three runs each | `fecd049` | `d72bcc6` |

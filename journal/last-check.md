@@ -45,7 +45,7 @@ A check in bold is new.
 - **Rights and limits:** one job's token on another job, hostile callers, new certificates, and keys and values of the largest sizes.
 - **Of Kafka Streams:** the DSL's operators, interactive queries, going back to RocksDB, what is refused at the start, and TLS.
 - **Of operating:** old formats, status, metrics, alerts, exit codes and settings, and when `drain` says that a node has left.
-- **How, and not what:** that a standby answers for a silent holder, that a move is warm and the floor waits for it, and that an
+- **How, and not what:** that a standby answers for a silent holder, that a move is warm and its target is at the floor, and that an
   outage of storage moves no task. The runs check only the answers.
 - **Refusals:** of storage without conditional writes, and of an open with other settings.
 - **Rare paths:** damaged hot sets, transactions larger than memory, views that expire, an interrupted import, and the Rust client on Kafka.

@@ -131,6 +131,19 @@ impl Member {
         Some(placement.address(moving.to).into())
     }
 
+    /// The heir, once this node has been told to release the task to it. The heir takes over when
+    /// this node reports it warm for all of the slot's tasks that it still reports.
+    pub fn released_to(&self, task: &TaskId) -> Option<String> {
+        let view = self.shared.view.read();
+        let slot = view.placement.slot(task).filter(|slot| Some(slot.holder) == view.seat)?;
+        Some(view.placement.address(slot.release()?.to).into())
+    }
+
+    /// Renews the lease ahead of its time, since a move waits for the node's next report.
+    pub fn renew_now(&self) {
+        self.shared.renew_now.notify_one();
+    }
+
     /// The version of the newest placement seen. Wakes whenever a role or a route may have changed,
     /// and when a lease that had lapsed runs again.
     pub fn placement_version(&self) -> watch::Receiver<u64> {

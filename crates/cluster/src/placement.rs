@@ -81,7 +81,7 @@ pub(crate) enum Phase {
     WarmingHolder = 0,
     /// The target warms up, to become the standby.
     WarmingStandby = 1,
-    /// The holder's tenure is over. The target's begins once the holder has said so.
+    /// The holder's tenure is over. The target's begins once the holder says that it is level.
     Releasing = 2,
 }
 

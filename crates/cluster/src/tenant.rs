@@ -32,12 +32,12 @@ pub struct TaskReport {
     /// Whether its node's GETs are waiting in line at this moment.
     pub gets_wait: bool,
     /// Those of [`Member::followers`](crate::Member::followers) that have caught up with all its
-    /// partitions.
+    /// partitions. After a release, that takes their last manifests.
     pub warm_on: Vec<String>,
 }
 
 /// The node, as the cluster sees it.
 pub trait Tenant: Send + Sync + 'static {
-    /// Every task that it holds and has loaded. Asked at each renewal, with no lock held.
+    /// Every task that it has loaded, and holds or is handing over. Asked at each renewal, with no lock held.
     fn report(&self) -> Vec<TaskReport>;
 }

@@ -180,8 +180,13 @@ async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Ver
 async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<wire::Followed, Refusal> {
     let partition = context.partitions.named(&context.forest, follow.partition.as_ref())?;
     let (tree, news) = (&partition.tree, follow.news);
-    let load =
-        async { if follow.inherits { tree.inherit(news).await } else { tree.follow(news).await } };
+    let load = async {
+        match (follow.inherits, follow.last) {
+            (false, _) => tree.follow(news).await,
+            (true, false) => tree.inherit(news).await,
+            (true, true) => tree.inherit_last(news).await,
+        }
+    };
     context.within(FOLLOW_LIMIT, load.map_err(refusal)).await?;
     Ok(wire::Followed { warm: tree.is_warm(), disk_percent: context.forest.disk_percent() })
 }

@@ -102,6 +102,21 @@ impl Tree {
         self.follow_with(news, true).await
     }
 
+    /// As [`Tree::inherit`], for the last news of a holder that has released. Segments wait
+    /// meanwhile, so it warms up only as briefly as a claim does, and switches in any case.
+    pub async fn inherit_last(&self, news: Bytes) -> Result<(), Error> {
+        let (local, home) = (&self.0, &self.0.home);
+        let manifest = home.parse_manifest(&self.parse_news(&news)?.manifest)?;
+        let version = Arc::new(Version::load(local, manifest));
+        if let Some(current) = local.version() {
+            warmer::before_claim(home, version.files_not_in(&current)).await;
+        }
+        if local.switch(version.clone()) {
+            local.warm_for_reads(&version);
+        }
+        Ok(())
+    }
+
     /// What reads have found so far, in all of its job's trees on this node.
     pub fn job_hits(&self) -> Hits {
         self.0.home.counters.hits()
@@ -131,13 +146,18 @@ impl Tree {
         }
     }
 
+    fn parse_news(&self, news: &Bytes) -> Result<Bulletin, Error> {
+        let damaged =
+            |problem| Error::damaged(&format!("news of {}", self.0.home.partition), problem);
+        Bulletin::parse(news).map_err(damaged)
+    }
+
     async fn follow_with(&self, news: Bytes, inherits: bool) -> Result<(), Error> {
         if news.is_empty() {
             return Ok(());
         }
         let (local, home) = (&self.0, &self.0.home);
-        let bulletin = Bulletin::parse(&news)
-            .map_err(|problem| Error::damaged(&format!("news of {}", home.partition), problem))?;
+        let bulletin = self.parse_news(&news)?;
         let version = Arc::new(Version::load(local, home.parse_manifest(&bulletin.manifest)?));
         // The copy may also become the holder while it loads.
         let is_overtaken = || local.version().is_some_and(|it| it.is_newer_than(&version));

@@ -51,6 +51,46 @@ impl Bucket for SlowFiles {
     }
 }
 
+/// Flushes about once a second, and reads in between.
+async fn work(env: &Env, task: &mut Task, rounds: u8) {
+    for round in 0..rounds {
+        task.put(Store(0), &[9], &[round], Timestamp(1)).unwrap();
+        task.commit(9).await.unwrap();
+        // During a move it would end only after the claim, and no read would meet that.
+        _ = env.timeout(Duration::from_millis(10), task.flush()).await;
+        for _ in 0..20 {
+            assert_eq!(task.get(Store(0), &[9]).await.unwrap().unwrap(), [round][..]);
+            assert!(task.get(Store(0), &[0, 0, 1]).await.unwrap().is_some());
+            env.sleep(env.jitter(Duration::from_millis(50))).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_finds_the_new_holder_below_its_floor() {
+    let env = Env::seeded(1);
+    let cloud = Arc::new(Cloud::in_memory(env.clone()));
+    let wires = Wires::new(&env, SLOTS);
+    for address in &NODES[..2] {
+        wires.start(address, &Storage::new(env.clone(), cloud.clone())).await;
+    }
+    let config = Config { cache_bytes: 0, ..Config::new(NODES[..2].iter().copied()) };
+    let client = &Client::on(env.clone(), wires.clone(), config);
+    let mut tasks = join_all((0..SLOTS).map(|index| busy_once(client, "job", index))).await;
+
+    let slow = SlowFiles { env: env.clone(), delay: Duration::from_millis(800), cloud };
+    let slow = Storage::new(env.clone(), Arc::new(slow));
+    let join = async {
+        env.sleep(Duration::from_secs(20)).await;
+        wires.start(NODES[2], &slow).await;
+    };
+    tokio::join!(biased; join_all(tasks.iter_mut().map(|task| work(&env, task, 90))), join);
+
+    let metrics = client.status(NODES[2]).await.unwrap().metrics;
+    assert!(metrics["held_partitions"] >= 3, "{metrics:?}");
+    assert_eq!(metrics["reads_behind"], 0);
+}
+
 /// Has every task do its `work` while a third node joins, and gives that node's metrics.
 async fn join_during(
     delay: Duration,
@@ -84,7 +124,7 @@ async fn join_during(
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_read_finds_the_new_holder_below_its_floor() {
+async fn no_read_finds_it_below_the_floor_of_an_owner_that_asks_for_no_flush() {
     let work = async |env: &Env, task: &mut Task, round: u8| {
         for _ in 0..20 {
             assert_eq!(task.get(Store(0), &[9]).await.unwrap().unwrap(), [round][..]);
@@ -108,4 +148,17 @@ async fn an_heir_that_cannot_keep_up_does_not_hold_up_a_flush_that_the_owner_ask
     };
     let metrics = join_during(Duration::from_secs(3), work).await;
     assert!(metrics["loaded_partitions"] >= 3, "{metrics:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handover_waits_no_longer_for_a_slow_heir_than_a_claim_waits_for_files() {
+    let work = async |env: &Env, task: &mut Task, round: u8| {
+        // 2 s for the heir, and the rest for the placement to change twice.
+        env.timeout(Duration::from_millis(2500), task.flush()).await.unwrap().unwrap();
+        assert_eq!(task.get(Store(0), &[9]).await.unwrap().unwrap(), [round][..]);
+        env.sleep(Duration::from_millis(500)).await;
+    };
+    let metrics = join_during(Duration::from_millis(800), work).await;
+    assert!(metrics["held_partitions"] >= 3, "{metrics:?}");
+    assert_eq!(metrics["reads_behind"], 0);
 }

@@ -120,7 +120,7 @@ impl Step<'_> {
         let idle = since(slot.since).is_some_and(|lease| is_among(&lease.idle));
 
         let mut next = self.survive(number, slot, load);
-        self.carry_on(&mut next, load, answer.is_some(), warm);
+        self.carry_on(&mut next, load, warm);
         if load == 0 && (self.calm || self.is_draining(next.holder)) {
             self.restripe(number, &mut next);
         }
@@ -168,11 +168,11 @@ impl Step<'_> {
     }
 
     /// Takes the slot's move one phase on, if the holder's lease shows that it has seen the present
-    /// phase (`answered`) and, before a release, that the target is `warm`.
-    fn carry_on(&self, slot: &mut Slot, load: u64, answered: bool, warm: bool) {
+    /// phase and that the target is `warm` as of that phase.
+    fn carry_on(&self, slot: &mut Slot, load: u64, warm: bool) {
         let Some(moving @ Move { to, .. }) = slot.moving else { return };
         match moving.phase() {
-            Phase::Releasing if answered => {
+            Phase::Releasing if warm => {
                 let standby =
                     if slot.standby == Some(to) { Some(slot.holder) } else { slot.standby };
                 *slot = self.tenure(to, standby, load);

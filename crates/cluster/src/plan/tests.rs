@@ -293,6 +293,9 @@ fn a_slot_waits_for_its_target_to_be_warm_and_then_for_its_release() {
         assert!(!model.plan(), "it went on without the holder's word");
         let slot = model.placement.slots[0];
         assert_eq!((slot.holder, slot.moving.unwrap().phase()), (0, phase));
+        model.report();
+        model.lease(0).warm.clear();
+        assert!(!model.plan(), "it went on to a target that is behind");
     }
     model.settle();
     assert_eq!(model.placement.slots[0].holder, 1);

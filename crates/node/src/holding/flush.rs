@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_tree::{Batch, Error, Head};
 
-use super::{Follower, Holding, LONGEST_WAIT, State};
+use super::{Holding, LONGEST_WAIT, State};
 
 /// A flush starts beside another once it is this many times the usual size.
 const OVERLAP_RATIO: u64 = 2;
@@ -74,11 +74,6 @@ impl Holding {
     /// An owner asks with every request while its tail is long. Relief may be on its way already,
     /// and then another flush would only make a tiny run.
     pub fn flush_for_owner(&self, state: &mut State) {
-        let floor = state.floor.offset();
-        state.floor.hurry_to(state.ledger.applied().offset);
-        if state.floor.offset() > floor {
-            self.changed.notify_waiters();
-        }
         if state.schedule.flushing_bytes.is_none()
             && state.floor_told == state.ledger.durable().offset
         {
@@ -180,11 +175,11 @@ impl Holding {
         let (mut state, took) = (self.state(), self.context.env.now() - began);
         tracing::debug!(partition = %self.id, size_bytes, ?took, "flushed");
         state.floor.flushed(head.offset, self.context.env.now());
-        // An owner reads nothing until its replay ends, so its floor need not wait for followers.
+        // An owner reads nothing until its replay ends, so its floor need not wait for the standby.
         // Nor does one's whose flushes overlap, since its full tail would make it wait too.
         let overlaps = was_ahead || state.schedule.flushing_bytes > Some(size_bytes);
         if overlaps || head.offset < head.ready_at.max(state.replay_end) {
-            Follower::ALL.into_iter().for_each(|follower| state.floor.give_up_on(follower));
+            state.floor.standby_lost();
         }
         state.ledger.finish_flush(head);
         let all_bytes = state.schedule.flushing_bytes.take();

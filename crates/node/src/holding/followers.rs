@@ -7,15 +7,25 @@ use std::time::Duration;
 
 use tidemark_env::{Backoff, Instant};
 use tidemark_protocol::wire::{Follow, reply, request};
+use tidemark_protocol::{Incarnation, Offset};
 use tidemark_rpc::Lane;
 use tidemark_tree::News;
 
-use super::{Follower, Holding};
+use super::{Holding, State};
 
 /// How long a follower works on one request. A cold one needs several, and keeps what it has loaded.
 pub(crate) const FOLLOW_LIMIT: Duration = Duration::from_secs(30);
 /// A follower that is still downloading is asked this often, even if there is no news.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// What a holding last heard from its standby, or from the target of its move.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Follower {
+    /// It is warm, and loads manifests about as fast as they come.
+    pub caught_up: bool,
+    /// Where the last manifest that it loaded stands.
+    pub loaded: Option<(Incarnation, Offset)>,
+}
 
 impl Holding {
     /// Runs one feed for each follower that the placement names.
@@ -38,10 +48,7 @@ impl Holding {
                 feeds.retain(|address, _| stays(address));
                 self.state().followers.retain(|address, _| stays(address));
                 if followers.first() != named.first() {
-                    self.give_up_on(Follower::Standby);
-                }
-                if heir != named_heir {
-                    self.give_up_on(Follower::Heir);
+                    self.give_up_on_standby(&mut self.state());
                 }
                 for address in &followers {
                     let feed =
@@ -53,14 +60,14 @@ impl Holding {
             tokio::select! {
                 biased;
                 Ok(()) = placement.changed() => {}
-                never = self.limit_floor_wait(named_heir.as_deref()) => match never {},
+                never = self.limit_floor_wait() => match never {},
             }
         }
     }
 
-    async fn limit_floor_wait(&self, heir: Option<&str>) -> Infallible {
+    async fn limit_floor_wait(&self) -> Infallible {
         loop {
-            match self.give_up_on_overdue(heir) {
+            match self.give_up_if_overdue() {
                 None => self.floor_waits.notified().await,
                 Some(deadline) => self.context.env.sleep_until(deadline).await,
             }
@@ -68,24 +75,16 @@ impl Holding {
     }
 
     /// Gives the next deadline. It keeps the lock, or it could undo an answer that has just come.
-    fn give_up_on_overdue(&self, heir: Option<&str>) -> Option<Instant> {
-        let (mut state, now) = (self.state(), self.context.env.now());
-        loop {
-            let (deadline, follower) = state.floor.deadline()?;
-            if deadline > now {
-                return Some(deadline);
-            }
-            state.floor.give_up_on(follower);
-            // It is below the floor now, so the owner's first reads there would be cold.
-            if let Some(heir) = heir.filter(|_| follower == Follower::Heir) {
-                state.followers.insert(heir.to_owned(), false);
-            }
-            self.changed.notify_waiters();
+    fn give_up_if_overdue(&self) -> Option<Instant> {
+        let mut state = self.state();
+        if state.floor.deadline()? <= self.context.env.now() {
+            self.give_up_on_standby(&mut state);
         }
+        state.floor.deadline()
     }
 
-    fn give_up_on(&self, follower: Follower) {
-        self.state().floor.give_up_on(follower);
+    fn give_up_on_standby(&self, state: &mut State) {
+        state.floor.standby_lost();
         self.changed.notify_waiters();
     }
 
@@ -101,18 +100,19 @@ impl Holding {
             let (latest, sent) = (news.borrow_and_update().clone(), context.env.now());
             let mut warm = true;
             if !latest.bytes.is_empty() {
-                if inherits {
-                    self.state().floor.wait_for(Follower::Heir, sent);
-                    self.floor_waits.notify_one();
-                }
                 let follow = request::Body::Follow(Follow {
                     partition: Some(self.id.to_wire()),
                     news: latest.bytes.clone(),
                     inherits,
+                    last: false,
                 });
-                let reply = context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2);
-                let Ok(reply::Body::Followed(followed)) = reply.await else {
-                    self.note_follower(&address, inherits, None, false);
+                let reply = tokio::select! {
+                    biased;
+                    reply = context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2) => reply,
+                    never = self.note_if_overdue(&address), if inherits => match never {},
+                };
+                let Ok(reply::Body::Followed(followed)) = reply else {
+                    self.note_follower(&address, None, false);
                     backoff.wait(&context.env).await;
                     continue;
                 };
@@ -121,7 +121,7 @@ impl Holding {
                 self.writer.note_followers_disk(followed.disk_percent);
                 let quick = context.env.now() - sent < context.config.standby_patience;
                 let level = quick || !news.has_changed().unwrap_or(false);
-                self.note_follower(&address, inherits, Some(&latest), warm && level);
+                self.note_follower(&address, Some(&latest), warm && level);
             }
             tokio::select! {
                 biased;
@@ -131,12 +131,23 @@ impl Holding {
         }
     }
 
+    /// Runs beside a request to an heir. One that is this slow no longer counts as warm.
+    async fn note_if_overdue(&self, heir: &str) -> Infallible {
+        self.context.env.sleep(self.context.config.standby_patience).await;
+        if let Some(follower) = self.state().followers.get_mut(heir) {
+            follower.caught_up = false;
+        }
+        std::future::pending().await
+    }
+
     /// Completes once the partition is not dormant. Until then, no move waits for it.
     async fn stay_behind(&self, address: &str) {
         let is_dormant = || self.context.partitions.is_dormant(&self.id);
         if is_dormant() {
             self.context.counters.left_behind.add(1);
-            self.state().followers.insert(address.to_owned(), true);
+            let news = self.writer.news().borrow().clone();
+            let loaded = Some((news.incarnation, news.offset));
+            self.state().followers.insert(address.to_owned(), Follower { caught_up: true, loaded });
             while is_dormant() {
                 self.context.env.sleep(ASK_AGAIN_AFTER).await;
             }
@@ -144,18 +155,16 @@ impl Holding {
         }
     }
 
-    fn note_follower(&self, address: &str, inherits: bool, loaded: Option<&News>, caught_up: bool) {
+    fn note_follower(&self, address: &str, news: Option<&News>, caught_up: bool) {
         let followers = self.context.member.followers(&self.id.task);
         let Some(rank) = followers.iter().position(|follower| follower == address) else { return };
-        let mut state = self.state();
-        state.followers.insert(address.to_owned(), caught_up);
-        // An offset from before a drop need not be the end of any segment since.
-        let loaded = loaded.filter(|news| news.incarnation >= state.ledger.durable().incarnation);
-        let roles = [(rank == 0).then_some(Follower::Standby), inherits.then_some(Follower::Heir)];
-        for follower in roles.into_iter().flatten() {
-            match loaded {
-                Some(news) => state.floor.loaded(follower, news.offset, self.context.env.now()),
-                None => state.floor.give_up_on(follower),
+        let (mut state, loaded) = (self.state(), news.map(|news| (news.incarnation, news.offset)));
+        state.followers.insert(address.to_owned(), Follower { caught_up, loaded });
+        if rank == 0 {
+            // An offset from before a drop need not be the end of any segment since.
+            match news.filter(|news| news.incarnation >= state.ledger.durable().incarnation) {
+                Some(news) => state.floor.standby_loaded(news.offset, self.context.env.now()),
+                None => state.floor.standby_lost(),
             }
             self.changed.notify_waiters();
         }

@@ -2,10 +2,12 @@
 //!
 //! A segment comes in through `ingest`, is judged by the `ledger`, and leaves for the tree through
 //! `flush`. Then `followers` tells the standby, and the `floor` rises. `opening` judges new owners.
+//! After a release, `handover` brings the next holder up to date.
 
 mod floor;
 mod flush;
 mod followers;
+mod handover;
 mod ingest;
 mod ledger;
 mod opening;
@@ -22,9 +24,9 @@ use tidemark_tree::{Batch, Head, Snapshot, Writer};
 use tokio::sync::Notify;
 
 use self::floor::Floor;
-pub(crate) use self::floor::Follower;
 use self::flush::Schedule;
 pub(crate) use self::followers::FOLLOW_LIMIT;
+use self::followers::Follower;
 use self::ingest::Upload;
 pub(crate) use self::ingest::{CROWDED_SHARE, Delivery};
 use self::ledger::Ledger;
@@ -50,7 +52,7 @@ pub(crate) struct Holding {
     pub changed: Notify,
     /// Wakes the flushing loop.
     pub flush_wanted: Notify,
-    /// Wakes the loop that gives up on a slow follower.
+    /// Wakes the loop that gives up on a slow standby.
     pub floor_waits: Notify,
     end_wanted: Notify,
 }
@@ -67,9 +69,11 @@ pub(crate) struct State {
     pub upload: Option<Upload>,
     /// Merge debt holds the next segment back until then.
     pub not_before: Instant,
-    /// For each follower's address, whether it has caught up.
-    pub followers: BTreeMap<String, bool>,
+    /// By their addresses.
+    pub followers: BTreeMap<String, Follower>,
     pub ended: bool,
+    /// It has ended with a release, and waits for the heir to load its last manifest.
+    pub hands_over: bool,
 }
 
 impl Holding {
@@ -92,6 +96,7 @@ impl Holding {
             not_before: Instant::default(),
             followers: BTreeMap::new(),
             ended: false,
+            hands_over: false,
         });
         let [changed, flush_wanted, floor_waits, end_wanted] = Default::default();
         let holding = Arc::new(Self {
@@ -120,8 +125,19 @@ impl Holding {
             error = self.keep_flushing() => tracing::warn!(partition = %self.id, "stopped holding: {error}"),
             never = self.keep_followers() => match never {},
         }
-        self.state().ended = true;
+        let heir = self.context.member.released_to(&self.id.task);
+        {
+            let mut state = self.state();
+            (state.ended, state.hands_over) = (true, heir.is_some());
+        }
         self.changed.notify_waiters();
+        if let Some(heir) = heir {
+            tokio::select! {
+                biased;
+                () = self.context.reached(Life::Stopped) => {}
+                () = self.hand_over(&heir) => {}
+            }
+        }
     }
 
     async fn tenure_ended(&self) {
@@ -222,7 +238,6 @@ impl Holding {
     fn begin(&self, state: &mut State, head: Head) {
         if head != *state.ledger.applied() {
             state.ledger.begin(head);
-            state.floor.hurry_to(Offset::ZERO);
             state.upload = None;
             self.changed.notify_waiters();
         }

@@ -66,8 +66,12 @@ impl Partition {
     }
 
     pub fn holding(&self) -> Option<Arc<Holding>> {
-        let holding = self.holding.lock().upgrade();
-        holding.filter(|holding| !holding.state().ended)
+        self.last_holding().filter(|holding| !holding.state().ended)
+    }
+
+    /// Even one that has ended, and may still be handing over.
+    pub fn last_holding(&self) -> Option<Arc<Holding>> {
+        self.holding.lock().upgrade()
     }
 
     /// The holding, after claiming the tree if the placement gives it to this node.

@@ -116,18 +116,17 @@ impl Tenant for Partitions {
         let mut reports: Vec<TaskReport> = Vec::new();
         let mut task_needs = [0; 2];
         for partition in self.all() {
-            let Some(holding) = partition.holding() else { continue };
+            let Some(holding) = partition.last_holding() else { continue };
+            let Some(ready) = holding.ready_followers() else { continue };
             let Some(snapshot) = holding.writer.snapshot() else { continue };
             let needs = self.needs(&snapshot);
             let work = partition.work.get().saturating_sub(holding.work_before);
-            let state = holding.state();
-            let is_warm = |address: &String| state.followers.get(address) == Some(&true);
             match reports.last_mut().filter(|report| report.task == partition.id.task) {
                 Some(report) => {
                     report.work += work;
                     task_needs = [task_needs[0] + needs[0], task_needs[1] + needs[1]];
                     report.size = task_needs[0].max(task_needs[1]);
-                    report.warm_on.retain(is_warm);
+                    report.warm_on.retain(|address| ready.contains(address));
                 }
                 None => {
                     task_needs = needs;
@@ -136,7 +135,7 @@ impl Tenant for Partitions {
                         work,
                         size: needs[0].max(needs[1]),
                         gets_wait: partition.tree.gets_wait(),
-                        warm_on: state.followers.keys().filter(|it| is_warm(it)).cloned().collect(),
+                        warm_on: ready,
                     });
                 }
             }

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tidemark_protocol::wire;
 
 use crate::context::Context;
-use crate::holding::Follower;
 
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -54,8 +53,7 @@ impl Context {
         let (counters, partitions) = (&self.counters, self.partitions.all());
         let holdings: Vec<_> =
             partitions.iter().filter_map(|partition| partition.holding()).collect();
-        let cold =
-            holdings.iter().filter(|holding| !holding.state().floor.waits_for(Follower::Standby));
+        let cold = holdings.iter().filter(|holding| !holding.state().floor.standby_keeps_up());
         let own = [
             ("loaded_partitions", partitions.len() as u64),
             ("held_partitions", holdings.len() as u64),

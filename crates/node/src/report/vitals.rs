@@ -100,7 +100,9 @@ impl Partition {
         let standby = context.member.followers(&self.id.task).into_iter().next();
         let (applied, durable, is_flushing, is_cold) = {
             let state = holding.state();
-            let is_cold = standby.as_ref().is_some_and(|at| state.followers.get(at) != Some(&true));
+            let is_cold = standby
+                .as_ref()
+                .is_some_and(|at| state.followers.get(at).is_none_or(|it| !it.caught_up));
             let (applied, durable) = (state.ledger.applied(), state.ledger.durable());
             (applied.offset, durable.offset, state.schedule.flushing_bytes.is_some(), is_cold)
         };

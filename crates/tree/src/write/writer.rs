@@ -104,6 +104,11 @@ impl Writer {
         at_cap.map_or(Duration::ZERO, |run| policy::delay(run.shape.bytes, size_bytes))
     }
 
+    /// Ends merges and sweeps, as dropping it does.
+    pub fn stop(&self) {
+        self.0.upkeep.lock().stop();
+    }
+
     /// Completes if a merge finds that another holder has claimed the tree.
     pub async fn superseded(&self) {
         let _ = self.0.superseded.subscribe().wait_for(|&superseded| superseded).await;
@@ -112,6 +117,6 @@ impl Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        self.0.upkeep.lock().stop();
+        self.stop();
     }
 }

@@ -119,7 +119,8 @@ impl Victim {
             37..39 => {
                 let objects = self.bucket.0.lock();
                 let news = random.choice(objects.values()).cloned().unwrap_or_default();
-                Body::Follow(wire::Follow { partition, news, inherits: random.bool() })
+                let last = news.len().is_multiple_of(2);
+                Body::Follow(wire::Follow { partition, news, inherits: random.bool(), last })
             }
             39 => Body::Report(wire::Report { job: "job".into(), partitions: true, history: true }),
             40 => Body::List(wire::List { job: "job".into() }),
