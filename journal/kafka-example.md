@@ -28,8 +28,9 @@ A client that was changed to send after a failed commit fails the test.
   files then show a producer's records of one epoch followed by those of a later one. Either the next marker
   decides both, or none comes and every restore waits for ever. After kills we saw it with no Tidemark code
   running. In a clean stop, [the broker skips them](chaos.md#tests-that-were-changed-after-they-failed). We did not
-  find the cause after a kill, and did not try a replicated cluster. It breaks what every promise assumes
-  of the log, so the fault test leaves the broker alone. The import's test kills it between transactions.
+  find the cause after a kill. It breaks what every promise assumes of the log, so the fault test runs on three
+  brokers, with three replicas of every topic and two of them in sync. A partition then has a leader to take its
+  marker while a broker is away. The test kills one broker and stops the other two, each in turn. The import's test kills it between transactions.
 
 Before the guard, two runs of the fault test lacked payments, one with a killed broker and one with
 standbys. We blamed the first on the broker too soon. Skipped input fits both, but their topics were not

@@ -69,10 +69,10 @@ final class Audit implements AutoCloseable {
     tasks = options.number("tasks", 4);
     rate = options.number("rate", 2000);
     random = new SplittableRandom(options.number("seed", 1));
-    var small = Site.Plan.small(BROKER, options.find("node").orElse(NODE));
+    var small = Site.Plan.small(1, BROKER, options.find("node").orElse(NODE));
     var plan =
         new Site.Plan(
-            small.java(), small.brokerJava(), BROKER, "--latency " + LATENCY, 3, small.node());
+            small.java(), small.brokerJava(), 1, BROKER, "--latency " + LATENCY, 3, small.node());
     site =
         options.find("nodes").isEmpty()
             ? new Site(Site.folder(options), plan)
@@ -139,7 +139,7 @@ final class Audit implements AutoCloseable {
     long until = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     var names = options.find("faults").map(all -> Stream.of(all.toUpperCase().split(",")));
     var possible =
-        Stream.of(Fault.values()).filter(it -> it.isOfInstances() || site.broker != null);
+        Stream.of(Fault.values()).filter(it -> it.isOfInstances() || !site.brokers.isEmpty());
     var kinds = names.map(all -> all.map(Fault::valueOf)).orElse(possible).toList();
     var work = new ArrayList<Callable<Void>>();
     var striking = new CountDownLatch(2);

@@ -14,7 +14,7 @@ final class Demo {
 
   static void run(List<String> words) throws Exception {
     var options = new Options(words, "dir");
-    try (var site = new Site(Site.folder(options), Site.Plan.small("", ""))) {
+    try (var site = new Site(Site.folder(options), Site.Plan.small(1, "", ""))) {
       System.out.printf("Kafka is at %s, and Tidemark at %s.%n", site.kafka, site.nodeAddresses());
       System.out.printf("The processes' logs are in %s.%n", site.dir);
       site.create(Instance.INPUT, PARTITIONS, Map.of());

@@ -25,8 +25,10 @@ public final class Main {
           --kafka and --nodes, it uses that new broker and store, and strikes only its instances.
       instance --job NAME --kafka ADDR [--nodes ADDR,...] [--input TOPIC] [PROPERTY=VALUE...]
           Runs one instance of the job: on Tidemark with --nodes, and otherwise on RocksDB.
-      broker --dir DIR [--listen ADDR] [--also-listen PROTOCOL://ADDR] [PROPERTY=VALUE...]
-          Runs a Kafka broker.
+      broker --dir DIR [--listen ADDR] [--also-listen PROTOCOL://ADDR]
+             [--id 1 --controllers ADDR,...] [PROPERTY=VALUE...]
+          Runs a Kafka broker. With --controllers it is one of a replicated cluster: give each
+          broker the same list, and its own position in it as --id.
       """;
 
   private Main() {}

@@ -91,7 +91,7 @@ final class Nemesis {
       // Mostly for longer than a read will wait.
       case EVERY_NODE_STOP -> freeze(site.nodes, 3, 10);
       case STORAGE_STOP -> freeze(List.of(site.storage), 1, 8);
-      case BROKER_STOP -> freeze(List.of(site.broker), 1, 4);
+      case BROKER_STOP -> freeze(site.brokers, 1, 4);
       case NODE_OLD_DISK -> restoreOldDisk(victim, name);
       case EVERY_NODE_WIPED -> wipeNodes(site);
       case STORAGE_DOWN -> failStorage(1);

@@ -14,14 +14,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** A broker, a store and a job's instances, as processes on this machine. */
+/** Brokers, a store and a job's instances, as processes on this machine. */
 final class Site implements AutoCloseable {
   static final String LISTENING = "listening on ";
 
@@ -30,24 +34,30 @@ final class Site implements AutoCloseable {
 
   /** Each string holds arguments with spaces between. In a node's, {dir} is a folder of its own. */
   record Plan(
-      String java, String brokerJava, String broker, String s3, int nodeCount, String node) {
-    static Plan small(String broker, String node) {
-      return new Plan(FRUGAL, FRUGAL, broker, "", 3, node);
+      String java,
+      String brokerJava,
+      int brokerCount,
+      String broker,
+      String s3,
+      int nodeCount,
+      String node) {
+    static Plan small(int brokerCount, String broker, String node) {
+      return new Plan(FRUGAL, FRUGAL, brokerCount, broker, "", 3, node);
     }
 
     /** Object storage is as slow as in docs/benchmark.md. */
     static Plan timed(Options options, String node) {
       String java = options.find("java").orElse("-Xmx2g");
       return new Plan(
-          java, "-Xmx1g", "", "--latency 20ms..200ms", 2, options.find("node").orElse(node));
+          java, "-Xmx1g", 1, "", "--latency 20ms..200ms", 2, options.find("node").orElse(node));
     }
   }
 
   final Path dir;
   final String kafka;
   final Admin admin;
-  final Child broker;
   final Child storage;
+  final List<Child> brokers = new ArrayList<>();
   final List<Child> nodes = new ArrayList<>();
   private final List<String> nodeAddresses = new ArrayList<>();
   private final List<Child> children = new CopyOnWriteArrayList<>();
@@ -61,10 +71,7 @@ final class Site implements AutoCloseable {
     this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
     this.plan = plan;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    kafka = Addresses.reserve();
-    broker =
-        example(
-            "broker", plan.brokerJava, "broker --dir {dir} --listen " + kafka + " " + plan.broker);
+    kafka = startBrokers();
     storage = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3);
     String s3 = storage.await(LISTENING);
     URI bucket = URI.create("http://" + s3 + "/tidemark");
@@ -81,7 +88,9 @@ final class Site implements AutoCloseable {
       nodes.add(tidemark("node-" + i, words));
       nodes.get(i).await(LISTENING);
     }
-    broker.await(LISTENING);
+    for (Child broker : brokers) {
+      broker.await(LISTENING);
+    }
     admin = Admin.create(Map.of("bootstrap.servers", kafka));
   }
 
@@ -91,10 +100,26 @@ final class Site implements AutoCloseable {
     this.plan = plan;
     this.kafka = kafka;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    broker = null;
     storage = null;
     nodeAddresses.addAll(List.of(nodes.split(",")));
     admin = Admin.create(Map.of("bootstrap.servers", kafka));
+  }
+
+  /** Gives their addresses. */
+  private String startBrokers() throws Exception {
+    var addresses = new ArrayList<String>();
+    var controllers = new ArrayList<String>();
+    for (int i = 0; i < plan.brokerCount; i++) {
+      addresses.add(Addresses.reserve());
+      controllers.add(Addresses.reserve());
+    }
+    for (int id = 1; id <= plan.brokerCount; id++) {
+      String words =
+          "broker --dir {dir} --listen %s --id %d --controllers %s %s"
+              .formatted(addresses.get(id - 1), id, String.join(",", controllers), plan.broker);
+      brokers.add(example("broker-" + id, plan.brokerJava, words));
+    }
+    return String.join(",", addresses);
   }
 
   static Path folder(Options options) {
@@ -106,10 +131,32 @@ final class Site implements AutoCloseable {
   }
 
   void create(String topic, int partitions, Map<String, String> settings) throws Exception {
-    admin
-        .createTopics(List.of(new NewTopic(topic, partitions, (short) 1).configs(settings)))
-        .all()
-        .get();
+    var wanted = new NewTopic(topic, Optional.of(partitions), Optional.empty()).configs(settings);
+    admin.createTopics(List.of(wanted)).all().get();
+    // Each broker hears of the topic in its own time.
+    Wait.until("the leaders of " + topic, () -> hasLeaders(topic));
+  }
+
+  private boolean hasLeaders(String topic) throws Exception {
+    try {
+      return !ends(topic).isEmpty();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof UnknownTopicOrPartitionException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Waits until every partition, Kafka's own too, has this many in-sync replicas. */
+  void awaitReplicas(int count) throws Exception {
+    var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
+    Wait.until(
+        count + " in-sync replicas of each of " + names,
+        () ->
+            admin.describeTopics(names).allTopicNames().get().values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .allMatch(partition -> partition.isr().size() == count));
   }
 
   /** Starts an instance with an empty disk. */

@@ -14,9 +14,12 @@ class FaultTest {
 
   private static final Duration STOP = Duration.ofSeconds(30);
 
+  /** A lone broker loses transactions' markers when it restarts: see journal/kafka-example.md. */
+  private static final int BROKERS = 3;
+
   @Test
-  void theOutputIsRocksDbsWhileInstancesCommitsAndNodesFail() throws Exception {
-    try (var trial = new Trial()) {
+  void theOutputIsRocksDbsWhileInstancesCommitsNodesAndBrokersFail() throws Exception {
+    try (var trial = new Trial(BROKERS)) {
       List<Child> nodes = trial.site.nodes;
       Child killed = trial.start("killed", true, FAULTY);
       Child stopped = trial.join("stopped", true, FAULTY);
@@ -50,6 +53,8 @@ class FaultTest {
       }
       trial.catchUp("all nodes were killed");
 
+      restartBrokers(trial);
+
       leaveWithAFailedCommit(trial, added);
       trial.catchUp("a commit failed at close");
       var failures = Stream.of(FailingCommits.Failure.values()).map(Enum::name).toList();
@@ -63,6 +68,22 @@ class FaultTest {
       var deaths = trial.said(Instance.DIED).stream().filter(why -> why.contains("Tidemark"));
       assertEquals(List.of(), deaths.toList());
       trial.site.isKept = false;
+    }
+  }
+
+  /** Each in turn, so every leader and both coordinators move. The first is killed. */
+  private static void restartBrokers(Trial trial) throws Exception {
+    for (Child broker : trial.site.brokers) {
+      trial.site.awaitReplicas(BROKERS);
+      if (broker == trial.site.brokers.get(0)) {
+        broker.kill();
+      } else {
+        broker.stop();
+      }
+      trial.site.awaitReplicas(BROKERS - 1);
+      broker.start();
+      broker.await(Site.LISTENING, 1);
+      trial.catchUp("a broker was restarted");
     }
   }
 

@@ -22,17 +22,24 @@ final class Trial implements AutoCloseable {
 
   private static final int EVENTS_PER_SECOND = 300;
 
-  /** Kafka notices dead instances sooner, and the nodes flush and merge all the time. */
-  private static final Site.Plan PLAN =
-      Site.Plan.small(
-          "transaction.abort.timed.out.transaction.cleanup.interval.ms=1000",
-          "--memory 32MiB --flush-size 64KiB --flush-age 5s --lease 2s --threads 1");
+  /** Kafka notices dead instances sooner. */
+  private static final String BROKER =
+      "transaction.abort.timed.out.transaction.cleanup.interval.ms=1000";
 
-  final Site site = new Site(Path.of("target", "trials"), PLAN);
+  /** The nodes flush and merge all the time. */
+  private static final String NODE =
+      "--memory 32MiB --flush-size 64KiB --flush-age 5s --lease 2s --threads 1";
+
+  final Site site;
   private final List<Child> instances = new ArrayList<>();
   private final Feed feed;
 
   Trial() throws Exception {
+    this(1);
+  }
+
+  Trial(int brokerCount) throws Exception {
+    site = new Site(Path.of("target", "trials"), Site.Plan.small(brokerCount, BROKER, NODE));
     site.isKept = true;
     site.create(Instance.INPUT, TASKS, Map.of());
     site.create(Fraud.output(JOB), 1, Map.of());
