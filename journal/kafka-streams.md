@@ -39,7 +39,8 @@ cheaper, but Streams then commits the thread's other tasks, in a transaction tha
 
 The store keeps no clock, and records bear event time. But markers bear the broker's, and a search by
 time finds them. All after the first offset of the last half of `delete.retention.ms` is whole. Before it, the
-store goes on only if no offset lacks its record, or if an import's mark is fresh.
+store goes on only if no offset lacks its record, or if an import's mark is fresh. That was wrong: the search
+finds records too. [Marks have replaced it](forgotten-deletes.md).
 
 ## The cache
 

@@ -205,12 +205,13 @@ impl Importer {
             } else {
                 let import = self.client.import(partition, settings, &extent).await?;
                 let (incarnation, offset) = (import.incarnation().0, import.durable()?);
-                let fresh = Mark { incarnation, offset: offset.min(extent.end), time: now };
+                let fresh = Mark { incarnation, offset: offset.min(extent.end), time: now, kept };
                 let mark = match kept {
                     _ if offset == Offset::ZERO => Some(fresh),
                     _ if !(extent.intact_from..=extent.end).contains(&offset) => None,
                     Some(kept) if offset < extent.end => (self.load(partition).await?)
-                        .filter(|mark| mark.vouches_for((incarnation, offset), kept, now)),
+                        .map(|mark| mark.limited_by(kept))
+                        .filter(|mark| mark.vouches_for((incarnation, offset), now)),
                     _ => Some(fresh),
                 };
                 if let Some(mark) = mark {
@@ -252,7 +253,7 @@ impl Filling<'_> {
     async fn catch_up(&mut self, progress: &Progress) -> Result<(), Error> {
         let (time, extent) = (SystemTime::now(), self.log.extent(self.partition).await?);
         progress.aim_at(&extent);
-        let log = self.log.until(self.mark.deadline(self.kept));
+        let log = self.log.until(self.mark.deadline());
         let report = async {
             while let Ok(applied) = self.import.applied() {
                 progress.applied.store(applied.0, Relaxed);
@@ -264,7 +265,7 @@ impl Filling<'_> {
             replayed = self.import.replay(&log, &extent) => replayed?,
             () = report => {}
         }
-        self.mark = Mark { offset: extent.end, time, ..self.mark };
+        self.mark = Mark { offset: extent.end, time, kept: self.kept, ..self.mark };
         Ok(())
     }
 }

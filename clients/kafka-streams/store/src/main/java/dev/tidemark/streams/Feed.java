@@ -25,6 +25,11 @@ final class Feed {
   /** A marker goes with the next segment, or by itself if there is none for this long. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A mark is renewed this many times while it is good, but at most once a second. */
+  private static final int RENEWALS_PER_MARK = 100;
+
+  private static final long SHORTEST_RENEWAL_MS = 1000;
+
   /** Offsets that the segment which starts at {@code segment} covers, but has no records for. */
   private record Doubt(long segment, long from, long until) {}
 
@@ -36,7 +41,12 @@ final class Feed {
   private final Records sent = new Records();
   private final Receipts receipts = new Receipts();
   private final Deque<Doubt> doubts = new ArrayDeque<>();
-  private long inStepMs;
+
+  /** The last one that was saved. */
+  private volatile Mark mark;
+
+  /** Is saved once the store is durable up to its offset. Only the auditor uses it. */
+  private Mark nextMark;
 
   /** The open transaction's puts, less its sends. It ends at 0, if they were the same. */
   private long unsent;
@@ -50,10 +60,10 @@ final class Feed {
   private boolean atLogEnd;
   private long lastActive = System.nanoTime();
 
-  Feed(Opening opening, Partition partition, Extent opened, long inStepMs) {
+  Feed(Opening opening, Partition partition, Extent opened, Mark mark) {
     this.partition = partition;
     this.opened = opened;
-    this.inStepMs = inStepMs;
+    this.mark = mark;
     log = opening.worker().log;
     layout = opening.spec().layout();
     changelog = opening.changelog();
@@ -158,8 +168,8 @@ final class Feed {
   private void checkPace(long start) {
     long now = System.currentTimeMillis();
     if (start == 0) {
-      inStepMs = now;
-    } else if (start < opened.end() && now - inStepMs > opened.keepsDeletesMs()) {
+      mark = new Mark(mark.incarnation(), 0, now, opened.keepsDeletesMs());
+    } else if (start < opened.end() && now - mark.timeMs() > mark.keepsDeletesMs()) {
       throw new Failure(
           Kind.CORRUPT,
           "its replay has taken longer than %s keeps deletes: raise the topic's delete.retention.ms"
@@ -199,6 +209,23 @@ final class Feed {
       resolve(doubt, log.decidedEnd(changelog));
     } else if (quiet) {
       passMarkers();
+    }
+    if (opened.forgetsDeletes()) {
+      renewMark();
+    }
+  }
+
+  /** After a crash the store is a little behind, and only a recent mark spares it a full replay. */
+  private void renewMark() {
+    long everyMs = Math.max(SHORTEST_RENEWAL_MS, mark.keepsDeletesMs() / 2 / RENEWALS_PER_MARK);
+    if (nextMark == null && Math.abs(System.currentTimeMillis() - mark.timeMs()) >= everyMs) {
+      var extent = log.extent(changelog);
+      nextMark = extent.mark(mark.incarnation(), extent.end());
+    }
+    if (nextMark != null && nextMark.offset() <= partition.offsets().durable()) {
+      log.setMark(changelog, nextMark);
+      mark = nextMark;
+      nextMark = null;
     }
   }
 

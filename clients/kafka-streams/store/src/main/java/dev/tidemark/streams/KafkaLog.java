@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -28,12 +29,9 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.streams.KafkaClientSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A real cluster, through an admin client and a consumer of its own. */
 final class KafkaLog implements Log {
-  private static final Logger LOG = LoggerFactory.getLogger(KafkaLog.class);
   private static final Duration POLL = Duration.ofMillis(100);
 
   private final String job;
@@ -77,9 +75,10 @@ final class KafkaLog implements Log {
     var description = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
     var config = admin.describeConfigs(List.of(resource)).values().get(resource);
     var start = offset(changelog, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+    long timeMs = System.currentTimeMillis();
     long end = decidedEnd(changelog);
     var id = await(description).topicId();
-    return new Extent(id, await(start).offset(), end, keepsDeletesMs(await(config)));
+    return new Extent(id, await(start).offset(), end, keepsDeletesMs(await(config)), timeMs);
   }
 
   private static long keepsDeletesMs(Config topic) {
@@ -97,12 +96,6 @@ final class KafkaLog implements Log {
   @Override
   public long writtenEnd(TopicPartition changelog) {
     return await(offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)).offset();
-  }
-
-  @Override
-  public long firstSince(TopicPartition changelog, long timeMs) {
-    var since = OffsetSpec.forTimestamp(Math.max(0, timeMs));
-    return await(offset(changelog, since, IsolationLevel.READ_UNCOMMITTED)).offset();
   }
 
   private KafkaFuture<ListOffsetsResultInfo> offset(
@@ -146,29 +139,32 @@ final class KafkaLog implements Log {
   @Override
   public Mark mark(TopicPartition changelog) {
     var offsets = admin.listConsumerGroupOffsets(marks).partitionsToOffsetAndMetadata();
+    var offset = awaitMarks(offsets).get(changelog);
+    if (offset == null) {
+      return null;
+    }
     try {
-      var offset = await(offsets).get(changelog);
-      if (offset == null || !offset.metadata().matches("\\d{1,18} \\d{1,18}")) {
-        return null;
-      }
-      var words = offset.metadata().split(" ");
-      return new Mark(Long.parseLong(words[0]), Long.parseLong(words[1]));
-    } catch (Failure failure) {
-      if (failure.isFatal()) {
-        return null;
-      }
-      throw failure;
+      var numbers = Stream.of(offset.metadata().split(" ")).map(Long::valueOf).toList();
+      long keepsDeletesMs = numbers.size() > 2 ? numbers.get(2) : Long.MAX_VALUE;
+      return new Mark(numbers.get(0), offset.offset(), numbers.get(1), keepsDeletesMs);
+    } catch (NumberFormatException | IndexOutOfBoundsException notAMark) {
+      return null;
     }
   }
 
   @Override
   public void setMark(TopicPartition changelog, Mark mark) {
-    var offset = new OffsetAndMetadata(0, mark.incarnation() + " " + mark.timeMs());
+    var text = mark.incarnation() + " " + mark.timeMs() + " " + mark.keepsDeletesMs();
+    var offsets = Map.of(changelog, new OffsetAndMetadata(mark.offset(), text));
+    awaitMarks(admin.alterConsumerGroupOffsets(marks, offsets).all());
+  }
+
+  private <T> T awaitMarks(KafkaFuture<T> future) {
     try {
-      await(admin.alterConsumerGroupOffsets(marks, Map.of(changelog, offset)).all());
+      return await(future);
     } catch (Failure failure) {
-      LOG.info(
-          "A replay of {} will start over if it is cut short: {}", changelog, failure.getMessage());
+      var advice = failure.isFatal() ? "the job needs Read on the group " + marks + ". " : "";
+      throw new Failure(failure.kind(), advice + failure.getMessage());
     }
   }
 

@@ -12,14 +12,21 @@ interface Log extends AutoCloseable {
    *
    * @param end the start of the oldest open transaction, or else the log's end
    * @param keepsDeletesMs how long compaction keeps a tombstone. {@code Long.MAX_VALUE} without it.
+   * @param timeMs the wall clock just before {@code end} was read
    */
-  record Extent(Uuid id, long start, long end, long keepsDeletesMs) {}
+  record Extent(Uuid id, long start, long end, long keepsDeletesMs, long timeMs) {
+    boolean forgetsDeletes() {
+      return keepsDeletesMs != Long.MAX_VALUE;
+    }
+
+    /** For a store that is empty at {@code offset} 0, or lacks no record below {@link #end}. */
+    Mark mark(long incarnation, long offset) {
+      return new Mark(incarnation, offset, timeMs, keepsDeletesMs);
+    }
+  }
 
   /** The committed records from some offset up to {@code end}. */
   record Batch(List<ConsumerRecord<byte[], byte[]>> records, long end) {}
-
-  /** A store of this incarnation was in step with its changelog at this time of the wall clock. */
-  record Mark(long incarnation, long timeMs) {}
 
   Extent extent(TopicPartition changelog);
 
@@ -29,19 +36,15 @@ interface Log extends AutoCloseable {
   /** The log's end, whether or not all below it is decided. */
   long writtenEnd(TopicPartition changelog);
 
-  /** The first offset with a timestamp of {@code timeMs} or later, markers included, or -1. */
-  long firstSince(TopicPartition changelog, long timeMs);
-
   /** Reads some way from {@code from} towards {@code until}, and at least one offset. */
   Batch read(TopicPartition changelog, long from, long until);
 
   /** Whether the job's group had {@code member} at some moment during the call. */
   boolean hasMember(String member);
 
-  /** Null if there is none, or it may not be read. */
+  /** Null if there is none. */
   Mark mark(TopicPartition changelog);
 
-  /** Does nothing if that is not allowed. */
   void setMark(TopicPartition changelog, Mark mark);
 
   @Override

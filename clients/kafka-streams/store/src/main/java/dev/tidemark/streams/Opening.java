@@ -8,7 +8,6 @@ import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.Log.Extent;
-import dev.tidemark.streams.Log.Mark;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
@@ -24,7 +23,6 @@ record Opening(
     BooleanSupplier isOwner,
     Counters counters) {
   private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
-  private static final long NEVER = Long.MIN_VALUE;
 
   Feed run() {
     long deadline = System.nanoTime() + worker.client.config().patience().toNanos();
@@ -62,7 +60,7 @@ record Opening(
     boolean imported =
         !found.getOwned() && found.getExists() && found.getChangelogId().equals(changelogId);
     // An import's rows are dropped before the open, while that needs no administrator's token.
-    if (imported && inStepAt(found.getIncarnation(), found.getApplied(), extent, false) == NEVER) {
+    if (imported && findMark(found.getIncarnation(), found.getApplied(), extent, false) == null) {
       drop(found.getIncarnation(), true);
       return null;
     }
@@ -73,13 +71,15 @@ record Opening(
     var partition = worker.client.open(open.build(), counters);
     try {
       long applied = partition.offsets().committed();
-      if (found.getOwned() && lacksOnlyAMarker(applied, extent)) {
-        return new Feed(this, partition, extent, System.currentTimeMillis());
+      if (!found.getOwned() || !lacksOnlyAMarker(applied, extent)) {
+        check(applied, extent);
       }
-      check(applied, extent);
-      long inStepMs = inStepAt(partition.incarnation(), applied, extent, found.getOwned());
-      if (inStepMs != NEVER) {
-        return new Feed(this, partition, extent, inStepMs);
+      var mark = findMark(partition.incarnation(), applied, extent, found.getOwned());
+      if (mark != null) {
+        if (extent.forgetsDeletes()) {
+          worker.log.setMark(changelog, mark);
+        }
+        return new Feed(this, partition, extent, mark);
       }
       drop(partition.incarnation(), false);
     } catch (RuntimeException e) {
@@ -114,44 +114,20 @@ record Opening(
   }
 
   /**
-   * A time before which no delete was logged that the store lacks, or {@link #NEVER} if there is no
-   * recent one. Compaction forgets a delete without a trace, but not before it is old.
+   * A mark by which the store may take up its changelog at {@code applied}, or null. Compaction
+   * forgets a delete without a trace, but not before it is old.
    */
-  private long inStepAt(long incarnation, long applied, Extent extent, boolean owned) {
-    long now = System.currentTimeMillis();
-    if (extent.keepsDeletesMs() == Long.MAX_VALUE || applied >= extent.end()) {
-      return now;
+  private Mark findMark(long incarnation, long applied, Extent extent, boolean owned) {
+    // An owner's last segment may end just before its marker.
+    boolean inStep = applied + (owned ? 1 : 0) >= extent.end();
+    if (applied == 0 || inStep || !extent.forgetsDeletes()) {
+      return extent.mark(incarnation, applied);
     }
-    if (applied == 0) {
-      worker.log.setMark(changelog, new Mark(incarnation, now));
-      return now;
-    }
-    // The other half is for the replay, and for clocks that differ.
-    long recently = now - extent.keepsDeletesMs() / 2;
-    // Records bear any time, but a transaction's marker bears the broker's.
-    long recent = worker.log.firstSince(changelog, recently);
-    // An owner's segment may end just before its marker. A delete that is gone from a transaction
-    // would show all the same, by its own marker. An import may be of a log that has no markers.
-    long from = owned ? applied + 1 : applied;
-    if (applied >= extent.start()
-        && isWhole(from, recent < 0 ? extent.end() : Math.min(recent, extent.end()))) {
-      return recently;
-    }
-    var mark = worker.log.mark(changelog);
-    boolean fresh = mark != null && mark.incarnation() == incarnation && mark.timeMs() >= recently;
-    return fresh ? mark.timeMs() : NEVER;
-  }
-
-  /** Whether every offset has its record. */
-  private boolean isWhole(long from, long until) {
-    while (from < until) {
-      var batch = worker.log.read(changelog, from, until);
-      if (batch.records().size() < batch.end() - from) {
-        return false;
-      }
-      from = batch.end();
-    }
-    return true;
+    var saved = worker.log.mark(changelog);
+    var mark = saved == null ? null : saved.limitedBy(extent);
+    return mark != null && mark.vouchesFor(incarnation, applied, System.currentTimeMillis())
+        ? mark
+        : null;
   }
 
   private void drop(long incarnation, boolean unlessOwned) {

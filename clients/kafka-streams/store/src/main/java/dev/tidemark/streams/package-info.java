@@ -11,7 +11,8 @@
  *   <li>The stores: {@code KeyValues}, {@code Windows} and {@code Sessions}, all a {@code Store}.
  *       {@code Layout} turns their keys into rows'.
  *   <li>Ownership: a store's {@code Binding} follows its task's role. An {@code Opening} makes it
- *       the owner, and gives the {@code Feed}. Both ask Kafka through the {@code Log}.
+ *       the owner, and gives the {@code Feed}. Both ask Kafka through the {@code Log}, and keep a
+ *       {@code Mark} there.
  *   <li>A thread: its {@code Seat} joins its bindings with its consumer, the {@code Intake}, and
  *       its producer, the {@code Outlet}. All threads share a {@code Worker}.
  *   <li>Prefetch: a {@code Prefetcher} learns {@code KeyRule}s, and applies them to the {@code

@@ -42,6 +42,7 @@ final class Broker {
         builder.setConfigProp(one, "1");
       }
       builder.setConfigProp("group.initial.rebalance.delay.ms", "0");
+      builder.setConfigProp("log.cleaner.backoff.ms", "200");
       builder.setConfigProp("log.retention.ms", "-1");
       // The tests' records are of 1970, and window changelogs must not lose them.
       builder.setConfigProp("log.initial.task.delay.ms", "86400000");

@@ -3,19 +3,20 @@ package dev.tidemark.streams;
 import static org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse.REPLACE_THREAD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Dev;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -365,21 +366,16 @@ class JobTest {
   }
 
   @Test
-  void aMarkerIsFoundByTheBrokersTimeAndAMarkIsReadBack() {
+  void aMarkIsReadBackAndSoIsOneOfAnOlderImport() throws Exception {
     var partition = new TopicPartition(in, 0);
     var clients = new DefaultKafkaClientSupplier();
-    try (var log = new KafkaLog(job, clients, Broker.config(), Broker.config(), Dev.LIMIT);
-        var producer = Broker.producer(Map.of("transactional.id", job))) {
-      producer.initTransactions();
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>(in, 0, 1L, "k", "v"));
-      producer.commitTransaction();
-      Dev.await("the marker", () -> log.decidedEnd(partition) == 2);
-      assertEquals(
-          1,
-          log.firstSince(partition, System.currentTimeMillis() - Duration.ofHours(1).toMillis()));
-      log.setMark(partition, new Log.Mark(3, 4));
-      assertEquals(new Log.Mark(3, 4), log.mark(partition));
+    try (var log = new KafkaLog(job, clients, Broker.config(), Broker.config(), Dev.LIMIT)) {
+      assertNull(log.mark(partition));
+      log.setMark(partition, new Mark(3, 4, 5, 6));
+      assertEquals(new Mark(3, 4, 5, 6), log.mark(partition));
+      var older = Map.of(partition, new OffsetAndMetadata(4, "3 5"));
+      Broker.ADMIN.alterConsumerGroupOffsets(job + "-tidemark-import", older).all().get();
+      assertEquals(new Mark(3, 4, 5, Long.MAX_VALUE), log.mark(partition));
     }
   }
 }

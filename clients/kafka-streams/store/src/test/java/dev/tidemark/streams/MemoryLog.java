@@ -25,15 +25,11 @@ final class MemoryLog implements Log {
   }
 
   /** A marker, or what compaction has left, has no record. */
-  private record Entry(
-      ConsumerRecord<byte[], byte[]> record, Transaction transaction, long timeMs) {}
+  private record Entry(ConsumerRecord<byte[], byte[]> record, Transaction transaction) {}
 
   volatile Uuid id = Uuid.randomUuid();
   volatile long start;
   volatile long keepsDeletesMs = 86_400_000;
-
-  /** How long ago the markers that are written now seem to have been. */
-  volatile long markerAgeMs;
 
   volatile Mark mark;
   final List<String> members = new ArrayList<>();
@@ -68,7 +64,7 @@ final class MemoryLog implements Log {
                 sent.value(),
                 new RecordHeaders(),
                 Optional.empty());
-        entries.add(new Entry(record, open, sent.timestamp()));
+        entries.add(new Entry(record, open));
         var metadata =
             new RecordMetadata(new TopicPartition(sent.topic(), 0), record.offset(), 0, 0, 0, 0);
         if (callback != null) {
@@ -96,7 +92,7 @@ final class MemoryLog implements Log {
         if (open != null) {
           open.decided = true;
           open.committed = committed;
-          entries.add(new Entry(null, open, System.currentTimeMillis() - markerAgeMs));
+          entries.add(new Entry(null, open));
           open = null;
         }
       }
@@ -111,9 +107,14 @@ final class MemoryLog implements Log {
       if (entry.record != null
           && entry.transaction.committed
           && (!seen.add(ByteBuffer.wrap(entry.record.key())) || entry.record.value() == null)) {
-        entries.set(at, new Entry(null, entry.transaction, -1));
+        entries.set(at, new Entry(null, entry.transaction));
       }
     }
+  }
+
+  /** As if this much time had passed since the mark was saved. */
+  void ageMark(long ms) {
+    mark = new Mark(mark.incarnation(), mark.offset(), mark.timeMs() - ms, mark.keepsDeletesMs());
   }
 
   synchronized void truncate(int end) {
@@ -122,7 +123,8 @@ final class MemoryLog implements Log {
 
   @Override
   public Extent extent(TopicPartition changelog) {
-    return new Extent(id, start, decidedEnd(changelog), keepsDeletesMs);
+    long timeMs = System.currentTimeMillis();
+    return new Extent(id, start, decidedEnd(changelog), keepsDeletesMs, timeMs);
   }
 
   @Override
@@ -133,12 +135,6 @@ final class MemoryLog implements Log {
   @Override
   public synchronized long writtenEnd(TopicPartition changelog) {
     return entries.size();
-  }
-
-  @Override
-  public synchronized long firstSince(TopicPartition changelog, long timeMs) {
-    long older = entries.stream().takeWhile(entry -> entry.timeMs < timeMs).count();
-    return older == entries.size() ? -1 : older;
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.tidemark.client.Counters;
 import dev.tidemark.client.Dev;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Wire;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -300,14 +301,16 @@ class TrapsTest {
     assertEquals(2, next.partition().estimateRows());
   }
 
-  @Test
-  void aStoreThatMayHaveMissedAForgottenDeleteIsMadeAnew() {
-    log.markerAgeMs = TWO_DAYS_MS;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreThatMayHaveMissedAForgottenDeleteIsMadeAnew(boolean retentionIsRaised) {
     save("deleted", "1");
     store.close();
     logElsewhere("deleted", null, true);
     logElsewhere("kept", "2", true);
     log.compact();
+    log.ageMark(TWO_DAYS_MS);
+    log.keepsDeletesMs *= retentionIsRaised ? 10 : 1;
     var next = another().start(newStore());
     assertNull(next.get("deleted"));
     assertEquals("2", next.get("kept"));
@@ -315,29 +318,60 @@ class TrapsTest {
   }
 
   @Test
-  void aStoreThatWasIdleForLongIsKept() {
-    log.markerAgeMs = TWO_DAYS_MS;
+  void aStoreThatWasStoppedForLongIsKeptAndSoIsOneThatThenFallsBehind() {
     save("old", "1");
     store.close();
-    log.markerAgeMs = 0;
+    log.ageMark(TWO_DAYS_MS);
+    another().start(newStore()).close();
     logElsewhere("new", "2", true);
     logElsewhere("new", "3", true);
     assertEquals("3", another().start(newStore()).get("new"));
     assertEquals(1, described().getIncarnation());
   }
 
+  @Test
+  void anIdleOwnerRenewsItsMarkButNeverBeyondWhatIsDurable() {
+    save("old", "1");
+    store.close();
+    log.keepsDeletesMs = 1;
+    var owner = another();
+    owner.start(newStore()).put("new", "2");
+    owner.commit();
+    long idleSinceMs = System.currentTimeMillis();
+    Dev.await(
+        "a later mark",
+        () -> {
+          var mark = log.mark;
+          assertTrue(mark.offset() <= owner.partition().offsets().durable());
+          if (System.currentTimeMillis() - idleSinceMs > 2000) {
+            owner.partition().flush(Duration.ZERO);
+          }
+          return mark.timeMs() > idleSinceMs + 2000 && mark.offset() == log.writtenEnd(null);
+        });
+  }
+
+  /** As after an older manifest was restored. */
+  @Test
+  void aMarkOfALaterOffsetDoesNotVouchForAStore() {
+    save("deleted", "1");
+    store.close();
+    logElsewhere("deleted", null, true);
+    log.compact();
+    log.mark = log.extent(null).mark(1, log.writtenEnd(null));
+    assertNull(another().start(newStore()).get("deleted"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aReplayFromEmptyThatWasCutShortIsTakenUpOnlyWhileItsMarkIsFresh(boolean fresh) {
     store.close();
-    log.markerAgeMs = TWO_DAYS_MS;
     List.of("a", "b", "c", "d").forEach(key -> logElsewhere(key, key, true));
     var cut = another();
     cut.init(newStore(), Rig.mockContext());
     cut.restore(2);
     Dev.chill(cut.partition());
     cut.close();
-    log.mark = new Log.Mark(log.mark.incarnation(), log.mark.timeMs() - (fresh ? 0 : TWO_DAYS_MS));
+    log.ageMark(fresh ? 0 : TWO_DAYS_MS);
     var next = another();
     assertEquals(4, next.start(newStore()).approximateNumEntries());
     assertEquals(fresh ? 3 : 4, next.binding().counters.replayedRecords.sum());
