@@ -171,3 +171,20 @@ tests:
         exp_alerts:
           - exp_labels: { job: tidemark, instance: a, severity: warning }
             exp_annotations: { summary: "Node a cannot use its new keyring or certificate." }
+
+  - name: deletes that keep failing are told, and a few that fail by chance are not
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_undeleted_files{job="tidemark", instance="a"}', values: 1x20 }
+      - { series: 'tidemark_failed_deletes_total{job="tidemark", instance="b"}', values: 0+60x20 }
+      - { series: 'tidemark_undeleted_files{job="tidemark", instance="c"}', values: 9x5 0x14 }
+      - { series: 'tidemark_failed_deletes_total{job="tidemark", instance="c"}', values: 0+1x20 }
+    alert_rule_test:
+      - { alertname: TidemarkDeletesFailing, eval_time: 14m }
+      - alertname: TidemarkDeletesFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: tidemark, instance: a, severity: warning }
+            exp_annotations: { summary: "Node a cannot delete objects, so the bucket keeps dead files." }
+          - exp_labels: { job: tidemark, instance: b, severity: warning }
+            exp_annotations: { summary: "Node b cannot delete objects, so the bucket keeps dead files." }

@@ -64,6 +64,14 @@ groups:
         annotations:
           summary: "Object storage is failing for node {{ $labels.instance }}."
 
+      - alert: TidemarkDeletesFailing
+        # The second part is for the leases of members that have left, which are not files.
+        expr: tidemark_undeleted_files > 0 or rate(tidemark_failed_deletes_total[5m]) > 0.1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.instance }} cannot delete objects, so the bucket keeps dead files."
+
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0 or tidemark_lease_running == 0
         for: 5m

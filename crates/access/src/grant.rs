@@ -83,7 +83,7 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Unpin(_) => Need::Nothing,
         Body::Status(_) => Need::Cluster(Monitor),
         Body::Drain(_) | Body::LimitMerges(_) => Need::Cluster(Admin),
-        Body::Follow(_) => Need::Cluster(Node),
+        Body::Follow(_) | Body::Sweep(_) => Need::Cluster(Node),
     }
 }
 

@@ -52,6 +52,11 @@ fn the_promises_hold_when_the_planner_is_stopped() {
     only("planner_stop");
 }
 
+#[test]
+fn a_store_that_is_dropped_before_every_node_restarts_loses_its_files() {
+    only("store_drop_before_a_restart");
+}
+
 #[tokio::test]
 async fn the_load_and_the_checker_run_against_a_cluster_started_by_hand() {
     let dir = tempfile::tempdir().unwrap();

@@ -1,5 +1,6 @@
 //! A node's handle on its cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -98,6 +99,19 @@ impl Member {
     /// The number of the task's slot, once there is a placement. A slot's tasks move together.
     pub fn slot(&self, task: &TaskId) -> Option<u32> {
         self.shared.view.read().placement.slot_number(task)
+    }
+
+    /// The slots that the node holds or is releasing, by their numbers.
+    pub fn held_slots(&self) -> BTreeMap<u32, Tenure> {
+        let view = self.shared.view.read();
+        let held = view.seat.into_iter().flat_map(|seat| view.placement.held_by(seat));
+        held.map(|(number, slot)| (number, Tenure(slot.since))).collect()
+    }
+
+    /// The version of the placement in which a member last left, while the node has a seat.
+    pub fn last_departure(&self) -> Option<u64> {
+        let view = self.shared.view.read();
+        view.seat.map(|_| view.placement.admits_from)
     }
 
     /// Where the task lives, and a few members.

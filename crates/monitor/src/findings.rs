@@ -15,6 +15,8 @@ const STALL_MS: u64 = 2000;
 /// A standby that has just been named needs some time.
 const COLD_MS: u64 = 5000;
 const SLOW_FLUSH_MS: u64 = 10_000;
+/// A delete that fails by chance succeeds on a retry well within this time.
+const FAILING_DELETES_MS: u64 = 5000;
 /// A tree whose merges keep up has fewer runs than this. At one more, its writer is slowed.
 const DEBT_RUNS: u32 = 11;
 const FAILURE_SHARE: f64 = 0.05;
@@ -63,6 +65,7 @@ pub(crate) fn findings(survey: &Survey) -> Vec<Finding> {
     let mut list = List { survey, outage: outage(survey), found: Vec::new() };
     list.stalls();
     list.storage();
+    list.deletes();
     list.nodes();
     list.room();
     for (job, parts) in survey.by_job() {
@@ -158,6 +161,16 @@ impl<'a> List<'a> {
                 format!("object {object} is damaged or missing: rebuild its partition"),
             );
         }
+    }
+
+    fn deletes(&mut self) {
+        let failing = self.nodes_where(|node| node.deletes_failing_ms >= FAILING_DELETES_MS);
+        let Some(nodes) = failing.filter(|_| self.outage.is_none()) else { return };
+        let lengths = self.survey.reports.values().map(|node| node.deletes_failing_ms);
+        let longest = time(lengths.max().unwrap_or_default());
+        let effect = "so the bucket keeps dead files: the log has the error";
+        let text = format!("deletes have failed for {longest} on {nodes}, {effect}");
+        self.say(Severity::Warning, text);
     }
 
     fn nodes(&mut self) {

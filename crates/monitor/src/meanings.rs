@@ -31,7 +31,7 @@ pub(crate) const NODE_VALUES: [NodeValue; 14] = [
     ("storage_silence_seconds", Gauge, "For how long object storage has answered no read, or no write.", |node, _| seconds(node.storage_silence_ms)),
     ("storage_gets", Counter, "GETs to object storage.", |_, total| total.gets as f64),
     ("storage_puts", Counter, "PUTs and listings.", |_, total| total.puts as f64),
-    ("storage_failures", Counter, "Requests to object storage that failed or timed out.", |_, total| total.failures as f64),
+    ("storage_failures", Counter, "GETs, PUTs and listings that failed or timed out.", |_, total| total.failures as f64),
 ];
 
 #[rustfmt::skip]
@@ -85,6 +85,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("denied_requests", "Requests that their token did not allow."),
     ("disk_hits", "Reads of the disk cache."),
     ("displaced_connections", "Connections closed to make room for another caller's."),
+    ("failed_deletes", "Requests to delete objects that ended in an error."),
     ("failed_handshakes", "TLS handshakes that failed."),
     ("failed_merges", "Merges that failed."),
     ("fenced_segments", "Segments refused, since a newer owner had opened."),
@@ -134,6 +135,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("runs", "The runs of all copies."),
     ("stored_bytes", "The size of the files of all copies."),
     ("stranger_connections", "Connections that have shown no token yet."),
+    ("undeleted_files", "Dead files whose delete has failed, and is being retried."),
     ("unflushed_bytes", "Memory in segments that are not durable."),
     ("unplaced_standbys", "Standby copies that have no room in the disk cache."),
     ("unusable_access_files", "Keyrings and certificates that have changed and cannot be used."),

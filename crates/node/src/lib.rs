@@ -6,10 +6,12 @@
 //! - `read`: a read's way, on a holder or any other copy.
 //! - `report`: what operators are told.
 //! - `upkeep`: what a node does without being asked.
+//! - `orphans`: the search for files that a node left behind when it stopped.
 
 mod config;
 mod context;
 mod holding;
+mod orphans;
 mod partition;
 mod read;
 mod report;

@@ -11,6 +11,7 @@ use tidemark_protocol::{Incarnation, Name, Reason, Refusal, TaskId};
 
 use crate::context::{Context, Life, refusal};
 use crate::holding::{Delivery, FOLLOW_LIMIT, Holding, Opening};
+use crate::orphans::sweep;
 use crate::partition::IfDamaged;
 use crate::read::{Views, read};
 use crate::report::{Counter, list, peek};
@@ -69,6 +70,7 @@ impl tidemark_rpc::Session for Session {
             Request::DropStore(it) => answer(drop_store(context, it), |()| DONE),
             Request::Verify(it) => answer(verify(context, it), Reply::Verified),
             Request::Follow(it) => answer(follow(context, it), Reply::Followed),
+            Request::Sweep(it) => answer(sweep(context, it), |()| DONE),
             Request::List(it) => answer(list(context, it), Reply::Listing),
             Request::Peek(it) => answer(peek(context, it), Reply::Description),
             Request::Report(it) => answer(report(context, it), |it| Reply::Report(it.into())),

@@ -11,6 +11,7 @@ use tidemark_env::Pool;
 
 use crate::context::{Context, Life};
 use crate::holding::CROWDED_SHARE;
+use crate::orphans::find_orphans;
 use crate::partition::{Blanks, IfDamaged, Partition, review_dormancy};
 use crate::read::watch_holders;
 use crate::report::keep_history;
@@ -31,6 +32,7 @@ pub(crate) async fn run(context: Arc<Context>) {
         promote(&context),
         watch_holders(&context),
         forget_unused(&context),
+        find_orphans(&context),
         relieve_memory(&context),
         drain(&context),
         // Off the threads that answer reads: a sample of many partitions takes milliseconds.

@@ -68,6 +68,6 @@ pub trait Bucket: Send + Sync + 'static {
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error>;
     /// Every object under the folder `prefix`, at any depth, in order.
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error>;
-    /// Deletes those of `paths` that exist.
+    /// Deletes those of `paths` that exist. An error for one does not stop the others.
     async fn delete(&self, paths: &[String]) -> Result<(), Error>;
 }

@@ -222,12 +222,13 @@ impl Bucket for Cloud {
         let paths: Vec<_> = paths.iter().map(|path| Ok(Path::from(path.as_str()))).collect();
         self.request(|store| async move {
             let mut results = store.delete_stream(futures::stream::iter(paths).boxed());
+            let mut outcome = Ok(());
             while let Some(result) = results.next().await {
                 if !matches!(result, Err(object_store::Error::NotFound { .. })) {
-                    result?;
+                    outcome = outcome.and(result.map(drop));
                 }
             }
-            Ok(())
+            outcome
         })
         .await
     }

@@ -158,6 +158,11 @@ impl Storage {
         self.retry(Load::Write(UNKNOWN_SIZE_BYTES), || self.bucket.delete(paths)).await
     }
 
+    /// As [`Storage::delete`] in one attempt, for a caller that has retries of its own.
+    pub async fn delete_once(&self, paths: &[String]) -> Result<(), Error> {
+        self.attempt(Load::Write(UNKNOWN_SIZE_BYTES), || self.bucket.delete(paths)).await
+    }
+
     async fn retry<T, F>(&self, load: Load, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,

@@ -24,7 +24,7 @@ pub struct Requests {
     pub gets: u64,
     /// PUTs and listings.
     pub puts: u64,
-    /// Those of any kind that failed or timed out.
+    /// Those of them that failed or timed out.
     pub failures: u64,
 }
 
@@ -45,6 +45,8 @@ struct State {
     /// Apart, since reads may work while writes do not.
     reads: Silence,
     writes: Silence,
+    /// In no account and no silence: a bucket that refuses only deletes stops no job.
+    failed_deletes: u64,
 }
 
 #[derive(Default)]
@@ -61,7 +63,6 @@ enum Kind {
     Get,
     Put,
     List,
-    Delete,
 }
 
 impl Storage {
@@ -83,6 +84,11 @@ impl Meter {
     pub fn silence(&self) -> Duration {
         let (now, state) = (self.env.now(), self.state.lock());
         state.reads.length(now).max(state.writes.length(now))
+    }
+
+    /// How many requests to delete have been answered with an error.
+    pub fn failed_deletes(&self) -> u64 {
+        self.state.lock().failed_deletes
     }
 
     async fn count<T>(
@@ -187,7 +193,7 @@ impl Bucket for Meter {
     }
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
-        self.count(Kind::Delete, "", self.bucket.delete(paths)).await
+        self.bucket.delete(paths).await.inspect_err(|_| self.state.lock().failed_deletes += 1)
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tidemark_env::Env;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -128,6 +128,6 @@ impl Bucket for Striped {
             shares[self.index_of(path)].push(path.clone());
         }
         let asked = self.stripes.iter().zip(&shares).filter(|(_, share)| !share.is_empty());
-        try_join_all(asked.map(|(stripe, share)| stripe.delete(share))).await.map(drop)
+        join_all(asked.map(|(stripe, share)| stripe.delete(share))).await.into_iter().collect()
     }
 }

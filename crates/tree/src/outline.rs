@@ -1,5 +1,7 @@
 //! What objects say of themselves, for operators. It loads no tree, and tells no key or value.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use tidemark_protocol::{Generation, Name, PartitionId, Timestamp};
 
@@ -69,14 +71,25 @@ impl Forest {
         }))
     }
 
+    /// Whether it has files that its manifest does not name. They may be uploads that a holder is
+    /// about to publish, so only a [`Writer::sweep`](crate::Writer::sweep) may delete any.
+    pub async fn has_orphans(&self, partition: PartitionId) -> Result<bool, Error> {
+        let home = Home::new(self.0.clone(), partition);
+        let listed = home.list_files().await?;
+        if listed.is_empty() {
+            return Ok(false);
+        }
+        let Some(manifest) = manifest(&home).await? else { return Ok(false) };
+        let named: BTreeSet<_> = files_of(manifest).map(|info| info.id()).collect();
+        Ok(listed.iter().any(|id| !named.contains(id)))
+    }
+
     /// Reads a whole file and checks it against its manifest. `None` if that does not name it.
     pub async fn check_file(&self, path: &str) -> Result<Option<FileOutline>, Error> {
         let Some(partition) = partition_of(path) else { return Ok(None) };
         let home = Home::new(self.0.clone(), partition);
-        let Some(Manifest { runs, hot_set, .. }) = manifest(&home).await? else { return Ok(None) };
-        let parts = hot_set.into_iter().flat_map(|hot_set| hot_set.parts);
-        let mut files = runs.into_iter().flat_map(|run| run.files).chain(parts);
-        let Some(info) = files.find(|info| home.file_path(info.id()) == path) else {
+        let Some(manifest) = manifest(&home).await? else { return Ok(None) };
+        let Some(info) = files_of(manifest).find(|info| home.file_path(info.id()) == path) else {
             return Ok(None);
         };
         // One byte more shows an object that is too long.
@@ -89,6 +102,11 @@ impl Forest {
 
 async fn manifest(home: &Home) -> Result<Option<Manifest>, Error> {
     home.fetch_manifest().await?.map(|object| home.parse_manifest(&object.bytes)).transpose()
+}
+
+fn files_of(Manifest { runs, hot_set, .. }: Manifest) -> impl Iterator<Item = FileInfo> {
+    let parts = hot_set.into_iter().flat_map(|hot_set| hot_set.parts);
+    runs.into_iter().flat_map(|run| run.files).chain(parts)
 }
 
 fn check(info: &FileInfo, bytes: &Bytes) -> Result<(), crate::error::Problem> {

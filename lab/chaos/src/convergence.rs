@@ -14,7 +14,7 @@ use tidemark_s3::Control;
 use crate::claims::Thing;
 use crate::clock::eventually;
 use crate::crew::WORKERS;
-use crate::faults::wipe_every_node;
+use crate::faults::{dropped_files_go, wipe_every_node};
 use crate::message::Presence;
 use crate::rows::EVERYTHING;
 use crate::site::NODES;
@@ -38,6 +38,8 @@ pub(crate) async fn converge(stage: &Stage) {
     if running && let Some(storage) = &stage.storage {
         step(Promise::Recovers, "the deletion of orphaned files", no_orphans(stage, storage).await)
             .await;
+        let result = dropped_files_go(stage, storage).await;
+        step(Promise::Recovers, "the deletion of dropped stores' files", result).await;
     }
     if running && stage.site.is_some() {
         let result = idle_owners_survive_their_holders(stage).await;

@@ -199,6 +199,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
         log,
         claims: Default::default(),
         tally: Default::default(),
+        dropped: Default::default(),
         record,
     })
 }

@@ -36,6 +36,8 @@ pub(crate) struct Stage {
     pub log: LogClient,
     pub claims: Claims,
     pub tally: Mutex<Tally>,
+    /// The stores of other jobs that were dropped for good.
+    pub dropped: Mutex<Vec<PartitionId>>,
     pub record: mpsc::Sender<Vec<Entry>>,
 }
 

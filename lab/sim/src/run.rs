@@ -10,7 +10,7 @@ use futures::future::{Either, select};
 use crate::actors::revive;
 use crate::faults;
 use crate::machine::{Host, Stuck};
-use crate::oracle::convergence;
+use crate::oracle::{convergence, teardown};
 use crate::trace::{Trace, Violation};
 use crate::world::World;
 
@@ -76,4 +76,5 @@ async fn story(world: &Arc<World>) {
     nodes.chain(workers).chain([Host::Office]).for_each(|host| revive(world, host));
     faults::rage(world).await;
     convergence::check(world).await;
+    teardown::drop_before_a_restart(world).await;
 }

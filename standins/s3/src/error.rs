@@ -9,6 +9,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// The name of a variant is the code that S3 gives the error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Code {
+    AccessDenied,
     BadDigest,
     BucketNotEmpty,
     EntityTooLarge,
@@ -44,6 +45,7 @@ impl Code {
     pub fn status(self) -> StatusCode {
         match self {
             Self::NoSuchBucket | Self::NoSuchKey | Self::NoSuchUpload => StatusCode::NOT_FOUND,
+            Self::AccessDenied => StatusCode::FORBIDDEN,
             Self::BucketNotEmpty => StatusCode::CONFLICT,
             Self::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             Self::InvalidRange => StatusCode::RANGE_NOT_SATISFIABLE,

@@ -34,6 +34,8 @@ pub struct Faults {
     /// The longest that such a put is held back.
     #[serde(with = "humantime_serde")]
     pub late_put_delay: Duration,
+    /// Deletes get 403 AccessDenied, as under a policy that lacks the right.
+    pub denies_deletes: bool,
 }
 
 /// What a request meets during an outage.
@@ -62,6 +64,7 @@ pub(crate) enum Fate {
     Served,
     Throttled,
     Failed,
+    Denied,
     AnswerLost,
     Late(Duration),
 }
@@ -79,6 +82,8 @@ impl Faults {
         let happens = |rate| fastrand::f64() < rate;
         if happens(self.error_rate) {
             Fate::Failed
+        } else if kind == Kind::Delete && self.denies_deletes {
+            Fate::Denied
         } else if kind == Kind::Put && happens(self.late_put_rate) {
             Fate::Late(self.late_put_delay.mul_f64(fastrand::f64()))
         } else if kind.writes() && happens(self.lost_answer_rate) {

@@ -57,6 +57,7 @@ impl Service {
             (Err(error), _) => Err(error),
             (_, Fate::Throttled) => Err(Code::SlowDown.because("reduce your request rate")),
             (_, Fate::Failed) => Err(Code::InternalError.because("a fault, as asked for")),
+            (_, Fate::Denied) => Err(Code::AccessDenied.because("a fault, as asked for")),
             (Ok(operation), _) => self.api.receive(operation, &mut payload).await,
         };
         payload.drain().await;

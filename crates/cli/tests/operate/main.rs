@@ -2,6 +2,7 @@
 
 mod browser;
 mod commands;
+mod deletion;
 mod http;
 mod load;
 mod metrics;

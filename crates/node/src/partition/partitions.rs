@@ -76,6 +76,15 @@ impl Partitions {
         stores.is_some_and(|stores| stores.iter().all(|partition| partition.is_dormant()))
     }
 
+    /// Whether this node has claimed it. Asking does not count as a use.
+    pub fn is_held(&self, id: &PartitionId) -> bool {
+        let jobs = self.jobs.read();
+        let stores = jobs.get(&id.task.job).and_then(|tasks| tasks.get(&id.task.index));
+        let partition = stores.into_iter().flatten().find(|it| it.id == *id).cloned();
+        drop(jobs);
+        partition.is_some_and(|partition| partition.holding().is_some())
+    }
+
     /// In order of their tasks.
     pub fn all(&self) -> Vec<Arc<Partition>> {
         self.jobs.read().values().flat_map(Tasks::values).flatten().cloned().collect()

@@ -70,6 +70,7 @@ impl Context {
             ("claims", counters.claims.get()),
             ("salvages", counters.salvages.get()),
             ("flushes", counters.flushes.get()),
+            ("failed_deletes", self.meter.failed_deletes()),
             ("copies_left_behind", counters.left_behind.get()),
             ("late_probes", counters.late_probes.get()),
             ("overlapped_flushes", counters.overlapped_flushes.get()),

@@ -56,6 +56,7 @@ impl Context {
             memory_bytes: self.config.tree.memory_bytes,
             memory_is_full: self.forest.unflushed_share() >= 1.0,
             storage_silence_ms: self.meter.silence().as_millis() as u64,
+            deletes_failing_ms: self.forest.deletes_failing_for().as_millis() as u64,
             placement_is_lost: self.member.placement_is_lost(),
             damaged,
             partitions,

@@ -161,6 +161,7 @@ pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
         ("running_merges", forest.merges.running.value()),
         ("metadata_bytes", forest.memory.held_bytes(Purpose::Metadata)),
         ("evicted_filter_bytes", unfiltered.map(|file| u64::from(file.info.metadata_bytes)).sum()),
+        ("undeleted_files", forest.reaper.undeleted_files()),
         ("disk_wanted_bytes", forest.disk_room.size_bytes.value()),
         ("unplaced_standbys", forest.disk_room.shut_out()),
         ("unflushed_bytes", forest.memory.held_bytes(Purpose::Unflushed)),

@@ -12,6 +12,7 @@ mod reaper;
 mod registry;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_env::{Env, Pool, Spawned};
 use tidemark_protocol::PartitionId;
@@ -30,7 +31,7 @@ pub(crate) use self::metrics::{Counter, Counters, Part};
 use self::metrics::{Gauge, JobCounters};
 use self::places::DiskRoom;
 pub(crate) use self::places::{Bargain, Standing, await_places, bargain, review_places};
-pub(crate) use self::reaper::LANDING;
+pub use self::reaper::LANDING;
 use self::reaper::Reaper;
 pub(crate) use self::registry::Registry;
 use crate::file::{File, keep_metadata_room};
@@ -147,6 +148,11 @@ impl Forest {
     /// Holds merges, but not flushes, to this rate. `None` lifts the limit.
     pub fn limit_merges(&self, bytes_per_s: Option<u64>) {
         self.0.merges.limit(bytes_per_s);
+    }
+
+    /// For how long there have been dead files that object storage has failed to delete.
+    pub fn deletes_failing_for(&self) -> Duration {
+        self.0.reaper.failing_for()
     }
 
     /// Counters and gauges, each name ending in its unit.

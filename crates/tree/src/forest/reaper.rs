@@ -1,28 +1,56 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Instant, Spawned};
 use tidemark_storage::Storage;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 /// How long a write that had no answer is taken to be able to land all the same.
 pub const LANDING: Duration = Duration::from_secs(45);
 /// As many as S3 deletes in one request.
 const BATCH_FILES: usize = 1000;
-/// Beyond this many, files are left for a sweep to find.
+/// Beyond this many, in the queue or waiting for a retry, files are left for a sweep to find.
 const QUEUE_FILES: usize = 1 << 18;
+/// A retry is split into this many requests or more. A failed request does not say which of its
+/// files failed, so this narrows them down from one retry to the next.
+const RETRY_BATCHES: usize = 4;
+/// Failures get a line in the log this often, for as long as they last.
+const WARN_EVERY: Duration = Duration::from_secs(300);
 
-/// Deletes dead files from object storage once their grace period is over.
+/// Deletes dead files from object storage once their grace period is over. Deletes that fail are
+/// retried apart from the queue, so that they hold up no other.
 pub struct Reaper {
     env: Env,
     grace: Duration,
     queue: mpsc::Sender<(Instant, String)>,
-    _task: Spawned<()>,
+    retries: Arc<Retries>,
+    _tasks: [Spawned<()>; 2],
+}
+
+/// The files whose delete has failed.
+#[derive(Default)]
+struct Retries {
+    state: Mutex<RetryState>,
+    added: Notify,
+}
+
+#[derive(Default)]
+struct RetryState {
+    paths: BTreeSet<String>,
+    /// Since when `paths` has not been empty.
+    since: Option<Instant>,
 }
 
 impl Reaper {
     pub fn new(env: Env, storage: Storage, grace: Duration) -> Self {
-        let (queue, doomed) = mpsc::channel(QUEUE_FILES);
-        Self { _task: env.spawn(reap(env.clone(), storage, doomed, grace / 8)), env, grace, queue }
+        let ((queue, doomed), retries) = (mpsc::channel(QUEUE_FILES), Arc::<Retries>::default());
+        let _tasks = [
+            env.spawn(reap(env.clone(), storage.clone(), doomed, grace / 8, retries.clone())),
+            env.spawn(retry(env.clone(), storage, retries.clone())),
+        ];
+        Self { env, grace, queue, retries, _tasks }
     }
 
     /// The caller knows that no manifest will ever name `path` again.
@@ -40,6 +68,34 @@ impl Reaper {
             let _ = queue.try_send((env.now(), path));
         });
     }
+
+    /// How many files wait for a retry.
+    pub fn undeleted_files(&self) -> u64 {
+        self.retries.state.lock().paths.len() as u64
+    }
+
+    /// For how long any have.
+    pub fn failing_for(&self) -> Duration {
+        self.retries.state.lock().since.map_or(Duration::ZERO, |since| self.env.now() - since)
+    }
+}
+
+impl Retries {
+    fn add(&self, paths: Vec<String>, now: Instant) {
+        let mut state = self.state.lock();
+        let room = QUEUE_FILES - state.paths.len();
+        state.paths.extend(paths.into_iter().take(room));
+        state.since.get_or_insert(now);
+        self.added.notify_one();
+    }
+
+    fn remove(&self, paths: &[String]) {
+        let mut state = self.state.lock();
+        paths.iter().for_each(|path| _ = state.paths.remove(path));
+        if state.paths.is_empty() {
+            state.since = None;
+        }
+    }
 }
 
 /// Lingers beyond the first file's time, so that more share its request.
@@ -48,6 +104,7 @@ async fn reap(
     storage: Storage,
     mut doomed: mpsc::Receiver<(Instant, String)>,
     linger: Duration,
+    retries: Arc<Retries>,
 ) {
     let mut next = doomed.recv().await;
     while let Some((due, _)) = next {
@@ -59,13 +116,37 @@ async fn reap(
             paths.push(path);
             next = doomed.try_recv().ok();
         }
-        let mut backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
-        while let Err(error) = storage.delete(&paths).await {
-            tracing::debug!(%error, "cannot delete dead files yet");
-            backoff.wait(&env).await;
+        if storage.delete_once(&paths).await.is_err() {
+            retries.add(paths, env.now());
         }
         if next.is_none() {
             next = doomed.recv().await;
+        }
+    }
+}
+
+async fn retry(env: Env, storage: Storage, retries: Arc<Retries>) {
+    loop {
+        retries.added.notified().await;
+        let mut backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
+        let mut warned_at = None;
+        while retries.state.lock().since.is_some() {
+            backoff.wait(&env).await;
+            let paths = Vec::from_iter(retries.state.lock().paths.iter().cloned());
+            for batch in paths.chunks(paths.len().div_ceil(RETRY_BATCHES).clamp(1, BATCH_FILES)) {
+                match storage.delete_once(batch).await {
+                    Ok(()) => retries.remove(batch),
+                    Err(error) if warned_at.is_none_or(|at| env.now() - at >= WARN_EVERY) => {
+                        warned_at = Some(env.now());
+                        let (files, example) = (paths.len(), &batch[0]);
+                        tracing::warn!(%error, files, example, "cannot delete dead files; retrying");
+                    }
+                    Err(_) => {}
+                }
+            }
+        }
+        if warned_at.is_some() {
+            tracing::info!("deletes succeed again");
         }
     }
 }

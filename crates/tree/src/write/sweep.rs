@@ -65,13 +65,20 @@ impl Holder {
         let sweeps = &mut upkeep.sweeps;
         sweeps.interval = (2 * sweeps.interval).min(LONGEST_INTERVAL);
         sweeps.due = env.now() + env.jitter(sweeps.interval);
-        sweeps.after_flush = Some(env.spawn(async move { holder.sweep().await }));
+        sweeps.after_flush = Some(env.spawn(async move { _ = holder.sweep().await }));
     }
 
-    async fn sweep(&self) {
+    /// Whether it took place.
+    pub async fn sweep(&self) -> bool {
+        let mut is_swept = false;
         if let Ok(listed) = self.home.persist(|| self.home.list_files()).await {
-            self.when_settled(|version| self.doom_orphans(version, listed)).await;
+            self.when_settled(|version| {
+                self.doom_orphans(version, listed);
+                is_swept = true;
+            })
+            .await;
         }
+        is_swept
     }
 
     /// Every later manifest is made of `version`'s files, of this holder's uploads, to which it

@@ -81,6 +81,12 @@ impl Writer {
         Ok(())
     }
 
+    /// Queues the files that no manifest names, or ever will, for deletion after the grace period.
+    pub async fn sweep(&self) -> Result<(), Error> {
+        let has_no_manifest = self.0.version().number == 0;
+        (has_no_manifest || self.0.sweep().await).then_some(()).ok_or(Error::Superseded)
+    }
+
     /// Before a planned move. Without a disk cache, the heir will be only as warm as the hot set.
     pub async fn save_hot_set(&self) {
         self.0.save_for_heir().await;

@@ -196,3 +196,31 @@ async fn an_old_holder_that_abandons_its_flush_at_any_step_leaves_no_orphan() {
         assert_eq!(world.files().await.len(), 1, "after {steps} requests");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_cannot_be_deleted_holds_up_no_other() {
+    let world = World::new(1);
+    let node = world.node(&Config::default(), None);
+    let writer = node.claim().await;
+    put(&writer, 0..5).await.unwrap();
+    let locked = world.files().await.remove(0).path;
+    node.link.state.lock().locked.insert(locked.clone());
+    for _ in 0..3 {
+        for _ in 0..30 {
+            put(&writer, 0..5).await.unwrap();
+        }
+        world.settle().await;
+    }
+    let unnamed = async || {
+        let snapshot = writer.snapshot().unwrap();
+        let named: Vec<_> = snapshot.files().chain(snapshot.hot_set_files()).collect();
+        let paths = world.files().await.into_iter().map(|file| file.path);
+        Vec::from_iter(paths.filter(|path| !named.contains(&path.as_str())))
+    };
+    assert_eq!(unnamed().await, [locked]);
+    assert_eq!(node.metric("undeleted_files"), 1);
+
+    node.link.state.lock().locked.clear();
+    world.settle().await;
+    assert_eq!((unnamed().await.len(), node.metric("undeleted_files")), (0, 0));
+}

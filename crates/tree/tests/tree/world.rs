@@ -110,6 +110,8 @@ pub struct LinkState {
     pub is_down: bool,
     /// This many more requests never have an answer.
     pub hanging: u64,
+    /// Objects that cannot be deleted.
+    pub locked: BTreeSet<String>,
 }
 
 impl Link {
@@ -154,7 +156,11 @@ impl Bucket for Link {
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
         self.send().await?;
-        self.answer(self.cloud.delete(paths).await)
+        let locked = self.state.lock().locked.clone();
+        let (refused, allowed): (Vec<_>, Vec<_>) =
+            paths.iter().cloned().partition(|path| locked.contains(path));
+        self.answer(self.cloud.delete(&allowed).await)?;
+        if refused.is_empty() { Ok(()) } else { Err(Error::Unavailable("locked".into())) }
     }
 }
 

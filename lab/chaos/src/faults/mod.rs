@@ -1,6 +1,7 @@
 //! Every fault. Each undoes what it did before it returns, and returns an error unless it really
 //! happened: a cut that held nothing back, or a trap that never sprang, is not counted.
 
+mod drops;
 mod forgeries;
 mod links;
 mod nodes;
@@ -25,6 +26,7 @@ use crate::message::{Duty, Trap};
 use crate::site::{NODES, Node};
 use crate::stage::Stage;
 
+pub(crate) use self::drops::dropped_files_go;
 pub(crate) use self::nodes::wipe_every_node;
 
 /// How long a fault waits for something that another fault may be preventing.
@@ -90,6 +92,7 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_site("planner_kill", |s| Box::pin(nodes::kill(s, nodes::Target::Planner))),
     on_site("planner_stop", |s| Box::pin(nodes::stop(s, nodes::Target::Planner))),
     on_site("every_node_wiped", |s| Box::pin(nodes::wipe_all(s))),
+    on_site("store_drop_before_a_restart", |s| Box::pin(drops::drop_before_restart(s))),
     on_site("node_drain_and_join", |s| Box::pin(nodes::drain_and_join(s))),
     on_site("node_kill_in_a_drain", |s| Box::pin(nodes::kill_in_drain(s))),
     on_site("heir_fails_in_a_move", |s| Box::pin(nodes::fail_heir(s))),

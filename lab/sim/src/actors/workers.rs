@@ -62,6 +62,14 @@ impl Workers {
         self.idle.store(true, Ordering::Relaxed);
     }
 
+    /// Has owners that open from now on work again, and gives the first worker only `task`.
+    pub(crate) fn resume_alone(&self, task: usize) {
+        for (index, assignment) in self.assignments.iter().enumerate() {
+            assignment.lock().worker = usize::from(index != task);
+        }
+        self.idle.store(false, Ordering::Relaxed);
+    }
+
     pub(crate) fn busy_task(&self) -> Option<usize> {
         self.assignments.iter().position(|assignment| assignment.lock().resting.is_none())
     }

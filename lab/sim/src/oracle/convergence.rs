@@ -62,7 +62,7 @@ pub(crate) async fn check(world: &Arc<World>) {
 }
 
 /// Waits until `culprit` finds none.
-async fn expect<T: std::fmt::Debug>(
+pub(super) async fn expect<T: std::fmt::Debug>(
     world: &World,
     kind: &'static str,
     culprit: impl Fn() -> Option<T>,
@@ -86,7 +86,7 @@ async fn restart_a_holder(world: &Arc<World>) {
     }
 }
 
-async fn falls_silent(world: &World) {
+pub(super) async fn falls_silent(world: &World) {
     let requests = || (world.trace.count_of("call"), world.trace.count_of("partition request"));
     for _ in 0..PATIENCE.as_secs() / SILENCE.as_secs() {
         let before = requests();

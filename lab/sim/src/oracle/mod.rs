@@ -6,6 +6,7 @@ mod history;
 mod ledger;
 pub(crate) mod manifests;
 mod tap;
+pub(crate) mod teardown;
 
 pub(crate) use self::history::{History, State, Update};
 pub(crate) use self::ledger::Ledgers;

@@ -1,0 +1,57 @@
+//! A dropped store's files leave the bucket, or the operator is told why not.
+
+use tidemark_client::{Client, Store, Timestamp};
+use tidemark_s3::Faults;
+
+use crate::load::{JOB, key};
+use crate::{PATIENCE, World, eventually};
+
+impl World {
+    async fn fill_and_drop(&self) {
+        let mut task = self.open(&Client::new(self.config()), JOB, 0, &["cards"]).await;
+        task.put(Store(0), &key(0), b"value", Timestamp::ZERO).unwrap();
+        task.commit(1).await.unwrap();
+        task.flush().await.unwrap();
+        drop(task);
+        self.run(&format!("drop {JOB} --yes")).await.expect(0, "");
+    }
+
+    async fn file_count(&self) -> usize {
+        self.cluster.storage().list("files").await.unwrap().len()
+    }
+
+    async fn until_no_files(&self) {
+        let none = async || Some(self.file_count().await).filter(|&it| it > 0).map_or(Ok(()), Err);
+        eventually("the files are deleted", none).await;
+    }
+}
+
+/// The first process has a grace period that it cannot outlive.
+#[tokio::test]
+async fn a_store_that_is_dropped_just_before_a_restart_loses_its_files() {
+    let mut world = World::start(1, "--delete-grace 1h").await;
+    world.fill_and_drop().await;
+    assert!(world.cluster.nodes[0].terminate(PATIENCE).await.success());
+    assert!(world.file_count().await > 0);
+    world.cluster.spec.node_args = ["--delete-grace", "1s"].map(String::from).into();
+    world.cluster.add_node().await.unwrap();
+    world.until_no_files().await;
+}
+
+#[tokio::test]
+async fn deletes_that_the_bucket_refuses_are_reported_until_it_allows_them() {
+    let world = World::start(1, "--delete-grace 1s").await;
+    let control = world.cluster.control();
+    control.set_faults(&Faults { denies_deletes: true, ..Faults::default() }).await.unwrap();
+    world.fill_and_drop().await;
+    let effect = "so the bucket keeps dead files: the log has the error";
+    world.until_status(&format!("warning: deletes have failed for * s on node * {effect}")).await;
+    let metrics = Client::new(world.config()).status(&world.address(0)).await.unwrap().metrics;
+    assert!(metrics["undeleted_files"] > 0 && metrics["failed_deletes"] > 0, "{metrics:?}");
+    let logs = world.node_logs();
+    assert!(logs.contains("cannot delete dead files") && logs.contains("AccessDenied"), "{logs}");
+
+    control.set_faults(&Faults::default()).await.unwrap();
+    world.until_no_files().await;
+    world.until_status("Nothing is wrong.").await;
+}

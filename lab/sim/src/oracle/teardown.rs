@@ -1,0 +1,115 @@
+//! The job stops for good, the operator drops some of its stores, and the nodes restart at once.
+//! Nobody opens or reads a partition afterwards, yet every file that no manifest names must go.
+
+use std::sync::Arc;
+
+use tidemark_storage::Object;
+
+use crate::actors::revive;
+use crate::machine::{Disk, Host, Process};
+use crate::oracle::convergence::{expect, falls_silent};
+use crate::oracle::manifests;
+use crate::plan::{MAX_NODES, Partition};
+use crate::world::World;
+
+pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
+    let dice = &world.dice;
+    // Few plans have tasks that share a slot, and only those can have dormant ones.
+    let shares_a_slot = world.plan.tasks > world.plan.node.cluster.slots as usize;
+    if !shares_a_slot && !dice.one_in(4) {
+        return;
+    }
+    work_and_stop(world, shares_a_slot).await;
+    revive(world, Host::Office);
+    for partition in world.plan.partitions().filter(|_| dice.one_in(2)) {
+        world.office.drop_store(world, partition).await;
+    }
+    world.office.close();
+    let mut corrupt = None;
+    for _ in 0..dice.pick(&[1, 1, 2, 3]) {
+        let stopped = stop_nodes(world).await;
+        if world.nodes.alive().is_empty() && corrupt.is_none() && dice.one_in(3) {
+            corrupt = corrupt_manifest(world, world.plan.any_partition(dice));
+        }
+        // One by one, so that slots move on while their first holder has yet to sweep them.
+        for node in stopped {
+            revive(world, node.host);
+            world.sleep(dice.millis(0..8_000)).await;
+        }
+    }
+    let is_sound = |path: &String| {
+        corrupt.as_ref().is_none_or(|it| manifests::partition_of(world, path) != Some(it.partition))
+    };
+    let stays = || manifests::orphans(world).into_iter().find(is_sound);
+    expect(world, "an orphan stays after a restart", stays).await;
+    falls_silent(world).await;
+    if let Some(Corrupt { path, whole, .. }) = corrupt {
+        world.objects.tamper(&path, Some(whole));
+    }
+    world.plan.partitions().for_each(|partition| manifests::audit(world, partition));
+}
+
+/// Leaves files that merges have just replaced, and uploads that no manifest names yet. Only one
+/// task runs. If its standby is replaced meanwhile, the others in its slot stay behind as dormant.
+async fn work_and_stop(world: &Arc<World>, replaces_standby: bool) {
+    let (dice, busy) = (&world.dice, world.plan.any_partition(&world.dice));
+    world.note(format_args!("task {} runs once more", busy.task));
+    world.workers.alive().iter().for_each(Process::kill);
+    world.workers.resume_alone(busy.task);
+    revive(world, Host::Worker(0));
+    world.sleep(dice.millis(1_000..8_000)).await;
+    if replaces_standby {
+        let holder = world.ledgers.of(busy).holder.as_ref().map(|holder| holder.host);
+        world.nodes.alive().iter().filter(|it| Some(it.host) != holder).for_each(Process::kill);
+        (0..MAX_NODES).for_each(|node| revive(world, Host::Node(node)));
+        world.sleep(dice.millis(5_000..10_000)).await;
+    }
+    world.note(format_args!("the job stops for good"));
+    world.workers.alive().iter().for_each(Process::kill);
+}
+
+/// Drains or kills one node or all, and wipes their disks.
+async fn stop_nodes(world: &World) -> Vec<Process> {
+    let (dice, mut nodes) = (&world.dice, world.nodes.alive());
+    if dice.one_in(3) {
+        nodes = Vec::from_iter(dice.any(nodes));
+    }
+    let is_orderly = dice.one_in(2);
+    world.note(format_args!("{nodes:?} are {}", if is_orderly { "drained" } else { "killed" }));
+    for node in &nodes {
+        match node.host {
+            Host::Node(index) if is_orderly => world.nodes.drain(index),
+            _ => node.kill(),
+        }
+    }
+    expect(world, "a drain does not finish", || world.nodes.draining()).await;
+    (0..MAX_NODES).for_each(|node| *world.nodes.disk(node) = Disk::default());
+    for path in manifests::orphans(world) {
+        let partition = manifests::partition_of(world, &path).expect("an orphan has one");
+        let is_dropped = world.ledgers.of(partition).manifest.as_ref().map(|it| it.head.dropped);
+        world.trace.count(match (is_dropped, is_orderly) {
+            (Some(true), true) => "dropped store's file left by a drain",
+            (Some(true), false) => "dropped store's file left by a crash",
+            _ => "idle store's orphan left by a restart",
+        });
+    }
+    nodes
+}
+
+/// A manifest that is corrupt or missing. The operator may yet restore it, so its files must stay.
+struct Corrupt {
+    partition: Partition,
+    path: String,
+    whole: Object,
+}
+
+fn corrupt_manifest(world: &World, partition: Partition) -> Option<Corrupt> {
+    let path = format!("manifests/{}", partition.id());
+    let whole = world.objects.object(&path)?;
+    let mut corrupt = world.dice.one_in(2).then(|| whole.clone());
+    corrupt.iter_mut().for_each(|object| object.bytes = world.dice.damage(&object.bytes));
+    world.note(format_args!("{path} is {}", if corrupt.is_some() { "damaged" } else { "removed" }));
+    world.trace.count("manifest corrupt through a restart");
+    world.objects.tamper(&path, corrupt);
+    Some(Corrupt { partition, path, whole })
+}
