@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use tidemark_protocol::{
-    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, TaskId, Timestamp,
+    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, Settings, TaskId, Timestamp,
 };
 
 /// A transactional log with Kafka's meaning. It is the store's write-ahead log.
@@ -26,6 +26,15 @@ pub trait Changelog: Send + Sync + 'static {
     /// there whose own timestamps have not expired.
     async fn key_time(&self, _partition: &PartitionId) -> Result<Option<KeyTime>, LogError> {
         Ok(None)
+    }
+
+    /// Whether stream time decides which rows a partition shows. If not, any timestamp will do.
+    async fn uses_stream_time(
+        &self,
+        partition: &PartitionId,
+        settings: Settings,
+    ) -> Result<bool, LogError> {
+        Ok(settings.retention_ms != 0 || self.key_time(partition).await?.is_some())
     }
 
     /// The committed records from `from` on, up to about `max_bytes`. The segment starts at `from`,

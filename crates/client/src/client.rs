@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Offset, PartitionId, TaskId};
+use tidemark_protocol::{Ceiling, Offset, PartitionId, TaskId};
 use tidemark_rpc::{CallError, Grpc, Lane, Network};
 use tokio::sync::Semaphore;
 
@@ -75,9 +75,10 @@ impl Shared {
         partition: &PartitionId,
         incarnation: u64,
         unless_owned: bool,
+        ceiling: Option<Ceiling>,
     ) -> Result<(), Error> {
-        let drop =
-            wire::DropStore { partition: Some(partition.to_wire()), incarnation, unless_owned };
+        let (id, ceiling) = (Some(partition.to_wire()), ceiling.map(Ceiling::into));
+        let drop = wire::DropStore { partition: id, incarnation, unless_owned, ceiling };
         let router = self.router(&partition.task);
         router.request(request::Body::DropStore(drop), self.config.patience).await?;
         Ok(())
@@ -131,13 +132,22 @@ impl Client {
 
     /// Deletes the partition's rows and fences its owner.
     pub async fn drop_store(&self, partition: &PartitionId) -> Result<(), Error> {
+        self.drop_with_ceiling(partition, None).await
+    }
+
+    /// As [`Client::drop_store`]. A `ceiling` replaces the one that the next incarnation inherits.
+    pub(crate) async fn drop_with_ceiling(
+        &self,
+        partition: &PartitionId,
+        ceiling: Option<Ceiling>,
+    ) -> Result<(), Error> {
         let incarnation = match self.0.describe(partition).await {
             Ok(description) if !description.exists => return Ok(()),
             Ok(description) => description.incarnation,
             Err(Error::Corrupt(_)) => 0,
             Err(error) => return Err(error),
         };
-        self.0.drop_partition(partition, incarnation, false).await
+        self.0.drop_partition(partition, incarnation, false, ceiling).await
     }
 
     /// Where the task lives.

@@ -25,6 +25,9 @@ pub struct Config {
     /// A read, an open or an outside call gives up with [`Error::Retry`](crate::Error::Retry) after
     /// this long.
     pub patience: Duration,
+    /// In a store with retention, a write whose timestamp is further than this ahead of the wall
+    /// clock is refused, and a replay stops before such a record. `Duration::MAX` allows any.
+    pub max_timestamp_ahead: Duration,
 }
 
 impl Config {
@@ -38,6 +41,7 @@ impl Config {
             send_bytes: 512 << 10,
             hedge_after: Duration::from_millis(10),
             patience: Duration::from_secs(30),
+            max_timestamp_ahead: Duration::from_secs(3600),
         }
     }
 }

@@ -6,6 +6,7 @@
 //! - `read`: a read's way, from the task to a node and back.
 //! - `partition`: what both work on: a store's overlay, tail and cache. No I/O.
 //! - `route`: where tasks live, and which nodes answer.
+//! - `timestamps`: refuses those that are far ahead of the clock, in writes and in the log.
 //! - `admin`: importing, rebuilding and verifying a partition.
 
 mod admin;
@@ -22,10 +23,11 @@ mod reader;
 mod route;
 mod rows;
 mod task;
+mod timestamps;
 
 pub use tidemark_access::{ClientTls, Credentials, Identity, Token};
 pub use tidemark_protocol::{
-    Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, TaskId, Timestamp,
+    Ceiling, Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, TaskId, Timestamp,
 };
 
 pub use crate::admin::{Import, Verified};

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::owner::{Command, Ending, Owner, State};
 use crate::read::{Read, announce, scan_page};
+use crate::timestamps::TimeLimit;
 use crate::{Answer, Error, Offsets, Query, Range, Row, Store};
 
 /// A scan's first page has this many rows, in case the caller soon has enough. Then they double.
@@ -150,7 +151,9 @@ impl Task {
         Ok(())
     }
 
-    /// Writes a row in the open transaction.
+    /// Writes a row in the open transaction. Timestamps are in milliseconds since 1970. A store
+    /// with retention refuses one that is [too far ahead](crate::Config::max_timestamp_ahead), and
+    /// the transaction can go on without it.
     pub fn put(
         &mut self,
         store: Store,
@@ -168,6 +171,10 @@ impl Task {
 
     fn write(&mut self, store: Store, record: Record<'_>) -> Result<(), Error> {
         self.check_store(store)?;
+        let opened = &self.owner.stores[store.0];
+        if opened.settings.retention_ms != 0 {
+            TimeLimit::now(&self.owner.client).check_write(&opened.id, record.timestamp)?;
+        }
         let overlay = &mut self.owner.lock()?.partitions[store.0].overlay;
         let send_bytes = self.owner.client.config.send_bytes.min(TARGET_MESSAGE_BYTES);
         if overlay.write(record)? >= send_bytes

@@ -36,6 +36,8 @@ pub enum Pool {
 pub trait Platform: Send + Sync + 'static {
     /// A monotonic clock that keeps running while the process or the machine is suspended.
     fn now(&self) -> Instant;
+    /// Milliseconds since 1970. It may be wrong, and may jump either way.
+    fn wall_clock_ms(&self) -> u64;
     /// Completes no sooner than `duration` after this call.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Runs `task` to its end.
@@ -69,6 +71,11 @@ impl Env {
     /// The monotonic clock.
     pub fn now(&self) -> Instant {
         self.0.now()
+    }
+
+    /// Milliseconds since 1970. It may refuse a write or raise a warning, but never decides state.
+    pub fn wall_clock_ms(&self) -> u64 {
+        self.0.wall_clock_ms()
     }
 
     /// Waits for `duration`.

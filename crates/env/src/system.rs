@@ -2,7 +2,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is the one place that reaches the machine")]
 
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -45,6 +45,10 @@ impl Platform for System {
         Instant::at(Duration::new(now.tv_sec as u64, now.tv_nsec as u32))
     }
 
+    fn wall_clock_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         Box::pin(tokio::time::sleep(duration))
     }
@@ -76,6 +80,9 @@ impl Platform for System {
     }
 }
 
+/// A day in 2027.
+const SEEDED_START_MS: u64 = 1_800_000_000_000;
+
 struct Seeded {
     origin: tokio::time::Instant,
     random: Mutex<fastrand::Rng>,
@@ -84,6 +91,10 @@ struct Seeded {
 impl Platform for Seeded {
     fn now(&self) -> Instant {
         Instant::at(self.origin.elapsed())
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        SEEDED_START_MS + self.origin.elapsed().as_millis() as u64
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

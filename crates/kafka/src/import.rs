@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rdkafka::consumer::BaseConsumer;
 use tidemark_client::{Changelog, Client, Error, Extent, Import, LogError};
-use tidemark_protocol::{Name, Offset, PartitionId, Settings};
+use tidemark_protocol::{Name, Offset, PartitionId, Settings, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::KafkaLog;
@@ -71,6 +71,7 @@ pub struct Importer {
     turns: Semaphore,
     /// For those that are in step, which must not wait for hours behind the others.
     short_turns: Semaphore,
+    ceiling: Option<Timestamp>,
 }
 
 impl Importer {
@@ -83,7 +84,14 @@ impl Importer {
     ) -> Result<Self, LogError> {
         let marks = Arc::new(log.shared.config.consumer(&format!("{job}-tidemark-import"))?);
         let [turns, short_turns] = [parallel.get(); 2].map(Semaphore::new);
-        Ok(Self { client, log, marks, turns, short_turns })
+        Ok(Self { client, log, marks, turns, short_turns, ceiling: None })
+    }
+
+    /// Gives each partition a timestamp [ceiling](tidemark_client::Ceiling), for what its log has
+    /// when the import begins. One that was filled without it, or with another, starts over.
+    #[must_use]
+    pub fn with_ceiling(self, ceiling: Option<Timestamp>) -> Self {
+        Self { ceiling, ..self }
     }
 
     /// Fills a partition up to the end of its log, and if it `follows`, goes on until an owner opens
@@ -141,7 +149,8 @@ impl Importer {
         partition: &PartitionId,
         settings: Option<Settings>,
     ) -> Result<Outcome, Error> {
-        let settings = self.client.drop_for_rebuild(partition, &self.log, settings).await?;
+        let settings =
+            self.client.drop_for_rebuild(partition, &self.log, settings, self.ceiling).await?;
         self.import(partition, settings, false, &Progress::default()).await
     }
 
@@ -192,6 +201,9 @@ impl Importer {
         settings: Settings,
     ) -> Result<Option<Filling<'a>>, Error> {
         let kept = self.log.policy(&self.log.topic(partition).await?.name).await?.deletes_kept;
+        // Timestamps decide nothing in a key-value store, so that need not start over.
+        let is_timed = self.log.uses_stream_time(partition, settings).await?;
+        let ceiling = self.ceiling.filter(|_| is_timed);
         loop {
             let (now, extent) = (SystemTime::now(), self.log.extent(partition).await?);
             let store = self.client.describe(partition).await?;
@@ -200,10 +212,13 @@ impl Importer {
             }
             let fits =
                 store.changelog_id == extent.id.bytes() && store.settings == Some(settings.into());
+            let own_ceiling = store.ceiling.map(|own| Timestamp(own.max_timestamp_ms));
             let why = if store.exists && !fits {
                 "it was filled from another topic, or with other settings"
+            } else if store.exists && ceiling.is_some() && ceiling != own_ceiling {
+                "it was filled without this timestamp ceiling"
             } else {
-                let import = self.client.import(partition, settings, &extent).await?;
+                let import = self.client.import(partition, settings, &extent, ceiling).await?;
                 let (incarnation, offset) = (import.incarnation().0, import.durable()?);
                 let fresh = Mark { incarnation, offset: offset.min(extent.end), time: now, kept };
                 let mark = match kept {

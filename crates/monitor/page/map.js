@@ -4,7 +4,7 @@ import { age, bytes, count, element, pageLink, some, whole } from "./text.js";
 
 /** A node with more jobs than this shows them as one field. */
 const JOBS_APART = 4;
-const LEGEND = { "": "well", "cold-standby": "cold standby", "merges-behind": "merges or flush behind", "held-back": "writes held back", unknown: "no word" };
+const LEGEND = { "": "well", "cold-standby": "cold standby", "merges-behind": "merges or flush behind", "held-back": "writes held back or future time", unknown: "no word" };
 
 const [nodes, tip] = ["#nodes", "#tip"].map((id) => document.querySelector(id));
 /** By address: what each node held when it last answered. */

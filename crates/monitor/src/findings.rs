@@ -25,6 +25,8 @@ const MISS_SHARE: f64 = 0.01;
 /// A share of fewer events says little.
 const FEWEST_FAILURES: u64 = 5;
 const FEWEST_MISSES: u64 = 100;
+/// By default, clients refuse timestamps that are further ahead of their clocks than this.
+const AHEAD_MS: u64 = 3_600_000;
 const MAX_FINDINGS: usize = 20;
 
 /// How much a finding matters.
@@ -49,8 +51,9 @@ pub struct Finding {
 }
 
 /// The worst that is amiss with a partition.
-pub(crate) fn trouble(health: &Health) -> Option<&'static str> {
+pub(crate) fn trouble(health: &Health, clock_ms: u64) -> Option<&'static str> {
     let troubles = [
+        (health.stream_time_ms.saturating_sub(clock_ms) > AHEAD_MS, "future time"),
         (health.blocked_ms >= STALL_MS, "full tail"),
         (health.held_back_ms >= STALL_MS, "held back"),
         (health.flushing_ms >= SLOW_FLUSH_MS, "slow flush"),
@@ -69,6 +72,7 @@ pub(crate) fn findings(survey: &Survey) -> Vec<Finding> {
     list.nodes();
     list.room();
     for (job, parts) in survey.by_job() {
+        list.stream_time(&parts);
         list.job(job, &parts);
     }
     let mut found = list.found;
@@ -175,7 +179,7 @@ impl<'a> List<'a> {
 
     fn nodes(&mut self) {
         use Severity::{Notice, Warning};
-        let Survey { reports, silent } = self.survey;
+        let Survey { reports, silent, .. } = self.survey;
         if let Some(nodes) = Names::of("node", silent.iter().map(String::as_str)) {
             let effect =
                 nodes.pick("its tasks read from standbys", "their tasks read from standbys");
@@ -220,6 +224,22 @@ impl<'a> List<'a> {
                 let verb = nodes.pick("has", "have");
                 self.say(Severity::Warning, format!("{nodes} {verb} too little {lack}"));
             }
+        }
+    }
+
+    /// Names the job's partition that is furthest ahead. The others show in the list of partitions.
+    fn stream_time(&mut self, parts: &[(&NodeReport, &JobReport)]) {
+        let times = parts.iter().filter_map(|(_, it)| Some((it.health?, it.latest.as_ref()?)));
+        let Some((health, id)) = times.max_by_key(|(it, _)| it.stream_time_ms) else { return };
+        let ahead_ms = health.stream_time_ms.saturating_sub(self.survey.clock_ms);
+        if ahead_ms > AHEAD_MS {
+            let (id, ahead) = (format!("{}/{}/{}", id.job, id.store, id.task), time(ahead_ms));
+            let effect = "so its older rows have expired and newer ones will not";
+            let cure = format!("run `tidemark rebuild {id} --timestamp-ceiling now`");
+            self.say(
+                Severity::Critical,
+                format!("stream time of {id} is {ahead} ahead of the clock, {effect}: {cure}"),
+            );
         }
     }
 
@@ -274,7 +294,8 @@ mod tests {
     fn node(address: &str, jobs: usize, health: Health) -> NodeReport {
         let members = vec!["a".into(), "b".into()];
         let status = NodeStatus { lease_running: true, members, ..NodeStatus::default() };
-        let job = |n| JobReport { job: format!("j{n}"), health: Some(health), usage: None };
+        let job =
+            |n| JobReport { job: format!("j{n}"), health: Some(health), ..JobReport::default() };
         let (address, jobs) = (address.into(), (0..jobs).map(job).collect());
         NodeReport { address, status: Some(status), jobs, ..NodeReport::default() }
     }

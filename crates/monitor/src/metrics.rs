@@ -37,6 +37,7 @@ impl Labels {
         }
         // They get no counters, since a sum of counters falls when one of them leaves.
         named.extend(others.map(|sum| JobReport {
+            latest: None,
             job: OTHERS.into(),
             health: Some(sum),
             usage: None,
@@ -127,6 +128,7 @@ mod tests {
 
     fn report(jobs: impl Iterator<Item = u64>) -> NodeReport {
         let job = |number| JobReport {
+            latest: None,
             job: format!("job-{number:05}"),
             health: Some(Health { partitions: 1, held_back_ms: number, ..Health::default() }),
             usage: None,

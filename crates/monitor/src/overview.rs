@@ -183,7 +183,7 @@ fn partitions(survey: &Survey, limit: usize) -> Vec<PartitionView> {
         let (wire::Partition { job, store, task }, health) =
             (report.partition.clone()?, report.health?);
         let (holder, standby) = (node.address.clone(), report.standby.clone());
-        let (epoch, trouble) = (report.epoch, trouble(&health));
+        let (epoch, trouble) = (report.epoch, trouble(&health, survey.clock_ms));
         Some(PartitionView { job, store, task, holder, standby, epoch, trouble, health })
     };
     let reports = survey.reports.values();

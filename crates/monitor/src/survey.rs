@@ -16,6 +16,8 @@ pub(crate) struct Survey {
     pub reports: BTreeMap<String, NodeReport>,
     /// The members that gave none.
     pub silent: BTreeSet<String>,
+    /// The observer's wall clock, once all had answered.
+    pub clock_ms: u64,
 }
 
 impl Survey {
@@ -67,7 +69,7 @@ impl Observer {
             }
             next = asked.next().await;
             if next.is_none() {
-                return conclude(reports, failures);
+                return conclude(reports, failures, self.env.wall_clock_ms());
             }
         }
     }
@@ -77,6 +79,7 @@ impl Observer {
 fn conclude(
     reports: BTreeMap<String, NodeReport>,
     failures: BTreeMap<String, CallError>,
+    clock_ms: u64,
 ) -> Result<Survey, CallError> {
     let version = |report: &&NodeReport| report.status.as_ref().map(|it| it.placement_version);
     let Some(newest) = reports.values().max_by_key(version) else {
@@ -86,5 +89,5 @@ fn conclude(
     };
     let is_silent =
         |address: &&String| failures.contains_key(*address) && !reports.contains_key(*address);
-    Ok(Survey { silent: members(newest).filter(is_silent).cloned().collect(), reports })
+    Ok(Survey { silent: members(newest).filter(is_silent).cloned().collect(), reports, clock_ms })
 }

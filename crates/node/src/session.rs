@@ -154,7 +154,8 @@ async fn drop_store(context: Arc<Context>, drop: wire::DropStore) -> Result<(), 
     // A damaged manifest cannot tell that it has no owner.
     let if_damaged = if drop.unless_owned { IfDamaged::Refuse } else { IfDamaged::Drop };
     let holding = partition.hold(&context, if_damaged).await?;
-    holding.drop_store(Incarnation(drop.incarnation), drop.unless_owned).await?;
+    let ceiling = drop.ceiling.map(Into::into);
+    holding.drop_store(Incarnation(drop.incarnation), drop.unless_owned, ceiling).await?;
     context.damage.forget(&partition.id);
     Ok(())
 }

@@ -117,6 +117,7 @@ impl Rig {
 
     async fn drop_store(&self, incarnation: u64) {
         self.call(request::Body::DropStore(wire::DropStore {
+            ceiling: None,
             partition: partition(),
             incarnation,
             unless_owned: false,

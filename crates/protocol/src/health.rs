@@ -21,6 +21,7 @@ impl AddAssign<&Self> for Health {
             blocked_ms: self.blocked_ms.max(other.blocked_ms),
             flushing_ms: self.flushing_ms.max(other.flushing_ms),
             cold_ms: self.cold_ms.max(other.cold_ms),
+            stream_time_ms: self.stream_time_ms.max(other.stream_time_ms),
         };
     }
 }

@@ -1,6 +1,7 @@
 //! The words that all of Tidemark shares, and the gRPC schema.
 
 mod activity;
+mod ceiling;
 mod codec;
 mod counters;
 mod health;
@@ -12,6 +13,7 @@ mod records;
 mod refusal;
 mod settings;
 
+pub use crate::ceiling::Ceiling;
 pub use crate::codec::Parcel;
 pub use crate::counters::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};
 pub use crate::names::{ChangelogId, Name, PartitionId, TaskId};

@@ -166,6 +166,10 @@ impl Platform for Group {
         self.env.now()
     }
 
+    fn wall_clock_ms(&self) -> u64 {
+        self.env.wall_clock_ms()
+    }
+
     fn sleep(&self, duration: Duration) -> Job {
         self.env.sleep(duration)
     }

@@ -1,4 +1,6 @@
-use tidemark_protocol::{ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Settings, Timestamp};
+use tidemark_protocol::{
+    Ceiling, ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Settings, Timestamp,
+};
 
 /// What a manifest says beside its files. The holder decides it; the tree stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +25,8 @@ pub struct Head {
     pub stream_time: Timestamp,
     /// Below this offset the partition is still being filled, and serves no outside reader.
     pub ready_at: Offset,
+    /// Which of the log's timestamps do not count. A tombstone keeps it for the next incarnation.
+    pub ceiling: Option<Ceiling>,
 }
 
 impl Head {

@@ -15,6 +15,7 @@ use tidemark_kafka::{Importer, Outcome, Progress, Source, Wanted};
 use tidemark_protocol::Name;
 use tokio::task::JoinSet;
 
+use super::timestamps::TimestampArgs;
 use crate::exit::Exit;
 use crate::reach::{KafkaArgs, NodeArgs};
 use crate::terminal::Output;
@@ -42,6 +43,8 @@ pub struct Args {
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     memory: ByteSize,
     #[command(flatten)]
+    timestamps: TimestampArgs,
+    #[command(flatten)]
     nodes: NodeArgs,
 }
 
@@ -62,8 +65,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let partitions: usize = sources.iter().map(|source| source.partitions.len()).sum();
     let tail_bytes = args.memory.as_u64() / partitions.clamp(1, args.parallel.get()) as u64;
-    let client = Client::new(Config { tail_bytes, ..args.nodes.config()? });
-    let importer = Arc::new(Importer::new(client, log, job, args.parallel)?);
+    let client = Client::new(Config { tail_bytes, ..args.timestamps.config(args.nodes.config()?) });
+    let importer = Importer::new(client, log, job, args.parallel)?;
+    let importer = Arc::new(importer.with_ceiling(args.timestamps.ceiling));
     let (mut imports, mut meter) = (JoinSet::new(), Meter::new());
     for source in sources {
         output.remark(&summary(&source));

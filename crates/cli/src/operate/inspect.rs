@@ -69,6 +69,8 @@ fn manifest_facts(partition: &PartitionId, outline: &Outline) -> Facts {
         ("durable", json!(head.offset)),
         ("ready_at", json!(head.ready_at)),
         ("stream_time_ms", json!(head.stream_time)),
+        ("ceiling_ms", json!(head.ceiling.map(|ceiling| ceiling.max))),
+        ("ceiling_end", json!(head.ceiling.map(|ceiling| ceiling.end))),
         ("retention_ms", json!(head.settings.retention_ms)),
         ("prefix", json!(format!("{:?}", head.settings.prefix).to_lowercase())),
         ("stored_bytes", json!(outline.files().map(|file| file.size_bytes).sum::<u64>())),

@@ -11,6 +11,7 @@ mod scan;
 mod spelling;
 mod status;
 mod stores;
+mod timestamps;
 mod token;
 mod verify;
 

@@ -4,11 +4,13 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::ensure;
 use humantime::parse_duration;
 use serde_json::json;
-use tidemark_client::{PartitionId, Prefix, Settings};
+use tidemark_client::{Client, PartitionId, Prefix, Settings};
 use tidemark_kafka::{Importer, Outcome};
 
+use super::timestamps::TimestampArgs;
 use crate::reach::{Log, LogArgs, NodeArgs};
 use crate::terminal::{Output, waiting};
 
@@ -31,6 +33,8 @@ pub struct Args {
     #[arg(long, requires = "retention", group = "prefix")]
     escaped_prefix: bool,
     #[command(flatten)]
+    timestamps: TimestampArgs,
+    #[command(flatten)]
     nodes: NodeArgs,
 }
 
@@ -43,17 +47,28 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         None => None,
     };
-    let (client, log) = (args.nodes.client()?, args.log.connect()?);
-    let partition = &args.partition;
+    let client = Client::new(args.timestamps.config(args.nodes.config()?));
+    let (log, partition, ceiling) = (args.log.connect()?, &args.partition, args.timestamps.ceiling);
     let spinner = waiting("replaying the log");
     let outcome = match log {
-        Log::StandIn(log) => Outcome::Filled(client.rebuild(partition, &log, settings).await?),
+        Log::StandIn(log) => {
+            Outcome::Filled(client.rebuild(partition, &log, settings, ceiling).await?)
+        }
         Log::Kafka(log) => {
-            let importer = Importer::new(client, log, &partition.task.job, NonZeroUsize::MIN)?;
-            importer.rebuild(partition, settings).await?
+            let importer =
+                Importer::new(client.clone(), log, &partition.task.job, NonZeroUsize::MIN)?;
+            importer.with_ceiling(ceiling).rebuild(partition, settings).await?
         }
     };
     drop(spinner);
+    // An owner that creates the partition inherits no ceiling if there was no manifest to drop.
+    if let (Outcome::Yielded, Some(ceiling)) = (outcome, ceiling) {
+        let kept = client.describe(partition).await?.ceiling.map(|kept| kept.max_timestamp_ms);
+        ensure!(
+            kept == Some(ceiling.0),
+            "an owner opened {partition} before it had the ceiling: run this again"
+        );
+    }
     let (offset, what) = match outcome {
         Outcome::Filled(offset) => (Some(offset), format!("is rebuilt, up to offset {offset}")),
         Outcome::Yielded => (None, "was dropped, and its owner is filling it anew".into()),

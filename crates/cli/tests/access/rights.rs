@@ -41,7 +41,12 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         })
     };
     let drop_store = |unless_owned| {
-        DropStore(wire::DropStore { partition: partition(), incarnation: 1, unless_owned })
+        DropStore(wire::DropStore {
+            partition: partition(),
+            incarnation: 1,
+            unless_owned,
+            ..none()
+        })
     };
     let claim = Some(wire::open::Claim::LogEpoch(u64::MAX));
     vec![

@@ -69,7 +69,7 @@ async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
     world.token_command(&["revoke", "doomed"]).await;
     world.until_known(&doomed, false).await;
     let (partition_id, partition) = (partition("job"), Some(partition("job").to_wire()));
-    let drop = wire::DropStore { partition, incarnation: 1, unless_owned: false };
+    let drop = wire::DropStore { partition, incarnation: 1, unless_owned: false, ceiling: None };
     let drop = request::Body::DropStore(drop);
     assert_eq!(stream.next::<Replies>().await, Err(Code::Unauthenticated));
     let late = framed(&Request { id: 1, body: Some(drop) });

@@ -37,7 +37,7 @@ async fn filled() -> (World, Client) {
 
 impl World {
     /// Runs a command against the cluster, and checks its outcome and a part of what it prints.
-    async fn expect(&self, args: &str, success: bool, text: &str) {
+    pub async fn expect(&self, args: &str, success: bool, text: &str) {
         let mut command = Command::new(BINARY);
         command.args(args.split(' '));
         command.args(["--nodes", &self.cluster.nodes[0].address().to_string()]);

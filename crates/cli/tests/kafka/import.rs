@@ -76,6 +76,37 @@ pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
     world.succeed("verify kinds", "4 agree with the log, 0 not compared, 0 failed").await;
 }
 
+pub async fn it_stops_at_a_window_in_microseconds_until_it_is_given_a_ceiling(world: &World) {
+    let (seen, topic, now) = (&partition("ahead", "seen.window"), "ahead-seen-changelog", now_ms());
+    world.create(topic, &[("cleanup.policy", "compact,delete")]).await;
+    let mut writer = world.writer(topic);
+    let window = |ms: i64| ([&b"a"[..], &ms.to_be_bytes(), &[0; 4]].concat(), Some("1"));
+    writer.commit(&[now - 2, -1].map(window));
+    writer.abort(&[("aborted, and long enough", None)]);
+    writer.commit(&[now - 1, now * 1000, now].map(window));
+    world.end(&partition("ahead", "seen"), &writer).await;
+    let import = "import ahead --store seen.window=10m";
+    for args in [import, "rebuild ahead/seen.window/0"] {
+        let (succeeded, said) = world.run(args).await;
+        let named = format!("offset 6 of the log of {seen}: its timestamp {} ", now * 1000);
+        assert!(!succeeded && said.contains(&named), "{said}");
+        assert_eq!(incarnation(world, seen).await, 1);
+    }
+    world.succeed(&format!("{import} --timestamp-ceiling now"), "1 filled").await;
+    let repaired = world.client.describe(seen).await.unwrap();
+    assert_eq!((repaired.stream_time_ms, world.stored(seen).await.len()), (now as u64, 5));
+    world.succeed("verify ahead", "ahead/seen.window/0 ok: 3 rows").await;
+
+    writer.commit(&[window(now + 660_000)]);
+    world.end(&partition("ahead", "seen"), &writer).await;
+    for args in [import, "rebuild ahead/seen.window/0"] {
+        world.succeed(args, "up to offset 11").await;
+        assert_eq!(world.client.describe(seen).await.unwrap().ceiling, repaired.ceiling);
+        assert_eq!(world.stored(seen).await.len(), 1);
+        world.succeed("verify ahead", "ahead/seen.window/0 ok: 1 rows").await;
+    }
+}
+
 async fn call(world: &World, body: request::Body) {
     let peers = Peers::new(tidemark_env::Env::system(), std::sync::Arc::new(Grpc::default()));
     let address = world.cluster.nodes[0].address().to_string();

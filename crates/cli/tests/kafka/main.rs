@@ -32,6 +32,7 @@ async fn kafka_topics_serve_as_changelogs() {
         reading::properties_for_tls_and_sasl_pass_through,
         jobs::a_task_commits_aborts_is_fenced_and_replays,
         import::each_kind_is_found_filled_verified_and_rebuilt,
+        import::it_stops_at_a_window_in_microseconds_until_it_is_given_a_ceiling,
         import::it_takes_up_a_recent_import_and_starts_over_after_an_old_one,
         import::it_stops_before_it_reads_a_log_that_may_have_forgotten_deletes,
     );

@@ -9,6 +9,7 @@ mod metrics;
 mod page;
 mod restart;
 mod status;
+mod timestamps;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tidemark_env::Spawned;
 use tidemark_protocol::wire::{self, open::Claim};
-use tidemark_protocol::{ChangelogId, Epoch, Incarnation, Offset, PartitionId, Settings};
+use tidemark_protocol::{
+    Ceiling, ChangelogId, Epoch, Incarnation, Offset, PartitionId, Settings, Timestamp,
+};
 
 use crate::owner::{Owner, Target, replay, start_senders};
 use crate::{Changelog, Client, Error, Extent};
@@ -17,14 +19,17 @@ pub struct Import {
 }
 
 impl Client {
-    /// Opens a partition for an import from the log of `extent`, and creates it if need be.
+    /// Opens a partition for an import from the log of `extent`, and creates it if need be. If it
+    /// does, `ceiling` becomes its timestamp [`Ceiling`] up to the end of `extent`.
     pub async fn import(
         &self,
         partition: &PartitionId,
         settings: Settings,
         extent: &Extent,
+        ceiling: Option<Timestamp>,
     ) -> Result<Import, Error> {
-        let target = Target { id: partition.clone(), settings, extent: extent.clone() };
+        let ceiling = ceiling.map(|max| Ceiling { max, end: extent.end });
+        let target = Target { id: partition.clone(), settings, extent: extent.clone(), ceiling };
         let store = target.open(&self.0, Claim::Import(wire::Done {})).await?;
         let router = self.0.router(&partition.task);
         let mut owner = Owner::new(self.0.clone(), router, vec![store], None);
@@ -37,7 +42,7 @@ impl Client {
     pub async fn drop_import(&self, partition: &PartitionId) -> Result<(), Error> {
         let store = self.describe(partition).await?;
         if store.exists {
-            self.0.drop_partition(partition, store.incarnation, true).await?;
+            self.0.drop_partition(partition, store.incarnation, true, None).await?;
         }
         Ok(())
     }

@@ -1,26 +1,32 @@
 //! Makes a partition anew from its log.
 
-use tidemark_protocol::{Offset, PartitionId, Settings};
+use tidemark_protocol::{Ceiling, Offset, PartitionId, Settings, Timestamp};
 
 use super::verify::check_log;
+use crate::owner::read_log;
+use crate::timestamps::TimeLimit;
 use crate::{Changelog, Client, Error};
 
 impl Client {
     /// Drops a partition and fills it again from `log`, and gives the offset that is then durable.
-    /// If the log does not cover the partition, it refuses and changes nothing.
+    /// If the log does not cover the partition, or has a record that is
+    /// [too far ahead](crate::Config::max_timestamp_ahead), it refuses and changes nothing.
     ///
     /// The partition keeps its settings unless others are given. They must be if it cannot tell its
     /// own. An owner is fenced; if a new one opens meanwhile, it takes the replay over.
+    ///
+    /// It keeps its timestamp [`Ceiling`] too, unless `ceiling` gives one for all that the log has.
     pub async fn rebuild(
         &self,
         partition: &PartitionId,
         log: &dyn Changelog,
         settings: Option<Settings>,
+        ceiling: Option<Timestamp>,
     ) -> Result<Offset, Error> {
-        let settings = self.drop_for_rebuild(partition, log, settings).await?;
+        let settings = self.drop_for_rebuild(partition, log, settings, ceiling).await?;
         // Until the drop, the log was free to forget whatever the old partition had made durable.
         let extent = log.extent(partition).await?;
-        let import = self.import(partition, settings, &extent).await?;
+        let import = self.import(partition, settings, &extent, ceiling).await?;
         let replayed = import.replay(log, &extent).await;
         // The log may forget what an owner has made durable meanwhile.
         if let Err(Error::Corrupt(_)) = replayed
@@ -41,28 +47,62 @@ impl Client {
         partition: &PartitionId,
         log: &dyn Changelog,
         settings: Option<Settings>,
+        ceiling: Option<Timestamp>,
     ) -> Result<Settings, Error> {
-        let description = match self.describe(partition).await {
-            Ok(description) => description.exists.then_some(description),
+        let found = match self.describe(partition).await {
+            Ok(description) => Some(description),
             Err(Error::Corrupt(_)) => None,
             Err(error) => return Err(error),
         };
-        let applied = Offset(description.as_ref().map_or(0, |description| description.applied));
+        let description = found.as_ref().filter(|description| description.exists);
+        let applied = Offset(description.map_or(0, |description| description.applied));
         let extent = log.extent_with(partition, applied).await?;
-        if let Some(description) = &description {
+        if let Some(description) = description {
             check_log(partition, description, applied, &extent)?;
         }
-        if extent.replay_from.is_none() {
+        let Some(start) = extent.replay_from else {
             return Err(Error::Invalid(format!(
                 "the log no longer covers {partition}: it has lost records below offset {}",
                 extent.intact_from
             )));
-        }
+        };
         let own = description.map(|description| description.settings.unwrap_or_default().into());
         let settings = settings.or(own).ok_or_else(|| {
             Error::Invalid(format!("{partition} cannot tell its settings, so they must be given"))
         })?;
-        self.drop_store(partition).await?;
+        let ceiling = ceiling.map(|max| Ceiling { max, end: extent.end });
+        if log.uses_stream_time(partition, settings).await? {
+            let kept = found.filter(|found| found.changelog_id == extent.id.bytes());
+            let next = ceiling.or(kept.and_then(|found| found.ceiling).map(Ceiling::from));
+            self.check_timestamps(log, (partition, next), start, extent.end).await?;
+        }
+        self.drop_with_ceiling(partition, ceiling).await?;
         Ok(settings)
+    }
+
+    /// Reads the whole log, to find what would stop the replay while the partition is still there.
+    async fn check_timestamps(
+        &self,
+        log: &dyn Changelog,
+        source: (&PartitionId, Option<Ceiling>),
+        mut from: Offset,
+        until: Offset,
+    ) -> Result<(), Error> {
+        while from < until {
+            from = match read_log(&self.0, log, source, from, until).await {
+                Ok(segment) => {
+                    TimeLimit::now(&self.0).check_logged(&self.0, log, source, &segment).await?;
+                    segment.end
+                }
+                // Until the drop, the log is free to move its start past this scan.
+                Err(Error::Corrupt(lost)) => {
+                    let start = log.extent(source.0).await?.replay_from;
+                    let uncovered = format!("the log no longer covers {}: {lost}", source.0);
+                    start.filter(|&start| start > from).ok_or(Error::Invalid(uncovered))?
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(())
     }
 }

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use futures::TryStreamExt;
 use hashbrown::HashMap;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Offset, PartitionId, Record, Settings, Timestamp};
+use tidemark_protocol::{Ceiling, Offset, PartitionId, Record, Settings, Timestamp};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use crate::client::Shared;
@@ -55,11 +55,14 @@ struct Scope {
     settings: Settings,
     /// See [`Changelog::key_time`]. The stream time is that of the scan, or later.
     horizon: Option<(KeyTime, Timestamp)>,
+    ceiling: Option<Ceiling>,
 }
 
 impl Scope {
     fn has(&self, key: &[u8]) -> bool {
-        self.horizon.is_none_or(|(time, now)| !self.settings.expired(time(key), now))
+        // A key that is ahead of stream time was above the ceiling, and says nothing of its row's age.
+        let is_sure = |time, now| time <= now && !self.settings.expired(time, now);
+        self.horizon.is_none_or(|(time, now)| is_sure(time(key), now))
     }
 }
 
@@ -95,7 +98,7 @@ impl Client {
             Some(time) => Some((time, Timestamp(self.describe(partition).await?.stream_time_ms))),
             None => None,
         };
-        let scope = Scope { settings, horizon };
+        let scope = Scope { settings, horizon, ceiling: description.ceiling.map(Ceiling::from) };
         let add = async |digest: Digest, row: crate::Row| {
             let hash = scope.has(&row.key).then(|| row_hash(xxh3_128(&row.key), &row.value));
             Ok(hash.map_or(digest, |hash| digest.add(hash)))
@@ -173,10 +176,9 @@ impl History<'_> {
         loop {
             let mut pass =
                 Pass { hashes, max_keys, rows: HashMap::default(), time: Timestamp::ZERO };
-            let mut from = self.from;
+            let (mut from, source) = (self.from, (self.partition, self.scope.ceiling));
             while from < self.until {
-                let segment =
-                    read_log(self.client, self.log, self.partition, from, self.until).await?;
+                let segment = read_log(self.client, self.log, source, from, self.until).await?;
                 for record in segment.records.iter() {
                     pass.time = pass.time.max(record.timestamp);
                     if self.scope.has(record.key) {

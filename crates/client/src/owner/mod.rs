@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, wire};
+use tidemark_protocol::{Ceiling, Epoch, Incarnation, Offset, PartitionId, Settings, wire};
 use tokio::sync::Notify;
 
 pub(crate) use self::committer::{Command, Ending};
@@ -45,6 +45,8 @@ pub(crate) struct Opened {
     pub(crate) id: PartitionId,
     pub(crate) epoch: Epoch,
     pub(crate) incarnation: Incarnation,
+    pub(crate) settings: Settings,
+    pub(crate) ceiling: Option<Ceiling>,
     /// Wakes the store's sender.
     pub(crate) work: Notify,
 }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tidemark_protocol::wire::open::Claim;
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{
-    Epoch, Incarnation, Name, Offset, PartitionId, Settings, TaskId, Timestamp,
+    Ceiling, Epoch, Incarnation, Name, Offset, PartitionId, Settings, TaskId, Timestamp,
 };
 use tokio::sync::Notify;
 
@@ -23,6 +23,8 @@ pub(crate) struct Target {
     pub(crate) id: PartitionId,
     pub(crate) settings: Settings,
     pub(crate) extent: Extent,
+    /// The timestamp ceiling to give it, if the open creates it.
+    pub(crate) ceiling: Option<Ceiling>,
 }
 
 pub(crate) async fn open(
@@ -43,6 +45,7 @@ pub(crate) async fn open(
         id: task.partition(name),
         settings: spec.settings,
         extent,
+        ceiling: None,
     };
     let targets: Vec<_> = names.into_iter().zip(specs).zip(extents).map(target).collect();
     let stores = match epoch {
@@ -123,6 +126,7 @@ impl Target {
             changelog_id: self.extent.id.bytes().clone(),
             log_end: self.extent.end.0,
             claim: Some(claim),
+            ceiling: self.ceiling.map(Ceiling::into),
         };
         let description = client.description(&self.id.task, request::Body::Open(open)).await?;
         // Imports share an epoch, so only they can find a store moving under their open.
@@ -136,6 +140,8 @@ impl Target {
             id: self.id.clone(),
             epoch: Epoch(description.epoch),
             incarnation: Incarnation(description.incarnation),
+            settings: self.settings,
+            ceiling: description.ceiling.map(Ceiling::from),
             work: Notify::new(),
         };
         let (durable, time) = (Offset(description.durable), Timestamp(description.stream_time_ms));

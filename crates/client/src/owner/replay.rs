@@ -1,10 +1,11 @@
 //! Reads back from the log what a store lacks, and never skips a record.
 
-use tidemark_protocol::{Offset, PartitionId, Records, Segment, TARGET_MESSAGE_BYTES};
+use tidemark_protocol::{Ceiling, Offset, PartitionId, Records, Segment, TARGET_MESSAGE_BYTES};
 
 use super::Owner;
 use crate::client::Shared;
 use crate::route::RETRIES;
+use crate::timestamps::TimeLimit;
 use crate::{Changelog, Error, Extent};
 
 /// Where a store at `applied` takes up its log, if that skips nothing.
@@ -45,10 +46,12 @@ pub(crate) async fn replay(
         return add(extent.end, Records::default());
     }
     let (mut intact_from, mut is_empty) = (extent.intact_from, applied == Offset::ZERO);
+    let source = (&opened.id, opened.ceiling);
+    let checks_time = log.uses_stream_time(&opened.id, opened.settings).await?;
     while from < extent.end {
         let stuck = |_| Error::Retry(format!("{} takes no more of its replay", opened.id));
         client.env.timeout(client.config.patience, owner.room()).await.map_err(stuck)??;
-        let segment = read_log(client, log, &opened.id, from, extent.end).await?;
+        let segment = read_log(client, log, source, from, extent.end).await?;
         // A compacted log forgets without a trace in what it returns. Had it done so ahead of this
         // replay, a row that was read earlier could outlive its delete. With no rows yet, it is
         // enough to read again.
@@ -69,6 +72,9 @@ pub(crate) async fn replay(
                 opened.id
             )));
         }
+        if checks_time {
+            TimeLimit::now(client).check_logged(client, log, source, &segment).await?;
+        }
         is_empty = false;
         client.metrics.replayed_records.add(segment.records.len() as u64);
         from = segment.end;
@@ -78,26 +84,29 @@ pub(crate) async fn replay(
 }
 
 /// The next committed records from `from` on, where the log is known to be decided up to `until`.
+/// The partition's timestamp ceiling is applied to them.
 pub(crate) async fn read_log(
     client: &Shared,
     log: &dyn Changelog,
-    id: &PartitionId,
+    (id, ceiling): (&PartitionId, Option<Ceiling>),
     from: Offset,
     until: Offset,
 ) -> Result<Segment, Error> {
+    let ceiling = ceiling.filter(|ceiling| from < ceiling.end);
+    let until = ceiling.map_or(until, |ceiling| until.min(ceiling.end));
     let (deadline, mut backoff) = (client.env.now() + client.config.patience, RETRIES);
     // The log may go a little over, and the segment should still fit one message.
     let max_bytes = client.config.tail_bytes.min(TARGET_MESSAGE_BYTES as u64 * 3 / 4).max(1);
     loop {
-        let segment = log.read(id, from, until, max_bytes as usize).await?;
-        let Segment { start, end, .. } = segment;
+        let Segment { start, end, records } = log.read(id, from, until, max_bytes as usize).await?;
         if start != from || end < from || end > until {
             return Err(Error::Corrupt(format!(
                 "asked for offsets {from} to {until} of {id}, the log gave {start} to {end}"
             )));
         }
         if end > from {
-            return Ok(segment);
+            let records = if let Some(it) = ceiling { it.apply(records) } else { records };
+            return Ok(Segment { start, end, records });
         }
         if client.env.now() >= deadline {
             return Err(Error::Retry(format!("the log of {id} gives nothing beyond {from} yet")));

@@ -30,6 +30,10 @@ impl Platform for Machine {
         Instant::at((self.env.now() - Instant::default()).mul_f64(self.clock_rate))
     }
 
+    fn wall_clock_ms(&self) -> u64 {
+        self.env.wall_clock_ms()
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.env.sleep(duration.div_f64(self.clock_rate))
     }

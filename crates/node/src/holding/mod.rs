@@ -19,7 +19,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_cluster::{Role, Tenure};
 use tidemark_env::Instant;
-use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, Reason, Refusal, wire};
+use tidemark_protocol::{Ceiling, Epoch, Incarnation, Offset, PartitionId, Reason, Refusal, wire};
 use tidemark_tree::{Batch, Head, Snapshot, Writer};
 use tokio::sync::Notify;
 
@@ -211,6 +211,7 @@ impl Holding {
         &self,
         incarnation: Incarnation,
         unless_owned: bool,
+        ceiling: Option<Ceiling>,
     ) -> Result<(), Refusal> {
         {
             let mut state = self.leased_state()?;
@@ -219,7 +220,8 @@ impl Holding {
                 if unless_owned && head.owned {
                     return Err(Refusal::new(Reason::Fenced, "an owner has opened the partition"));
                 }
-                self.begin(&mut state, tombstone(&head));
+                let ceiling = ceiling.or(head.ceiling);
+                self.begin(&mut state, tombstone(&Head { ceiling, ..head }));
             }
         }
         let gone = |state: &mut State, late| {
@@ -271,6 +273,7 @@ impl Holding {
             runs: snapshot.as_ref().map_or(0, |snapshot| snapshot.runs() as u32),
             stored_bytes: snapshot.as_ref().map_or(0, Snapshot::stored_bytes),
             owned: durable.exists() && durable.owned,
+            ceiling: durable.ceiling.map(Ceiling::into),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Who may open a partition, and what its head becomes when one does. No I/O.
 
 use tidemark_protocol::{
-    ChangelogId, Epoch, Invalid, LogEpoch, Offset, Reason, Refusal, Settings, wire,
+    Ceiling, ChangelogId, Epoch, Invalid, LogEpoch, Offset, Reason, Refusal, Settings, wire,
 };
 use tidemark_tree::Head;
 
@@ -12,6 +12,7 @@ pub(crate) struct Opening {
     changelog: ChangelogId,
     pub log_end: Offset,
     claim: Claim,
+    ceiling: Option<Ceiling>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +35,7 @@ impl Opening {
             changelog: ChangelogId::new(&open.changelog_id)?,
             log_end: Offset(open.log_end),
             claim,
+            ceiling: open.ceiling.map(Ceiling::from),
         })
     }
 
@@ -82,12 +84,16 @@ impl Opening {
 
     /// Epochs go on from the tombstone's, so that no owner from before the drop can come back.
     fn create(&self, tombstone: &Head) -> Head {
+        let inherited = tombstone.ceiling.filter(|_| tombstone.changelog == self.changelog);
+        // An owner does not apply the ceiling to its own writes, so it must end below them.
+        let within_log = |it: Ceiling| Ceiling { end: it.end.min(self.log_end), ..it };
         Head {
             incarnation: tombstone.incarnation.next(),
             epoch: tombstone.epoch,
             log_epoch: tombstone.log_epoch.filter(|_| tombstone.changelog == self.changelog),
             changelog: self.changelog.clone(),
             settings: self.settings,
+            ceiling: self.ceiling.or(inherited).map(within_log),
             ..Head::default()
         }
     }
@@ -107,19 +113,21 @@ pub(crate) fn tombstone(head: &Head) -> Head {
         epoch: head.epoch.next(),
         log_epoch: head.log_epoch,
         changelog: head.changelog.clone(),
+        ceiling: head.ceiling,
         ..Head::default()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidemark_protocol::Prefix;
+    use tidemark_protocol::{Prefix, Timestamp};
 
     use super::*;
 
     fn opening(claim: Claim) -> Opening {
         let changelog = ChangelogId::new(b"log").unwrap();
-        Opening { settings: Settings::default(), changelog, log_end: Offset(7), claim }
+        let (settings, log_end) = (Settings::default(), Offset(7));
+        Opening { settings, changelog, log_end, claim, ceiling: None }
     }
 
     fn log(epoch: u64) -> Opening {
@@ -170,6 +178,20 @@ mod tests {
         let other = Opening { changelog: ChangelogId::new(b"other").unwrap(), ..log(1) };
         assert_eq!(reason(other.clone(), &head), Reason::Mismatch);
         assert!(other.decide(&tombstone(&head)).unwrap().epoch > head.epoch);
+    }
+
+    #[test]
+    fn a_ceiling_outlives_opens_and_drops_but_not_its_log() {
+        let ending = |end| Some(Ceiling { max: Timestamp(100), end: Offset(end) });
+        let import = Opening { ceiling: ending(7), ..opening(Claim::Import) };
+        let imported = import.decide(&Head::default()).unwrap();
+        let owned = Opening { ceiling: ending(1), ..log(1) }.decide(&imported).unwrap();
+        assert_eq!(owned.ceiling, ending(7));
+        let after_drop = |opening: Opening| opening.decide(&tombstone(&owned)).unwrap().ceiling;
+        assert_eq!(after_drop(Opening { log_end: Offset(9), ..log(2) }), ending(7));
+        assert_eq!(after_drop(Opening { log_end: Offset(5), ..log(2) }), ending(5));
+        let changelog = ChangelogId::new(b"other").unwrap();
+        assert_eq!(after_drop(Opening { changelog, ..log(2) }), None);
     }
 
     #[test]

@@ -51,5 +51,6 @@ pub(crate) async fn peek(
         runs: outline.runs.len() as u32,
         stored_bytes: outline.files().map(|file| file.size_bytes).sum(),
         owned: head.exists() && head.owned,
+        ceiling: head.ceiling.map(Into::into),
     })
 }

@@ -31,12 +31,18 @@ impl Context {
     /// A request that names a job learns nothing about any other.
     pub fn report(&self, request: &wire::Report) -> wire::NodeReport {
         let is_asked = |job: &str| request.job.is_empty() || request.job == job;
-        let (mut healths, mut partitions) = (BTreeMap::<Name, wire::Health>::new(), Vec::new());
+        let (mut jobs, mut partitions) = (BTreeMap::<Name, wire::JobReport>::new(), Vec::new());
         for partition in self.partitions.all() {
             let id = &partition.id;
             let examined = is_asked(id.task.job.as_str()).then(|| partition.examine(self));
             let Some(report) = examined.flatten() else { continue };
-            *healths.entry(id.task.job.clone()).or_default() += &report.health.unwrap_or_default();
+            let job = jobs.entry(id.task.job.clone()).or_default();
+            let (sum, health) =
+                (job.health.get_or_insert_default(), report.health.unwrap_or_default());
+            if health.stream_time_ms > sum.stream_time_ms {
+                job.latest = Some(id.to_wire());
+            }
+            *sum += &health;
             if request.partitions && partitions.len() < MAX_PARTITIONS {
                 partitions.push(wire::PartitionReport { partition: Some(id.to_wire()), ..report });
             }
@@ -62,14 +68,14 @@ impl Context {
             partitions,
             ..wire::NodeReport::default()
         };
-        self.add_history(request, healths, &mut report);
+        self.add_history(request, jobs, &mut report);
         report
     }
 
     fn add_history(
         &self,
         request: &wire::Report,
-        mut healths: BTreeMap<Name, wire::Health>,
+        mut jobs: BTreeMap<Name, wire::JobReport>,
         report: &mut wire::NodeReport,
     ) {
         let past = self.history.past();
@@ -81,14 +87,15 @@ impl Context {
         };
         // A standby holds none of a job's partitions, and still reads and pays for it.
         for job in past.jobs.keys().filter(|job| ["", job.as_str()].contains(&&*request.job)) {
-            healths.entry(job.clone()).or_default();
+            jobs.entry(job.clone()).or_default();
         }
-        let job = |(job, health): (Name, wire::Health)| wire::JobReport {
+        let job = |(job, held): (Name, wire::JobReport)| wire::JobReport {
             job: job.as_str().into(),
-            health: Some(health),
+            health: Some(held.health.unwrap_or_default()),
+            latest: held.latest,
             usage: past.jobs.get(&job).map(usage),
         };
-        report.jobs = healths.into_iter().take(MAX_JOBS).map(job).collect();
+        report.jobs = jobs.into_iter().take(MAX_JOBS).map(job).collect();
         (report.uptime_s, report.recent_s, report.kept_s) = (past.second, recent_s, kept_s);
         let series = match request.job.as_str() {
             "" => Some(&past.node),

@@ -98,13 +98,15 @@ impl Partition {
         let holding = self.holding()?;
         let snapshot = holding.writer.snapshot().filter(|snapshot| snapshot.head().exists())?;
         let standby = context.member.followers(&self.id.task).into_iter().next();
-        let (applied, durable, is_flushing, is_cold) = {
+        let (applied, durable, stream_time, is_flushing, is_cold) = {
             let state = holding.state();
             let is_cold = standby
                 .as_ref()
                 .is_some_and(|at| state.followers.get(at).is_none_or(|it| !it.caught_up));
             let (applied, durable) = (state.ledger.applied(), state.ledger.durable());
-            (applied.offset, durable.offset, state.schedule.flushing_bytes.is_some(), is_cold)
+            let stream_time = (applied.settings.retention_ms != 0).then_some(applied.stream_time);
+            let is_flushing = state.schedule.flushing_bytes.is_some();
+            (applied.offset, durable.offset, stream_time, is_flushing, is_cold)
         };
         let (now, mut signs) = (context.env.now(), self.vitals.signs.lock());
         signs.cold_since = since(signs.cold_since, is_cold, now);
@@ -127,6 +129,7 @@ impl Partition {
             blocked_ms: age_ms(backlog.blocked_since).unwrap_or(0),
             flushing_ms: age_ms(signs.flushing.map(|(_, since)| since)).unwrap_or(0),
             cold_ms: age_ms(signs.cold_since).unwrap_or(0),
+            stream_time_ms: stream_time.unwrap_or_default().0,
         };
         Some(wire::PartitionReport {
             partition: None,

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{
-    ChangelogId, Epoch, Generation, Incarnation, LogEpoch, Offset, PartitionId, Prefix, Settings,
-    Timestamp,
+    Ceiling, ChangelogId, Epoch, Generation, Incarnation, LogEpoch, Offset, PartitionId, Prefix,
+    Settings, Timestamp, wire,
 };
 
 use super::FileInfo;
@@ -117,6 +117,8 @@ struct StoredHead {
     ready_at: u64,
     #[prost(bool, tag = 12)]
     escaped_prefix: bool,
+    #[prost(message, optional, tag = 13)]
+    ceiling: Option<wire::Ceiling>,
 }
 
 impl Manifest {
@@ -194,6 +196,7 @@ impl StoredHead {
             offset: head.offset.0,
             stream_time: head.stream_time.0,
             ready_at: head.ready_at.0,
+            ceiling: head.ceiling.map(Ceiling::into),
         }
     }
 
@@ -212,6 +215,7 @@ impl StoredHead {
             offset: Offset(self.offset),
             stream_time: Timestamp(self.stream_time),
             ready_at: Offset(self.ready_at),
+            ceiling: self.ceiling.map(Ceiling::from),
         })
     }
 }

@@ -23,6 +23,7 @@ fn head() -> Head {
         offset: Offset(500),
         stream_time: Timestamp(300),
         ready_at: Offset(6),
+        ceiling: None,
     }
 }
 

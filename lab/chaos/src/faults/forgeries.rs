@@ -60,6 +60,7 @@ fn request(forgery: Forgery, partition: wire::Partition, now: &wire::Description
             changelog_id: now.changelog_id.clone(),
             log_end: now.applied,
             claim: Some(claim),
+            ceiling: None,
         })
     };
     let (epoch, start) = match forgery {

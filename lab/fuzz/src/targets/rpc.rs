@@ -109,7 +109,12 @@ impl Victim {
                     backlog,
                 })
             }
-            30 => Body::DropStore(wire::DropStore { partition, incarnation, unless_owned: false }),
+            30 => Body::DropStore(wire::DropStore {
+                partition,
+                incarnation,
+                unless_owned: false,
+                ceiling: None,
+            }),
             31 => Body::Verify(wire::Verify { partition }),
             32 => Body::Describe(wire::Describe { partition }),
             33 => Body::Locate(wire::Locate { job: "job".into(), task: 1 }),
@@ -157,6 +162,7 @@ fn partition(store: &str) -> Option<wire::Partition> {
 fn open(store: &str, state: &wire::Description) -> Body {
     let fresh = wire::Settings { retention_ms: 1000, prefix_bytes: 1, escaped_prefix: false };
     Body::Open(wire::Open {
+        ceiling: None,
         partition: partition(store),
         settings: state.settings.filter(|_| state.exists).or(Some(fresh)),
         changelog_id: if state.exists { state.changelog_id.clone() } else { "log".into() },

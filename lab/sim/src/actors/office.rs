@@ -36,7 +36,7 @@ impl Office {
         world.ledgers.of(partition).dropped = true;
         let ((process, client), settings) = (self.desk(), world.plan.stores[partition.store]);
         let log = LogClient::new(world.clone(), process);
-        match client.rebuild(&partition.id(), &log, Some(settings)).await {
+        match client.rebuild(&partition.id(), &log, Some(settings), None).await {
             Ok(_) => world.trace.count("store rebuilt"),
             Err(error) if errors::is_broken_rebuild(world, partition, &error) => {}
             Err(error) => errors::check(world, [partition], &error),

@@ -101,6 +101,11 @@ impl Platform for Process {
         Instant::at(state.processes[self.id].clock.reading(state.now))
     }
 
+    /// It drifts and jumps with the monotonic clock.
+    fn wall_clock_ms(&self) -> u64 {
+        (Platform::now(self) - Instant::default()).as_millis() as u64
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         Box::pin(self.sleep(duration))
     }

@@ -81,7 +81,8 @@ final class Overlay {
 
   /** Rows written up to this stream time are gone. */
   long expired() {
-    return retentionMs == 0 ? -1 : time - retentionMs;
+    // The retention is unsigned, so a negative one is longer than any stream time.
+    return retentionMs <= 0 ? -1 : time - retentionMs;
   }
 
   void put(byte[] key, byte[] value, long timestamp) {

@@ -34,6 +34,7 @@ public final class Partition implements AutoCloseable {
   final List<Cursor> cursors = new CopyOnWriteArrayList<>();
 
   private final Counters counters;
+  private final Wire.Ceiling ceiling;
   private final Tail tail;
   private final Sender sender;
   private volatile Failure failure;
@@ -51,6 +52,7 @@ public final class Partition implements AutoCloseable {
     router = client.router(id);
     epoch = opened.getEpoch();
     incarnation = opened.getIncarnation();
+    ceiling = opened.getCeiling();
     time = opened.getStreamTimeMs();
     overlay = new Overlay(opened.getSettings(), time);
     tail = new Tail(opened.getDurable());
@@ -241,6 +243,17 @@ public final class Partition implements AutoCloseable {
   /** The highest timestamp so far, with the open transaction's. */
   public long streamTime() {
     return time;
+  }
+
+  /** The timestamp with which the log's record at {@code offset} is to be replayed. */
+  public long applyCeiling(long offset, long timestamp) {
+    return offset < ceiling.getEnd() && timestamp > ceiling.getMaxTimestampMs() ? 0 : timestamp;
+  }
+
+  /** No row's own timestamp is above this. It is stream time, unless a ceiling has ignored some. */
+  public synchronized long latestTimestamp() {
+    boolean mayBeLive = ceiling.getEnd() > 0 && overlay.expired() < ceiling.getMaxTimestampMs();
+    return mayBeLive ? Long.MAX_VALUE : time;
   }
 
   public Client client() {

@@ -36,6 +36,7 @@ final class Feed {
   final Partition partition;
   private final Log log;
   private final Layout layout;
+  private final TimeLimit timeLimit;
   private final TopicPartition changelog;
   private final Extent opened;
   private final Records sent = new Records();
@@ -66,6 +67,7 @@ final class Feed {
     this.mark = mark;
     log = opening.worker().log;
     layout = opening.spec().layout();
+    timeLimit = layout == Layout.KEY_VALUE ? TimeLimit.NONE : opening.worker().timeLimit;
     changelog = opening.changelog();
   }
 
@@ -75,6 +77,7 @@ final class Feed {
   }
 
   void put(byte[] key, byte[] value, long timestamp) {
+    timeLimit.checkWrite(timestamp);
     partition.put(key, value, timestamp);
     unsent += digest(key, value);
     written = true;
@@ -149,7 +152,9 @@ final class Feed {
         if (record.offset() >= start && record.key() != null) {
           var key = layout.rowKey(record.key());
           var value = stamped ? record.value() : Layout.stamp(record.timestamp(), record.value());
-          long timestamp = layout.rowTimestamp(key, record.timestamp());
+          long timestamp =
+              partition.applyCeiling(record.offset(), layout.rowTimestamp(key, record.timestamp()));
+          timeLimit.checkLogged(partition, record.offset(), timestamp);
           partition.put(key, value, timestamp);
           records.add(key, value, timestamp);
           partition.counters().replayedRecords.increment();

@@ -155,7 +155,11 @@ final class Seat {
     for (var binding : bindings) {
       var failure = binding.failedRead();
       if (failure != null) {
-        var why = "A read of " + binding + " failed in this transaction: " + failure.getMessage();
+        var why =
+            "A read or write of "
+                + binding
+                + " failed in this transaction: "
+                + failure.getMessage();
         throw failure.isFatal() ? new KafkaException(why) : new ProducerFencedException(why);
       }
     }

@@ -25,6 +25,7 @@ import org.apache.kafka.streams.query.QueryConfig;
 import org.apache.kafka.streams.query.QueryResult;
 import org.apache.kafka.streams.state.internals.InMemoryKeyValueStore;
 import org.apache.kafka.streams.state.internals.StoreQueryUtils;
+import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /** What all kinds of store have in common: their life in a task, and reading and writing rows. */
 abstract class Store implements StateStore {
@@ -40,6 +41,9 @@ abstract class Store implements StateStore {
   private volatile Binding binding;
 
   private volatile boolean open;
+
+  /** Whether Streams' record cache is above this store. */
+  boolean cached;
 
   Store(Spec spec) {
     this.spec = spec;
@@ -61,6 +65,12 @@ abstract class Store implements StateStore {
       var changelog = new TopicPartition(changelogTopic(), context.taskId().partition());
       binding = new Binding(seat, spec, context, changelog);
       Gauges.add(context.metrics(), context.taskId(), name(), binding);
+    }
+    for (var layer = root;
+        layer instanceof WrappedStateStore<?, ?, ?> wrapper;
+        layer = wrapper.wrapped()) {
+      // Those classes are not public, and share no type that the other layers lack.
+      cached |= layer.getClass().getSimpleName().startsWith("Caching");
     }
     var bound = binding;
     open = true;
@@ -193,7 +203,9 @@ abstract class Store implements StateStore {
     try {
       bound.feed().put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
     } catch (Failure failure) {
-      throw failure.kind() == Failure.Kind.INVALID
+      // The record cache never writes the entries behind one that was refused, so then the
+      // transaction must not commit, even if a processor catches this.
+      throw failure.kind() == Failure.Kind.INVALID && !cached
           ? Binding.forStreams(failure, bound)
           : bound.readFailed(failure);
     }

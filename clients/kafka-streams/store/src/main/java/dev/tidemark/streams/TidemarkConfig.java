@@ -25,6 +25,7 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String PREFETCH_KEYS = "tidemark.prefetch.keys";
   public static final String HEDGE_AFTER_MS = "tidemark.hedge.after.ms";
   public static final String PATIENCE_MS = "tidemark.patience.ms";
+  public static final String MAX_TIMESTAMP_AHEAD_MS = "tidemark.max.timestamp.ahead.ms";
   public static final String CLIENT_SUPPLIER = "tidemark.client.supplier";
   public static final String TLS_CA_FILE = "tidemark.tls.ca.file";
   public static final String TLS_SERVER_NAME = "tidemark.tls.server.name";
@@ -49,6 +50,13 @@ public final class TidemarkConfig extends AbstractConfig {
           .define(
               HEDGE_AFTER_MS, Type.INT, 10, atLeast(1), LOW, "When a silent node is passed over.")
           .define(PATIENCE_MS, Type.INT, 30_000, atLeast(1), LOW, "When a read gives its task up.")
+          .define(
+              MAX_TIMESTAMP_AHEAD_MS,
+              Type.LONG,
+              3_600_000L,
+              atLeast(0),
+              LOW,
+              "How far ahead of the clock a window may start or a session end.")
           .define(
               CLIENT_SUPPLIER,
               Type.CLASS,

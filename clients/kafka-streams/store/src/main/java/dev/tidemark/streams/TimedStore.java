@@ -14,13 +14,9 @@ import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
 import org.apache.kafka.streams.processor.internals.metrics.TaskMetrics;
 import org.apache.kafka.streams.state.internals.WithRetentionPeriod;
-import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /** What window and session stores have in common: rows by key and then time, which expire. */
 abstract class TimedStore extends Store implements WithRetentionPeriod {
-  /** Whether Streams' record cache is above this store. */
-  boolean cached;
-
   private Sensor dropped;
 
   TimedStore(Spec spec) {
@@ -29,12 +25,6 @@ abstract class TimedStore extends Store implements WithRetentionPeriod {
 
   @Override
   public void init(StateStoreContext context, StateStore root) {
-    for (var layer = root;
-        layer instanceof WrappedStateStore<?, ?, ?> wrapper;
-        layer = wrapper.wrapped()) {
-      // Those classes are not public, and share no type that the other layers lack.
-      cached |= layer.getClass().getSimpleName().startsWith("Caching");
-    }
     var metrics = ProcessorContextUtils.metricsImpl(context);
     var thread = Thread.currentThread().getName();
     dropped = TaskMetrics.droppedRecordsSensor(thread, context.taskId().toString(), metrics);
@@ -93,7 +83,7 @@ abstract class TimedStore extends Store implements WithRetentionPeriod {
         scan(range, reverse)
             .filter(row -> layout.time(row.key) >= from && layout.time(row.key) <= to);
     return cached
-        ? new LoggedOrder(rows, layout, reverse, Math.min(to, read(Partition::streamTime)))
+        ? new LoggedOrder(rows, layout, reverse, Math.min(to, read(Partition::latestTimestamp)))
         : rows;
   }
 

@@ -19,6 +19,7 @@ final class Worker implements AutoCloseable {
   final Client client;
   final Log log;
   final boolean prefetches;
+  final TimeLimit timeLimit;
 
   /** Null if the user names none. */
   final PrefetchKeys prefetchKeys;
@@ -35,6 +36,7 @@ final class Worker implements AutoCloseable {
     this.log = log;
     client = new Client(config.client);
     prefetches = config.getBoolean(TidemarkConfig.PREFETCH);
+    timeLimit = new TimeLimit(config.getLong(TidemarkConfig.MAX_TIMESTAMP_AHEAD_MS));
     prefetchKeys = config.getConfiguredInstance(TidemarkConfig.PREFETCH_KEYS, PrefetchKeys.class);
     auditor.scheduleWithFixedDelay(this::audit, 0, AUDIT_EVERY_MS, TimeUnit.MILLISECONDS);
   }

@@ -109,6 +109,14 @@ public final class Dev implements AutoCloseable {
     partition.evict(1);
   }
 
+  /** As {@code tidemark rebuild} does before it replays. */
+  public static void dropWithCeiling(Partition partition, Wire.Ceiling ceiling) {
+    var drop = Wire.DropStore.newBuilder().setPartition(partition.id).setCeiling(ceiling);
+    var request =
+        Wire.Request.newBuilder().setDropStore(drop.setIncarnation(partition.incarnation));
+    partition.router.persist(LIMIT, left -> partition.router.call(request, left));
+  }
+
   @Override
   public void close() {
     var all = new ArrayList<>(process.descendants().toList());

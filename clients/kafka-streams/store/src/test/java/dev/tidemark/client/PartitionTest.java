@@ -57,6 +57,17 @@ class PartitionTest {
     }
   }
 
+  /** An import gives that to a session store whose topic has the longest retention. */
+  @Test
+  void aRetentionBeyondTheSignedRangeExpiresNothing() {
+    var settings = Wire.Settings.newBuilder().setRetentionMs(Long.MAX_VALUE + Long.MAX_VALUE / 2);
+    try (var owner = new Owner(roomy, job, settings.build())) {
+      assertEquals("v", owner.put("k", "v").get("k"));
+      Dev.chill(owner.commit().partition);
+      assertEquals(List.of("k"), owner.keys(Range.ALL));
+    }
+  }
+
   @Test
   void aNewerOwnerFencesTheSegmentsAndTheReadsOfTheOlder() {
     try (var first = new Owner(roomy, job);

@@ -170,7 +170,9 @@ public final class Rig implements AutoCloseable {
     }
 
     private void open(InternalMockProcessorContext<?, ?> context) {
-      rig = new Rig();
+      // Some of those tests have windows near the end of time.
+      Map<String, Object> anyTime = Map.of(TidemarkConfig.MAX_TIMESTAMP_AHEAD_MS, Long.MAX_VALUE);
+      rig = new Rig(Dev.newJob(), new MemoryLog(), anyTime);
       rig.init(inner, context);
     }
 

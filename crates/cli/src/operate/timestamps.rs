@@ -1,0 +1,36 @@
+//! What `import` and `rebuild` do about records that are dated far in the future.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use humantime::{parse_duration, parse_rfc3339_weak};
+use tidemark_client::{Config, Timestamp};
+
+#[derive(clap::Args)]
+pub struct TimestampArgs {
+    /// Records now in the log that are dated after TIME keep their rows, but do not move stream
+    /// time. TIME is `now`, or UTC as in 2027-01-31T12:00:00Z. The partition remembers it
+    #[arg(long = "timestamp-ceiling", value_parser = parse_ceiling, value_name = "TIME")]
+    pub ceiling: Option<Timestamp>,
+    /// In a store with retention, stop before a record that is dated further than this ahead of
+    /// this machine's clock [default: 1h]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    max_timestamp_ahead: Option<Duration>,
+}
+
+impl TimestampArgs {
+    pub fn config(&self, config: Config) -> Config {
+        let max_timestamp_ahead = self.max_timestamp_ahead.unwrap_or(config.max_timestamp_ahead);
+        Config { max_timestamp_ahead, ..config }
+    }
+}
+
+fn parse_ceiling(text: &str) -> Result<Timestamp> {
+    let time = match text {
+        "now" => SystemTime::now(),
+        _ => parse_rfc3339_weak(text)
+            .ok()
+            .context("give `now`, or a time such as 2027-01-31T12:00:00Z")?,
+    };
+    Ok(Timestamp(time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?))
+}
