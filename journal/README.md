@@ -82,6 +82,7 @@ either what was chosen or a target that was missed.
 | [heir](heir.md) | Why did reads wait half a second when a frozen node came back? | The floor passed the target of a move. The holder now has it load the last manifest, after the release and before the placement changes. |
 | [drain-patience](drain-patience.md) | How long does a drain wait for a node that never gets warm? | 45 s in all, by default. Then it hands the rest over cold. |
 | [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? | Four attempts at a time. Downloads go before the misses that they will end. |
+| [credentials](credentials.md) | What happens when the source of the bucket's keys fails? | They are refreshed in the background, and the last ones stay in use. |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? | By a command that revokes every lease, while the nodes run. |
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::memory::InMemory;
@@ -18,6 +18,7 @@ use object_store::{
 use tidemark_env::Env;
 use url::Url;
 
+use crate::credentials::Refreshing;
 use crate::profile::{self, variable};
 use crate::{Bucket, Condition, Error, Listed, Object, Tag};
 
@@ -50,12 +51,16 @@ impl Cloud {
     pub fn open(url: &str, io: Env) -> Result<Self, OpenError> {
         let url = Url::parse(url)
             .map_err(|error| OpenError(format!("{error}; try s3://bucket/prefix")))?;
-        let open = |idle_connections| {
-            let (store, prefix) = connect(&url, &io, idle_connections)?;
-            Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(prefix)?)))
+        let open = || {
+            let (connect, prefix) = connector(&url, &io)?;
+            let open = |idle_connections: usize| -> Result<_, AnyError> {
+                let store = connect(idle_connections.to_string())?;
+                Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(prefix)?)))
+            };
+            Ok((open(IDLE_SHORT_CONNECTIONS)?, open(IDLE_LONG_CONNECTIONS)?))
         };
-        let open = |idle| open(idle).map_err(|error: AnyError| OpenError(error.to_string()));
-        Ok(Self { store: open(IDLE_SHORT_CONNECTIONS)?, bulk: open(IDLE_LONG_CONNECTIONS)?, io })
+        let (store, bulk) = open().map_err(|error: AnyError| OpenError(error.to_string()))?;
+        Ok(Self { store, bulk, io })
     }
 
     /// An empty bucket in this process's memory, for tests.
@@ -85,35 +90,37 @@ impl Cloud {
 
 type AnyError = Box<dyn std::error::Error>;
 
-/// The store, and the folder in it.
-fn connect<'a>(
-    url: &'a Url,
-    io: &Env,
-    idle_connections: usize,
-) -> Result<(Box<dyn ObjectStore>, &'a str), AnyError> {
+/// Makes a store that keeps this many idle connections. All that it makes share their credentials.
+type Connector = Box<dyn Fn(String) -> object_store::Result<Box<dyn ObjectStore>>>;
+
+const POOL: ClientConfigKey = ClientConfigKey::PoolMaxIdlePerHost;
+
+/// How to reach the store, and the folder in it. `object_store` chooses the source of credentials as
+/// it builds a store, so one is built first for only that.
+fn connector<'a>(url: &'a Url, io: &Env) -> Result<(Connector, &'a str), AnyError> {
     if url.password().is_some() {
         return Err("it may hold no user or password, since errors quote it".into());
     }
     // `Storage` retries, on the clock that it was given.
     let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
-    let (pool, idle) = (ClientConfigKey::PoolMaxIdlePerHost, idle_connections.to_string());
-    let s3 = |once| s3(once).map(|it| it.with_config(AmazonS3ConfigKey::Client(pool), &idle));
-    let store: Box<dyn ObjectStore> = match url.scheme() {
-        "s3" => Box::new(profile::apply(s3(once)?, io)?.0.with_url(url.as_str()).build()?),
-        "gs" => Box::new(
-            GoogleCloudStorageBuilder::from_env()
-                .with_retry(once)
-                .with_config(GoogleConfigKey::Client(pool), idle)
-                .with_url(url.as_str())
-                .build()?,
-        ),
-        "az" => Box::new(
-            MicrosoftAzureBuilder::from_env()
-                .with_retry(once)
-                .with_config(AzureConfigKey::Client(pool), idle)
-                .with_url(url.as_str())
-                .build()?,
-        ),
+    let connector: Connector = match url.scheme() {
+        "s3" => {
+            let (builder, keys) = profile::apply(s3(once)?, io)?;
+            s3_connector(builder.with_url(url.as_str()), keys, io)?
+        }
+        "gs" => {
+            let builder =
+                GoogleCloudStorageBuilder::from_env().with_retry(once).with_url(url.as_str());
+            let keys = Refreshing::around(io, builder.clone().build()?.credentials());
+            let (builder, pool) = (builder.with_credentials(keys), GoogleConfigKey::Client(POOL));
+            Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?)))
+        }
+        "az" => {
+            let builder = MicrosoftAzureBuilder::from_env().with_retry(once).with_url(url.as_str());
+            let keys = Refreshing::around(io, builder.clone().build()?.credentials());
+            let (builder, pool) = (builder.with_credentials(keys), AzureConfigKey::Client(POOL));
+            Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?)))
+        }
         "http" | "https" => {
             let path = url.path().trim_start_matches('/');
             let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
@@ -126,17 +133,30 @@ fn connect<'a>(
                 .with_bucket_name(bucket)
                 .with_allow_http(true);
             // The default profile's keys are AWS's, and not for whatever server this is.
-            let (builder, has_keys) = match variable("AWS_PROFILE") {
+            let (builder, keys) = match variable("AWS_PROFILE") {
                 Some(_) => profile::apply(builder, io)?,
-                None => (builder, false),
+                None => (builder, None),
             };
-            let anonymous =
-                !has_keys && builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none();
-            return Ok((Box::new(builder.with_skip_signature(anonymous).build()?), prefix));
+            let anonymous = keys.is_none()
+                && builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none();
+            return Ok((s3_connector(builder.with_skip_signature(anonymous), keys, io)?, prefix));
         }
         other => return Err(format!("{other}:// is not one of s3, gs, az, http and https").into()),
     };
-    Ok((store, url.path()))
+    Ok((connector, url.path()))
+}
+
+fn s3_connector(
+    builder: AmazonS3Builder,
+    profile_keys: Option<AwsCredentialProvider>,
+    io: &Env,
+) -> Result<Connector, AnyError> {
+    let keys = match profile_keys {
+        Some(keys) => keys,
+        None => Refreshing::around(io, builder.clone().build()?.credentials()),
+    };
+    let (builder, pool) = (builder.with_credentials(keys), AmazonS3ConfigKey::Client(POOL));
+    Ok(Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?))))
 }
 
 fn s3(retry: RetryConfig) -> Result<AmazonS3Builder, String> {

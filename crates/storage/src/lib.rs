@@ -3,10 +3,12 @@
 //! A [`Bucket`] makes single attempts. [`Storage`] is what the rest of the store uses.
 //!
 //! The buckets are a `cloud`, several of those `striped`, and a `meter` around either. A node starts
-//! with a `probe` of its storage, and the `gate` holds requests back while that is away.
+//! with a `probe` of its storage, and the `gate` holds requests back while that is away. A cloud's
+//! `credentials` are refreshed in the background, and may come from an AWS `profile`.
 
 mod bucket;
 mod cloud;
+mod credentials;
 mod gate;
 mod meter;
 mod probe;

@@ -3,23 +3,22 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use async_trait::async_trait;
-use object_store::CredentialProvider;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use futures::FutureExt;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
 use serde::Deserialize;
-use tidemark_env::{Env, Spawned};
-use tokio::sync::watch;
+use tidemark_env::Env;
+use tokio::process::Command;
+
+use crate::credentials::Refreshing;
 
 /// Other programs put new keys into the files.
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(60);
 const RUN_AGAIN_AFTER: Duration = Duration::from_secs(3600);
-const RETRY_AFTER: Duration = Duration::from_secs(5);
-
-type Keys = Result<Arc<AwsCredential>, String>;
+const SHORTEST_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One profile's settings, from both files.
 struct Profile {
@@ -41,11 +40,12 @@ pub(crate) fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
-/// Fills in from the profile what the variables have left open. Says whether that included keys.
+/// Fills in from the profile what the variables have left open. Gives its keys too, if they are
+/// the ones to use.
 pub(crate) fn apply(
     mut builder: AmazonS3Builder,
     io: &Env,
-) -> Result<(AmazonS3Builder, bool), String> {
+) -> Result<(AmazonS3Builder, Option<AwsCredentialProvider>), String> {
     use AmazonS3ConfigKey::{AccessKeyId, Endpoint, Region, WebIdentityTokenFile};
     let named = variable("AWS_PROFILE");
     let profile = Profile::read(named.as_deref().unwrap_or("default"));
@@ -60,11 +60,17 @@ pub(crate) fn apply(
     let is_set = |key| builder.get_config_value(&key).is_some();
     let has_others = is_set(AccessKeyId) || (named.is_none() && is_set(WebIdentityTokenFile));
     if has_others || (profile.get("aws_access_key_id").is_none() && profile.command().is_none()) {
-        return Ok((builder, false));
+        return Ok((builder, None));
     }
-    let (sender, keys) = watch::channel(None);
-    let _renewing = io.spawn(renew(io.clone(), profile.name, sender));
-    Ok((builder.with_credentials(Arc::new(Provider { keys, _renewing })), true))
+    let fetch = move || fetch(profile.name.clone()).boxed();
+    Ok((builder, Some(Refreshing::provider(io, Arc::new(fetch)))))
+}
+
+async fn fetch(name: String) -> Result<(Arc<AwsCredential>, Duration), String> {
+    let no_keys = format!("the AWS profile {name} gives no keys");
+    let profile = tokio::task::spawn_blocking(move || Profile::read(&name)).await;
+    let keys = profile.map_err(|error| format!("{no_keys}: {error}"))?.keys().await;
+    keys.map(|(keys, lasts)| (Arc::new(keys), lasts)).map_err(|why| format!("{no_keys}: {why}"))
 }
 
 impl Profile {
@@ -100,7 +106,7 @@ impl Profile {
     }
 
     /// The keys, and when to get them again. An error quotes nothing that was read.
-    fn keys(&self) -> Result<(AwsCredential, Duration), String> {
+    async fn keys(&self) -> Result<(AwsCredential, Duration), String> {
         let Some(mut command) = self.command() else {
             let get =
                 |key| self.get(key).map(String::from).ok_or_else(|| format!("it has no {key}"));
@@ -108,8 +114,9 @@ impl Profile {
             let token = get("aws_session_token").ok();
             return Ok((AwsCredential { key_id, secret_key, token }, READ_AGAIN_AFTER));
         };
-        let output = command.stdin(Stdio::null()).stderr(Stdio::inherit()).output();
-        let program = command.get_program().display();
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true);
+        let output = async { command.spawn()?.wait_with_output().await }.await;
+        let program = command.as_std().get_program().display();
         let output = output.map_err(|error| format!("cannot run {program}: {error}"))?;
         let printed: Printed = serde_json::from_slice(&output.stdout)
             .map_err(|_| format!("its command printed no keys ({})", output.status))?;
@@ -127,7 +134,7 @@ impl Profile {
 #[expect(clippy::disallowed_methods, reason = "AWS's keys expire by the wall clock")]
 fn half_way_to(time: &str) -> Duration {
     let Ok(time) = humantime::parse_rfc3339_weak(time) else { return READ_AGAIN_AFTER };
-    (time.duration_since(SystemTime::now()).unwrap_or_default() / 2).max(RETRY_AFTER)
+    (time.duration_since(SystemTime::now()).unwrap_or_default() / 2).max(SHORTEST_INTERVAL)
 }
 
 /// The settings under `[name]` or `[profile name]`. Indented ones belong to one service.
@@ -141,42 +148,4 @@ fn section(text: &str, name: &str) -> impl Iterator<Item = (String, String)> {
         let (key, value) = line.split_once('=').filter(|_| is_setting)?;
         Some((key.trim().to_lowercase(), value.trim().to_owned()))
     })
-}
-
-/// Gets new keys before they are needed, so that no lease renewal waits for a command.
-async fn renew(io: Env, name: String, sender: watch::Sender<Option<Keys>>) {
-    loop {
-        let profile = name.clone();
-        let keys = tokio::task::spawn_blocking(move || Profile::read(&profile).keys()).await;
-        let pause = match keys.map_err(|error| error.to_string()).flatten() {
-            Ok((keys, lasts)) => {
-                sender.send_replace(Some(Ok(Arc::new(keys))));
-                lasts
-            }
-            Err(why) => {
-                let why = format!("the AWS profile {name} gives no keys: {why}");
-                tracing::warn!("{why}");
-                sender.send_modify(|last| _ = last.get_or_insert(Err(why)));
-                RETRY_AFTER
-            }
-        };
-        io.sleep(pause).await;
-    }
-}
-
-#[derive(Debug)]
-struct Provider {
-    keys: watch::Receiver<Option<Keys>>,
-    _renewing: Spawned<()>,
-}
-
-#[async_trait]
-impl CredentialProvider for Provider {
-    type Credential = AwsCredential;
-
-    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        let keys = self.keys.clone().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-        let keys = keys.unwrap_or_else(|| Err("the node is stopping".into()));
-        keys.map_err(|why| object_store::Error::Generic { store: "S3", source: why.into() })
-    }
 }

@@ -7,6 +7,7 @@ mod example;
 mod formats;
 mod harness;
 mod job;
+mod refresh;
 mod s3;
 mod storage;
 
