@@ -9,6 +9,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .bytes(".")
         // It would make every reply several times as large.
         .boxed(".tidemark.v1.Reply.body.report")
+        // It would double every result that may hold a refusal.
+        .boxed(".tidemark.v1.Refusal.route")
         .message_attribute(".tidemark.v1.Health", "#[derive(serde::Serialize)]")
         .codec_path("crate::codec::Codec")
         .compile_fds(schema)?;

@@ -57,6 +57,16 @@ fn a_store_that_is_dropped_before_every_node_restarts_loses_its_files() {
     only("store_drop_before_a_restart");
 }
 
+#[test]
+fn the_promises_hold_when_a_node_starts_on_a_copy_of_the_bucket() {
+    only("bucket_copied");
+}
+
+#[test]
+fn the_promises_hold_when_the_cluster_is_recreated() {
+    only("cluster_recreated");
+}
+
 #[tokio::test]
 async fn the_load_and_the_checker_run_against_a_cluster_started_by_hand() {
     let dir = tempfile::tempdir().unwrap();

@@ -86,8 +86,7 @@ impl Shared {
 
     /// Sends a request about the node itself, once.
     async fn ask_node(&self, address: &str, body: request::Body) -> Result<reply::Body, Error> {
-        let node = self.nodes.node(address);
-        Ok(self.nodes.call(&node, Lane::Bulk, body, self.config.patience).await?)
+        Ok(self.nodes.call_address(address, Lane::Bulk, body, self.config.patience).await?)
     }
 }
 

@@ -8,7 +8,7 @@ use tidemark_protocol::{Prefix, Settings};
 /// How a worker uses the store.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The addresses of any nodes.
+    /// The addresses of any nodes. After a restart of all nodes, one of these must still be a node.
     pub seeds: Vec<String>,
     /// The token and the TLS settings for all nodes.
     pub credentials: Credentials,

@@ -74,6 +74,10 @@ pub(crate) struct Lease {
     /// Its GET budget is used up, as after a cold takeover. A warm-up would starve reads and merges.
     #[prost(bool, tag = "13")]
     pub strained: bool,
+    /// The cluster id in the placement that the member last read. A lease that was copied from
+    /// another bucket cannot have this bucket's.
+    #[prost(fixed64, tag = "14")]
+    pub cluster: u64,
 }
 
 impl Lease {

@@ -10,6 +10,10 @@
 //!
 //! A *member* is one life of a node: one that restarts, or whose lease is revoked, joins as another.
 //! Its *seat* is its place in the placement's list of members. Those who came first are *senior*.
+//!
+//! The bucket may be a copy, whose placement and leases are those of another, live cluster. So a node
+//! uses a placement's addresses only once that cluster has admitted it. Until then it can only wait
+//! for every member to be revoked, and then found a cluster with a new id.
 
 mod census;
 mod format;
@@ -28,3 +32,4 @@ mod view;
 pub use crate::member::{Config, Member};
 pub use crate::reset::{Loss, Stored, examine_placement};
 pub use crate::tenant::{NODE_ROOM, Role, TaskReport, Tenant, Tenure};
+pub use crate::view::ClusterId;

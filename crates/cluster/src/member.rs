@@ -11,7 +11,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::placement::{MAX_SLOTS, Phase};
 use crate::planner::Planner;
-use crate::view::{Shared, View};
+use crate::view::{ClusterId, Shared, View};
 use crate::{Role, Tenant, Tenure, renewal};
 
 const MEMBERS_IN_A_ROUTE: usize = 8;
@@ -58,8 +58,8 @@ impl Member {
             "unusable: {config:?}"
         );
         let (changed, renew_now) = (watch::Sender::new(0), Notify::new());
-        let view = View::default().into();
-        let shared = Arc::new(Shared { env, storage, config, view, changed, renew_now });
+        let (view, cluster) = Default::default();
+        let shared = Arc::new(Shared { env, storage, config, view, cluster, changed, renew_now });
         let background = shared.env.spawn({
             let shared = shared.clone();
             async move {
@@ -83,6 +83,11 @@ impl Member {
     /// Whether the node is in the placement, even if its lease has lapsed.
     pub fn is_seated(&self) -> bool {
         self.shared.view.read().seat.is_some()
+    }
+
+    /// The id that requests to this node, and from it to other members, must carry.
+    pub fn cluster(&self) -> &ClusterId {
+        &self.shared.cluster
     }
 
     /// By the newest placement seen, whether or not the lease runs.
@@ -114,9 +119,12 @@ impl Member {
         view.seat.map(|_| view.placement.admits_from)
     }
 
-    /// Where the task lives, and a few members.
+    /// Where the task lives, and a few members. Empty, at version 0, until the node has joined.
     pub fn route(&self, task: &TaskId) -> wire::Route {
-        let placement = self.shared.view.read().placement.clone();
+        let (placement, lapsed) = {
+            let view = self.shared.view.read();
+            (view.own_placement().cloned().unwrap_or_default(), !self.lease_runs(&view))
+        };
         let Some(slot) = placement.slot(task) else { return wire::Route::default() };
         // Starting from the holder spreads the clients' fallbacks over a large cluster.
         let (before, after) = placement.seats.split_at(slot.holder as usize);
@@ -126,12 +134,15 @@ impl Member {
             standby: slot.standby.map_or("", |seat| placement.address(seat)).into(),
             version: placement.version,
             members: members.map(|seat| seat.address.clone()).collect(),
+            cluster: placement.cluster,
+            lapsed,
         }
     }
 
     /// The addresses that the holder keeps warm: the standby first, then the target of a move.
     pub fn followers(&self, task: &TaskId) -> Vec<String> {
-        let placement = &self.shared.view.read().placement;
+        let view = self.shared.view.read();
+        let Some(placement) = view.own_placement() else { return Vec::new() };
         let Some(slot) = placement.slot(task) else { return Vec::new() };
         let target = slot.target().filter(|&to| to != slot.holder && Some(to) != slot.standby);
         slot.standby.into_iter().chain(target).map(|seat| placement.address(seat).into()).collect()
@@ -139,7 +150,8 @@ impl Member {
 
     /// The follower that is to become the holder, while a move is planned.
     pub fn heir(&self, task: &TaskId) -> Option<String> {
-        let placement = &self.shared.view.read().placement;
+        let view = self.shared.view.read();
+        let placement = view.own_placement()?;
         let moving = placement.slot(task)?.moving;
         let moving = moving.filter(|moving| moving.phase() != Phase::WarmingStandby)?;
         Some(placement.address(moving.to).into())
@@ -175,14 +187,16 @@ impl Member {
     /// The node's status, but for its `metrics`, which the caller fills in.
     pub fn status(&self) -> wire::NodeStatus {
         let view = self.shared.view.read();
+        let seats = view.own_placement().into_iter().flat_map(|placement| &placement.seats);
         wire::NodeStatus {
             member: view.id.map(|id| id.to_string()).unwrap_or_default(),
             lease_running: self.lease_runs(&view),
             planner: view.planning,
             draining: view.is_draining(),
             placement_version: view.placement.version,
-            members: view.placement.seats.iter().map(|seat| seat.address.clone()).collect(),
+            members: seats.map(|seat| seat.address.clone()).collect(),
             metrics: Default::default(),
+            cluster: view.cluster.unwrap_or(0),
         }
     }
 

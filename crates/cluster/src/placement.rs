@@ -30,6 +30,9 @@ pub(crate) struct Placement {
     pub seats: Vec<Seat>,
     #[prost(message, repeated, tag = "5")]
     pub slots: Vec<Slot>,
+    /// The cluster's id, drawn by its founder. 0 after a reset, and from versions that had no ids.
+    #[prost(fixed64, tag = "6")]
+    pub cluster: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

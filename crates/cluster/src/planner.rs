@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidemark_storage::{Object, Swap, Tag};
 
-use crate::census::{Census, Duty, WATCHERS};
+use crate::census::{Census, Duty, Entry, WATCHERS};
 use crate::format::seal;
 use crate::lease::{self, Lease, MemberId};
 use crate::placement::{self, Placement, Seat};
@@ -76,9 +76,9 @@ impl<'a> Planner<'a> {
     async fn round(&mut self, me: MemberId) -> Duration {
         let Shared { env, storage, config, view, .. } = self.shared;
         let listing = persist(env, config.lease, || storage.list(lease::FOLDER)).await;
-        let (placement, tag) = {
+        let (placement, tag, is_own) = {
             let view = view.read();
-            (view.placement.clone(), view.tag.clone())
+            (view.placement.clone(), view.tag.clone(), view.own_placement().is_some())
         };
         self.census.observe(env.now(), listing, &placement, me);
         let duty = self.census.duty(me, &placement);
@@ -91,16 +91,41 @@ impl<'a> Planner<'a> {
             return config.lease / 16;
         }
         self.revoke_overdue(me, &placement).await;
-        let reports = self.census.entries.iter().filter_map(|(&id, entry)| {
-            Some((id, Report { lease: entry.lease.as_ref()?, late: entry.is_late() }))
-        });
-        match plan(&placement, &reports.collect(), config.slots) {
+        match self.next_placement(me, &placement, is_own) {
             Some(next) => self.publish(next, tag).await,
             None => self.collect_garbage(&placement).await,
         }
         // Segments stall while a slot is being released.
         let releasing = view.read().placement.slots.iter().any(|slot| slot.release().is_some());
         config.lease / if releasing { 64 } else { 16 }
+    }
+
+    /// A planner that is not of the placement's cluster may be on a copy of its bucket. It must never
+    /// share a placement with those members, so it waits until all are revoked.
+    fn next_placement(&self, me: MemberId, present: &Placement, is_own: bool) -> Option<Placement> {
+        let Shared { env, config, view, .. } = self.shared;
+        let entries = &self.census.entries;
+        let has_left = |seat: &Seat| entries.get(&seat.id).is_some_and(Entry::is_revoked);
+        if !is_own && !present.seats.iter().all(has_left) {
+            return None;
+        }
+        let reports = entries.iter().filter_map(|(&id, entry)| {
+            let lease = entry.lease.as_ref()?;
+            // A new cluster has no id to repeat yet, and nodes of earlier versions repeat none.
+            let verified = match is_own && lease.cluster != 0 {
+                true => lease.cluster == present.cluster,
+                false => entry.is_seen_renewed(),
+            };
+            Some((id, Report { lease, late: entry.is_late(), verified: verified || id == me }))
+        });
+        let next = plan(present, &reports.collect(), config.slots)?;
+        // A node's bucket never changes, so the id that it has had is still this bucket's alone.
+        let cluster = view.read().cluster.filter(|&id| id != 0);
+        let cluster = cluster.unwrap_or_else(|| env.random().max(1));
+        if cluster != present.cluster {
+            tracing::info!("founding cluster {cluster:016x}");
+        }
+        Some(Placement { cluster, ..next })
     }
 
     /// A deputy reads only what it needs to tell when its turn has come, and to act at once then.

@@ -91,6 +91,7 @@ impl Life<'_> {
             address: config.address.clone(),
             duration_ms: whole_ms(config.lease),
             acted_on: placement.version,
+            cluster: placement.cluster,
             draining,
             revoked: false,
             loads: self.meter.loads(),

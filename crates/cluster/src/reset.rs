@@ -96,7 +96,7 @@ impl Loss {
         let slot = Slot { since: version, ..Slot::default() };
         let slots = vec![slot; config.slots as usize];
         let (nonce, seats) = (env.random(), vec![nobody]);
-        let next = Placement { version, nonce, admits_from: version, seats, slots };
+        let next = Placement { version, nonce, admits_from: version, seats, slots, cluster: 0 };
         assert_eq!(next.check(), Ok(()));
         storage.swap(placement::PATH, self.tag.as_ref(), seal(&next)).await.map(drop)
     }

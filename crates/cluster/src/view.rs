@@ -1,6 +1,7 @@
 //! What one node knows of its cluster, shared by its background tasks and its callers.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -17,11 +18,24 @@ const REPAIR: &str = "run `tidemark reset-placement`";
 /// Half of what S3 allows to one prefix.
 const MAX_POLLS_PER_S: u32 = 2750;
 
+/// The id of the cluster that last admitted a node. Clones follow it.
+#[derive(Clone, Default)]
+pub struct ClusterId(Arc<AtomicU64>);
+
+impl ClusterId {
+    /// 0 until there is one.
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
 pub(crate) struct Shared {
     pub env: Env,
     pub storage: Storage,
     pub config: Config,
     pub view: RwLock<View>,
+    /// As in the view, for those who cannot afford its lock.
+    pub cluster: ClusterId,
     /// The placement's version. Also sent, unchanged, when the node's standing changes.
     pub changed: watch::Sender<u64>,
     /// Brings the next renewal forward.
@@ -36,6 +50,8 @@ pub(crate) struct View {
     /// Set while the node has a lease object that it has not lost.
     pub id: Option<MemberId>,
     pub seat: Option<u32>,
+    /// The cluster id of the last placement in which the node had a seat.
+    pub cluster: Option<u64>,
     pub lease_ends: Instant,
     /// The node is the holder or the target of a slot that is being moved.
     pub moving: bool,
@@ -48,6 +64,12 @@ pub(crate) struct View {
 }
 
 impl View {
+    /// The placement, if its cluster has admitted this node. Any other may be a copy, whose
+    /// addresses lead to another bucket's nodes.
+    pub fn own_placement(&self) -> Option<&Arc<Placement>> {
+        (self.cluster == Some(self.placement.cluster)).then_some(&self.placement)
+    }
+
     pub fn is_draining(&self) -> bool {
         self.draining_since.is_some()
     }
@@ -62,6 +84,10 @@ impl Shared {
         let mut moving = view.placement.slots.iter().filter(|slot| slot.moving.is_some());
         let involved = moving.any(|slot| Some(slot.holder) == seat || slot.target() == seat);
         (view.seat, view.moving) = (seat, involved);
+        if seat.is_some() {
+            view.cluster = Some(view.placement.cluster);
+            self.cluster.0.store(view.placement.cluster, Relaxed);
+        }
         self.changed.send_replace(view.placement.version);
     }
 

@@ -9,7 +9,7 @@ use tidemark_rpc::CallError;
 use tokio::net::TcpStream;
 
 use crate::Observer;
-use crate::survey::members;
+use crate::survey::{cluster, members};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -32,7 +32,7 @@ fn placement_version(report: &NodeReport) -> Option<u64> {
 impl Observer {
     /// Looks at the node at `address`, and changes nothing yet.
     pub async fn plan_drain<'a>(&'a self, address: &'a str) -> Result<Drain<'a>, CallError> {
-        let before = self.report(address, wire::Report::default()).await?;
+        let before = self.report(0, address, wire::Report::default()).await?;
         let stays = |other: &NodeReport| other.status.as_ref().is_some_and(|it| !it.draining);
         let has_heir = self.others(&before).await.iter().any(stays);
         Ok(Drain { observer: self, address, before, has_heir })
@@ -41,7 +41,7 @@ impl Observer {
     /// The reports of the other members that `node` names, if they answer.
     async fn others(&self, node: &NodeReport) -> Vec<NodeReport> {
         let others = members(node).filter(|&other| *other != node.address);
-        let asked = others.map(|other| self.report(other, wire::Report::default()));
+        let asked = others.map(|other| self.report(cluster(node), other, wire::Report::default()));
         join_all(asked).await.into_iter().flatten().collect()
     }
 
@@ -66,7 +66,10 @@ impl Drain<'_> {
     /// Asks the node to hand over all that it holds, and then to exit. That cannot be taken back.
     pub async fn begin(&self) -> Result<(), CallError> {
         let drain = request::Body::Drain(wire::Drain {});
-        self.observer.call(self.address, drain, Duration::ZERO).await.map(drop)
+        self.observer
+            .call(cluster(&self.before), self.address, drain, Duration::ZERO)
+            .await
+            .map(drop)
     }
 
     /// Waits until the node has left. `progress` is told how many partitions it still holds.
@@ -76,7 +79,7 @@ impl Drain<'_> {
         let Observer { env, patience, .. } = self.observer;
         let (mut last, mut heard) = (self.before.clone(), env.now());
         loop {
-            match self.observer.report(self.address, wire::Report::default()).await {
+            match self.observer.report(0, self.address, wire::Report::default()).await {
                 // Whatever supervises it has started it again.
                 Ok(report) if report.uptime_s < last.uptime_s => return Ok(()),
                 Ok(report) => {

@@ -29,21 +29,25 @@ impl Observer {
         Self { peers: Peers::new(env.clone(), network), env, seeds, patience }
     }
 
+    /// Unless `cluster` is 0, only a node of that cluster answers.
     pub(crate) async fn call(
         &self,
+        cluster: u64,
         address: &str,
         body: request::Body,
         beyond_patience: Duration,
     ) -> Result<reply::Body, CallError> {
-        self.peers.call(address, Lane::Bulk, body, self.patience + beyond_patience).await
+        let limit = self.patience + beyond_patience;
+        self.peers.call_member(cluster, address, Lane::Bulk, body, limit).await
     }
 
     pub(crate) async fn report(
         &self,
+        cluster: u64,
         address: &str,
         request: wire::Report,
     ) -> Result<wire::NodeReport, CallError> {
-        match self.call(address, request::Body::Report(request), Duration::ZERO).await? {
+        match self.call(cluster, address, request::Body::Report(request), Duration::ZERO).await? {
             reply::Body::Report(report) => Ok(*report),
             _ => Err(not_a_node(address)),
         }
@@ -56,7 +60,7 @@ impl Observer {
         }
         let request = wire::Report { job: job.into(), ..wire::Report::default() };
         let asked = self.seeds.iter().map(|seed| {
-            let report = self.report(seed, request.clone());
+            let report = self.report(0, seed, request.clone());
             Box::pin(async move { report.await.map(|_| seed.as_str()) })
         });
         select_ok(asked).await.map(|(seed, _)| seed)

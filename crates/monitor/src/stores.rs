@@ -76,7 +76,7 @@ impl Observer {
     ) -> Result<Vec<StoreView>, CallError> {
         let job = job.map_or("", Name::as_str);
         let (node, list) = (self.any_node(job).await?, wire::List { job: job.into() });
-        let reply = self.call(node, request::Body::List(list), STORAGE_LIMIT).await?;
+        let reply = self.call(0, node, request::Body::List(list), STORAGE_LIMIT).await?;
         let reply::Body::Listing(wire::Listing { stores: mut listed }) = reply else {
             return Err(not_a_node(node));
         };
@@ -110,7 +110,7 @@ impl Observer {
         let partition = PartitionId::new(&store.job, &store.store, task)
             .map_err(|invalid| CallError::Refused(Refusal::from(invalid).into()))?;
         let peek = request::Body::Peek(wire::Peek { partition: Some(partition.to_wire()) });
-        match self.call(node, peek, STORAGE_LIMIT).await? {
+        match self.call(0, node, peek, STORAGE_LIMIT).await? {
             reply::Body::Description(description) => Ok(description),
             _ => Err(not_a_node(node)),
         }

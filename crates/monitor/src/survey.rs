@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidemark_protocol::wire::{self, JobReport, NodeReport};
+use tidemark_protocol::wire::{self, JobReport, NodeReport, NodeStatus};
 use tidemark_rpc::CallError;
 
 use crate::observer::no_address;
@@ -39,6 +39,11 @@ pub(crate) fn members(report: &NodeReport) -> impl Iterator<Item = &String> {
     members.filter(|address| !address.is_empty())
 }
 
+/// 0 if the node has not joined one.
+pub(crate) fn cluster(report: &NodeReport) -> u64 {
+    report.status.as_ref().map_or(0, |status| status.cluster)
+}
+
 impl Observer {
     /// How the whole cluster stands. It fails only if no node answers.
     pub async fn overview(&self, detail: &Detail) -> Result<Overview, CallError> {
@@ -51,9 +56,11 @@ impl Observer {
         request: &wire::Report,
         own: Option<NodeReport>,
     ) -> Result<Survey, CallError> {
-        let ask = async |address: String| (self.report(&address, request.clone()).await, address);
+        let ask = async |cluster: u64, address: String| {
+            (self.report(cluster, &address, request.clone()).await, address)
+        };
         let mut known: BTreeSet<_> = self.seeds.iter().cloned().collect();
-        let mut asked: FuturesUnordered<_> = known.iter().cloned().map(ask).collect();
+        let mut asked: FuturesUnordered<_> = known.iter().map(|it| ask(0, it.clone())).collect();
         let (mut reports, mut failures) = (BTreeMap::new(), BTreeMap::new());
         let mut next = own.map(|own| (Ok(own), String::new()));
         loop {
@@ -61,7 +68,7 @@ impl Observer {
                 Some((Ok(report), _)) => {
                     known.insert(report.address.clone());
                     let new = members(&report).filter(|&address| known.insert(address.clone()));
-                    asked.extend(new.cloned().map(ask));
+                    asked.extend(new.map(|address| ask(cluster(&report), address.clone())));
                     reports.insert(report.address.clone(), report);
                 }
                 Some((Err(error), address)) => _ = failures.insert(address, error),
@@ -75,19 +82,32 @@ impl Observer {
     }
 }
 
-/// A seed that is no member may be long gone, so only members count as silent.
+/// A seed that is no member may be long gone, so only members count as silent. If the seeds lead to
+/// several clusters, the survey is of the one with the most running leases.
 fn conclude(
-    reports: BTreeMap<String, NodeReport>,
+    mut reports: BTreeMap<String, NodeReport>,
     failures: BTreeMap<String, CallError>,
     clock_ms: u64,
 ) -> Result<Survey, CallError> {
-    let version = |report: &&NodeReport| report.status.as_ref().map(|it| it.placement_version);
-    let Some(newest) = reports.values().max_by_key(version) else {
+    let statuses = || reports.values().filter_map(|report| report.status.as_ref());
+    let mut leases = BTreeMap::<u64, usize>::new();
+    for status in statuses() {
+        *leases.entry(status.cluster).or_default() += usize::from(status.lease_running);
+    }
+    let rank =
+        |it: &&NodeStatus| (!it.members.is_empty(), leases[&it.cluster], it.placement_version);
+    let Some(newest) = statuses().max_by_key(rank).cloned() else {
         // A refusal says more than a seed that is down.
         let telling = failures.into_values().max_by_key(|it| matches!(it, CallError::Refused(_)));
         return Err(telling.unwrap_or_else(no_address));
     };
-    let is_silent =
-        |address: &&String| failures.contains_key(*address) && !reports.contains_key(*address);
-    Ok(Survey { silent: members(newest).filter(is_silent).cloned().collect(), reports, clock_ms })
+    let mut silent: BTreeSet<_> = failures.into_keys().collect();
+    // A node that has not joined is shown, unless it has taken a member's address.
+    let is_stranger = |address: &String, report: &mut NodeReport| match cluster(report) {
+        0 => members(report).next().is_none() && newest.members.contains(address),
+        other => other != newest.cluster && newest.cluster != 0,
+    };
+    silent.extend(reports.extract_if(.., is_stranger).map(|(address, _)| address));
+    silent.retain(|address| newest.members.contains(address) && !reports.contains_key(address));
+    Ok(Survey { silent, reports, clock_ms })
 }

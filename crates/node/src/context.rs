@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tidemark_cluster::Member;
 use tidemark_env::Env;
+use tidemark_protocol::wire::{reply, request};
 use tidemark_protocol::{Reason, Refusal, TaskId};
-use tidemark_rpc::Peers;
+use tidemark_rpc::{CallError, Lane, Peers};
 use tidemark_storage::Meter;
 use tidemark_tree::Forest;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -73,9 +74,23 @@ impl Context {
         *self.member.placement_version().borrow()
     }
 
+    /// Calls another member. Whatever else listens at its address refuses the request.
+    pub async fn call_member(
+        &self,
+        address: &str,
+        lane: Lane,
+        body: request::Body,
+        limit: Duration,
+    ) -> Result<reply::Body, CallError> {
+        self.peers.call_member(self.member.cluster().get(), address, lane, body, limit).await
+    }
+
     pub fn not_holder(&self, task: &TaskId) -> Refusal {
         let message = format!("this node does not hold task {task}, or its lease has lapsed");
-        Refusal { route: Some(self.member.route(task)), ..Refusal::new(Reason::NotHolder, message) }
+        Refusal {
+            route: Some(self.member.route(task).into()),
+            ..Refusal::new(Reason::NotHolder, message)
+        }
     }
 
     /// Gives `work` until `limit`. Only object storage can keep a request waiting for that long.

@@ -82,7 +82,7 @@ async fn check_partition(context: &Arc<Context>, id: &PartitionId) -> Result<(),
         return sweep(context.clone(), request).await;
     }
     let (holder, body) = (context.member.route(&id.task).holder, request::Body::Sweep(request));
-    match context.peers.call(&holder, Lane::Bulk, body, 2 * SWEEP_TIMEOUT).await {
+    match context.call_member(&holder, Lane::Bulk, body, 2 * SWEEP_TIMEOUT).await {
         Ok(_) => Ok(()),
         Err(CallError::Refused(refusal)) => Err(*refusal),
         Err(error) => Err(Refusal::new(Reason::Unavailable, error.to_string())),

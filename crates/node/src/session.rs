@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
+use tidemark_cluster::ClusterId;
 use tidemark_env::{Pool, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Incarnation, Name, Reason, Refusal, TaskId};
@@ -26,13 +27,15 @@ type Answer = BoxFuture<'static, Result<reply::Body, Refusal>>;
 pub(crate) struct Session {
     /// A stream that outlives the node must not keep its lease running.
     context: Weak<Context>,
+    cluster: ClusterId,
     views: Arc<Views>,
     reads: Counter,
 }
 
 impl Session {
     pub fn new(context: &Arc<Context>) -> Self {
-        Self { context: Arc::downgrade(context), views: Arc::default(), reads: Counter::default() }
+        let (cluster, (views, reads)) = (context.member.cluster().clone(), Default::default());
+        Self { context: Arc::downgrade(context), cluster, views, reads }
     }
 
     async fn read(
@@ -55,6 +58,17 @@ impl Session {
 }
 
 impl tidemark_rpc::Session for Session {
+    fn check_cluster(&self, cluster: u64) -> Result<(), Refusal> {
+        match self.cluster.get() {
+            own if cluster == own || cluster == 0 => Ok(()),
+            0 => Err(not_joined()),
+            own => {
+                let message = format!("this node is of cluster {own:016x}, not {cluster:016x}");
+                Err(Refusal::new(Reason::WrongCluster, message))
+            }
+        }
+    }
+
     fn answer(self: Arc<Self>, request: request::Body) -> Answer {
         use reply::Body as Reply;
         use request::Body as Request;
@@ -208,5 +222,10 @@ fn status(context: Arc<Context>) -> Spawned<Result<wire::NodeStatus, Refusal>> {
 }
 
 fn locate(context: &Context, locate: &wire::Locate) -> Result<wire::Route, Refusal> {
-    Ok(context.member.route(&TaskId::new(&locate.job, locate.task)?))
+    let route = context.member.route(&TaskId::new(&locate.job, locate.task)?);
+    if route.version == 0 { Err(not_joined()) } else { Ok(route) }
+}
+
+fn not_joined() -> Refusal {
+    Refusal::new(Reason::Unavailable, "this node has not joined a cluster yet")
 }

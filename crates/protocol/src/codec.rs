@@ -137,7 +137,11 @@ mod tests {
     fn read(stores: usize, keys: usize, ranges: usize) -> Request {
         let (keys, ranges) = (vec![Default::default(); keys], vec![Default::default(); ranges]);
         let stores = vec![StoreRead { keys, ranges, ..Default::default() }; stores];
-        Request { id: 1, body: Some(request::Body::Read(Read { stores, ..Default::default() })) }
+        Request {
+            id: 1,
+            cluster: 0,
+            body: Some(request::Body::Read(Read { stores, ..Default::default() })),
+        }
     }
 
     #[test]

@@ -52,7 +52,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let body = || request::Body::Status(wire::Status {});
     for at_once in [1, 4] {
         let call = || async {
-            unary.clone().call(wire::Request { id: 0, body: Some(body()) }).await.unwrap()
+            unary
+                .clone()
+                .call(wire::Request { id: 0, cluster: 0, body: Some(body()) })
+                .await
+                .unwrap()
         };
         let unary_us = cost_us(&env, at_once, call).await;
         let call = || async {

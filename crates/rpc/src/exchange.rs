@@ -166,8 +166,12 @@ pub(crate) fn answer(
     caller: Option<&Caller>,
     request: Request,
 ) -> BoxFuture<'static, Answer> {
+    let admit = |body| {
+        session.check_cluster(request.cluster)?;
+        caller.map_or(Ok(()), |caller| caller.admit(body))
+    };
     match request.body {
-        Some(body) => match caller.map_or(Ok(()), |caller| caller.admit(&body)) {
+        Some(body) => match admit(&body) {
             Ok(()) => session.answer(body),
             Err(refusal) => std::future::ready(Err(refusal)).boxed(),
         },

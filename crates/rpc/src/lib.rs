@@ -69,6 +69,11 @@ pub trait Service: Send + Sync + 'static {
 
 /// Answers the requests of one stream.
 pub trait Session: Send + Sync + 'static {
+    /// Refuses a request that is meant for another cluster than the node's.
+    fn check_cluster(&self, _cluster: u64) -> Result<(), Refusal> {
+        Ok(())
+    }
+
     /// Answers one request. The future is always run to its end, so it must have a deadline.
     fn answer(
         self: Arc<Self>,

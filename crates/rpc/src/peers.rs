@@ -63,7 +63,19 @@ impl Peers {
         body: request::Body,
         limit: Duration,
     ) -> Result<reply::Body, CallError> {
-        let request = Request { id: 0, body: Some(body) };
+        self.call_member(0, address, lane, body, limit).await
+    }
+
+    /// As [`Peers::call`], but a node of any other cluster refuses the request, unless `cluster` is 0.
+    pub async fn call_member(
+        &self,
+        cluster: u64,
+        address: &str,
+        lane: Lane,
+        body: request::Body,
+        limit: Duration,
+    ) -> Result<reply::Body, CallError> {
+        let request = Request { id: 0, body: Some(body), cluster };
         let size_bytes = request.encoded_len() + request.entries() * ENTRY_BYTES;
         if size_bytes > MAX_REQUEST_BYTES {
             let message =

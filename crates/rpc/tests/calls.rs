@@ -139,7 +139,7 @@ async fn reads_that_came_together_leave_together_unless_one_is_slow() {
     let first_reply_len = async |tasks: [u32; 3]| {
         let read = |(id, task)| {
             let body = request::Body::Read(wire::Read { task, ..Default::default() });
-            wire::Request { id, body: Some(body) }
+            wire::Request { id, cluster: 0, body: Some(body) }
         };
         let requests = wire::Requests { requests: (1..).zip(tasks).map(read).collect() };
         let mut replies =

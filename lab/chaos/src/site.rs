@@ -56,6 +56,8 @@ pub(crate) struct Site {
     /// From each worker to the log.
     pub log_links: Vec<Link>,
     pub secrets: Option<Secrets>,
+    /// For starting a node outside the cluster.
+    pub spec: ClusterSpec,
 }
 
 impl Build {
@@ -117,7 +119,7 @@ impl Site {
             nodes.push(Node { server, build, cache_dir, from_peers, from_workers, to_storage });
         }
         let log_links = links_to(log.process.address()).await?;
-        Ok(Self { storage, log, nodes, log_links, secrets: spec.secrets })
+        Ok(Self { storage, log, nodes, log_links, secrets: spec.secrets.clone(), spec })
     }
 
     pub fn healthy_storage() -> Faults {

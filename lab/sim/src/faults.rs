@@ -7,6 +7,7 @@ use tidemark_protocol::Offset;
 
 use crate::actors::revive;
 use crate::ambush::{Caught, Moment};
+use crate::clusters::{copy_bucket, recreate_cluster};
 use crate::dice::Dice;
 use crate::machine::{Disk, Host, Process, Trouble};
 use crate::oracle::manifests;
@@ -43,11 +44,13 @@ pub(crate) enum Fault {
     StaleOwnerAndHolder,
     LateOpen,
     StaleHolder,
+    CopyBucket,
+    RecreateCluster,
 }
 
 use Fault::*;
 
-const FAULTS: [(Fault, &str); 25] = [
+const FAULTS: [(Fault, &str); 27] = [
     (KillWorker, "fault: worker killed"),
     (KillNode, "fault: node killed"),
     (KillAllNodes, "fault: all nodes killed and wiped"),
@@ -73,6 +76,8 @@ const FAULTS: [(Fault, &str); 25] = [
     (StaleOwnerAndHolder, "fault: stale owner and holder woke together"),
     (LateOpen, "fault: stale owner opened late"),
     (StaleHolder, "fault: stale holder woke"),
+    (CopyBucket, "fault: bucket copied"),
+    (RecreateCluster, "fault: cluster recreated"),
 ];
 
 /// The situation under which each kind of fault is counted.
@@ -180,6 +185,8 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         }
         StaleOwnerAndHolder => stale_owner_and_holder(world).await?,
         StaleHolder => stale_holder(world).await?,
+        CopyBucket => copy_bucket(world, partition).await,
+        RecreateCluster => recreate_cluster(world).await?,
     }
     Some(())
 }

@@ -8,6 +8,7 @@
 mod actors;
 mod ambush;
 mod campaign;
+mod clusters;
 mod dice;
 mod faults;
 mod machine;

@@ -80,7 +80,8 @@ impl Call {
     }
 
     pub fn send_all(&mut self, bodies: impl IntoIterator<Item = request::Body>) {
-        let requests = (1..).zip(bodies).map(|(id, body)| Request { id, body: Some(body) });
+        let requests =
+            (1..).zip(bodies).map(|(id, body)| Request { id, cluster: 0, body: Some(body) });
         self.send(framed(&Requests { requests: requests.collect() }));
     }
 

@@ -98,7 +98,7 @@ fn the_tables_here_have_every_kind_of_request_in_the_schema() {
     let request = schema.message_type.iter().find(|message| message.name() == "Request").unwrap();
     let kinds = request.field.iter().filter(|field| field.oneof_index.is_some());
     let tag = |body| {
-        let bytes = Request { id: 0, body: Some(body) }.encode_to_vec();
+        let bytes = Request { id: 0, cluster: 0, body: Some(body) }.encode_to_vec();
         prost::encoding::decode_key(&mut &bytes[..]).unwrap().0 as i32
     };
     let tested = requests("job", "rows").into_iter().chain(requests_of_no_job());
@@ -110,7 +110,8 @@ fn the_tables_here_have_every_kind_of_request_in_the_schema() {
 async fn is_denied(world: &World, credentials: &Credentials, body: &request::Body) -> bool {
     let (address, peers) = (world.address(), peers(credentials));
     let single = Connection::open(&address, credentials).await;
-    let single = single.call::<Reply>(CALL, Request { id: 0, body: Some(body.clone()) }).await;
+    let single =
+        single.call::<Reply>(CALL, Request { id: 0, cluster: 0, body: Some(body.clone()) }).await;
     let denied = match single.map(|reply| reply.body) {
         Ok(Some(reply::Body::Refusal(refusal))) => refusal.reason() == Reason::Denied,
         Err(Code::Unauthenticated) => true,

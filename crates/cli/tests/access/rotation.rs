@@ -72,7 +72,7 @@ async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
     let drop = wire::DropStore { partition, incarnation: 1, unless_owned: false, ceiling: None };
     let drop = request::Body::DropStore(drop);
     assert_eq!(stream.next::<Replies>().await, Err(Code::Unauthenticated));
-    let late = framed(&Request { id: 1, body: Some(drop) });
+    let late = framed(&Request { id: 1, cluster: 0, body: Some(drop) });
     held_back.sending.send_data(late, true).unwrap();
     assert_eq!(held_back.next::<Reply>().await, Err(Code::Unauthenticated));
     tokio::time::timeout(PATIENCE, own.ended).await.expect("the node kept the connection");

@@ -2,6 +2,7 @@
 
 mod browser;
 mod commands;
+mod copies;
 mod deletion;
 mod http;
 mod load;

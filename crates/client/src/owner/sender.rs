@@ -107,6 +107,12 @@ impl Sender {
                     }
                     tracing::debug!(partition = %self.opened().id, %error, "the tail will try again");
                     Box::pin(self.owner.router.recover(&error, &mut backoff)).await;
+                    let patience = self.owner.client.config.patience;
+                    if let None | Some(Reason::WrongCluster) = reason(&error)
+                        && let Some(why) = self.owner.router.nodes.stranded_for(patience)
+                    {
+                        return Err(Error::Reopen(why));
+                    }
                 }
             }
         }

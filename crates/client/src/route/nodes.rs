@@ -1,4 +1,8 @@
-//! The nodes that a client knows of, and which of them it suspects.
+//! The nodes that a client knows of, which of them it suspects, and which cluster it uses.
+//!
+//! Every request names that cluster, since a node of another may come to listen at a known address.
+//! The client changes clusters only on the word of a seed, and only if no member of its own answers
+//! with a running lease.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,15 +10,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidemark_env::Env;
-use tidemark_protocol::TaskId;
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane, Network, Peers};
 
 use super::trust::Trust;
+use crate::error::reason;
 use crate::metrics::Metric;
 
 /// A node that has not said where a task lives by then is joined by the next one.
@@ -26,6 +31,8 @@ pub(crate) struct Node {
     pub(crate) address: String,
     /// It was silent or unreachable, and has answered nothing since.
     suspect: AtomicBool,
+    /// Its last route came with a lapsed lease.
+    lapsed: AtomicBool,
     /// How many replies have come over the quick lane.
     replies: AtomicU64,
     /// A request is out only to see whether it answers.
@@ -51,6 +58,8 @@ pub(crate) struct Nodes {
     pub(crate) env: Env,
     peers: Peers,
     seeds: Vec<String>,
+    /// 0 until the first route has come.
+    cluster: AtomicU64,
     known: Mutex<Known>,
     pub(crate) requests: Metric,
 }
@@ -60,6 +69,8 @@ struct Known {
     /// From the last reply that named any.
     members: Vec<Arc<Node>>,
     by_address: BTreeMap<String, Arc<Node>>,
+    /// Since when no member has answered, while a node of another cluster answers at this address.
+    stranded: Option<(Instant, String)>,
 }
 
 impl Nodes {
@@ -68,9 +79,21 @@ impl Nodes {
             peers: Peers::new(env.clone(), network),
             env,
             seeds,
+            cluster: AtomicU64::new(0),
             known: Mutex::default(),
             requests: Metric::default(),
         }
+    }
+
+    pub(crate) fn cluster(&self) -> u64 {
+        self.cluster.load(Relaxed)
+    }
+
+    /// Says why, if for `patience` the only cluster in reach has been one that no seed vouches for.
+    pub(crate) fn stranded_for(&self, patience: Duration) -> Option<String> {
+        let known = self.known.lock();
+        let (since, address) = known.stranded.as_ref()?;
+        (self.env.now() - *since >= patience).then(|| stranded(address))
     }
 
     pub(crate) fn node(&self, address: &str) -> Arc<Node> {
@@ -83,6 +106,7 @@ impl Nodes {
         let node = Arc::new(Node {
             address: address.into(),
             suspect: AtomicBool::new(false),
+            lapsed: AtomicBool::new(false),
             replies: AtomicU64::new(0),
             probed: AtomicBool::new(false),
             trust: Mutex::default(),
@@ -100,30 +124,58 @@ impl Nodes {
         limit: Duration,
     ) -> Result<reply::Body, CallError> {
         self.requests.add(1);
-        let reply = self.peers.call(&node.address, lane, body, limit).await;
-        match reply {
+        let reply = self.peers.call_member(self.cluster(), &node.address, lane, body, limit).await;
+        match &reply {
+            Err(error) if reason(error) == Some(Reason::WrongCluster) => node.suspect(),
             Ok(_) | Err(CallError::Refused(_)) if lane == Lane::Quick => {
                 node.replies.fetch_add(1, Relaxed);
                 node.suspect.store(false, Relaxed);
             }
+            Ok(_) => self.known.lock().stranded = None,
             Err(CallError::Unreachable(_)) => node.suspect(),
             _ => {}
         }
         reply
     }
 
+    /// Sends one request once to whichever node listens at `address`, of any cluster.
+    pub(crate) async fn call_address(
+        &self,
+        address: &str,
+        lane: Lane,
+        body: request::Body,
+        limit: Duration,
+    ) -> Result<reply::Body, CallError> {
+        self.requests.add(1);
+        self.peers.call(address, lane, body, limit).await
+    }
+
     /// Asks one node where `task` lives.
     pub(crate) async fn ask(&self, node: &Node, task: &TaskId) -> Result<wire::Route, CallError> {
-        let locate = wire::Locate { job: task.job.as_str().into(), task: task.index };
-        let reply =
-            self.call(node, Lane::Quick, request::Body::Locate(locate), LOCATE_LIMIT).await?;
-        let reply::Body::Route(route) = reply else {
-            return Err(CallError::Unreachable(format!("{} is not a store node", node.address)));
-        };
-        if !route.members.is_empty() {
-            let members = route.members.iter().take(MAX_MEMBERS);
-            let members = members.map(|address| self.node(address)).collect();
-            self.known.lock().members = members;
+        let reply = self.call(node, Lane::Quick, locate(task), LOCATE_LIMIT).await?;
+        let route = route_in(reply, node)?;
+        node.lapsed.store(route.lapsed, Relaxed);
+        self.accept(0, node, route)
+    }
+
+    /// Takes the members from a route of the client's cluster. If that still is `replaces`, the
+    /// route's takes its place.
+    fn accept(
+        &self,
+        replaces: u64,
+        node: &Node,
+        route: wire::Route,
+    ) -> Result<wire::Route, CallError> {
+        let changed = self.cluster.compare_exchange(replaces, route.cluster, Relaxed, Relaxed);
+        if changed.is_err_and(|own| ![own, 0].contains(&route.cluster)) {
+            return Err(CallError::Unreachable(format!("{} is of another cluster", node.address)));
+        }
+        let members = route.members.iter().take(MAX_MEMBERS);
+        let members: Vec<_> = members.map(|address| self.node(address)).collect();
+        let mut known = self.known.lock();
+        known.stranded = None;
+        if !members.is_empty() {
+            known.members = members;
         }
         Ok(route)
     }
@@ -135,25 +187,90 @@ impl Nodes {
         task: &TaskId,
         doubted: Option<&Node>,
     ) -> Result<wire::Route, CallError> {
+        let (cluster, nodes) = (self.cluster(), self.in_order(doubted));
+        let (mut unasked, mut asked) = (nodes.iter(), FuturesUnordered::new());
+        let ask = |node| self.ask(node, task).map(move |answer| (node, answer));
+        let (mut lapsed, mut foreign) = (None, Vec::<&Node>::new());
+        let mut failure = CallError::Unreachable("no node's address is known".into());
+        loop {
+            asked.extend(unasked.next().map(|node| ask(node)));
+            let wait = if unasked.len() == 0 { LOCATE_LIMIT } else { LOCATE_STAGGER };
+            match self.env.timeout(wait, asked.next()).await {
+                Ok(Some((_, Ok(route))))
+                    if route.lapsed && foreign.iter().any(|it| self.is_seed(it)) =>
+                {
+                    lapsed = Some(route)
+                }
+                Ok(Some((_, Ok(route)))) => return Ok(route),
+                Ok(Some((node, Err(error)))) => {
+                    foreign.extend((reason(&error) == Some(Reason::WrongCluster)).then_some(node));
+                    failure = error;
+                }
+                Ok(None) => break,
+                Err(_) => {}
+            }
+        }
+        for seed in foreign.iter().filter(|node| self.is_seed(node)) {
+            if let Some(route) = self.change_cluster(cluster, seed, task).await {
+                return Ok(route);
+            }
+        }
+        lapsed.ok_or_else(|| self.note_failure(failure, &foreign))
+    }
+
+    fn in_order(&self, doubted: Option<&Node>) -> Vec<Arc<Node>> {
         let mut nodes = self.known.lock().members.clone();
         nodes.extend(self.seeds.iter().map(|address| self.node(address)));
         nodes.sort_by(|left, right| left.address.cmp(&right.address));
         nodes.dedup_by(|left, right| left.address == right.address);
         nodes.sort_by_cached_key(|node| {
             let is_doubted = doubted.is_some_and(|doubted| doubted.address == node.address);
-            (node.is_suspect(), is_doubted, self.env.random())
+            (node.is_suspect() || node.lapsed.load(Relaxed), is_doubted, self.env.random())
         });
-        let (mut unasked, mut asked) = (nodes.iter(), FuturesUnordered::new());
-        let mut failure = CallError::Unreachable("no node's address is known".into());
-        loop {
-            asked.extend(unasked.next().map(|node| self.ask(node, task)));
-            let wait = if unasked.len() == 0 { LOCATE_LIMIT } else { LOCATE_STAGGER };
-            match self.env.timeout(wait, asked.next()).await {
-                Ok(Some(Ok(route))) => return Ok(route),
-                Ok(Some(Err(error))) => failure = error,
-                Ok(None) => return Err(failure),
-                Err(_) => {}
-            }
-        }
+        nodes
     }
+
+    fn is_seed(&self, node: &Node) -> bool {
+        self.seeds.contains(&node.address)
+    }
+
+    /// Leaves cluster `old` for that of `seed`, if the seed's lease runs.
+    async fn change_cluster(&self, old: u64, seed: &Node, task: &TaskId) -> Option<wire::Route> {
+        let reply = self.call_address(&seed.address, Lane::Quick, locate(task), LOCATE_LIMIT).await;
+        let route = route_in(reply.ok()?, seed).ok().filter(|route| !route.lapsed)?;
+        if self.cluster() == old {
+            tracing::warn!(seed = seed.address, "the cluster was replaced; following this seed");
+        }
+        let route = self.accept(old, seed, route).ok()?;
+        // Members of the new cluster were suspected for refusing the old one's requests.
+        self.known.lock().members.iter().for_each(|node| node.suspect.store(false, Relaxed));
+        Some(route)
+    }
+
+    /// The error of a search that found no route, and these nodes of other clusters.
+    fn note_failure(&self, failure: CallError, foreign: &[&Node]) -> CallError {
+        let stranger = foreign.first().filter(|_| !foreign.iter().any(|node| self.is_seed(node)));
+        let mut known = self.known.lock();
+        let since = known.stranded.take().map_or_else(|| self.env.now(), |(since, _)| since);
+        known.stranded = stranger.map(|node| (since, node.address.clone()));
+        stranger.map_or(failure, |node| CallError::Unreachable(stranded(&node.address)))
+    }
+}
+
+fn locate(task: &TaskId) -> request::Body {
+    request::Body::Locate(wire::Locate { job: task.job.as_str().into(), task: task.index })
+}
+
+fn route_in(reply: reply::Body, node: &Node) -> Result<wire::Route, CallError> {
+    match reply {
+        reply::Body::Route(route) => Ok(route),
+        _ => Err(CallError::Unreachable(format!("{} is not a store node", node.address))),
+    }
+}
+
+fn stranded(address: &str) -> String {
+    format!(
+        "none of the configured nodes answers, and the node at {address} belongs to another \
+         cluster now; to use that cluster, configure the address of one of its nodes"
+    )
 }

@@ -22,6 +22,7 @@ pub(crate) const RETRIES: Backoff =
 pub(crate) struct Route {
     pub(crate) holder: Option<Arc<Node>>,
     pub(crate) standby: Option<Arc<Node>>,
+    cluster: u64,
     version: u64,
 }
 
@@ -55,14 +56,19 @@ impl Router {
         self.route.lock().clone()
     }
 
-    /// Believes `route` if it is newer, and says whether it was.
+    /// Believes `route` if it is newer, and says whether it was. Versions of two clusters cannot be
+    /// compared: any route of the client's cluster is newer than one of another.
     pub(crate) fn learn(&self, route: &wire::Route) -> bool {
         let node = |address: &str| (!address.is_empty()).then(|| self.nodes.node(address));
         let mut known = self.route.lock();
-        let newer = route.version > known.version;
+        let cluster = self.nodes.cluster();
+        if route.version == 0 || ![cluster, 0].contains(&route.cluster) {
+            return false;
+        }
+        let newer = known.cluster != cluster || route.version > known.version;
         if newer || (route.version == known.version && known.holder.is_none()) {
             let (holder, standby) = (node(&route.holder), node(&route.standby));
-            *known = Route { holder, standby, version: route.version };
+            *known = Route { holder, standby, cluster, version: route.version };
         }
         newer
     }
@@ -91,7 +97,9 @@ impl Router {
 
     /// A node has answered under placement `version`.
     pub(crate) fn note_version(self: &Arc<Self>, version: u64) {
-        if version > self.route.lock().version {
+        let is_stale =
+            |known: &Route| known.cluster != self.nodes.cluster() || known.version < version;
+        if is_stale(&self.route.lock()) {
             self.refresh_in_background();
         }
     }
@@ -147,7 +155,10 @@ impl Router {
                 true
             }
             CallError::Refused(refusal) => {
-                matches!(refusal.reason(), Reason::Unavailable | Reason::Behind)
+                matches!(
+                    refusal.reason(),
+                    Reason::Unavailable | Reason::Behind | Reason::WrongCluster
+                )
             }
             CallError::Unreachable(_) | CallError::TimedOut => true,
         };
@@ -176,9 +187,10 @@ impl Router {
             _ = self.env().timeout(deadline - self.env().now(), Box::pin(recovery)).await;
             left = deadline - self.env().now();
             if left.is_zero() {
-                // A cluster that was made anew counts its versions from the start.
-                self.route.lock().version = 0;
-                return Err(error);
+                return Err(self
+                    .nodes
+                    .stranded_for(Duration::ZERO)
+                    .map_or(error, CallError::Unreachable));
             }
         }
     }

@@ -93,6 +93,7 @@ impl State {
             standby: standby.into(),
             version: self.takeovers + 1,
             members,
+            ..Default::default()
         }
     }
 

@@ -26,6 +26,8 @@ pub(crate) struct Report<'a> {
     pub lease: &'a Lease,
     /// It may be dying, so it is given nothing new.
     pub late: bool,
+    /// It is known to run on this bucket, so its lease is not a copy. Only then is it admitted.
+    pub verified: bool,
 }
 
 pub(crate) type Reports<'a> = BTreeMap<MemberId, Report<'a>>;
@@ -66,7 +68,8 @@ pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option
     let version = step.version;
     let admits_from = if departure { version } else { present.admits_from };
     let changed = departure || seats != present.seats || next_slots != present.slots;
-    changed.then_some(Placement { version, nonce: 0, admits_from, seats, slots: next_slots })
+    let (slots, cluster) = (next_slots, present.cluster);
+    changed.then_some(Placement { version, nonce: 0, admits_from, seats, slots, cluster })
 }
 
 fn next_seats(present: &Placement, reports: &Reports) -> Vec<Seat> {
@@ -78,9 +81,9 @@ fn next_seats(present: &Placement, reports: &Reports) -> Vec<Seat> {
         }
         _ => Some(seat.clone()),
     });
-    let joining = reports.iter().filter_map(|(&id, &Report { lease, late })| {
-        let admitted =
-            id.born >= present.admits_from && !seated.contains(&id) && !lease.revoked && !late;
+    let joining = reports.iter().filter_map(|(&id, &Report { lease, late, verified })| {
+        let is_new = id.born >= present.admits_from && !seated.contains(&id);
+        let admitted = is_new && verified && !lease.revoked && !late;
         let (lease_ms, draining) = (lease.duration_ms, lease.draining);
         admitted.then(|| Seat { id, address: lease.address.clone(), lease_ms, draining })
     });

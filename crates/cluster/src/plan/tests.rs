@@ -63,7 +63,10 @@ impl Model {
     }
 
     fn plan(&mut self) -> bool {
-        let reports = self.leases.iter().map(|(&id, lease)| (id, Report { lease, late: false }));
+        let reports = self
+            .leases
+            .iter()
+            .map(|(&id, lease)| (id, Report { lease, late: false, verified: true }));
         let next = plan(&self.placement, &reports.collect(), self.loads.len() as u32);
         let Some(next) = next else { return false };
         assert_eq!(next.check(), Ok(()));

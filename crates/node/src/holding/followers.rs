@@ -108,7 +108,7 @@ impl Holding {
                 });
                 let reply = tokio::select! {
                     biased;
-                    reply = context.peers.call(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2) => reply,
+                    reply = context.call_member(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2) => reply,
                     never = self.note_if_overdue(&address), if inherits => match never {},
                 };
                 let Ok(reply::Body::Followed(followed)) = reply else {

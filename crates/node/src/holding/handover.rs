@@ -37,7 +37,7 @@ impl Holding {
         let follow =
             Follow { partition: Some(self.id.to_wire()), news, inherits: true, last: true };
         let follow = request::Body::Follow(follow);
-        if let Err(error) = context.peers.call(heir, Lane::Bulk, follow, HANDOVER_TIMEOUT).await {
+        if let Err(error) = context.call_member(heir, Lane::Bulk, follow, HANDOVER_TIMEOUT).await {
             tracing::info!(partition = %self.id, heir, "handing over to a node that may be behind: {error}");
         }
         self.state().hands_over = false;

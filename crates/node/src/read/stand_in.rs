@@ -154,7 +154,7 @@ async fn answers(context: &Arc<Context>, holder: &str, task: &TaskId, limit: Dur
     let (prober, holder, (tell, answered)) =
         (context.clone(), holder.to_owned(), oneshot::channel());
     context.env.detach(async move {
-        if prober.peers.call(&holder, Lane::Quick, probe, longest).await.is_err() {
+        if prober.call_member(&holder, Lane::Quick, probe, longest).await.is_err() {
             return;
         }
         let (now, mut slow) = (prober.env.now(), prober.stand_in.slow.lock());

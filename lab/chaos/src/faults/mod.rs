@@ -1,6 +1,7 @@
 //! Every fault. Each undoes what it did before it returns, and returns an error unless it really
 //! happened: a cut that held nothing back, or a trap that never sprang, is not counted.
 
+mod clusters;
 mod drops;
 mod forgeries;
 mod links;
@@ -97,6 +98,8 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_site("node_kill_in_a_drain", |s| Box::pin(nodes::kill_in_drain(s))),
     on_site("heir_fails_in_a_move", |s| Box::pin(nodes::fail_heir(s))),
     on_site("node_kill_then_stop", |s| Box::pin(nodes::kill_then_stop(s))),
+    on_site("bucket_copied", |s| Box::pin(clusters::copy_bucket(s))),
+    on_site("cluster_recreated", |s| Box::pin(clusters::recreate_cluster(s))),
     on_site("disk_old", |s| Box::pin(nodes::bring_back_old_disk(s))),
     on_site("disk_damaged", |s| Box::pin(nodes::damage_disk(s))),
     on_site("disk_full", |s| Box::pin(nodes::fill_disk(s))),

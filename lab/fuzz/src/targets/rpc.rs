@@ -132,7 +132,7 @@ impl Victim {
             41 => Body::Peek(wire::Peek { partition }),
             _ => read(self.store_read(random, &state)),
         };
-        Request { id: 1, body: Some(body) }
+        Request { id: 1, cluster: 0, body: Some(body) }
     }
 
     fn store_read(&self, random: &mut Rng, state: &wire::Description) -> wire::StoreRead {

@@ -20,6 +20,7 @@ pub(crate) fn revive(world: &Arc<World>, host: Host) {
         Host::Node(node) => nodes::start(world, node),
         Host::Worker(worker) => workers::start(world, worker),
         Host::Office => office::start(world),
+        Host::Copy => unreachable!("no fault stops the node on a copy"),
         Host::Nature | Host::Bucket | Host::Log => unreachable!("{host:?} never dies"),
     }
 }

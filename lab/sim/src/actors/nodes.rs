@@ -35,6 +35,8 @@ struct Machine {
     /// Taken once the process has been asked to drain.
     drain: Option<oneshot::Sender<()>>,
     disk: Disk,
+    /// The operator has stopped all nodes, and nothing may start one.
+    stopped: bool,
 }
 
 impl Nodes {
@@ -53,6 +55,20 @@ impl Nodes {
         }
     }
 
+    /// Kills all nodes, and lets none start. `None` if that was done already.
+    pub(crate) fn stop_all(&self) -> Option<()> {
+        if self.0[0].lock().stopped {
+            return None;
+        }
+        self.0.iter().for_each(|machine| machine.lock().stopped = true);
+        self.alive().iter().for_each(Process::kill);
+        Some(())
+    }
+
+    pub(crate) fn allow_starts(&self) {
+        self.0.iter().for_each(|machine| machine.lock().stopped = false);
+    }
+
     /// A node that was asked to drain and has not exited.
     pub(crate) fn draining(&self) -> Option<Process> {
         let draining = |machine: &Machine| machine.alive().filter(|_| machine.drain.is_none());
@@ -68,7 +84,7 @@ impl Machine {
 
 pub(super) fn start(world: &Arc<World>, node: usize) {
     let mut machine = world.nodes.0[node].lock();
-    if machine.alive().is_none() {
+    if machine.alive().is_none() && !machine.stopped {
         let (process, (drain, asked_to_drain)) =
             (world.start(Host::Node(node)), oneshot::channel());
         process.detach(run(world.clone(), process.clone(), node, asked_to_drain));

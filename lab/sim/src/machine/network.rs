@@ -43,8 +43,12 @@ pub(crate) async fn serve(
     let (sender, mut incoming) = unbounded();
     world.listeners.0.lock().insert(address, (node.clone(), sender));
     while let Some(Incoming { caller, requests, replies }) = incoming.next().await {
-        let session = Tap::new(world.clone(), caller, node.clone(), service.session());
-        node.detach(pump(exchange(node.env(), Arc::new(session), requests.boxed()), replies));
+        let session = match node.host {
+            // The oracle knows only the original bucket.
+            Host::Copy => service.session(),
+            _ => Arc::new(Tap::new(world.clone(), caller, node.clone(), service.session())),
+        };
+        node.detach(pump(exchange(node.env(), session, requests.boxed()), replies));
     }
 }
 
@@ -75,6 +79,9 @@ async fn open(
     world.sleep(world.dice.latency(world.plan.network_latency * 2)).await;
     let listener = world.listeners.0.lock().get(&address).cloned();
     let Some((node, listener)) = listener else { return failure("connection refused") };
+    if (caller.host == Host::Copy) != (node.host == Host::Copy) {
+        world.violate("call between a copy and the original", format!("{caller:?} to {node:?}"));
+    }
     if is_cut(&world, caller.host, node.host) {
         caller.sleep(Duration::from_secs(2)).await;
         return failure("timed out while connecting");

@@ -22,6 +22,8 @@ pub(crate) enum Host {
     Worker(usize),
     /// Outside readers and the operator.
     Office,
+    /// A node on a copy of the bucket, with its client.
+    Copy,
     Bucket,
     Log,
 }

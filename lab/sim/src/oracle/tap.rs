@@ -61,6 +61,14 @@ pub(crate) struct Tap {
 }
 
 impl Session for Tap {
+    fn check_cluster(&self, cluster: u64) -> Result<(), Refusal> {
+        let checked = self.session.check_cluster(cluster);
+        checked.inspect_err(|refusal| {
+            self.world.note(format_args!("{:?} refuses {:?}: {refusal}", self.node, self.caller));
+            self.world.trace.count(refusal.reason().as_str_name());
+        })
+    }
+
     fn answer(self: Arc<Self>, request: request::Body) -> BoxFuture<'static, Answer> {
         self.world.trace.count("call");
         self.world.note(format_args!(

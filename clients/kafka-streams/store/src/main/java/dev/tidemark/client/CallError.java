@@ -56,6 +56,10 @@ final class CallError extends Exception {
     return refusal == null ? Reason.REASON_UNSPECIFIED : refusal.getReason();
   }
 
+  boolean isWrongCluster() {
+    return reason() == Reason.WRONG_CLUSTER;
+  }
+
   /** Whether sending the same request again cannot help. */
   boolean isFinal() {
     return kind() != Kind.RETRY;

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** One node: the connections to it, and whether it seems alive. */
 final class Node {
@@ -27,14 +28,19 @@ final class Node {
   /** It was silent or unreachable, and has answered nothing since. */
   volatile boolean suspect;
 
+  /** Its last route came with a lapsed lease. */
+  volatile boolean lapsed;
+
   private final Credentials credentials;
+  private final LongSupplier cluster;
   private final AtomicLong replies = new AtomicLong();
   private final Map<Lane, Connection> connections = new EnumMap<>(Lane.class);
   private boolean closed;
 
-  Node(String address, Credentials credentials) {
+  Node(String address, Credentials credentials, LongSupplier cluster) {
     this.address = address;
     this.credentials = credentials;
+    this.cluster = cluster;
   }
 
   /** How many replies have come over the quick lane. */
@@ -42,8 +48,13 @@ final class Node {
     return replies.get();
   }
 
-  /** Sends one request once. */
+  /** Sends one request once. A node of another cluster than the client's refuses it. */
   CompletableFuture<Reply> call(Lane lane, Request.Builder request, long limitNanos) {
+    return callAnyCluster(lane, request.setCluster(cluster.getAsLong()), limitNanos);
+  }
+
+  /** Sends the request as it is. */
+  CompletableFuture<Reply> callAnyCluster(Lane lane, Request.Builder request, long limitNanos) {
     CompletableFuture<Reply> reply;
     try {
       reply = connection(lane).call(request);
@@ -55,7 +66,8 @@ final class Node {
   }
 
   private void note(Lane lane, Throwable thrown) {
-    boolean refused = thrown instanceof CallError error && error.refusal != null;
+    boolean refused =
+        thrown instanceof CallError error && error.refusal != null && !error.isWrongCluster();
     if (lane == Lane.QUICK && (thrown == null || refused)) {
       replies.incrementAndGet();
       suspect = false;

@@ -18,7 +18,7 @@ final class Router {
   private static final long PROBE_PAUSE_MS = 200;
 
   /** Either node may be null. */
-  record Route(Node holder, Node standby, long version) {}
+  record Route(Node holder, Node standby, long cluster, long version) {}
 
   /** One try at a call, which may take the time given. */
   interface Attempt {
@@ -27,7 +27,7 @@ final class Router {
 
   private final Nodes nodes;
   private final Locate task;
-  private volatile Route route = new Route(null, null, 0);
+  private volatile Route route = new Route(null, null, 0, 0);
   private CompletableFuture<?> locating = CompletableFuture.completedFuture(null);
   private long nextBackgroundRefresh = System.nanoTime();
 
@@ -40,11 +40,19 @@ final class Router {
     return route;
   }
 
-  /** Believes {@code told} if it is newer, and says whether it was. */
+  /**
+   * Believes {@code told} if it is newer, and says whether it was. Versions of two clusters cannot
+   * be compared: any route of the client's cluster is newer than one of another.
+   */
   private synchronized boolean learn(Wire.Route told) {
-    boolean newer = told.getVersion() > route.version;
+    long cluster = nodes.cluster();
+    if (told.getVersion() == 0 || (told.getCluster() != 0 && told.getCluster() != cluster)) {
+      return false;
+    }
+    boolean newer = route.cluster != cluster || told.getVersion() > route.version;
     if (newer || (told.getVersion() == route.version && route.holder == null)) {
-      route = new Route(node(told.getHolder()), node(told.getStandby()), told.getVersion());
+      route =
+          new Route(node(told.getHolder()), node(told.getStandby()), cluster, told.getVersion());
     }
     return newer;
   }
@@ -70,7 +78,8 @@ final class Router {
 
   /** A node has answered under placement {@code version}. */
   void noteVersion(long version) {
-    if (version > route.version) {
+    nodes.noteAnswer();
+    if (route.cluster != nodes.cluster() || version > route.version) {
       refreshInBackground();
     }
   }
@@ -151,15 +160,17 @@ final class Router {
           recover(error, backoff);
         }
         if (System.nanoTime() - deadline >= 0) {
-          forgetVersion();
-          throw error.failure();
+          throw nodes.strandedFor(Duration.ZERO).map(CallError::new).orElse(error).failure();
         }
       }
     }
   }
 
-  /** A cluster that was made anew counts its versions from the start. */
-  private synchronized void forgetVersion() {
-    route = new Route(route.holder, route.standby, 0);
+  /** Fails an owner that has been left with only another cluster for all its patience. */
+  void checkNotStranded(Duration patience) {
+    var why = nodes.strandedFor(patience);
+    if (why.isPresent()) {
+      throw new Failure(Failure.Kind.REOPEN, why.get());
+    }
   }
 }

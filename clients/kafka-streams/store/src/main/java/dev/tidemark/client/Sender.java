@@ -113,6 +113,9 @@ final class Sender implements Runnable {
     }
     LOG.debug("The tail of {} will try again: {}", owner, error.getMessage());
     router.recover(error, backoff);
+    if (error.refusal == null || error.isWrongCluster()) {
+      router.checkNotStranded(owner.client.config.patience());
+    }
   }
 
   /** Gives null if there is something else to do first. */

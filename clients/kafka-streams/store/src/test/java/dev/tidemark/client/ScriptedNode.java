@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A node for the replies that a real one cannot be made to give. Its one store starts empty. */
@@ -28,6 +29,10 @@ final class ScriptedNode implements AutoCloseable {
 
   volatile Wire.Route route;
   final List<Request> heard = new CopyOnWriteArrayList<>();
+
+  /** How many requests have named another cluster than that of {@link #route}. */
+  final AtomicInteger refused = new AtomicInteger();
+
   final String address;
   private final Server server;
 
@@ -63,6 +68,10 @@ final class ScriptedNode implements AutoCloseable {
   }
 
   private CompletableFuture<Reply.Builder> answer(Request request) {
+    if (request.getCluster() != 0 && request.getCluster() != route.getCluster()) {
+      refused.incrementAndGet();
+      return refuse(Refusal.Reason.WRONG_CLUSTER);
+    }
     var reply = Reply.newBuilder();
     switch (request.getBodyCase()) {
       case LOCATE -> reply.setRoute(route);

@@ -1,0 +1,90 @@
+package dev.tidemark.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.Wire.Route;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An owner whose nodes come to belong to another cluster: a recreated one, or one on a copy. */
+class ClusterTest {
+  private static final long FIRST = 1;
+  private static final long SECOND = 2;
+  private static final long VERSION = 10;
+
+  private final ScriptedNode holder = new ScriptedNode();
+  private final ScriptedNode other = new ScriptedNode();
+
+  ClusterTest() {
+    holder.route = route(FIRST, VERSION, holder);
+    other.route = holder.route;
+  }
+
+  @AfterEach
+  void stop() {
+    holder.close();
+    other.close();
+  }
+
+  private Route route(long cluster, long version, ScriptedNode at) {
+    var route = Route.newBuilder().setCluster(cluster).setVersion(version).setHolder(at.address);
+    return route.addMembers(holder.address).addMembers(other.address).build();
+  }
+
+  private static Owner owner(Duration patience, ScriptedNode... seeds) {
+    var addresses = Stream.of(seeds).map(seed -> seed.address).toList();
+    return new Owner(new Config(addresses, 64 << 20, Dev.LIMIT, patience, Dev.NO_CREDENTIALS), "j");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {VERSION - 1, VERSION, VERSION + 1})
+  void anOwnerFollowsItsSeedIntoARecreatedCluster(long version) {
+    try (var owner = owner(Dev.LIMIT, other)) {
+      holder.close();
+      other.route = route(SECOND, version, other);
+      assertTrue(owner.put("a", "1").commit().partition.drain(Dev.LIMIT));
+    }
+  }
+
+  @Test
+  void aSeedOfAnotherClusterIsNotFollowedWhileAMemberAnswers() {
+    try (var owner = owner(Dev.LIMIT, holder)) {
+      holder.route = route(SECOND, VERSION + 5, holder);
+      owner.put("a", "1").commit();
+      Dev.await("several tries", () -> holder.refused.get() > 10 || !holder.heard.isEmpty());
+      other.route = route(FIRST, VERSION + 1, other);
+      assertTrue(owner.partition.drain(Dev.LIMIT));
+      assertEquals(List.of(), holder.heard);
+    }
+  }
+
+  @Test
+  void aSeedIsFollowedIfTheOnlyMemberThatAnswersHasLostItsLease() {
+    try (var owner = owner(Dev.LIMIT, other)) {
+      holder.script = request -> ScriptedNode.refuse(Wire.Refusal.Reason.NOT_HOLDER);
+      holder.route = holder.route.toBuilder().setLapsed(true).build();
+      other.route = route(SECOND, 1, other);
+      assertTrue(owner.put("a", "1").commit().partition.drain(Dev.LIMIT));
+    }
+  }
+
+  @Test
+  void anOwnerFailsIfOnlyAnotherClusterAnswersAndAtNoSeed() {
+    try (var owner = owner(Duration.ofSeconds(10), holder)) {
+      holder.close();
+      other.route = route(SECOND, 1, other);
+      assertFalse(owner.put("a", "1").commit().partition.drain(Dev.LIMIT));
+      var failure = owner.partition.failure();
+      assertEquals(Failure.Kind.REOPEN, failure.kind());
+      assertTrue(failure.getMessage().contains(other.address + " belongs to another cluster"));
+      assertEquals(List.of(), other.heard);
+    }
+  }
+}
