@@ -78,14 +78,15 @@ class FailoverTest {
         var idle = withStandby(dev, Dev.newJob());
         var busy = withStandby(dev, Dev.newJob())) {
       Dev.chill(idle.put("a", "1").commit().partition);
+      var stale = idle.partition.router.route();
       // A node finds a task dormant at the second of its sweeps, which are 3 s apart.
       long until = System.nanoTime() + Duration.ofSeconds(10).toNanos();
       Dev.await("a busy spell", () -> saves(busy) && System.nanoTime() - until > 0);
-      var route = busy.partition.router.route();
-      dev.signalNode("KILL", route.standby().address);
+      dev.signalNode("KILL", stale.standby().address);
       Dev.await("a standby that lacks it", () -> saves(busy) && copiesLeftBehind(busy) > 0);
-      dev.signalNode("KILL", route.holder().address);
+      dev.signalNode("KILL", stale.holder().address);
       assertTrue(saves(busy));
+      assertEquals(stale, idle.partition.router.route());
       assertEquals("1", idle.get("a"));
       Dev.chill(idle.put("b", "2").commit().partition);
       assertEquals(List.of("a", "b"), idle.keys(Range.ALL));
