@@ -167,7 +167,9 @@ impl History<'_> {
             Err(Error::Corrupt(problem)) => problem,
             Err(error) => return Err(error),
         };
-        let has_lasted = self.log.extent(partition).await?.intact_from == extent.intact_from;
+        let now = self.log.extent(partition).await?;
+        let has_lasted =
+            (now.intact_from, now.replay_from) == (extent.intact_from, extent.replay_from);
         if has_lasted { Err(Error::Corrupt(problem)) } else { Ok(false) }
     }
 
