@@ -53,7 +53,7 @@ class CeilingTest {
 
   private Instance onTidemark() {
     var supplier = TidemarkStores.persistentWindowStore("s", RETENTION, RETENTION, false);
-    return start(supplier, Instance.onTidemark(job, Map.of()));
+    return start(supplier, Instance.onTidemark(job, Map.of("session.timeout.ms", 6000)));
   }
 
   private String keysAfter(Instance instance, String key, long start) {
