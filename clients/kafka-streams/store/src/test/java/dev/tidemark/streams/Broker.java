@@ -8,11 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
@@ -42,7 +45,6 @@ final class Broker {
         builder.setConfigProp(one, "1");
       }
       builder.setConfigProp("group.initial.rebalance.delay.ms", "0");
-      builder.setConfigProp("log.cleaner.backoff.ms", "200");
       builder.setConfigProp("log.retention.ms", "-1");
       // The tests' records are of 1970, and window changelogs must not lose them.
       builder.setConfigProp("log.initial.task.delay.ms", "86400000");
@@ -73,6 +75,16 @@ final class Broker {
     var wanted = Arrays.stream(topics).map(topic -> new NewTopic(topic, partitions, (short) 1));
     var created = ADMIN.createTopics(wanted.toList()).all();
     Dev.await("the topics", () -> created.get() == null);
+  }
+
+  /** Of a topic, or with the name "" of the broker. */
+  static void set(ConfigResource.Type type, String name, String setting, String value)
+      throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+    ADMIN
+        .incrementalAlterConfigs(Map.of(new ConfigResource(type, name), List.of(change)))
+        .all()
+        .get();
   }
 
   /** What is committed to a topic's first partition so far. */

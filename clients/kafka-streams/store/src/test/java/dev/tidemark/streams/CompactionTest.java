@@ -5,13 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.tidemark.client.Dev;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.ConfigResource.Type;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.StoreQueryParameters;
@@ -19,6 +16,8 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.QueryableStoreTypes;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A job whose changelog a real broker compacts. */
@@ -31,6 +30,17 @@ class CompactionTest {
 
   private final String job = Dev.newJob();
   private final String changelog = job + "-s-changelog";
+
+  @BeforeEach
+  void hurryTheCleaner() throws Exception {
+    Broker.set(Type.BROKER, "", "log.cleaner.backoff.ms", "200");
+  }
+
+  /** A cleaner that runs while the exiting JVM deletes the broker's folder can halt the JVM. */
+  @AfterEach
+  void restTheCleaner() throws Exception {
+    Broker.set(Type.BROKER, "", "log.cleaner.backoff.ms", "86400000");
+  }
 
   private Instance start(Properties props) {
     var builder = new StreamsBuilder();
@@ -69,11 +79,7 @@ class CompactionTest {
           });
     }
     // This brings no delete back, and lets a slow machine take its time over the replay.
-    var topic = new ConfigResource(ConfigResource.Type.TOPIC, changelog);
-    var raise =
-        new AlterConfigOp(
-            new ConfigEntry("delete.retention.ms", "86400000"), AlterConfigOp.OpType.SET);
-    Broker.ADMIN.incrementalAlterConfigs(Map.of(topic, List.of(raise))).all().get();
+    Broker.set(Type.TOPIC, changelog, "delete.retention.ms", "86400000");
     try (var instance = start(Instance.onTidemark(job, Map.of()))) {
       var type = QueryableStoreTypes.<String, String>keyValueStore();
       var store = instance.streams.store(StoreQueryParameters.fromNameAndType("s", type));
