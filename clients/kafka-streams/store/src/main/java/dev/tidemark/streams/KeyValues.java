@@ -11,10 +11,9 @@ import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.state.KeyValueIterator;
 import org.apache.kafka.streams.state.KeyValueStore;
-import org.apache.kafka.streams.state.TimestampedBytesStore;
 
 /** A key-value store. */
-class KeyValues extends Store implements KeyValueStore<Bytes, byte[]> {
+final class KeyValues extends Store implements KeyValueStore<Bytes, byte[]> {
   KeyValues(Spec spec) {
     super(spec);
   }
@@ -117,12 +116,5 @@ class KeyValues extends Store implements KeyValueStore<Bytes, byte[]> {
 
   private KeyValueIterator<Bytes, byte[]> entries(Rows rows) {
     return new Entries<>(this, rows, key -> Bytes.wrap(key.clone()));
-  }
-
-  /** Without this mark Streams strips the timestamps. */
-  static final class Timestamped extends KeyValues implements TimestampedBytesStore {
-    Timestamped(Spec spec) {
-      super(spec);
-    }
   }
 }

@@ -109,7 +109,7 @@ record Opening(
     }
     throw new Failure(
         Kind.CORRUPT,
-        "it is at offset %d, but %s %s: the changelog has lost records. To go on with what it has, drop the store"
+        "it is at offset %d, but %s %s: the changelog has lost records. If they cannot be brought back, drop the store to replay what is left. That loses every row that the changelog no longer has"
             .formatted(applied, changelog, problem));
   }
 

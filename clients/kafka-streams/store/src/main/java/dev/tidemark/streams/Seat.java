@@ -63,6 +63,11 @@ final class Seat {
     CURRENT.set(this);
   }
 
+  /** The calling thread is no longer a stream thread. */
+  static void vacate() {
+    CURRENT.remove();
+  }
+
   boolean isCurrent() {
     return thread == Thread.currentThread();
   }

@@ -15,6 +15,7 @@ import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
+import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
 import org.apache.kafka.streams.processor.internals.RecordBatchingStateRestoreCallback;
 import org.apache.kafka.streams.processor.internals.Task.TaskType;
 import org.apache.kafka.streams.query.FailureReason;
@@ -81,16 +82,19 @@ abstract class Store implements StateStore {
     var topic = context.changelogFor(name());
     if (topic == null) {
       throw unsupported(
-          "its logging is off, and the changelog is Tidemark's write-ahead log. Turn logging on, or "
+          "its logging is off, and the changelog is Tidemark's write-ahead log. A new changelog would lack the rows that it has now, so unless it is empty, "
               + KEEP_LOCAL);
     }
-    if (!topic.endsWith("-" + name() + "-changelog")) {
-      throw unsupported(
-          "it uses its source topic as its changelog. Take reuse.ktable.source.topics out of"
-              + " topology.optimization, or "
-              + KEEP_LOCAL);
+    if (logsToSource(context, name())) {
+      throw unsupported("it uses its source topic as its changelog. Instead, " + KEEP_LOCAL);
     }
     return topic;
+  }
+
+  /** Whether Streams restores this store from an input topic, and logs none of its writes. */
+  static boolean logsToSource(InternalProcessorContext<?, ?> context, String name) {
+    var topic = context.taskType() == TaskType.GLOBAL ? null : context.changelogFor(name);
+    return topic != null && !topic.equals(ProcessorContextUtils.changelogFor(context, name, true));
   }
 
   private StreamsException unsupported(String why) {

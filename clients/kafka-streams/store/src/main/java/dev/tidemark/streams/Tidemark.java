@@ -9,14 +9,16 @@ public final class Tidemark {
   private Tidemark() {}
 
   /**
-   * Sets all that a job needs. Call it last, since it wraps any {@code default.client.supplier}
-   * that is set already. The DSL's stores then live in Tidemark. Give other stores a supplier from
-   * {@link TidemarkStores}.
+   * Sets all that a job needs, except for {@code processing.guarantee=exactly_once_v2}: that
+   * changes what its consumers see, so the job must set it itself. Call it last, since it wraps any
+   * {@code default.client.supplier} that is set already. The DSL's stores then live in Tidemark.
+   * Give other stores a supplier from {@link TidemarkStores}.
    *
    * @param nodes the addresses of any nodes, as in {@code a:7400,b:7400}
    * @return {@code props}
    */
   public static Properties configure(Properties props, String nodes) {
+    StreamsVersion.check();
     props.put(TidemarkConfig.NODES, nodes);
     props.put(StreamsConfig.DSL_STORE_SUPPLIERS_CLASS_CONFIG, TidemarkDslStores.class.getName());
     var ours = TidemarkClientSupplier.class.getName();
@@ -24,7 +26,6 @@ public final class Tidemark {
     if (theirs != null && !theirs.equals(ours) && theirs != TidemarkClientSupplier.class) {
       props.put(TidemarkConfig.CLIENT_SUPPLIER, theirs);
     }
-    props.putIfAbsent(StreamsConfig.PROCESSING_GUARANTEE_CONFIG, StreamsConfig.EXACTLY_ONCE_V2);
     // Any instance can take any task at once, so none needs warming up. This assignor does none,
     // and moves as few tasks as it can, so the others keep their caches.
     props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, StickyTaskAssignor.class.getName());

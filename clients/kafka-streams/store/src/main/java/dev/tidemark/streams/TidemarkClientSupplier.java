@@ -22,6 +22,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public void configure(Map<String, ?> props) {
+    StreamsVersion.check();
     config = new TidemarkConfig(props);
     config.checkStreams();
     clients =

@@ -116,7 +116,9 @@ public final class TidemarkConfig extends AbstractConfig {
   void checkStreams() {
     var guarantee = StreamsConfig.PROCESSING_GUARANTEE_CONFIG;
     if (!StreamsConfig.EXACTLY_ONCE_V2.equals(streams(guarantee))) {
-      refuse(guarantee, "Tidemark takes only committed records: set it to exactly_once_v2");
+      refuse(
+          guarantee,
+          "Tidemark takes only committed records: set it to exactly_once_v2. The job then writes in transactions, and consumers of its output need isolation.level=read_committed to skip the aborted ones");
     }
     if ("streams".equalsIgnoreCase(streams(StreamsConfig.GROUP_PROTOCOL_CONFIG))) {
       refuse(
@@ -134,7 +136,9 @@ public final class TidemarkConfig extends AbstractConfig {
       refuse(isolation, "queries of Tidemark's stores see the open transaction: remove it");
     }
     if ("headers".equalsIgnoreCase(streams(StreamsConfig.DSL_STORE_FORMAT_CONFIG))) {
-      refuse(StreamsConfig.DSL_STORE_FORMAT_CONFIG, "Tidemark stores no headers: remove it");
+      refuse(
+          StreamsConfig.DSL_STORE_FORMAT_CONFIG,
+          "Tidemark stores no headers: remove it only if the job reads none from its stores");
     }
   }
 

@@ -13,6 +13,10 @@ import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
 
 /** The value of {@code dsl.store.suppliers.class}, or of one {@code Materialized.withStoreType}. */
 public final class TidemarkDslStores implements DslStoreSuppliers {
+  public TidemarkDslStores() {
+    StreamsVersion.check();
+  }
+
   @Override
   public KeyValueBytesStoreSupplier keyValueStore(DslKeyValueParams params) {
     return isTimestamped(params.name(), params.dslStoreFormat())
@@ -40,7 +44,7 @@ public final class TidemarkDslStores implements DslStoreSuppliers {
       throw new StreamsException(
           "The store "
               + store
-              + " cannot live in Tidemark, which stores no headers: remove dsl.store.format");
+              + " cannot live in Tidemark, which stores no headers. Keep it local, or remove dsl.store.format, after which reads return no headers");
     }
     return format != DslStoreFormat.PLAIN;
   }

@@ -54,6 +54,7 @@ public final class TidemarkStores {
   }
 
   static Spec spec(String name, Layout layout, boolean timestamped, Duration retention) {
+    StreamsVersion.check();
     if (!Objects.requireNonNull(name, "name cannot be null").matches("[\\w-][\\w.-]*")) {
       throw new IllegalArgumentException(
           name + " is not a store's name: use A-Za-z0-9._- and do not start with a dot");
@@ -72,7 +73,7 @@ public final class TidemarkStores {
 
     @Override
     public KeyValueStore<Bytes, byte[]> get() {
-      return spec.timestamped() ? new KeyValues.Timestamped(spec) : new KeyValues(spec);
+      return spec.timestamped() ? new LocalFallback.Timestamped(spec) : new LocalFallback(spec);
     }
 
     @Override

@@ -29,6 +29,9 @@ final class Worker implements AutoCloseable {
 
   final Set<Feed> feeds = ConcurrentHashMap.newKeySet();
 
+  /** The stores that were left local, so that each is logged once. */
+  final Set<String> localStores = ConcurrentHashMap.newKeySet();
+
   private final ScheduledExecutorService auditor =
       Executors.newSingleThreadScheduledExecutor(task -> thread(task, "auditor"));
 

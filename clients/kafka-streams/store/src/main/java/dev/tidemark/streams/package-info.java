@@ -9,7 +9,8 @@
  * <ul>
  *   <li>What a job names: the public classes.
  *   <li>The stores: {@code KeyValues}, {@code Windows} and {@code Sessions}, all a {@code Store}.
- *       {@code Layout} turns their keys into rows'.
+ *       {@code Layout} turns their keys into rows'. {@code LocalFallback} leaves a table in RocksDB
+ *       if its source is its changelog.
  *   <li>Ownership: a store's {@code Binding} follows its task's role. An {@code Opening} makes it
  *       the owner, and gives the {@code Feed}. Both ask Kafka through the {@code Log}, and keep a
  *       {@code Mark} there.

@@ -22,6 +22,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.LogCaptureAppender;
 import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.StoreQueryParameters;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -300,6 +301,38 @@ class JobTest {
             () ->
                 Broker.committed(out).stream()
                     .anyMatch(record -> ("card" + owner).equals(record.value())));
+      }
+    }
+  }
+
+  /** The second source is named like another job's changelog of the same store. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-owners", "-other-cards-changelog"})
+  void aTableWhoseSourceIsItsChangelogStaysLocalAndKeepsItsRows(String ending) {
+    Broker.create(1, job + ending);
+    Broker.PRODUCER.send(new ProducerRecord<>(job + ending, 0, 1L, "card", "owner"));
+    Broker.PRODUCER.flush();
+    Map<String, Object> optimized = Map.of("topology.optimization", "all");
+    var before = Instance.onRocksDb(job, optimized);
+    var sameDisk = Instance.onTidemark(job, optimized);
+    sameDisk.put("state.dir", before.get("state.dir"));
+    int payments = 0;
+    for (var props : List.of(before, sameDisk, Instance.onTidemark(job, optimized))) {
+      var builder = new StreamsBuilder();
+      var cards = builder.<String, String>table(job + ending, Materialized.as("cards"));
+      var joined =
+          builder.<String, String>stream(in).leftJoin(cards, (payment, owner) -> "" + owner);
+      joined.groupByKey().reduce(String::concat, Materialized.as("all")).toStream().to(out);
+      send("card", "payment");
+      int sent = ++payments;
+      try (var logs = LogCaptureAppender.createAndRegister(LocalFallback.class);
+          var instance = new Instance(builder.build(props), props)) {
+        instance.await("the join", () -> Broker.committed(out).size() == sent);
+        assertEquals("owner".repeat(sent), Broker.committed(out).get(sent - 1).value());
+        instance.await(
+            "the other store", () -> props == before || instance.total("committed-offset") > 0);
+        var said = logs.getMessages().stream().filter(line -> line.contains("cards stays local"));
+        assertEquals(props == before ? 0 : 1, said.count());
       }
     }
   }

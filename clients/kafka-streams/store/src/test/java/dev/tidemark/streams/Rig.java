@@ -140,7 +140,7 @@ public final class Rig implements AutoCloseable {
     while (layer instanceof WrappedStateStore<?, ?, ?> wrapper) {
       layer = wrapper.wrapped();
     }
-    return ((Store) layer).binding();
+    return ((Store) (layer instanceof LocalFallback table ? table.inner : layer)).binding();
   }
 
   Partition partition() {
@@ -154,6 +154,7 @@ public final class Rig implements AutoCloseable {
       root.close();
     }
     seat.worker.close();
+    Seat.vacate();
   }
 
   /** For Kafka's own tests: every read of {@code store} that follows a write goes to the node. */

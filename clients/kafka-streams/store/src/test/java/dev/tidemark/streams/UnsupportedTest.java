@@ -19,7 +19,7 @@ class UnsupportedTest {
   private final String job = Dev.newJob();
   private final StreamsBuilder builder = new StreamsBuilder();
 
-  private static void assertSays(String advice, Throwable thrown) {
+  static void assertSays(String advice, Throwable thrown) {
     var said = new StringBuilder();
     for (; thrown != null; thrown = thrown.getCause()) {
       said.append(thrown.getMessage());
@@ -60,15 +60,18 @@ class UnsupportedTest {
   void aStoreWithoutLogging() {
     var named = Materialized.<Object, Object>as(TidemarkStores.persistentKeyValueStore("s"));
     builder.table(job, named.withLoggingDisabled());
-    assertDies("Turn logging on", Instance.onTidemark(job, Map.of()));
+    assertDies("its logging is off", Instance.onTidemark(job, Map.of()));
   }
 
   @Test
-  void aTableWhoseSourceIsItsChangelog() {
+  void aJobThatHasNotAskedForExactlyOnce() {
     builder.table(job, Materialized.as("s"));
-    assertDies(
-        "reuse.ktable.source.topics",
-        Instance.onTidemark(job, Map.of("topology.optimization", "all")));
+    var props = Instance.onRocksDb(job, Map.of());
+    props.remove("processing.guarantee");
+    Tidemark.configure(props, "localhost:1");
+    assertSays(
+        "set it to exactly_once_v2",
+        assertThrows(KafkaException.class, () -> new KafkaStreams(builder.build(), props)));
   }
 
   @Test
