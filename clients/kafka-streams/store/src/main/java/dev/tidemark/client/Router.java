@@ -76,11 +76,16 @@ final class Router {
     }
   }
 
-  /** A node has answered under placement {@code version}. */
+  /**
+   * The holder has answered under placement {@code version}. If that is newer, waits for the
+   * holder's route: other nodes may lag, and an owner that goes idle gets no second notice.
+   */
   void noteVersion(long version) {
     nodes.noteAnswer();
-    if (route.cluster != nodes.cluster() || version > route.version) {
-      refreshInBackground();
+    var known = route;
+    if (known.holder != null && (known.cluster != nodes.cluster() || version > known.version)) {
+      var learned = nodes.ask(known.holder, task).thenAccept(this::learn);
+      CallError.await(learned, Nodes.LOCATE_LIMIT_NANOS);
     }
   }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An owner whose nodes come to belong to another cluster: a recreated one, or one on a copy. */
+/** An owner whose cluster changes: its placement, or which cluster its nodes belong to. */
 class ClusterTest {
   private static final long FIRST = 1;
   private static final long SECOND = 2;
@@ -50,6 +50,22 @@ class ClusterTest {
       holder.close();
       other.route = route(SECOND, version, other);
       assertTrue(owner.put("a", "1").commit().partition.drain(Dev.LIMIT));
+    }
+  }
+
+  /** It may go idle then, and hear of nothing more. */
+  @Test
+  void anOwnerHasTheRouteOfItsHoldersPlacementOnceASegmentIsApplied() {
+    try (var owner = owner(Dev.LIMIT, other)) {
+      holder.route = route(FIRST, VERSION + 1, holder);
+      holder.script =
+          request -> {
+            var reply = ScriptedNode.serve(request);
+            reply.join().getProgressBuilder().setPlacementVersion(VERSION + 1);
+            return reply;
+          };
+      assertTrue(owner.put("a", "1").commit().partition.drain(Dev.LIMIT));
+      assertEquals(VERSION + 1, owner.partition.router.route().version());
     }
   }
 
