@@ -20,9 +20,6 @@ const MIN_OUTAGE: Duration = Duration::from_secs(1);
 /// So when the planner dies, its successor has been counting from the start.
 pub(crate) const WATCHERS: usize = 3;
 
-/// A copied lease looks renewed once when the copy is synced again, so one renewal proves nothing.
-const RENEWALS_AS_PROOF: u32 = 2;
-
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Duty {
     /// It revokes leases and writes the placement.
@@ -46,8 +43,6 @@ pub(crate) struct Entry {
     listed: Option<Option<String>>,
     /// Never more than the time since that version was first listed.
     silence: Duration,
-    /// How often a listing has shown one version in place of another.
-    renewals: u32,
     duration: Duration,
     reading: Reading,
     /// Of the object as last read. `None` if it was not there.
@@ -95,8 +90,6 @@ impl Census {
             let declared = seated_for.or(entry.lease.as_ref().map(Lease::duration));
             entry.duration = declared.unwrap_or(self.lease);
             if is_new || entry.listed != listed || listed == Some(None) {
-                let is_renewal = entry.listed.is_some() && listed.is_some();
-                entry.renewals = entry.renewals.saturating_add(is_renewal.into());
                 (entry.listed, entry.silence) = (listed, Duration::ZERO);
                 entry.reading = Reading::Stale;
             } else {
@@ -125,6 +118,14 @@ impl Census {
             None => {}
         }
         (entry.tag, entry.reading) = (object.map(|object| object.tag), Reading::Fresh);
+    }
+
+    /// Who would found the next cluster: the first live member among those that wait for a seat.
+    pub fn founder(&self, placement: &Placement) -> Option<MemberId> {
+        let waits =
+            |id: MemberId| id.born >= placement.admits_from && placement.seat_of(id).is_none();
+        let mut live = self.entries.iter().filter(|(_, it)| !it.is_late() && !it.is_revoked());
+        live.find(|&(&id, _)| waits(id)).map(|(&id, _)| id)
     }
 
     /// The most senior member alive plans. Those with seats rank above those that wait for one.
@@ -157,11 +158,6 @@ impl Entry {
 
     pub fn is_stale(&self) -> bool {
         self.reading == Reading::Stale && !self.is_revoked()
-    }
-
-    /// Its member has been seen to write to this bucket.
-    pub fn is_seen_renewed(&self) -> bool {
-        self.renewals >= RENEWALS_AS_PROOF
     }
 
     /// It has missed a renewal.

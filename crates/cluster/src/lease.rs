@@ -78,6 +78,10 @@ pub(crate) struct Lease {
     /// another bucket cannot have this bucket's.
     #[prost(fixed64, tag = "14")]
     pub cluster: u64,
+    /// The same proof for a cluster that has no id yet: the member that this one has seen in this
+    /// bucket, and expects to found it.
+    #[prost(message, optional, tag = "15")]
+    pub founder: Option<MemberId>,
 }
 
 impl Lease {

@@ -123,7 +123,8 @@ impl Member {
     pub fn route(&self, task: &TaskId) -> wire::Route {
         let (placement, lapsed) = {
             let view = self.shared.view.read();
-            (view.own_placement().cloned().unwrap_or_default(), !self.lease_runs(&view))
+            let lapsed = view.seat.is_none() || !self.lease_runs(&view);
+            (view.own_placement().cloned().unwrap_or_default(), lapsed)
         };
         let Some(slot) = placement.slot(task) else { return wire::Route::default() };
         // Starting from the holder spreads the clients' fallbacks over a large cluster.

@@ -82,7 +82,11 @@ impl<'a> Planner<'a> {
         };
         self.census.observe(env.now(), listing, &placement, me);
         let duty = self.census.duty(me, &placement);
-        view.write().planning = duty == Duty::Planner;
+        let founder = if is_own { None } else { self.census.founder(&placement) };
+        {
+            let mut view = view.write();
+            (view.planning, view.founder) = (duty == Duty::Planner, founder);
+        }
         if duty == Duty::None {
             return config.lease / 4;
         }
@@ -111,10 +115,10 @@ impl<'a> Planner<'a> {
         }
         let reports = entries.iter().filter_map(|(&id, entry)| {
             let lease = entry.lease.as_ref()?;
-            // A new cluster has no id to repeat yet, and nodes of earlier versions repeat none.
-            let verified = match is_own && lease.cluster != 0 {
+            // Challenge and response: it repeats a random number that only this bucket holds.
+            let verified = match is_own {
                 true => lease.cluster == present.cluster,
-                false => entry.is_seen_renewed(),
+                false => lease.founder == Some(me),
             };
             Some((id, Report { lease, late: entry.is_late(), verified: verified || id == me }))
         });

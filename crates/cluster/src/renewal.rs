@@ -92,6 +92,7 @@ impl Life<'_> {
             duration_ms: whole_ms(config.lease),
             acted_on: placement.version,
             cluster: placement.cluster,
+            founder: view.read().founder,
             draining,
             revoked: false,
             loads: self.meter.loads(),

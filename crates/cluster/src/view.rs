@@ -52,6 +52,8 @@ pub(crate) struct View {
     pub seat: Option<u32>,
     /// The cluster id of the last placement in which the node had a seat.
     pub cluster: Option<u64>,
+    /// For its lease, while the placement is not its own.
+    pub founder: Option<MemberId>,
     pub lease_ends: Instant,
     /// The node is the holder or the target of a slot that is being moved.
     pub moving: bool,

@@ -68,11 +68,10 @@ async fn members_on_a_copy_wait_for_as_long_as_any_lease_keeps_being_synced() {
     assert_both_serve(&original, &copy);
 }
 
-/// The lease comes before the copy's first placement, or after it. Only in the second case can it
-/// be told from a real one however often it is renewed.
+/// Its lease keeps arriving, from before the copy's first placement or from after it.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_waits_to_join_the_original_is_not_admitted_to_the_copy() {
-    for (wait_ticks, syncs) in [(250, 2), (350, 2), (400, 2), (1000, 10)] {
+    for wait_ticks in [250, 350, 400, 1000] {
         let mut original = World::running(1, 3, 6).await;
         let copy = copy_of(&original);
         sync(&original, &copy, |_| true);
@@ -89,7 +88,7 @@ async fn a_node_that_waits_to_join_the_original_is_not_admitted_to_the_copy() {
             run(&mut original, &copy, 120).await;
         }
         run(&mut original, &copy, wait_ticks - 250).await;
-        for lease in leases.iter().cycle().take(syncs) {
+        for lease in leases.iter().cycle().take(10) {
             copy.store.lock().objects.extend([lease.clone()]);
             run(&mut original, &copy, 50).await;
         }

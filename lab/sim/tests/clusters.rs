@@ -99,8 +99,8 @@ impl World {
         nodes.insert(to.into(), node);
     }
 
-    async fn delete_cluster(&self, storage: &Storage) {
-        drop(std::mem::take(&mut *self.nodes.lock()));
+    async fn delete_cluster(&self, storage: &Storage, still_running: &[&str]) {
+        self.nodes.lock().retain(|address, _| still_running.contains(&address.as_str()));
         let listed = storage.list("cluster").await.unwrap();
         storage.delete(&Vec::from_iter(listed.into_iter().map(|it| it.path))).await.unwrap();
     }
@@ -195,13 +195,27 @@ async fn a_task_goes_on_in_a_recreated_cluster_whether_its_version_is_lower_equa
         let mut task = busy_once(&worker, "job", 0).await;
         task.flush().await.unwrap();
         let version = worker.locate(&partition().task).await.unwrap().version;
-        world.delete_cluster(&storage).await;
+        world.delete_cluster(&storage, &[]).await;
         world.start_in_turn(second, &storage).await;
         orders.insert(world.status("c").placement_version.cmp(&version));
         world.overfill(&mut task).await.unwrap();
         assert!(task.get(Store(0), &[0, 0, 1]).await.unwrap().is_some());
     }
     assert_eq!(orders.len(), 3);
+}
+
+/// The forgotten node has no seat, and still names itself as the holder.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_outlives_its_cluster_does_not_keep_a_task_from_the_next() {
+    let world = World::new();
+    let storage = world.bucket();
+    world.start_in_turn(&["a", "b", "c"], &storage).await;
+    let mut task = busy_once(&world.client("worker", &["a", "b"]), "job", 0).await;
+    task.flush().await.unwrap();
+    world.delete_cluster(&storage, &["a"]).await;
+    world.env.sleep(Duration::from_secs(10)).await;
+    world.start_in_turn(&["b"], &storage).await;
+    world.overfill(&mut task).await.unwrap();
 }
 
 /// The node at "b" may as well be on a copy. Only a seed says which cluster is meant.
@@ -212,7 +226,7 @@ async fn a_task_gets_an_error_if_only_another_cluster_answers_and_at_no_seed() {
     world.start_in_turn(&["a", "b"], &storage).await;
     let worker = world.client("worker", &["a"]);
     let mut task = busy_once(&worker, "job", 0).await;
-    world.delete_cluster(&storage).await;
+    world.delete_cluster(&storage, &[]).await;
     world.start_in_turn(&["b"], &storage).await;
     let Err(Error::Reopen(why)) = world.overfill(&mut task).await else { panic!("no error") };
     assert!(why.contains("the node at b belongs to another cluster"), "{why}");
