@@ -44,6 +44,7 @@ either what was chosen or a target that was missed.
 | entry | the question | the answer |
 | --- | --- | --- |
 | [cold-cache](cold-cache.md) | Should a node cache rows or blocks, and how does a cold one spare storage? | Rows, with a saved hot set and a budget of GETs. |
+| [cold-cache-restored](cold-cache-restored.md) | Was `cold-cache` met because of the store, or because it had been eased? | It had been eased. Restored, it misses by far. |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? | io_uring, or a plain `pread` on tmpfs. |
 | [stalls](stalls.md) | Why does one very busy task stop for 80 ms every so often? | It runs an aborted transaction again. Smaller stalls came from reads that cleared away dead files. |
 | [overloaded-disk](overloaded-disk.md) | Why did a job commit a third of what its disk could carry? | Our own hedges, retries and queues. At most 96 reads now go to the device at once. |

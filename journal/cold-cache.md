@@ -4,6 +4,8 @@
 budget of GETs. At a tenth of the scale, reads are fast again 7 s after a kill. At full scale that target
 [is missed](../docs/performance.md#failures).
 
+**Later** the scenario was [restored](cold-cache-restored.md). All figures here are from its eased form.
+
 ## The problem
 
 A node cached only blocks. A hot row of 350 bytes kept 4 KB alive, and a merge scattered it among

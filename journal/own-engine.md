@@ -47,7 +47,8 @@ engine. So we wrote the tree, took libraries for what is around it, and kept Sla
 From [performance.md](../docs/performance.md) as of `fecd049`. It has the commands, and any later figures.
 
 - For each core, Tidemark commits 2.5 to 2.9 times as many payments as embedded SlateDB, and 1.3 to 1.5 times
-  as many as embedded RocksDB 11.12.
+  as many as embedded RocksDB 11.12. **Later** that proved to rest on placing tasks by their holder, which no shipped client
+  does. With tasks spread over 6 nodes, runs from outside gave 0.80 to 0.93 times.
 - A task of 33 GB moves in 0.3 to 0.4 s, and a partition that is idle and stays where it is makes no request.
 - **The aim of twice RocksDB was not reached, and 7 cores was far off.** The full rate takes 25, with the
   clients. Most of that is what the prototype left out: reading blocks from a disk, messages, and waking

@@ -56,7 +56,6 @@ pub async fn run(
         step(format!("Loading {} of state into {tasks} tasks.", size.display().si()));
         run.preload().await?;
         run.settle().await?;
-        run.warm().await?;
         run.seat().await?;
         let rate = scenario.workload.payments_per_s as f64 * scenario.load;
         step(format!("Running {rate:.0} payments a second, and checking every read."));
@@ -184,21 +183,6 @@ impl<'a> Run<'a> {
             self.status(format!("{} left to merge", ByteSize(debt).display().si()));
             self.attend(Instant::now() + POLL).await?;
         }
-    }
-
-    /// Has each task read its working set, as a job that had been running would have.
-    async fn warm(&mut self) -> Result<()> {
-        if self.scenario.workload.working_set.is_none() || self.scenario.embedding.is_some() {
-            return Ok(());
-        }
-        let began = Instant::now();
-        self.crew.warm().await?;
-        while self.crew.ready_tasks() < self.tasks.len() {
-            self.attend(Instant::now() + POLL).await?;
-            ensure!(began.elapsed() < STUCK, "the working set cannot be read");
-            self.status(format!("{} tasks have read their working set", self.crew.ready_tasks()));
-        }
-        Ok(())
     }
 
     /// Does what a job's assignor would that knows where tasks live.

@@ -85,12 +85,6 @@ impl<'a> Crew<'a> {
         Ok(())
     }
 
-    /// No task counts as ready until it has read its working set.
-    pub async fn warm(&mut self) -> Result<()> {
-        self.tasks.iter_mut().for_each(|task| task.ready = false);
-        self.tell_all(Order::Warm).await
-    }
-
     /// Deals the tasks out again, as many to each worker, so that those of one holder are together.
     pub async fn seat_by(&mut self, holders: &[String]) -> Result<()> {
         let mut order: Vec<_> = (0..self.tasks.len()).collect();

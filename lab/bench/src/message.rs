@@ -64,8 +64,6 @@ pub(crate) enum Order {
     Take(u32),
     /// Drop the task at once.
     Release(u32),
-    /// Read the working set, and say again that each task is ready.
-    Warm,
     /// The load starts as this arrives.
     Start,
     /// Freeze for this long, with each task's last commit confirmed and its segments unsent.

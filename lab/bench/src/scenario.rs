@@ -151,7 +151,7 @@ impl Scenario {
         // While one worker is frozen, tasks need two more to move between.
         let pauses = self.events.iter().any(|it| matches!(it.action, Action::PauseWorkers { .. }));
         let least_workers = if pauses { self.workers.count.min(3) } else { 1 };
-        let Self { workload, workers, nodes, .. } = &mut self;
+        let Self { workload, workers, nodes, targets, .. } = &mut self;
         workload.tasks = count(workload.tasks);
         let hot_cards = workload.working_set.map_or(0, |set| set.cards_per_task);
         workload.cards = times(workload.cards).max(hot_cards * u64::from(workload.tasks));
@@ -162,6 +162,12 @@ impl Scenario {
         nodes.memory.0 = times(nodes.memory.0);
         nodes.disk_cache = nodes.disk_cache.map(|size| ByteSize(times(size.0)));
         nodes.gets_per_s = nodes.gets_per_s.map(times);
+        // Where the GET budget scales, an unscaled limit on GETs could not be missed.
+        if let Some(Target::AtMost(limit)) = targets.get_mut("peak_gets_per_s")
+            && nodes.gets_per_s.is_some()
+        {
+            *limit *= scale;
+        }
         self.scale *= scale;
         Ok(self)
     }
@@ -254,6 +260,14 @@ mod tests {
                 assert_eq!(scenario.name, name);
             }
         }
+    }
+
+    #[test]
+    fn a_limit_on_gets_scales_with_the_budget() {
+        let limit =
+            |name| Scenario::find(name).unwrap().scaled(0.5).unwrap().targets["peak_gets_per_s"];
+        assert_eq!(limit("cold-cache"), Target::AtMost(2500.0));
+        assert_eq!(limit("failover"), Target::AtMost(2000.0));
     }
 
     #[test]

@@ -96,17 +96,6 @@ impl Input {
         self.cards
     }
 
-    /// If there is a working set, a made-up payment for each of its cards, to be read and not written.
-    pub fn working_set(&self) -> Vec<Payment> {
-        let cards = Some(self.popularity.cards()).filter(|&cards| cards < self.cards);
-        let payment = |card_index| Payment {
-            card: self.card_key(card_index),
-            card_index,
-            ..self.payment(self.window() + u64::from(card_index))
-        };
-        (0..cards.unwrap_or(0)).map(payment).collect()
-    }
-
     /// The payment at `position`.
     pub fn payment(&self, position: u64) -> Payment {
         let origin = self.origin(position);

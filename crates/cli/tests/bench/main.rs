@@ -157,7 +157,7 @@ async fn cold_nodes_take_over_from_saved_hot_sets() {
     assert!(ended.success);
     assert_eq!(ended.counts(["wrong_answers", "lost_updates"]), [0; 2]);
     let [loaded, miss_gets] = ended.counts(["hot_sets_loaded", "miss_gets"]);
-    // The busiest task alone has 200 hot rows and pages, nearly each in a block of its own.
+    // The busiest task alone has 400 hot rows and pages, nearly each in a block of its own.
     assert!(loaded >= 2 && miss_gets < 150, "{loaded} hot sets, {miss_gets} GETs");
 }
 

@@ -141,8 +141,11 @@ impl Fields {
         self.set("read_recovery_s", recovery::longest(&quick));
         self.set("backlog_gone_s", recovery::backlog_gone_s(timeline));
         if !steady.is_empty() {
-            self.set("never_recovered", steady.iter().filter(|time| time.is_none()).count());
+            let unfinished = |times: &[Option<f64>]| times.iter().filter(|it| it.is_none()).count();
+            self.set("never_recovered", unfinished(&steady));
+            self.set("reads_never_recovered", unfinished(&quick));
             self.set("recoveries_s", steady);
+            self.set("read_recoveries_s", quick);
         }
         let node_rss = span.peak(|second| second.end.gauges.get("max_rss_bytes"));
         let budget_bytes = scenario.node_memory_bytes() as f64;

@@ -15,8 +15,7 @@ use anyhow::{Context, Result, bail};
 use tidemark_client::{Changelog, Client, Config, Credentials, Error, Offset};
 use tidemark_harness::Usage;
 use tidemark_log::LogClient;
-use tidemark_payments::{Input, Preload, State, Table};
-use tokio::sync::watch;
+use tidemark_payments::{Input, Preload, Table};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::sleep;
 
@@ -60,7 +59,6 @@ pub async fn work(address: &str) -> Result<()> {
         log: Arc::new(GatedLog { log: LogClient::new(&briefing.logs), gate: gate.clone() }),
         gate,
         inputs,
-        warm: watch::Sender::default(),
         desk: Rc::new(Desk::new(*briefing, outbox)),
     });
     let tasks = LocalSet::new();
@@ -78,8 +76,6 @@ struct Worker {
     log: Arc<dyn Changelog>,
     gate: Arc<Gate>,
     inputs: Vec<Input>,
-    /// The order to read the working set has come.
-    warm: watch::Sender<bool>,
 }
 
 impl Worker {
@@ -93,7 +89,6 @@ impl Worker {
                     old.inspect(JoinHandle::abort);
                 }
                 Order::Release(task) => drop(tasks.remove(&task).inspect(JoinHandle::abort)),
-                Order::Warm => _ = self.warm.send_replace(true),
                 Order::Start => self.desk.start(),
                 Order::Pause(duration) => self.pause(std::mem::take(&mut tasks), duration).await,
                 Order::Finish => self.desk.finishing.set(true),
@@ -142,11 +137,6 @@ impl Worker {
             let idle_age = briefing.workload.retention / IDLE_FLUSHES;
             Preload::run(input, state, if is_idle { idle_age } else { briefing.flush_age }).await?;
             self.desk.send(News::Ready(task)).await;
-            if briefing.workload.working_set.is_some() {
-                _ = self.warm.subscribe().wait_for(|&warm| warm).await;
-                state.read(&input.working_set()).await?;
-                self.desk.send(News::Ready(task)).await;
-            }
         }
         let position = position.unwrap_or(input.window());
         if position < input.window() {
