@@ -85,6 +85,7 @@ either what was chosen or a target that was missed.
 | [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? | Four attempts at a time. Downloads go before the misses that they will end. |
 | [credentials](credentials.md) | What happens when the source of the bucket's keys fails? | They are refreshed in the background, and the last ones stay in use. |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? | By a command that revokes every lease, while the nodes run. |
+| [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |
 
 ## Testing

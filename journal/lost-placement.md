@@ -3,6 +3,7 @@
 **The problem.** If `cluster/placement` was damaged, the repair was to stop every node, delete `cluster/`
 and start them again. That is an outage of reads for one small object, and one forgotten node breaks it.
 It also starts the placement's version over, which clients and salvaged manifests take to rise.
+**Later** clients stopped [comparing the versions of two clusters](cluster-id.md).
 
 **Options.**
 
