@@ -37,6 +37,7 @@ either what was chosen or a target that was missed.
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? | The manifest bounds what follows each prefix, so old runs stay closed. |
 | [merge-policy](merge-policy.md) | Which runs are merged, and when? | A binomial schedule, restated in sizes. It beat tiering narrowly. |
 | [compaction-debt](compaction-debt.md) | What do merges that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
+| [restored-manifest](restored-manifest.md) | What if an operator puts an older manifest back? | A lineage tells caches that history has forked, and a second object keeps epochs from coming again. |
 | [replay](replay.md) | How fast can one partition be filled, and who pays for it? | About 500,000 records a second, with flushes that overlap. Merges are the limit. |
 
 ## Caches and memory
@@ -50,6 +51,7 @@ either what was chosen or a target that was missed.
 | [overloaded-disk](overloaded-disk.md) | Why did a job commit a third of what its disk could carry? | Our own hedges, retries and queues. At most 96 reads now go to the device at once. |
 | [room](room.md) | What gives way when the surviving nodes cannot hold all their copies? | Standbys before holders, filters before indexes, and whole trees on disk. |
 | [reclaiming](reclaiming.md) | How are two copies made to fit the disks? | Merges drop dead rows sooner as a disk fills. |
+| [read-memory](read-memory.md) | How did one read take gigabytes? | It guessed sizes from earlier rows. Now a lookup borrows bytes before it allocates, or the reply stops short. |
 | [memory](memory.md) | Why does a node take more than its budget? | The allocator and buffers. jemalloc and a second limit help, and the target is still missed. |
 
 ## The clients

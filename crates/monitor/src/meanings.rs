@@ -113,7 +113,7 @@ const COUNTERS: &[(&str, &str)] = &[
 
 #[rustfmt::skip]
 const GAUGES: &[(&str, &str)] = &[
-    ("buffer_bytes", "Memory in the buffers of flushes, merges and downloads."),
+    ("buffer_bytes", "Memory in the buffers of flushes, merges, downloads and reads."),
     ("busy_threads", "Threads that are in use for requests."),
     ("cache_bytes", "Memory in the caches of rows and blocks."),
     ("cold_standby_partitions", "Held partitions whose floor does not wait for a standby."),
@@ -128,6 +128,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("open_connections", "Connections that have been let in."),
     ("overhead_bytes", "What the caches give up for the program and its allocator."),
     ("pinned_views", "Scans that are open."),
+    ("read_buffer_bytes", "The part of buffer_bytes that reads hold: large blocks and pages."),
     ("row_cache_bytes", "Memory in the cache of rows."),
     ("rows", "The rows of all copies, replaced ones too."),
     ("rss_bytes", "The process's resident size."),

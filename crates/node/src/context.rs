@@ -114,6 +114,7 @@ pub(crate) fn refusal(error: tidemark_tree::Error) -> Refusal {
     use tidemark_tree::Error;
     let reason = match error {
         Error::Unavailable(_) | Error::Outdated => Reason::Unavailable,
+        Error::NoRoom => Reason::Busy,
         Error::Damaged { .. } => Reason::Damaged,
         Error::Superseded => Reason::NotHolder,
     };

@@ -177,14 +177,19 @@ async fn drop_store(context: Arc<Context>, drop: wire::DropStore) -> Result<(), 
 async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Verified, Refusal> {
     let partition = context.partitions.named(&context.forest, verify.partition.as_ref())?;
     let check = async || {
+        if verify.cache_only {
+            let Some(snapshot) = partition.tree.snapshot() else { return Ok(Default::default()) };
+            return snapshot.verify_cache().await.map(|()| Default::default()).map_err(refusal);
+        }
         partition.hold(&context, IfDamaged::Refuse).await?;
         let snapshot = partition.tree.refresh().await.map_err(refusal)?;
         let snapshot = snapshot
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
-        Ok(wire::Verified {
-            files: snapshot.verify().await.map_err(|error| context.refuse(error))?,
-            bytes: snapshot.stored_bytes(),
-        })
+        let files = snapshot.verify().await.map_err(|error| context.refuse(error))?;
+        // The cache has moved on with the flushes that came meanwhile.
+        let latest = partition.tree.snapshot().unwrap_or_else(|| snapshot.clone());
+        latest.verify_cache().await.map_err(refusal)?;
+        Ok(wire::Verified { files, bytes: snapshot.stored_bytes() })
     };
     // A check is larger than a waiting request counts for, so it is made only when its turn has come.
     let in_turn = async {

@@ -15,6 +15,9 @@ pub enum Error {
     /// The snapshot is old, and its files have been deleted. The tree has loaded a newer one.
     #[error("the snapshot is too old")]
     Outdated,
+    /// The lookup needs more memory than its request may have now. Ask for it in another.
+    #[error("there is no room for the result")]
+    NoRoom,
     /// Another holder has claimed the tree, or the permit has ended. Drop the writer.
     #[error("another holder has claimed the partition")]
     Superseded,

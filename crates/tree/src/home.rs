@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_env::Backoff;
 use tidemark_protocol::PartitionId;
 use tidemark_storage::{Error as StorageError, Object};
+use tokio::sync::watch;
 
 use crate::Error;
 use crate::forest::{Counter, Counters, Shared, Standing, Urgency};
@@ -14,6 +15,7 @@ use crate::read::Waste;
 use crate::rows::RowCache;
 
 pub const MANIFESTS: &str = "manifests";
+const FENCES: &str = "fences";
 /// While the cache of rows is being loaded, a read waits this long for it before it sends a GET of its
 /// own. The few GETs of that load began earlier, and answer nearly all reads.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -21,7 +23,7 @@ const HEAD_START: Duration = Duration::from_millis(250);
 /// What follows the folders in the path of a manifest, a file or a folder of either: `JOB/...`.
 fn owned_part(path: &str) -> Option<&str> {
     match path.split_once('/')? {
-        (MANIFESTS, rest) => Some(rest),
+        (MANIFESTS | FENCES, rest) => Some(rest),
         ("files", rest) => Some(rest.split_once('/')?.1),
         _ => None,
     }
@@ -48,7 +50,8 @@ pub struct Home {
     pub waste: Waste,
     /// Shared by all trees of its job.
     pub counters: Arc<Counters>,
-    pub rows: Arc<RowCache>,
+    /// The cache of the copy's present history. It is replaced when an older manifest is restored.
+    pub rows: watch::Sender<Arc<RowCache>>,
     /// Starts with a hash, since object storage limits the rate of requests to each prefix.
     folder: String,
 }
@@ -58,10 +61,18 @@ impl Home {
         let hash = key::hash(partition.to_string().as_bytes());
         let manifest_path = format!("{MANIFESTS}/{partition}");
         let folder = format!("files/{:03x}/{partition}", hash >> 52);
-        let rows = RowCache::new(&forest.rows);
+        let rows = watch::Sender::new(RowCache::new(&forest.rows));
         let ((standing, waste), counters) =
             (Default::default(), forest.counters.of(&partition.task.job));
         Self { forest, partition, hash, manifest_path, standing, waste, counters, rows, folder }
+    }
+
+    pub fn rows(&self) -> Arc<RowCache> {
+        self.rows.borrow().clone()
+    }
+
+    pub fn fence_path(&self) -> String {
+        format!("{FENCES}/{}", self.partition)
     }
 
     pub fn file_path(&self, id: FileId) -> String {
@@ -74,19 +85,24 @@ impl Home {
 
     /// Waits until the node's budget allows for one GET.
     pub async fn turn(&self, urgency: Urgency) -> Result<(), Error> {
-        let is_cold = urgency == Urgency::Read && self.rows.is_filling();
-        if is_cold && self.forest.env.timeout(HEAD_START, self.rows.filled()).await.is_ok() {
+        let rows = self.rows();
+        let is_cold = urgency == Urgency::Read && rows.is_filling();
+        if is_cold && self.forest.env.timeout(HEAD_START, rows.filled()).await.is_ok() {
             // The reads that it has answered leave the line first.
             self.forest.env.sleep(Duration::from_millis(1)).await;
         }
-        let is_cold = is_cold && self.rows.is_filling();
+        let is_cold = is_cold && rows.is_filling();
         let urgency = if is_cold { Urgency::ColdRead } else { urgency };
         self.forest.gets.turn(&self.partition.task.job, urgency).await
     }
 
     /// The manifest's object, or `None` if the partition has never had one.
     pub async fn fetch_manifest(&self) -> Result<Option<Object>, Error> {
-        self.forest.gets.turn(&self.partition.task.job, Urgency::Read).await?;
+        self.fetch_manifest_as(Urgency::Read).await
+    }
+
+    pub async fn fetch_manifest_as(&self, urgency: Urgency) -> Result<Option<Object>, Error> {
+        self.forest.gets.turn(&self.partition.task.job, urgency).await?;
         let get = || self.forest.storage.get(&self.manifest_path);
         let object = match get().await {
             Err(StorageError::NotFound) if self.list_files().await?.is_empty() => return Ok(None),

@@ -30,7 +30,7 @@ mod write;
 pub use crate::batch::Batch;
 pub use crate::config::{Config, Warmth};
 pub use crate::error::Error;
-pub use crate::forest::{FileCache, Forest, Hits, LANDING};
+pub use crate::forest::{Allowance, FileCache, Forest, Hits, LANDING, ReadMemory};
 pub use crate::head::Head;
 pub use crate::home::{job_of, partition_of};
 pub use crate::outline::{FileOutline, Outline};

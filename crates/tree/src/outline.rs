@@ -80,7 +80,7 @@ impl Forest {
             return Ok(false);
         }
         let Some(manifest) = manifest(&home).await? else { return Ok(false) };
-        let named: BTreeSet<_> = files_of(manifest).map(|info| info.id()).collect();
+        let named: BTreeSet<_> = manifest.files().map(|info| info.id()).collect();
         Ok(listed.iter().any(|id| !named.contains(id)))
     }
 
@@ -89,24 +89,19 @@ impl Forest {
         let Some(partition) = partition_of(path) else { return Ok(None) };
         let home = Home::new(self.0.clone(), partition);
         let Some(manifest) = manifest(&home).await? else { return Ok(None) };
-        let Some(info) = files_of(manifest).find(|info| home.file_path(info.id()) == path) else {
+        let Some(info) = manifest.files().find(|info| home.file_path(info.id()) == path) else {
             return Ok(None);
         };
         // One byte more shows an object that is too long.
         let read = self.0.storage.get_range(path, 0..info.size_bytes() + 1, || async { true });
         let bytes = read.await.map_err(|error| Error::from_storage(path, error))?;
-        check(&info, &bytes).map_err(|problem| Error::damaged(path, problem))?;
-        Ok(Some(outline(&home, &info)))
+        check(info, &bytes).map_err(|problem| Error::damaged(path, problem))?;
+        Ok(Some(outline(&home, info)))
     }
 }
 
 async fn manifest(home: &Home) -> Result<Option<Manifest>, Error> {
     home.fetch_manifest().await?.map(|object| home.parse_manifest(&object.bytes)).transpose()
-}
-
-fn files_of(Manifest { runs, hot_set, .. }: Manifest) -> impl Iterator<Item = FileInfo> {
-    let parts = hot_set.into_iter().flat_map(|hot_set| hot_set.parts);
-    runs.into_iter().flat_map(|run| run.files).chain(parts)
 }
 
 fn check(info: &FileInfo, bytes: &Bytes) -> Result<(), crate::error::Problem> {

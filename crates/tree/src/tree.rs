@@ -14,9 +14,9 @@ use tidemark_storage::Object;
 
 use crate::file::File;
 use crate::forest::{Urgency, await_places, review_places};
-use crate::format::Bulletin;
+use crate::format::{Bulletin, Fence};
 use crate::home::Home;
-use crate::rows::keep_rows;
+use crate::rows::{RowCache, keep_rows};
 use crate::version::Version;
 use crate::warmer::{CATCH_UP_LIMIT, Pace};
 use crate::{Error, Hits, Snapshot, Warmth, Writer, warmer, write};
@@ -24,7 +24,8 @@ use crate::{Error, Hits, Snapshot, Warmth, Writer, warmer, write};
 /// A full disk cache is given this long to be rid of the copies that have moved away.
 const ROOM_WAIT: Duration = Duration::from_secs(4);
 
-/// One node's copy of one partition. It only ever moves to newer manifests.
+/// One node's copy of one partition. It moves to newer manifests, or starts over if storage has one
+/// of another history.
 #[derive(Clone)]
 pub struct Tree(Arc<Local>);
 
@@ -34,6 +35,8 @@ pub(crate) struct Local {
     current: ArcSwapOption<Version>,
     /// Held while `current` changes.
     warming: Mutex<Warming>,
+    /// The highest fence of the histories that it has left.
+    abandoned: Mutex<Fence>,
     /// It is the copy that reads go to, or is about to be.
     is_awake: AtomicBool,
     refreshes_started: AtomicU64,
@@ -61,6 +64,7 @@ impl Tree {
             serial,
             current: ArcSwapOption::empty(),
             warming: Mutex::default(),
+            abandoned: Mutex::default(),
             is_awake: AtomicBool::default(),
             refreshes_started: AtomicU64::default(),
             last_refresh: tokio::sync::Mutex::new((0, Ok(()))),
@@ -107,11 +111,11 @@ impl Tree {
     pub async fn inherit_last(&self, news: Bytes) -> Result<(), Error> {
         let (local, home) = (&self.0, &self.0.home);
         let manifest = home.parse_manifest(&self.parse_news(&news)?.manifest)?;
-        let version = Arc::new(Version::load(local, manifest));
+        let version = Version::load(local, manifest);
         if let Some(current) = local.version() {
             warmer::before_claim(home, version.files_not_in(&current)).await;
         }
-        if local.switch(version.clone()) {
+        if let Some(version) = local.switch(&version) {
             local.warm_for_reads(&version);
         }
         Ok(())
@@ -158,9 +162,13 @@ impl Tree {
         }
         let (local, home) = (&self.0, &self.0.home);
         let bulletin = self.parse_news(&news)?;
-        let version = Arc::new(Version::load(local, home.parse_manifest(&bulletin.manifest)?));
+        let version = Version::load(local, home.parse_manifest(&bulletin.manifest)?);
         // The copy may also become the holder while it loads.
-        let is_overtaken = || local.version().is_some_and(|it| it.is_newer_than(&version));
+        let is_overtaken = || local.version().is_some_and(|it| !version.descends_from(&it));
+        // Of two histories, only storage can say which is the present one.
+        if is_overtaken() && local.version().is_some_and(|it| !it.descends_from(&version)) {
+            self.refresh().await?;
+        }
         if is_overtaken() {
             return Ok(());
         }
@@ -191,21 +199,18 @@ impl Tree {
                 None => warmer::recruit(home, &warmer::handles(version.files())).await?,
             }
         }
-        if is_overtaken() {
-            return Ok(());
-        }
-        local.switch(version.clone());
+        let Some(version) = local.switch(&version) else { return Ok(()) };
         if local.needs_rows(&version, warmth) {
             local.keep_rows(Urgency::Background);
         } else {
             local.warming.lock().rows_task = None;
-            home.rows.cool(version.edition);
+            version.rows.cool(version.edition);
         }
         if warmth != Warmth::None {
             local.warm(&files, if inherits { Pace::Reads } else { Pace::Standby });
             match is_warm {
-                Some(_) => _ = home.forest.env.timeout(CATCH_UP_LIMIT, home.rows.filled()).await,
-                None => home.rows.filled().await,
+                Some(_) => _ = home.forest.env.timeout(CATCH_UP_LIMIT, version.rows.filled()).await,
+                None => version.rows.filled().await,
             }
         }
         if !is_overtaken() {
@@ -267,27 +272,65 @@ impl Local {
     }
 
     async fn reload(self: &Arc<Self>) -> Result<(), Error> {
+        let known = self.version();
         if let Some(object) = self.fetch_manifest().await? {
-            let version = Arc::new(Version::load(self, self.home.parse_manifest(&object.bytes)?));
-            if self.switch(version.clone()) {
+            let version = Version::load(self, self.home.parse_manifest(&object.bytes)?);
+            if let (version, true) = self.switch_to_stored(version, known.as_deref()) {
                 self.warm_for_reads(&version);
             }
         }
         Ok(())
     }
 
-    /// Moves to `version` if that is newer, and says whether it was.
-    pub fn switch(&self, version: Arc<Version>) -> bool {
+    /// The highest that this copy has seen.
+    pub fn fence(&self) -> Fence {
+        let current = self.version().map(|version| version.fence()).unwrap_or_default();
+        current.max(self.abandoned.lock().clone())
+    }
+
+    /// Moves to `version`, if that descends from the current one.
+    fn switch(&self, version: &Version) -> Option<Arc<Version>> {
         let _switching = self.warming.lock();
+        let follows = self.version().is_none_or(|current| version.descends_from(&current));
+        follows.then(|| self.install(version.clone()))
+    }
+
+    /// Moves to `version`, which was in storage after this copy had `known`, and says whether that
+    /// was a step. If it is of another history, as after a restore, the cached rows are dropped.
+    /// Blocks and files stay: their names are never used twice.
+    pub fn switch_to_stored(
+        &self,
+        version: Version,
+        known: Option<&Version>,
+    ) -> (Arc<Version>, bool) {
+        let mut warming = self.warming.lock();
+        let Some(current) = self.version() else { return (self.install(version), true) };
+        // The copy may have moved on while storage answered.
+        if current.descends_from(&version) && known.is_none_or(|known| version.descends_from(known))
+        {
+            return (Arc::new(Version { rows: current.rows.clone(), ..version }), false);
+        }
+        if !version.descends_from(&current) {
+            let partition = &self.home.partition;
+            tracing::info!(%partition, "the manifest does not follow the last one; dropping the cached rows");
+            let highest = self.fence();
+            *self.abandoned.lock() = highest;
+            warming.rows_task = None;
+            self.home.rows.send_replace(RowCache::new(&self.home.forest.rows));
+            version.objects().for_each(|file| file.set_doomed(false));
+        }
+        (self.install(version), true)
+    }
+
+    /// The caller holds `warming`.
+    fn install(&self, version: Version) -> Arc<Version> {
+        let version = Arc::new(Version { rows: self.home.rows(), ..version });
         if let Some(current) = self.version() {
-            if !version.is_newer_than(&current) {
-                return false;
-            }
             current.files_not_in(&version).iter().for_each(|file| file.set_dead(true));
         }
         version.files().for_each(|file| file.set_dead(false));
-        self.current.store(Some(version));
-        true
+        self.current.store(Some(version.clone()));
+        version
     }
 
     /// Those of `files` that the last news did not name.
@@ -355,7 +398,7 @@ impl Local {
     /// Starts to load the hot set and to bring cached rows up to date, unless that is under way.
     pub fn keep_rows(self: &Arc<Self>, urgency: Urgency) {
         let mut warming = self.warming.lock();
-        if let Some(filling) = self.home.rows.fill() {
+        if let Some(filling) = self.home.rows().fill() {
             let keep = keep_rows(Arc::downgrade(self), filling, urgency);
             warming.rows_task = Some(self.home.forest.env.spawn_on(Pool::Flush, keep));
         }
@@ -369,7 +412,7 @@ impl Local {
         self.warming.lock().task = Some(self.home.forest.env.spawn(async move {
             // Without a disk to fill, rows come first. They bring the youngest runs' metadata along.
             if home.forest.disk.is_none() || urgency == Urgency::Background {
-                home.rows.filled().await;
+                home.rows().filled().await;
             }
             let _ = match pace {
                 Pace::Reads => home.persist(|| warmer::warm(&home, &files, urgency)).await,

@@ -7,9 +7,9 @@ use tidemark_protocol::{Generation, KeyRange, Settings, Timestamp};
 
 use crate::Head;
 use crate::file::File;
-use crate::format::{Edition, FileId, Manifest, RunInfo, key};
+use crate::format::{Edition, Fence, FileId, Lineage, Manifest, RunInfo, key};
 use crate::home::Home;
-use crate::rows::HotSet;
+use crate::rows::{HotSet, RowCache};
 use crate::tree::Local;
 use crate::write::Shape;
 
@@ -55,11 +55,15 @@ impl Run {
     }
 }
 
+#[derive(Clone)]
 pub struct Version {
     pub home: Arc<Home>,
     pub tree: Weak<Local>,
     pub generation: Generation,
     pub number: u64,
+    pub lineage: Lineage,
+    /// Shared by all versions of one history, since editions mean nothing beyond it.
+    pub rows: Arc<RowCache>,
     /// `None` until the first publish.
     pub head: Option<Head>,
     /// Oldest first.
@@ -81,6 +85,8 @@ impl Version {
             tree: Arc::downgrade(tree),
             generation: manifest.generation,
             number: manifest.version,
+            lineage: manifest.lineage,
+            rows: tree.home.rows(),
             head: manifest.head,
             runs: manifest.runs.into_iter().filter_map(load).collect(),
             edition: manifest.edition,
@@ -100,6 +106,7 @@ impl Version {
         Manifest {
             generation: self.generation,
             version: self.number,
+            lineage: self.lineage.clone(),
             head,
             runs,
             edition,
@@ -110,9 +117,7 @@ impl Version {
 
     /// The version after this one, by the same holder.
     pub fn next(&self, head: Option<Head>, runs: Vec<Arc<Run>>) -> Self {
-        let (home, tree) = (self.home.clone(), self.tree.clone());
-        let number = self.number.saturating_add(1);
-        Self { home, tree, number, head, runs, hot_set: self.hot_set.clone(), ..*self }
+        Self { number: self.number.saturating_add(1), head, runs, ..self.clone() }
     }
 
     pub fn settings(&self) -> Settings {
@@ -134,8 +139,13 @@ impl Version {
         older.iter().rev().flat_map(|run| &run.files)
     }
 
-    pub fn is_newer_than(&self, other: &Self) -> bool {
-        (self.generation, self.number) > (other.generation, other.number)
+    /// Whether it is `other`, or was made from it by claims and swaps.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        self.lineage.contains(self.number, &other.lineage, other.number)
+    }
+
+    pub fn fence(&self) -> Fence {
+        Fence::new(self.generation, self.head.as_ref())
     }
 
     /// Youngest first.

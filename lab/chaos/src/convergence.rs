@@ -121,8 +121,10 @@ async fn no_orphans(stage: &Stage, storage: &Control) -> Result<()> {
         }
         for (task, store) in stage.places().skip(passed.load(Ordering::Relaxed)) {
             let partition = stage.partition(task, store);
-            let verify =
-                request::Body::Verify(wire::Verify { partition: Some(partition.to_wire()) });
+            let verify = request::Body::Verify(wire::Verify {
+                partition: Some(partition.to_wire()),
+                cache_only: false,
+            });
             let answer = stage.call(&stage.holder(task).await?, verify).await;
             let reply::Body::Verified(named) = answer.with_context(|| format!("{partition}"))?
             else {

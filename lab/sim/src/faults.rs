@@ -12,6 +12,7 @@ use crate::dice::Dice;
 use crate::machine::{Disk, Host, Process, Trouble};
 use crate::oracle::manifests;
 use crate::plan::{MAX_NODES, Partition};
+use crate::restore::restore_manifest;
 use crate::world::World;
 
 /// How long an ambush waits for its moment.
@@ -46,11 +47,12 @@ pub(crate) enum Fault {
     StaleHolder,
     CopyBucket,
     RecreateCluster,
+    RestoreManifest,
 }
 
 use Fault::*;
 
-const FAULTS: [(Fault, &str); 27] = [
+const FAULTS: [(Fault, &str); 28] = [
     (KillWorker, "fault: worker killed"),
     (KillNode, "fault: node killed"),
     (KillAllNodes, "fault: all nodes killed and wiped"),
@@ -78,6 +80,7 @@ const FAULTS: [(Fault, &str); 27] = [
     (StaleHolder, "fault: stale holder woke"),
     (CopyBucket, "fault: bucket copied"),
     (RecreateCluster, "fault: cluster recreated"),
+    (RestoreManifest, "fault: manifest restored"),
 ];
 
 /// The situation under which each kind of fault is counted.
@@ -187,12 +190,13 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         StaleHolder => stale_holder(world).await?,
         CopyBucket => copy_bucket(world, partition).await,
         RecreateCluster => recreate_cluster(world).await?,
+        RestoreManifest => restore_manifest(world, partition).await?,
     }
     Some(())
 }
 
 /// Well within a lease, about as long as one, or far longer.
-fn a_while(dice: &Dice) -> Duration {
+pub(crate) fn a_while(dice: &Dice) -> Duration {
     dice.millis(dice.pick(&[1..1_000, 1_000..8_000, 1_000..8_000, 8_000..35_000]))
 }
 

@@ -14,6 +14,7 @@ mod faults;
 mod machine;
 mod oracle;
 mod plan;
+mod restore;
 mod run;
 mod trace;
 mod world;

@@ -36,6 +36,7 @@ const SITUATIONS: &[&str] = &[
     "idle owner lost its holder",
     "idle store's orphan left by a restart",
     "manifest corrupt through a restart",
+    "manifest restored to an earlier epoch",
     "merge",
     "merge for the sake of room",
     "merge half done",

@@ -60,7 +60,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (Open(wire::Open { partition: partition(), claim, ..none() }), WRITERS),
         (Append(wire::Append { partition: partition(), ..none() }), WRITERS),
         (Watch(wire::Watch { partition: partition(), ..none() }), WRITERS),
-        (Verify(wire::Verify { partition: partition() }), ADMINS),
+        (Verify(wire::Verify { partition: partition(), cache_only: false }), ADMINS),
         (drop_store(true), WRITERS),
         (drop_store(false), ADMINS),
         (Follow(wire::Follow { partition: partition(), ..none() }), "node-all"),

@@ -74,6 +74,51 @@ async fn a_transaction_can_be_larger_than_the_tail_and_the_memory_of_the_node() 
     assert!(answers.into_iter().eq(numbers.map(|number| Answer::Get(Some(noise(number, 4000))))));
 }
 
+/// The rows are five times the node's memory. Half of them compress, so that neither the keys that
+/// come first nor a block's size in its file tells how much a read will take. The node has as
+/// much again for replies that wait to be sent, and for itself.
+#[tokio::test]
+async fn reads_of_many_large_rows_keep_a_node_near_its_memory() {
+    const ROWS: u32 = 80;
+    const MEMORY_BYTES: u64 = 128 << 20;
+    let mut world = World::start(1, "").await;
+    let key = |number: u32| Bytes::from(number.to_be_bytes().to_vec());
+    let value = |number: u32| match number % 2 {
+        0 => noise(number, MAX_VALUE_BYTES),
+        _ => vec![number as u8; MAX_VALUE_BYTES].into(),
+    };
+    let mut task = world.open(&Client::new(world.config()), &[StoreSpec::new("large")]).await;
+    for number in 0..ROWS {
+        task.put(STORE, &key(number), &value(number), NOW).unwrap();
+        task.commit(1).await.unwrap();
+    }
+    task.flush().await.unwrap();
+    world.cluster.nodes[0].kill().await;
+    world.cluster.spec.node_args =
+        ["memory", "caller-memory"].map(|flag| format!("--{flag}={MEMORY_BYTES}")).into();
+    let node = world.cluster.add_node().await.unwrap();
+    let client = Client::new(world.config());
+    let mut task = world.open(&client, &[StoreSpec::new("large")]).await;
+
+    let numbers = || (ROWS..ROWS + 320).chain(0..ROWS);
+    let gets: Vec<_> = numbers().map(|number| Query::Get(STORE, key(number))).collect();
+    let found = |number| Answer::Get((number < ROWS).then(|| value(number)));
+    assert!(task.read(&gets).await.unwrap().into_iter().eq(numbers().map(found)));
+    let range = |number| Query::Range(STORE, Range::prefix(&key(number)));
+    let answers = task.read(&numbers().map(range).collect::<Vec<_>>()).await.unwrap();
+    for (number, answer) in numbers().zip(answers) {
+        let Answer::Range(rows) = answer else { panic!("a range has rows") };
+        assert!(rows.iter().map(|row| row.1).eq((number < ROWS).then(|| value(number))));
+    }
+    let reader = reader(&client, "large", Offset::ZERO);
+    let read = async |number| {
+        assert!(reader.get(&key(number)).await.unwrap().value == Some(value(number)));
+    };
+    futures::future::join_all((0..ROWS).map(read)).await;
+    let peak_bytes = node.usage().peak_rss_bytes;
+    assert!(peak_bytes < 3 * MEMORY_BYTES, "the node took {} MiB", peak_bytes >> 20);
+}
+
 #[track_caller]
 fn assert_invalid<T>(outcome: Result<T, Error>) {
     assert!(matches!(outcome, Err(Error::Invalid(_))), "{:?}", outcome.err());

@@ -3,6 +3,7 @@
 mod limits;
 mod model;
 mod repair;
+mod restore;
 mod timestamps;
 
 use std::sync::Arc;

@@ -47,12 +47,13 @@ impl World {
         assert!(output.status.success() == success && printed.contains(text), "{args}: {printed}");
     }
 
-    /// Flips a bit in the one object of `job/cards/0` that is its manifest, or that is not, and has
+    /// Flips a bit in the one object of `job/cards/0` that is its manifest, or its file, and has
     /// the node forget what it knew.
     async fn damage(&self, manifest: bool) -> String {
         let listed = self.cluster.control().list(BUCKET).await.unwrap().into_iter();
         let mut paths = listed.map(|object| object.key).filter(|path| path.contains("cards"));
-        let path = paths.find(|path| path.contains("manifest") == manifest).unwrap();
+        let folder = if manifest { "manifests/" } else { "files/" };
+        let path = paths.find(|path| path.starts_with(folder)).unwrap();
         let storage = self.cluster.storage();
         let mut bytes = storage.get(&path).await.unwrap().bytes.to_vec();
         bytes[20] ^= 1;

@@ -1,4 +1,5 @@
-//! Checks a partition: its files against their checksums, and its rows against the log.
+//! Checks a partition: its files against their checksums, the rows that its nodes have cached against
+//! its files, and its rows against the log.
 //!
 //! Both sides are reduced to a sum of row hashes. The store's takes one scan. The log's needs the
 //! last record of each key, so it takes as many passes as there are memory's worths of keys.
@@ -10,11 +11,14 @@ use foldhash::fast::FixedState;
 use futures::TryStreamExt;
 use hashbrown::HashMap;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Ceiling, Offset, PartitionId, Record, Settings, Timestamp};
+use tidemark_protocol::{Ceiling, Offset, PartitionId, Reason, Record, Settings, Timestamp};
+use tidemark_rpc::Lane;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use crate::client::Shared;
+use crate::error::reason;
 use crate::owner::read_log;
+use crate::route::DOUBT_AFTER;
 use crate::{Changelog, Client, Error, Extent, KeyTime, Range};
 
 /// The holder reads every file before it answers.
@@ -85,12 +89,7 @@ impl Client {
         if !description.exists {
             return Err(Error::Invalid(format!("{partition} was never opened, or was dropped")));
         }
-        let verify = request::Body::Verify(wire::Verify { partition: Some(partition.to_wire()) });
-        let reply::Body::Verified(files) =
-            self.0.router(&partition.task).request(verify, FILES_LIMIT).await?
-        else {
-            return Err(Error::malformed("it does not say what was verified"));
-        };
+        let files = self.verify_on_nodes(partition).await?;
         let reader = self.reader(partition.clone(), Offset::ZERO, self.0.config.patience);
         let scan = reader.scan(Range::all()).await?;
         let settings = description.settings.unwrap_or_default().into();
@@ -117,6 +116,33 @@ impl Client {
         };
         let (files, stored_bytes) = (files.files, files.bytes);
         Ok(Verified { files, stored_bytes, offset, rows: stored.rows, compared })
+    }
+
+    /// The holder checks the files and its cache. The standby answers the owner too, so it checks
+    /// its cache, unless it is away.
+    async fn verify_on_nodes(&self, partition: &PartitionId) -> Result<wire::Verified, Error> {
+        let (router, partition) = (self.0.router(&partition.task), Some(partition.to_wire()));
+        let verify = |cache_only| {
+            request::Body::Verify(wire::Verify { partition: partition.clone(), cache_only })
+        };
+        let reply::Body::Verified(files) = router.request(verify(false), FILES_LIMIT).await? else {
+            return Err(Error::malformed("it does not say what was verified"));
+        };
+        let Some(standby) = router.route().standby else { return Ok(files) };
+        let is_away = async {
+            while router.nodes.ask(&standby, &router.task).await.is_ok() {
+                self.0.env.sleep(DOUBT_AFTER).await;
+            }
+        };
+        let check = router.nodes.call(&standby, Lane::Bulk, verify(true), FILES_LIMIT);
+        tokio::select! {
+            biased;
+            reply = check => match reply {
+                Err(error) if reason(&error) == Some(Reason::Damaged) => Err(error.into()),
+                _ => Ok(files),
+            },
+            () = is_away => Ok(files),
+        }
     }
 }
 

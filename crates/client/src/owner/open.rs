@@ -72,8 +72,13 @@ pub(crate) async fn open(
     let replays = replays.map(|(store, target)| replay(&owner, store, log, &target.extent));
     let replayed = try_join_all(replays).await;
     if let Err(Error::Corrupt(_)) = replayed {
-        // The log may forget what a newer owner has made durable meanwhile.
+        // The log may forget what a newer owner has made durable meanwhile, or a rebuild.
         producer.confirm().await?;
+        for store in &owner.stores {
+            if client.describe(&store.id).await?.epoch != store.epoch.0 {
+                return Err(Error::Fenced(format!("{} was dropped during its replay", store.id)));
+            }
+        }
     }
     replayed?;
     Ok(Task::new(start_committer(&owner, producer), senders, owner))

@@ -170,8 +170,8 @@ impl Tail {
     fn check_boundary(&self, offset: Offset) -> Result<(), Error> {
         let floor = self.offsets.floor;
         if offset < floor {
-            return Err(Error::Corrupt(format!(
-                "the store is back at offset {offset}, after it reported {floor} as durable"
+            return Err(Error::Fenced(format!(
+                "the store was restored to offset {offset}, below the floor of {floor}; open the task again"
             )));
         }
         let last = self.count_below(offset).checked_sub(1);
@@ -296,11 +296,11 @@ mod tests {
     }
 
     #[test]
-    fn a_holder_below_the_floor_is_corrupt_and_one_off_our_segments_has_another_writer() {
+    fn a_holder_below_the_floor_was_restored_and_one_off_our_segments_has_another_writer() {
         let mut tail = Tail::new(Offset(10));
         tail.confirm(Offset(15), vec![batch(0, 1)]).unwrap();
         tail.next();
-        assert!(matches!(tail.resume_from(Offset(9)), Err(Error::Corrupt(_))));
+        assert!(matches!(tail.resume_from(Offset(9)), Err(Error::Fenced(_))));
         assert!(matches!(tail.resume_from(Offset(12)), Err(Error::Fenced(_))));
         assert!(matches!(tail.resume_from(Offset(16)), Err(Error::Fenced(_))));
         assert!(matches!(tail.progress(&progress(10, 15)), Err(Error::Corrupt(_))));

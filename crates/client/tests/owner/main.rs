@@ -382,6 +382,20 @@ async fn a_replay_that_compaction_overtakes_stops_the_open() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replay_that_is_overtaken_because_of_a_rebuild_is_only_fenced() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    save(&mut task, "key", "first").await;
+    task.flush().await.unwrap();
+    world.nodes.script(once(is_append, Cue::Ignore));
+    save(&mut task, "key", "second").await;
+    drop(task);
+    world.log.state.lock().overtakes_readers_at = Some(Offset(2));
+    world.nodes.state.lock().drops_after_open = true;
+    assert!(matches!(world.open().await, Err(Error::Fenced(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_overtaken_replay_from_empty_goes_on_only_if_it_has_read_nothing_and_can_start_again() {
     // The put is at offset 0 and its delete at 2.
     for (at, can_start_again, opens) in [(0, true, true), (0, false, false), (2, true, false)] {

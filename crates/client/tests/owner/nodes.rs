@@ -50,6 +50,8 @@ pub struct State {
     pub applied: Rows,
     pub durable: Rows,
     pub storage_is_down: bool,
+    /// An operator drops the store straight after each open.
+    pub drops_after_open: bool,
     /// Every request so far, and the node that it went to.
     pub requests: Vec<(String, request::Body)>,
     script: Option<Script>,
@@ -108,7 +110,9 @@ impl State {
                     return Err(Refusal::new(Reason::Fenced, ""));
                 }
                 (self.epoch, self.durable) = (self.epoch + 1, self.applied.clone());
-                Ok(self.description())
+                let description = self.description();
+                self.epoch += u64::from(self.drops_after_open);
+                Ok(description)
             }
             request::Body::Append(append) => self.append(append),
             request::Body::Watch(watch) => self.progress(watch.epoch, watch.flush),

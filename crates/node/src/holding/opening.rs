@@ -1,7 +1,8 @@
 //! Who may open a partition, and what its head becomes when one does. No I/O.
 
 use tidemark_protocol::{
-    Ceiling, ChangelogId, Epoch, Invalid, LogEpoch, Offset, Reason, Refusal, Settings, wire,
+    Ceiling, ChangelogId, Epoch, Incarnation, Invalid, LogEpoch, Offset, Reason, Refusal, Settings,
+    wire,
 };
 use tidemark_tree::Head;
 
@@ -46,7 +47,7 @@ impl Opening {
         let fenced = |why: String| Err(Refusal::new(Reason::Fenced, why));
         match (self.claim, head.log_epoch) {
             // The same owner again, after a lost reply.
-            (Claim::Log(epoch), Some(last)) if epoch == last && head.owned => return Ok(head),
+            (Claim::Log(epoch), Some(last)) if epoch == last && head.owned => {}
             (Claim::Log(epoch), Some(last)) if epoch <= last => {
                 return fenced(format!("log epoch {epoch} is not above {last}, which has opened"));
             }
@@ -82,13 +83,14 @@ impl Opening {
         Err(Refusal::new(Reason::Mismatch, format!("{problem}; to start over, drop the store")))
     }
 
-    /// Epochs go on from the tombstone's, so that no owner from before the drop can come back.
+    /// Epochs go on from the tombstone's, so that no owner from before the drop can come back. Each
+    /// drop raises the epoch and no restore lowers it, so it also keeps incarnations from repeating.
     fn create(&self, tombstone: &Head) -> Head {
         let inherited = tombstone.ceiling.filter(|_| tombstone.changelog == self.changelog);
         // An owner does not apply the ceiling to its own writes, so it must end below them.
         let within_log = |it: Ceiling| Ceiling { end: it.end.min(self.log_end), ..it };
         Head {
-            incarnation: tombstone.incarnation.next(),
+            incarnation: tombstone.incarnation.max(Incarnation(tombstone.epoch.0)).next(),
             epoch: tombstone.epoch,
             log_epoch: tombstone.log_epoch.filter(|_| tombstone.changelog == self.changelog),
             changelog: self.changelog.clone(),

@@ -20,7 +20,7 @@ use tidemark_protocol::{
 use tidemark_tree::Error;
 
 pub(crate) use self::round::MAX_SPREAD_QUERIES;
-use self::round::{Found, Query, run_round};
+use self::round::{Found, Limits, Query, run_round};
 use self::source::{Source, source};
 pub(crate) use self::stand_in::{ColdReads, StandIn, watch_holders};
 pub(crate) use self::views::{Pinned, Views};
@@ -99,9 +99,15 @@ async fn answer(
     let page_bytes = (TARGET_MESSAGE_BYTES / ranges.max(1)).max(SMALLEST_PAGE_BYTES);
     let (started, mut done, mut reply_bytes, mut round_len) =
         (context.env.now(), 0, 0, FIRST_ROUND_LEN);
+    let memory = Arc::new(context.forest.read_memory());
     loop {
         let round = &queries[done..queries.len().min(done + round_len)];
-        let results = run_round(context, sources, round, page_bytes);
+        let results = run_round(
+            context,
+            sources,
+            round,
+            Limits { page_bytes, memory: &memory, has_first: done == 0 },
+        );
         let disk_is_busy = || context.forest.disk_is_busy();
         let results = context.waiting.run(&context.env, round.len(), disk_is_busy, results);
         let Some(results) = results.await else {
@@ -111,7 +117,10 @@ async fn answer(
             return if done == 0 { Err(crowded) } else { Ok(answers) };
         };
         for (&(index, _), result) in round.iter().zip(results) {
-            let found = result?;
+            let found = match result {
+                Err(Error::NoRoom) => return Ok(answers),
+                other => other?,
+            };
             reply_bytes += found.size_bytes();
             match found {
                 Found::Lookup(lookup) => answers[index].lookups.push(lookup),

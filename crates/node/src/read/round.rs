@@ -1,10 +1,12 @@
 //! One round of a read: keys and ranges that are looked up side by side.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
 use tidemark_protocol::{Direction, KeyRange, Page, wire};
-use tidemark_tree::{Error, Row, Snapshot};
+use tidemark_tree::{Error, ReadMemory, Row, Snapshot};
 
 use super::source::Source;
 use crate::context::Context;
@@ -34,23 +36,32 @@ impl<'a> Query<'a> {
     }
 }
 
+/// How much a round's lookups may take.
+#[derive(Clone, Copy)]
+pub(super) struct Limits<'a> {
+    pub page_bytes: usize,
+    pub memory: &'a Arc<ReadMemory>,
+    /// The round begins with the request's first lookup, which must get its result.
+    pub has_first: bool,
+}
+
 pub(super) enum Found {
     Lookup(wire::Lookup),
     Page(Page),
 }
 
-/// Gives a result for each query. Each comes with the index of its store among the `sources`.
+/// Gives a result for each query, up to the first that has no room. Each comes with the index of its store among the `sources`.
 pub(super) async fn run_round(
     context: &Context,
     sources: &[Source],
     round: &[(usize, Query<'_>)],
-    page_bytes: usize,
+    limits: Limits<'_>,
 ) -> Vec<Result<Found, Error>> {
     let is_worth_it = round.len() >= SPREAD_QUERIES && !context.forest.disk_is_busy();
     let count = round.len().min(MAX_SPREAD_QUERIES) as u32;
     match is_worth_it.then(|| context.spreading.try_acquire_many(count)) {
-        Some(Ok(_room)) => Box::pin(spread(context, sources, round, page_bytes)).await,
-        _ => find_all(|index| &sources[index].snapshot, round, page_bytes).await,
+        Some(Ok(_room)) => Box::pin(spread(context, sources, round, limits)).await,
+        _ => find_all(|index| &sources[index].snapshot, round, limits).await,
     }
 }
 
@@ -58,18 +69,21 @@ pub(super) async fn run_round(
 async fn find_all<'a>(
     snapshot: impl Fn(usize) -> &'a Snapshot,
     queries: &[(usize, Query<'a>)],
-    page_bytes: usize,
+    limits: Limits<'_>,
 ) -> Vec<Result<Found, Error>> {
     let ranges: Vec<_> =
         queries.iter().filter_map(|(_, query)| query.range()).map(keys_of).collect();
+    let Limits { page_bytes, memory, has_first } = limits;
+    let allowance =
+        |findings: &Findings| memory.allowance(has_first && findings.results.is_empty());
     let (mut ranges, mut findings) = (ranges.iter(), Findings::with_capacity(queries.len()));
     for queries in queries.chunk_by(|left, right| left.0 == right.0) {
         let snapshot = snapshot(queries[0].0);
         for get in snapshot.gets(queries.iter().filter_map(|(_, query)| query.key())) {
             if get.is_absent() {
                 findings.results.push(Ok(Found::ABSENT));
-            } else {
-                findings.start(get.row().map_ok(Found::of_row));
+            } else if !findings.start(get.row(allowance(&findings)).map_ok(Found::of_row)) {
+                return findings.finish().await;
             }
         }
         let asked = queries.iter().filter_map(|(_, query)| query.range());
@@ -80,7 +94,10 @@ async fn find_all<'a>(
                 0 => MAX_PAGE_ROWS,
                 limit => MAX_PAGE_ROWS.min(limit as usize),
             };
-            findings.start(walk.page(direction, max_rows, page_bytes).map_ok(Found::Page));
+            let page = walk.page(direction, max_rows, page_bytes, allowance(&findings));
+            if !findings.start(page.map_ok(Found::Page)) {
+                return findings.finish().await;
+            }
         }
     }
     findings.finish().await
@@ -103,14 +120,14 @@ impl<'a> Findings<'a> {
     }
 
     /// These futures are large and mostly ready at once. So each is done, and its memory free for
-    /// the next, before that is made.
-    fn start(&mut self, find: impl Future<Output = Result<Found, Error>> + Send + 'a) {
+    /// the next, before that is made. Says whether the reply has room for more.
+    fn start(&mut self, find: impl Future<Output = Result<Found, Error>> + Send + 'a) -> bool {
         let mut find = find.boxed();
         let found = find.as_mut().now_or_never();
         if found.is_none() {
             self.waiting.push((self.results.len(), find));
         }
-        self.results.push(found.unwrap_or(Ok(Found::ABSENT)));
+        !matches!(self.results.push_mut(found.unwrap_or(Ok(Found::ABSENT))), Err(Error::NoRoom))
     }
 
     async fn finish(mut self) -> Vec<Result<Found, Error>> {
@@ -127,9 +144,11 @@ async fn spread(
     context: &Context,
     sources: &[Source],
     round: &[(usize, Query<'_>)],
-    page_bytes: usize,
+    limits: Limits<'_>,
 ) -> Vec<Result<Found, Error>> {
-    let start = |share: &[(usize, Query<'_>)]| {
+    let start = |(index, share): (usize, &[(usize, Query<'_>)])| {
+        let (page_bytes, memory) = (limits.page_bytes, limits.memory.clone());
+        let has_first = limits.has_first && index == 0;
         let (snapshot, mut store) =
             (sources[share[0].0].snapshot.clone(), wire::StoreRead::default());
         for (_, query) in share {
@@ -142,11 +161,12 @@ async fn spread(
             let queries =
                 store.keys.iter().map(Query::Key).chain(store.ranges.iter().map(Query::Range));
             let queries: Vec<_> = queries.map(|query| (0, query)).collect();
-            find_all(|_| &snapshot, &queries, page_bytes).await
+            find_all(|_| &snapshot, &queries, Limits { page_bytes, memory: &memory, has_first })
+                .await
         })
     };
     let shares = round.chunk_by(|a, b| a.0 == b.0).flat_map(|store| store.chunks(SHARE_QUERIES));
-    let started: Vec<_> = shares.map(start).collect();
+    let started: Vec<_> = shares.enumerate().map(start).collect();
     join_all(started).await.into_iter().flatten().collect()
 }
 

@@ -80,14 +80,13 @@ impl Partition {
         incarnation: Incarnation,
         floor: Offset,
     ) -> Result<Source, Refusal> {
-        match judge(self.tree.snapshot(), incarnation, floor) {
-            Err(stale) if stale.reason() != Reason::Fenced => {
-                Box::pin(self.defer_to_holder(context)).await?;
-                context.counters.reads_behind.add(1);
-                judge(Box::pin(self.tree.refresh()).await.map_err(refusal)?, incarnation, floor)
-            }
-            verdict => verdict,
+        if let Ok(source) = judge(self.tree.snapshot(), incarnation, floor) {
+            return Ok(source);
         }
+        // Only the manifest in storage is a reason to refuse.
+        Box::pin(self.defer_to_holder(context)).await?;
+        context.counters.reads_behind.add(1);
+        judge(Box::pin(self.tree.refresh()).await.map_err(refusal)?, incarnation, floor)
     }
 }
 
@@ -108,7 +107,11 @@ fn judge(
         return Err(Refusal::new(Reason::Fenced, "the partition was dropped"));
     }
     if head.offset < floor {
-        return Err(behind(head.offset, floor));
+        let message = format!(
+            "the partition was restored to offset {}, below the owner's floor of {floor}; open the task again",
+            head.offset
+        );
+        return Err(Refusal::new(Reason::Fenced, message));
     }
     Ok(Source { offset: head.offset, epoch: head.epoch, holds_batches: false, snapshot })
 }

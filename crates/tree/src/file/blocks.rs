@@ -10,7 +10,7 @@ use tidemark_env::yield_now;
 
 use super::File;
 use crate::Error;
-use crate::forest::{Counter, Purpose, Urgency};
+use crate::forest::{Allowance, Counter, Loan, Purpose, SMALL_BYTES, Urgency};
 use crate::format::{Block, Metadata, Packed, Place};
 
 /// What one GET for several misses may span, and the part of memory that all of those may take.
@@ -43,22 +43,49 @@ impl File {
         self.home.forest.memory.blocks.insert((self.serial, number), block);
     }
 
-    /// Brings a block into memory, for a read.
-    pub async fn load_block(self: &Arc<Self>, place: Place) -> Result<Block, Error> {
-        let parse = |sealed| Packed::check(sealed, self.info.id().seed(place.start))?.unpack();
-        if let Some(block) = self.read_disk(place.range(), parse).await {
-            if self.disk_reads.fetch_add(1, Relaxed).is_multiple_of(DISK_READS_PER_KEPT_BLOCK) {
-                self.home.standing.note_reads(DISK_READS_PER_KEPT_BLOCK);
-                self.keep_block(place.number, block.clone());
+    /// Brings a block into memory, for a read. It comes with the loan that counts it.
+    pub async fn load_block(
+        self: &Arc<Self>,
+        place: Place,
+        allowance: Allowance<'_>,
+    ) -> Result<(Block, Loan), Error> {
+        // Enough for it packed and unpacked, unless it compresses.
+        let packed_bytes = u64::from(place.end - place.start);
+        let loan = allowance.borrow(2 * packed_bytes).await?;
+        let parse = |sealed| Packed::check(sealed, self.info.id().seed(place.start));
+        let (packed, keeps) = match self.read_disk(place.range(), parse).await {
+            Some(packed) => {
+                let reads = self.disk_reads.fetch_add(1, Relaxed);
+                let keeps = reads.is_multiple_of(DISK_READS_PER_KEPT_BLOCK);
+                if keeps {
+                    self.home.standing.note_reads(DISK_READS_PER_KEPT_BLOCK);
+                }
+                (packed, keeps)
             }
-            return Ok(block);
+            None => {
+                let packed = self.miss(place, loan.clone()).await?;
+                let is_cached = packed.unpacked_bytes() <= SMALL_BYTES;
+                (packed, !is_cached)
+            }
+        };
+        let loan = match packed.unpacked_bytes() {
+            bytes if bytes <= loan.bytes() => loan,
+            bytes => allowance.borrow(packed_bytes + bytes).await?,
+        };
+        let block = packed.unpack().map_err(|problem| self.damaged(problem))?;
+        if keeps {
+            self.keep_block(place.number, block.clone());
         }
+        Ok((block, loan))
+    }
+
+    async fn miss(self: &Arc<Self>, place: Place, loan: Loan) -> Result<Packed, Error> {
         self.home.standing.note_reads(1);
-        let (waiter, block) = oneshot::channel();
-        if self.block_loads.lock().want(place, waiter) {
+        let (waiter, packed) = oneshot::channel();
+        if self.block_loads.lock().want(place, waiter, loan) {
             self.home.forest.env.detach(self.clone().stand_in_line());
         }
-        block.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
+        packed.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
     }
 
     /// The block at `place`, out of `bytes`, which begin at `start`.
@@ -100,12 +127,15 @@ impl File {
         self.answer(places, start, &bytes);
     }
 
-    /// Gives reads the blocks that they wait for, out of `bytes`, which begin at `start`.
+    /// Gives reads the blocks that they wait for, out of `bytes`, which begin at `start`. Small ones
+    /// are cached even if their reads have given up. To unpack a large one takes a read's loan.
     pub(super) fn answer(&self, places: Vec<Place>, start: u32, bytes: &Result<Bytes, Error>) {
         for place in places {
-            let block = bytes.clone().and_then(|bytes| self.cut_block(place, &bytes, start));
-            block.iter().for_each(|block| self.keep_block(place.number, block.clone()));
-            self.block_loads.lock().answer(place, &block);
+            let cut = |bytes| Packed::cut(&self.info, place, &bytes, start);
+            let packed = bytes.clone().and_then(|it| cut(it).map_err(|why| self.damaged(why)));
+            let small = packed.iter().filter(|packed| packed.unpacked_bytes() <= SMALL_BYTES);
+            small.flat_map(Packed::unpack).for_each(|block| self.keep_block(place.number, block));
+            self.block_loads.lock().answer(place, &packed);
         }
     }
 

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use futures::channel::oneshot;
 
 use crate::Error;
-use crate::format::{Block, Place};
+use crate::forest::Loan;
+use crate::format::{Packed, Place};
 
-type Waiter = oneshot::Sender<Result<Block, Error>>;
+type Waiter = oneshot::Sender<Result<Packed, Error>>;
 
 #[derive(Default)]
 pub struct Misses {
@@ -25,12 +26,14 @@ struct Miss {
     place: Place,
     waiters: Vec<Waiter>,
     is_sent: bool,
+    /// The GET goes on even if its reads give up.
+    _loan: Loan,
 }
 
 impl Misses {
     /// Says whether the caller must get the file into line.
-    pub fn want(&mut self, place: Place, waiter: Waiter) -> bool {
-        let new = || Miss { place, waiters: Vec::new(), is_sent: false };
+    pub fn want(&mut self, place: Place, waiter: Waiter, _loan: Loan) -> bool {
+        let new = || Miss { place, waiters: Vec::new(), is_sent: false, _loan };
         let miss = self.blocks.entry(place.number).or_insert_with(new);
         miss.waiters.retain(|waiter| !waiter.is_canceled());
         miss.waiters.push(waiter);
@@ -67,7 +70,7 @@ impl Misses {
         unsent.map(take).collect()
     }
 
-    pub fn answer(&mut self, place: Place, block: &Result<Block, Error>) {
+    pub fn answer(&mut self, place: Place, block: &Result<Packed, Error>) {
         let miss = self.blocks.remove(&place.number).expect("only wanted blocks are fetched");
         miss.waiters.into_iter().for_each(|waiter| _ = waiter.send(block.clone()));
         if self.blocks.is_empty() {

@@ -231,7 +231,7 @@ impl File {
 
     /// A file that misses often enters the disk cache, even at the cost of another.
     fn note_miss(self: &Arc<Self>) {
-        self.home.rows.has_missed.store(true, Relaxed);
+        self.home.rows().has_missed.store(true, Relaxed);
         let (forest, size_bytes) = (&self.home.forest, self.info.size_bytes());
         let enough = (size_bytes / BYTES_PER_MISS).max(FEWEST_MISSES);
         if forest.disk.is_none() || self.misses.fetch_add(1, Relaxed) + 1 != enough {

@@ -166,6 +166,7 @@ pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
         ("unplaced_standbys", forest.disk_room.shut_out()),
         ("unflushed_bytes", forest.memory.held_bytes(Purpose::Unflushed)),
         ("buffer_bytes", forest.memory.held_bytes(Purpose::Buffers)),
+        ("read_buffer_bytes", forest.reads.lent_bytes()),
         ("overhead_bytes", forest.memory.held_bytes(Purpose::Overhead)),
         ("cache_bytes", forest.memory.blocks.weight() + forest.rows.size_bytes()),
         ("row_cache_bytes", forest.rows.size_bytes()),

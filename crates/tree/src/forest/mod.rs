@@ -8,6 +8,7 @@ mod lanes;
 mod memory;
 mod metrics;
 mod places;
+mod read_memory;
 mod reaper;
 mod registry;
 
@@ -31,6 +32,9 @@ pub(crate) use self::metrics::{Counter, Counters, Part};
 use self::metrics::{Gauge, JobCounters};
 use self::places::DiskRoom;
 pub(crate) use self::places::{Bargain, Standing, await_places, bargain, review_places};
+use self::read_memory::ReadPool;
+pub use self::read_memory::{Allowance, ReadMemory};
+pub(crate) use self::read_memory::{Loan, SMALL_BYTES};
 pub use self::reaper::LANDING;
 use self::reaper::Reaper;
 pub(crate) use self::registry::Registry;
@@ -59,6 +63,7 @@ pub(crate) struct Shared {
     pub hedges: Hedges,
     /// What the GETs for missing blocks that are under way will bring.
     pub span_bytes: Gauge,
+    pub reads: Arc<ReadPool>,
     pub merges: MergeQueue,
     pub flushes: Lane,
     /// For what a flush has to merge, so that a tree at its cap holds up no other tree's flush.
@@ -97,12 +102,13 @@ impl Forest {
             gets: GetBudget::new(env.clone(), config.gets_per_s),
             hedges: Hedges::new(config.gets_per_s),
             span_bytes: Gauge::default(),
+            reads: ReadPool::new(&memory),
             merges: MergeQueue::new(env.clone(), &config, &memory),
             flushes: Lane::steady(&memory, 8),
             overflows: Lane::new(&memory, 8),
             warming: WarmingLanes::new(&memory),
             janitor: Janitor::new(&env, memory.clone()),
-            reaper: Reaper::new(env.clone(), storage.clone(), config.delete_grace),
+            reaper: Reaper::new(env.clone(), forest.clone(), config.delete_grace),
             counters: JobCounters::default(),
             files: Registry::default(),
             trees: Registry::default(),
@@ -117,6 +123,11 @@ impl Forest {
     /// A new copy of a partition, with nothing loaded. Makes no request.
     pub fn tree(&self, partition: PartitionId) -> Tree {
         Tree::new(Arc::new(Home::new(self.0.clone(), partition)))
+    }
+
+    /// For the lookups of one request.
+    pub fn read_memory(&self) -> ReadMemory {
+        ReadMemory::new(&self.0.reads)
     }
 
     /// Whether reads are queueing for the disk cache.

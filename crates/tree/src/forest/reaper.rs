@@ -1,11 +1,16 @@
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Instant, Spawned};
-use tidemark_storage::Storage;
+use tidemark_protocol::PartitionId;
 use tokio::sync::{Notify, mpsc};
+
+use super::{Shared, Urgency};
+use crate::Error;
+use crate::home::{Home, partition_of};
 
 /// How long a write that had no answer is taken to be able to land all the same.
 pub const LANDING: Duration = Duration::from_secs(45);
@@ -16,6 +21,8 @@ const QUEUE_FILES: usize = 1 << 18;
 /// A retry is split into this many requests or more. A failed request does not say which of its
 /// files failed, so this narrows them down from one retry to the next.
 const RETRY_BATCHES: usize = 4;
+/// How many manifests are read at once, before a delete.
+const MANIFESTS_AT_ONCE: usize = 32;
 /// Failures get a line in the log this often, for as long as they last.
 const WARN_EVERY: Duration = Duration::from_secs(300);
 
@@ -44,11 +51,11 @@ struct RetryState {
 }
 
 impl Reaper {
-    pub fn new(env: Env, storage: Storage, grace: Duration) -> Self {
+    pub fn new(env: Env, forest: Weak<Shared>, grace: Duration) -> Self {
         let ((queue, doomed), retries) = (mpsc::channel(QUEUE_FILES), Arc::<Retries>::default());
         let _tasks = [
-            env.spawn(reap(env.clone(), storage.clone(), doomed, grace / 8, retries.clone())),
-            env.spawn(retry(env.clone(), storage, retries.clone())),
+            env.spawn(reap(env.clone(), forest.clone(), doomed, grace / 8, retries.clone())),
+            env.spawn(retry(env.clone(), forest, retries.clone())),
         ];
         Self { env, grace, queue, retries, _tasks }
     }
@@ -89,9 +96,9 @@ impl Retries {
         self.added.notify_one();
     }
 
-    fn remove(&self, paths: &[String]) {
+    fn remove<'a>(&self, paths: impl IntoIterator<Item = &'a String>) {
         let mut state = self.state.lock();
-        paths.iter().for_each(|path| _ = state.paths.remove(path));
+        paths.into_iter().for_each(|path| _ = state.paths.remove(path));
         if state.paths.is_empty() {
             state.since = None;
         }
@@ -101,7 +108,7 @@ impl Retries {
 /// Lingers beyond the first file's time, so that more share its request.
 async fn reap(
     env: Env,
-    storage: Storage,
+    forest: Weak<Shared>,
     mut doomed: mpsc::Receiver<(Instant, String)>,
     linger: Duration,
     retries: Arc<Retries>,
@@ -116,8 +123,8 @@ async fn reap(
             paths.push(path);
             next = doomed.try_recv().ok();
         }
-        if storage.delete_once(&paths).await.is_err() {
-            retries.add(paths, env.now());
+        if let Err((failed, _)) = delete(&forest, &paths).await {
+            retries.add(failed, env.now());
         }
         if next.is_none() {
             next = doomed.recv().await;
@@ -125,7 +132,7 @@ async fn reap(
     }
 }
 
-async fn retry(env: Env, storage: Storage, retries: Arc<Retries>) {
+async fn retry(env: Env, forest: Weak<Shared>, retries: Arc<Retries>) {
     loop {
         retries.added.notified().await;
         let mut backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
@@ -134,14 +141,15 @@ async fn retry(env: Env, storage: Storage, retries: Arc<Retries>) {
             backoff.wait(&env).await;
             let paths = Vec::from_iter(retries.state.lock().paths.iter().cloned());
             for batch in paths.chunks(paths.len().div_ceil(RETRY_BATCHES).clamp(1, BATCH_FILES)) {
-                match storage.delete_once(batch).await {
-                    Ok(()) => retries.remove(batch),
-                    Err(error) if warned_at.is_none_or(|at| env.now() - at >= WARN_EVERY) => {
-                        warned_at = Some(env.now());
-                        let (files, example) = (paths.len(), &batch[0]);
-                        tracing::warn!(%error, files, example, "cannot delete dead files; retrying");
-                    }
-                    Err(_) => {}
+                let Err((failed, error)) = delete(&forest, batch).await else {
+                    retries.remove(batch);
+                    continue;
+                };
+                retries.remove(batch.iter().filter(|path| !failed.contains(path)));
+                if warned_at.is_none_or(|at| env.now() - at >= WARN_EVERY) {
+                    warned_at = Some(env.now());
+                    let (files, example) = (paths.len(), &failed[0]);
+                    tracing::warn!(error, files, example, "cannot delete dead files; retrying");
                 }
             }
         }
@@ -149,4 +157,46 @@ async fn retry(env: Env, storage: Storage, retries: Arc<Retries>) {
             tracing::info!("deletes succeed again");
         }
     }
+}
+
+/// Deletes those of `paths` that their manifests do not name. Gives those to try again, and why.
+///
+/// No manifest that a node writes names a dead file, but one that an operator restores may. For the
+/// same reason a partition keeps all its files while its manifest is damaged.
+async fn delete(forest: &Weak<Shared>, paths: &[String]) -> Result<(), (Vec<String>, String)> {
+    let Some(forest) = forest.upgrade() else { return Ok(()) };
+    let mut by_partition: BTreeMap<PartitionId, Vec<String>> = BTreeMap::new();
+    for path in paths {
+        let partition = partition_of(path).expect("a file is in its partition's folder");
+        by_partition.entry(partition).or_default().push(path.clone());
+    }
+    let look = |(partition, paths)| {
+        let home = Home::new(forest.clone(), partition);
+        async move { (named_files(&home).await, paths) }
+    };
+    let mut looks = futures::stream::iter(by_partition).map(look).buffered(MANIFESTS_AT_ONCE);
+    let (mut dead, mut failed, mut problem) = (Vec::new(), Vec::new(), None);
+    while let Some((named, paths)) = looks.next().await {
+        match named {
+            Ok(named) => dead.extend(paths.into_iter().filter(|path| !named.contains(path))),
+            Err(error) => {
+                failed.extend(paths);
+                problem = Some(error.to_string());
+            }
+        }
+    }
+    if !dead.is_empty()
+        && let Err(error) = forest.storage.delete_once(&dead).await
+    {
+        failed.extend(dead);
+        problem = Some(error.to_string());
+    }
+    problem.map_or(Ok(()), |problem| Err((failed, problem)))
+}
+
+async fn named_files(home: &Home) -> Result<BTreeSet<String>, Error> {
+    let Some(object) = home.fetch_manifest_as(Urgency::Background).await? else {
+        return Ok(BTreeSet::new());
+    };
+    Ok(home.parse_manifest(&object.bytes)?.files().map(|it| home.file_path(it.id())).collect())
 }

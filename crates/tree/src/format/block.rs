@@ -65,6 +65,10 @@ impl Block {
         &self.bytes
     }
 
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
     pub fn rows(&self) -> usize {
         (self.bytes.len() - self.table) / 2 - 1
     }
@@ -119,6 +123,7 @@ impl Block {
 }
 
 /// A block as it is in a file, with its seal checked and removed.
+#[derive(Clone)]
 pub struct Packed(Bytes);
 
 impl Packed {
@@ -131,6 +136,12 @@ impl Packed {
     pub fn cut(info: &FileInfo, place: Place, bytes: &Bytes, start: u32) -> Result<Self, Problem> {
         let sealed = bytes.slice((place.start - start) as usize..(place.end - start) as usize);
         Self::check(sealed, info.id().seed(place.start))
+    }
+
+    /// What [`Packed::unpack`] allocates.
+    pub fn unpacked_bytes(&self) -> u64 {
+        let length = self.0.last_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
+        (if length == 0 { self.0.len() } else { length.min(MAX_BLOCK_BYTES) }) as u64
     }
 
     /// Always copies, so that a cached block never keeps a larger buffer alive.

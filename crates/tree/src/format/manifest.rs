@@ -8,6 +8,7 @@ use tidemark_protocol::{
 };
 
 use super::FileInfo;
+use super::lineage::{Claim, Lineage};
 use super::seal::{seal, unseal};
 use crate::Head;
 use crate::error::Problem;
@@ -30,6 +31,7 @@ pub struct Manifest {
     pub generation: Generation,
     /// Rises with every swap.
     pub version: u64,
+    pub lineage: Lineage,
     /// `None` if nothing has been published yet, and the manifest only vouches for uploads.
     pub head: Option<Head>,
     /// Oldest first.
@@ -89,6 +91,8 @@ struct StoredManifest {
     hot_set: Option<HotSetInfo>,
     #[prost(uint64, tag = 10)]
     purged: u64,
+    #[prost(message, repeated, tag = 11)]
+    claims: Vec<Claim>,
 }
 
 #[derive(Message)]
@@ -122,6 +126,12 @@ struct StoredHead {
 }
 
 impl Manifest {
+    /// The files of its runs, and then the parts of its hot set.
+    pub fn files(&self) -> impl Iterator<Item = &FileInfo> {
+        let parts = self.hot_set.iter().flat_map(|hot_set| &hot_set.parts);
+        self.runs.iter().flat_map(|run| &run.files).chain(parts)
+    }
+
     pub fn check(&self) -> Result<(), Problem> {
         check(&self.runs)
     }
@@ -139,6 +149,7 @@ impl Manifest {
             edition: self.edition.0,
             purged: self.purged.0,
             hot_set: self.hot_set,
+            claims: self.lineage.into_claims(),
         };
         sealed(&stored, MANIFEST_SEED)
     }
@@ -156,6 +167,7 @@ impl Manifest {
         Ok(Self {
             generation: Generation(stored.generation),
             version: stored.version,
+            lineage: Lineage::parse(stored.claims, Generation(stored.generation)),
             head: stored.head.map(StoredHead::parse).transpose()?,
             runs: stored.runs,
             edition: Edition(stored.edition),
@@ -173,7 +185,7 @@ fn check(runs: &[RunInfo]) -> Result<(), Problem> {
     (runs.len() <= MAX_RUNS && runs.iter().all(is_sorted)).then_some(()).ok_or(MALFORMED)
 }
 
-fn sealed(message: &impl Message, seed: u32) -> Bytes {
+pub(super) fn sealed(message: &impl Message, seed: u32) -> Bytes {
     let mut bytes = message.encode_to_vec();
     bytes.reserve_exact(size_of::<u32>());
     seal(&mut bytes, 0, seed);

@@ -5,11 +5,13 @@
 
 mod block;
 mod builder;
+mod fence;
 mod filter;
 mod hot_set;
 mod index;
 mod info;
 pub(crate) mod key;
+mod lineage;
 mod manifest;
 mod metadata;
 mod seal;
@@ -18,8 +20,10 @@ mod tests;
 
 pub(crate) use self::block::{Block, Entry, Packed};
 pub(crate) use self::builder::{Built, FileBuilder};
+pub(crate) use self::fence::Fence;
 pub(crate) use self::hot_set::{HotPart, StoredAnswer};
 pub(crate) use self::index::Place;
 pub(crate) use self::info::{FileId, FileInfo};
+pub(crate) use self::lineage::Lineage;
 pub(crate) use self::manifest::{Bulletin, Edition, HotSetInfo, MAX_RUNS, Manifest, RunInfo};
 pub(crate) use self::metadata::Metadata;

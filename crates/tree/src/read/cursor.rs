@@ -8,7 +8,7 @@ use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
 use crate::Error;
 use crate::batch::Held;
 use crate::file::{File, Resident};
-use crate::forest::Urgency;
+use crate::forest::{Allowance, Loan, SMALL_BYTES, Urgency};
 use crate::format::{Block, Entry, FileInfo, Packed, Place, key};
 use crate::version::Run;
 
@@ -28,6 +28,7 @@ pub struct Query<'a> {
     pub direction: Direction,
     pub settings: Settings,
     pub now: Timestamp,
+    pub allowance: Allowance<'a>,
     /// The hash of the prefix that the whole range shares, if it does.
     prefix_hash: Option<u64>,
     /// The share of the tree that a long page is likely to cover.
@@ -41,10 +42,11 @@ impl<'a> Query<'a> {
         direction: Direction,
         settings: Settings,
         now: Timestamp,
+        allowance: Allowance<'a>,
     ) -> Self {
         let prefix = settings.prefix.of_range(range);
         let (prefix_hash, prefix_bytes) = (prefix.map(key::hash), prefix.map_or(0, <[u8]>::len));
-        Self { range, direction, settings, now, prefix_hash, prefix_bytes, share: 0.0 }
+        Self { range, direction, settings, now, allowance, prefix_hash, prefix_bytes, share: 0.0 }
     }
 
     /// For a page of `runs` that ends at these limits.
@@ -117,6 +119,10 @@ pub struct Cursor<'a> {
     pub likely_rows: usize,
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a box would cost each range an allocation for each run"
+)]
 enum Source<'a> {
     Memory(&'a Held),
     Files(Files<'a>),
@@ -134,8 +140,13 @@ struct Files<'a> {
     unfinished: Option<u32>,
     /// The block at `next`, once it has been loaded.
     loaded: Option<Block>,
+    /// The block at `next`, if it was cached but is too large to take without a loan.
+    large: Option<Block>,
     /// Blocks that were read ahead, the next one last.
     ahead: Vec<(u32, Packed)>,
+    /// For the last large block, and for `ahead`.
+    block_loan: Loan,
+    ahead_loan: Loan,
     blocks_passed: u32,
     /// How much more of the run a long page is likely to need.
     likely_bytes: u32,
@@ -157,7 +168,10 @@ impl<'a> Cursor<'a> {
             block: None,
             unfinished: None,
             loaded: None,
+            large: None,
             ahead: Vec::new(),
+            block_loan: Loan::default(),
+            ahead_loan: Loan::default(),
             blocks_passed: 0,
             likely_bytes: (query.share * run.shape.bytes as f64) as u32,
         });
@@ -221,16 +235,22 @@ impl<'a> Cursor<'a> {
     pub async fn load(&mut self, query: &Query<'_>) -> Result<(), Error> {
         let Source::Files(files) = &mut self.source else { return Ok(()) };
         let file = files.file(query).expect("a stalled cursor has a file");
-        match files.next {
-            None => files.metadata = Some(Box::pin(file.load_metadata(Urgency::Read)).await?),
-            Some(place)
-                if files.blocks_passed < CACHED_BLOCKS
-                    && files.likely_blocks(file, place, query) == 0 =>
-            {
-                files.loaded = Some(file.load_block(place).await?);
-            }
-            Some(place) => Box::pin(files.read_ahead(file, place, query)).await?,
-        }
+        let Some(place) = files.next else {
+            files.metadata = Some(Box::pin(file.load_metadata(Urgency::Read)).await?);
+            return Ok(());
+        };
+        (files.block, files.block_loan) = (None, Loan::default());
+        let (block, loan) = if let Some(block) = files.large.take() {
+            query.allowance.borrow(block.size_bytes()).await.map(|loan| (block, loan))?
+        } else if files.ahead.is_empty()
+            && files.blocks_passed < CACHED_BLOCKS
+            && files.likely_blocks(file, place, query) == 0
+        {
+            file.load_block(place, query.allowance).await?
+        } else {
+            Box::pin(files.load_ahead(file, place, query)).await?
+        };
+        (files.loaded, files.block_loan) = (Some(block), loan);
         Ok(())
     }
 }
@@ -256,9 +276,7 @@ impl<'a> Files<'a> {
     /// Takes the next block in hand and returns its rows in the range, which may be none.
     fn next_block(&mut self, query: &Query<'_>) -> Result<Range<usize>, Stand> {
         let (file, place) = self.find_next(query)?;
-        // A block that was read ahead and does not unpack is left for `load` to report.
-        let ahead = || self.ahead.pop()?.1.unpack().inspect_err(|_| self.ahead.clear()).ok();
-        let block = self.loaded.take().or_else(ahead).or_else(|| file.block(place.number));
+        let block = self.loaded.take().or_else(|| self.small_block(file, place));
         let block = block.ok_or(Stand::Stalled)?;
         let rows = query.within(block.rows(), |key| block.rows_below(key));
         let goes_on = match query.direction {
@@ -273,6 +291,18 @@ impl<'a> Files<'a> {
             self.files = &[];
         }
         Ok(rows)
+    }
+
+    /// The block at `place`, if it is in memory and needs no loan. One that was read ahead and does
+    /// not unpack is left for `load` to report.
+    fn small_block(&mut self, file: &File, place: Place) -> Option<Block> {
+        let Some((_, packed)) = self.ahead.last() else {
+            self.large = file.block(place.number);
+            return self.large.take_if(|block| block.size_bytes() <= SMALL_BYTES);
+        };
+        let block = (packed.unpacked_bytes() <= SMALL_BYTES).then(|| packed.unpack())?.ok()?;
+        self.ahead.pop();
+        Some(block)
     }
 
     fn find_next(&mut self, query: &Query<'_>) -> Result<(&'a Arc<File>, Place), Stand> {
@@ -345,6 +375,21 @@ impl<'a> Files<'a> {
         if left < CACHED_BLOCKS { 0 } else { left.min(self.likely_bytes / block_bytes + 1) }
     }
 
+    /// The block at `next`, which is read together with the following ones unless it has been.
+    async fn load_ahead(
+        &mut self,
+        file: &Arc<File>,
+        next: Place,
+        query: &Query<'_>,
+    ) -> Result<(Block, Loan), Error> {
+        if self.ahead.is_empty() {
+            self.read_ahead(file, next, query).await?;
+        }
+        let (_, packed) = self.ahead.pop().expect("the next block was read");
+        let loan = query.allowance.borrow(packed.unpacked_bytes()).await?;
+        Ok((packed.unpack().map_err(|problem| file.damaged(problem))?, loan))
+    }
+
     async fn read_ahead(
         &mut self,
         file: &Arc<File>,
@@ -363,14 +408,14 @@ impl<'a> Files<'a> {
         };
         let places = self.metadata().index.places(first).take(more as usize + 1);
         let places: Vec<_> = places.filter(is_near).collect();
-        self.ahead = file.read_blocks(&places, Urgency::Read).await?;
         let read_bytes = places[places.len() - 1].end - places[0].start;
+        self.ahead_loan = Loan::default();
+        self.ahead_loan = query.allowance.borrow(read_bytes.into()).await?;
+        self.ahead = file.read_blocks(&places, Urgency::Read).await?;
         self.likely_bytes = self.likely_bytes.saturating_sub(read_bytes);
         if forward {
             self.ahead.reverse();
         }
-        let (_, packed) = self.ahead.pop().expect("the next block was read");
-        self.loaded = Some(packed.unpack().map_err(|problem| file.damaged(problem))?);
         Ok(())
     }
 }

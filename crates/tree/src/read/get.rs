@@ -11,7 +11,7 @@ use super::layers::{Layer, Layers};
 use super::sieve::{RunSet, Several, sift};
 use super::{Row, Snapshot};
 use crate::file::{File, Resident};
-use crate::forest::Urgency;
+use crate::forest::{Allowance, ReadMemory, Urgency};
 use crate::format::{Entry, key};
 use crate::rows::{Answer, Question};
 use crate::{Batch, Error};
@@ -28,7 +28,7 @@ impl Snapshot {
     /// One row, unless it is absent, deleted or expired.
     pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
         let get = self.gets([key]).next().expect("there is one for each key");
-        get.row().await
+        get.row(ReadMemory::new(&self.version.home.forest.reads).allowance(true)).await
     }
 
     /// Begins to look up each of `keys`. Together that costs far less than one by one.
@@ -38,7 +38,7 @@ impl Snapshot {
     ) -> impl Iterator<Item = Get<'a>> {
         let keys: Several<_> = keys.into_iter().map(|key| (key, key::hash(key))).collect();
         if !keys.is_empty() {
-            self.version.home.rows.note_get();
+            self.version.rows.note_get();
         }
         let sets = sift(
             &self.version.runs,
@@ -59,8 +59,8 @@ impl Snapshot {
         &self,
         batches: &[Batch],
         runs: RunSet,
-        key: &[u8],
-        hash: u64,
+        (key, hash): (&[u8], u64),
+        allowance: Allowance<'_>,
         found: impl Fn(Entry<'_>, &Bytes) -> T,
     ) -> Result<Option<T>, Error> {
         let settings = self.head().settings;
@@ -84,11 +84,15 @@ impl Snapshot {
                     None => locate(&Box::pin(self.load_metadata(file, key)).await?),
                 };
                 let Some(place) = located else { continue };
-                let block = match file.block(place.number) {
-                    Some(block) => block,
-                    None => file.load_block(place).await?,
+                let (block, loan) = match file.block(place.number) {
+                    // The cache may let go of it before the reply does.
+                    Some(block) => {
+                        allowance.borrow(block.size_bytes()).await.map(|it| (block, it))?
+                    }
+                    None => file.load_block(place, allowance).await?,
                 };
                 if let Some(entry) = block.find(key) {
+                    allowance.keep(loan);
                     return Ok(Some(found(entry, block.bytes())));
                 }
             }
@@ -114,14 +118,14 @@ impl Get<'_> {
     }
 
     /// See [`Snapshot::get`].
-    pub async fn row(self) -> Result<Option<Row>, Error> {
-        match self.find().await {
+    pub async fn row(self, allowance: Allowance<'_>) -> Result<Option<Row>, Error> {
+        match self.find(allowance).await {
             Err(error) => Err(Box::pin(self.snapshot.explain(error)).await),
             found => found,
         }
     }
 
-    async fn find(&self) -> Result<Option<Row>, Error> {
+    async fn find(&self, allowance: Allowance<'_>) -> Result<Option<Row>, Error> {
         let Self { snapshot, key, hash, runs } = *self;
         let (settings, version, now) = (snapshot.head().settings, &*snapshot.version, snapshot.now);
         let row = |entry: Entry<'_>, bytes: &Bytes| {
@@ -129,11 +133,12 @@ impl Get<'_> {
             Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
         };
         if let batches @ [_, ..] = snapshot.batches()
-            && let Some(found) = snapshot.search(batches, RunSet::NONE, key, hash, row).await?
+            && let Some(found) =
+                snapshot.search(batches, RunSet::NONE, (key, hash), allowance, row).await?
         {
             return Ok(found);
         }
-        let (rows, question) = (&version.home.rows, Question::row(hash));
+        let (rows, question) = (&version.rows, Question::row(hash));
         let cached = |answer: Answer| {
             let (entry, bytes) = answer.is_of(key).then(|| answer.entry())?;
             Some(row(entry, bytes))
@@ -146,7 +151,8 @@ impl Get<'_> {
             }
             row(entry, bytes)
         };
-        let read = pin!(snapshot.search(&[], runs, key, hash, keep).map_ok(Option::flatten));
+        let read =
+            pin!(snapshot.search(&[], runs, (key, hash), allowance, keep).map_ok(Option::flatten));
         snapshot.cached_or(question, cached, read).await
     }
 }

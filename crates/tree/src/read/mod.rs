@@ -3,6 +3,7 @@
 //! The `sieve` first asks the filters which runs are worth a look. A `get` then goes through those
 //! `layers` until it finds its key. A `walk` has a `cursor` in each, which a `scan` merges.
 
+mod check_cache;
 mod cursor;
 mod get;
 mod layers;
@@ -53,6 +54,10 @@ impl PageBuilder {
 
     pub fn new(max_rows: usize, max_bytes: usize) -> Self {
         Self { rows: RecordsBuilder::default(), rows_left: max_rows, bytes_left: max_bytes }
+    }
+
+    pub fn len_bytes(&self) -> usize {
+        self.rows.len_bytes()
     }
 
     /// Says whether the page is full.

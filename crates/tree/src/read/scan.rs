@@ -8,6 +8,7 @@ use tidemark_protocol::Page;
 use super::cursor::{Cursor, Query, Stand};
 use super::{PageBuilder, Waste};
 use crate::Error;
+use crate::forest::Loan;
 
 /// A long page lets other reads run after this many rows, live or not.
 const ROWS_PER_TURN: usize = 1024;
@@ -39,6 +40,7 @@ impl<'a> Scan<'a> {
         waste: &Waste,
     ) -> Result<Page, Error> {
         let (mut page, mut dead_rows) = (PageBuilder::new(max_rows, max_bytes), 0);
+        let mut loan = Loan::default();
         for step in 1.. {
             while let Some(stalled) = self.open_contenders() {
                 self.load(stalled, page.rows_left).await?;
@@ -48,6 +50,11 @@ impl<'a> Scan<'a> {
             let expired = self.query.settings.expired(entry.written, self.query.now);
             if let Some(value) = entry.value.filter(|_| !expired) {
                 dead_rows = 0;
+                // It grows by doubling, as the page's buffer does.
+                let page_bytes = (page.len_bytes() + entry.key.len() + value.len()) as u64;
+                if page_bytes > loan.bytes() {
+                    loan = self.query.allowance.borrow(page_bytes.max(2 * loan.bytes())).await?;
+                }
                 if page.push(entry.key, value, entry.written) {
                     return Ok(page.finish(true));
                 }

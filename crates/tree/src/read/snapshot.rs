@@ -110,20 +110,20 @@ impl Snapshot {
         cached: impl Fn(Answer) -> Option<T>,
         read: Pin<&mut impl Future<Output = Result<T, Error>>>,
     ) -> Result<T, Error> {
-        let (home, edition) = (&self.version.home, self.version.edition);
-        let look = || home.rows.find(question, edition).and_then(&cached);
+        let Version { home, rows, edition, .. } = &*self.version;
+        let look = || rows.find(question, *edition).and_then(&cached);
         if let Some(found) = look() {
             home.count(Counter::RowHits, 1);
             return Ok(found);
         }
         home.count(Counter::RowMisses, 1);
-        if !home.rows.is_filling() {
+        if !rows.is_filling() {
             return read.await;
         }
         tokio::select! {
             biased;
             read = read => read,
-            Some(found) = home.rows.filled().map(|()| look()) => Ok(found),
+            Some(found) = rows.filled().map(|()| look()) => Ok(found),
         }
     }
 
@@ -131,8 +131,9 @@ impl Snapshot {
     pub(super) async fn explain(&self, error: Error) -> Error {
         let Error::Damaged { object, .. } = &error else { return error };
         let needs = |newest: &Self| newest.version.files().any(|file| file.path == *object);
+        let position = |snapshot: &Self| (snapshot.version.generation, snapshot.version.number);
         match Tree::of(&self.version).refresh().await {
-            Ok(Some(newest)) if newest.version.is_newer_than(&self.version) && !needs(&newest) => {
+            Ok(Some(newest)) if position(&newest) != position(self) && !needs(&newest) => {
                 Error::Outdated
             }
             Ok(_) => error,

@@ -10,6 +10,7 @@ use super::layers::{Layer, Layers};
 use super::scan::Scan;
 use super::sieve::{RunSet, Several, sift};
 use crate::Error;
+use crate::forest::{Allowance, ReadMemory};
 use crate::format::key;
 use crate::rows::{Answer, Question};
 
@@ -32,7 +33,8 @@ impl Snapshot {
         max_bytes: usize,
     ) -> Result<Page, Error> {
         let walk = self.walks([range]).next().expect("there is one for each range");
-        walk.page(direction, max_rows, max_bytes).await
+        let memory = ReadMemory::new(&self.version.home.forest.reads);
+        walk.page(direction, max_rows, max_bytes, memory.allowance(true)).await
     }
 
     /// As [`Snapshot::gets`], for ranges.
@@ -44,7 +46,7 @@ impl Snapshot {
         let hashed = |range| (range, prefix.of_range(range).map(key::hash));
         let ranges: Several<_> = ranges.into_iter().map(hashed).collect();
         if !ranges.is_empty() {
-            self.version.home.rows.note_page();
+            self.version.rows.note_page();
         }
         let within = ranges.iter().filter_map(|&(range, hash)| Some((range, hash?)));
         let sets = sift(
@@ -68,6 +70,7 @@ impl Walk<'_> {
         direction: Direction,
         max_rows: usize,
         max_bytes: usize,
+        allowance: Allowance<'_>,
     ) -> Result<Page, Error> {
         let Self { snapshot, range, .. } = self;
         let has_none = self.runs.is_empty() && snapshot.batches().is_empty();
@@ -78,18 +81,22 @@ impl Walk<'_> {
         let question = self.prefix_hash.filter(|_| snapshot.is_durable());
         let question = question.map(|hash| Question::page(hash, direction));
         let read = pin!(async {
-            let page = self.scan(direction, max_rows, max_bytes).await?;
+            let page = self.scan(direction, max_rows, max_bytes, allowance).await?;
             if let Some(question) = question {
                 let answer = || Answer::of_page(range, direction, max_rows, &page);
-                version.home.rows.admit(question, version.edition, answer);
+                version.rows.admit(question, version.edition, answer);
             }
             Ok(page)
         });
-        let Some(question) = question else { return read.await };
         let cached = |answer: Answer| {
             answer.page((range, direction), (max_rows, max_bytes), (settings, snapshot.now))
         };
-        snapshot.cached_or(question, cached, read).await
+        let page = match question {
+            Some(question) => snapshot.cached_or(question, cached, read).await?,
+            None => read.await?,
+        };
+        allowance.keep(allowance.borrow(page.rows.bytes().len() as u64).await?);
+        Ok(page)
     }
 
     async fn scan(
@@ -97,9 +104,11 @@ impl Walk<'_> {
         direction: Direction,
         max_rows: usize,
         max_bytes: usize,
+        allowance: Allowance<'_>,
     ) -> Result<Page, Error> {
         let (snapshot, version) = (self.snapshot, &*self.snapshot.version);
-        let query = Query::new(self.range, direction, snapshot.head().settings, snapshot.now);
+        let query =
+            Query::new(self.range, direction, snapshot.head().settings, snapshot.now, allowance);
         let query = query.limited(&version.runs, max_rows, max_bytes);
         let cursors = {
             let (runs, spacing) = (self.runs.of(&version.runs), self.runs.spacing(&version.runs));

@@ -9,7 +9,7 @@ use tidemark_protocol::{
 
 use crate::error::Problem;
 use crate::format::{Entry, StoredAnswer, key};
-use crate::read::PageBuilder;
+use crate::read::{PageBuilder, Row};
 
 /// A longer page is part of a scan, and is not kept.
 const MAX_PAGE_ROWS: usize = 128;
@@ -140,6 +140,28 @@ impl Answer {
             }
         }
         (!shape.more).then(|| page.finish(false))
+    }
+
+    /// The keys of which it knows all rows, and those rows in key order, expired ones too.
+    pub fn known(&self) -> (KeyRange, Vec<Row>) {
+        let (first, slice) = (self.records.at(0), |part| self.records.bytes().slice_ref(part));
+        let records = self.records.iter().skip(self.shape.is_some().into());
+        let row = |Record { key, value, timestamp }| {
+            Some(Row { key: slice(key), value: slice(value?), written: timestamp })
+        };
+        let mut rows: Vec<_> = records.filter_map(row).collect();
+        let just_after = |key: &[u8]| Some([key, &[0]].concat().into());
+        let Some(shape) = self.shape else {
+            return (KeyRange { start: slice(first.key), end: just_after(first.key) }, rows);
+        };
+        let mut keys = KeyRange { start: slice(first.key), end: first.value.map(slice) };
+        match (rows.last().filter(|_| shape.more), shape.direction) {
+            (Some(last), Direction::Forward) => keys.end = just_after(&last.key),
+            (Some(last), Direction::Reverse) => keys.start = last.key.clone(),
+            (None, _) => {}
+        }
+        rows.sort_by(|left, right| left.key.cmp(&right.key));
+        (keys, rows)
     }
 
     /// A page after `changes`, which are in key order. `None` if nothing is known any more.

@@ -78,6 +78,11 @@ impl RowCache {
         self.with_table(|table| table.find(question, edition).cloned())
     }
 
+    /// All that are right for `edition`.
+    pub fn answers(&self, edition: Edition) -> Vec<Answer> {
+        self.with_table(|table| table.answers(edition).cloned().collect())
+    }
+
     /// Keeps what a read of `edition` has found, unless the table has moved on or there is no room.
     pub fn admit(
         &self,
@@ -126,6 +131,12 @@ impl RowCache {
             *hot_set = None;
             self.start_over(edition);
         }
+    }
+
+    /// Empties the table, once nobody is taking it to another edition.
+    pub async fn clear(&self) {
+        let _keeping = self.keeping.lock().await;
+        self.start_over(self.with_table(|table| table.target));
     }
 
     pub(super) fn start_over(&self, edition: Edition) {

@@ -76,12 +76,12 @@ impl HotSet {
             let least_bytes = table.saved_bytes + table.saved_bytes / GROWTH_PART;
             table.shelf_bytes[Shelf::Proven as usize] > least_bytes
         };
-        home.forest.disk.is_none() && home.rows.with_table(has_grown)
+        home.forest.disk.is_none() && home.rows().with_table(has_grown)
     }
 
     /// What to save in place of the hot set of `version`, if that is worth its PUTs.
     pub fn draft(version: &Version, is_urgent: bool) -> Option<Draft> {
-        let (rows, config) = (&version.home.rows, &version.home.forest.config);
+        let (rows, config) = (&version.rows, &version.home.forest.config);
         let _keeping = rows.keeping.try_lock().ok().filter(|_| !rows.is_filling())?;
         let is_recent =
             |old: &&Self| version.bytes_after(old.edition) < BEHIND_RATIO * old.size_bytes();
@@ -105,20 +105,20 @@ impl HotSet {
     }
 
     /// Tells the keeper that the table has all of it.
-    pub async fn note_saved(&self, home: &Home) {
-        *home.rows.keeping.lock().await = self.parts.first().map(|part| part.info.id());
-        home.count(Counter::HotSetsSaved, 1);
+    pub async fn note_saved(&self, version: &Version) {
+        *version.rows.keeping.lock().await = self.parts.first().map(|part| part.info.id());
+        version.home.count(Counter::HotSetsSaved, 1);
     }
 
     /// Puts it in place of the table, as far as there is room.
     pub(super) async fn load(&self, version: &Version, urgency: Urgency) -> Result<(), Error> {
-        let (home, forest, settings) = (&version.home, &version.home.forest, version.settings());
+        let (forest, settings) = (&version.home.forest, version.settings());
         let parts = read_in_order(self.parts.clone(), urgency, HotPart::parse);
         let mut parts = pin!(parts.enumerate());
         while let Some((number, (part, stored, _room))) = parts.next().await {
             let stored = stored?;
             if number == 0 {
-                home.rows.start_over(self.edition);
+                version.rows.start_over(self.edition);
             }
             for some in stored.answers.chunks(ANSWERS_PER_TURN) {
                 let answers = some.iter().map(|stored| Answer::parse(stored, settings));
@@ -127,7 +127,7 @@ impl HotSet {
                 if forest.rows.proven_room_bytes() == 0 {
                     return Ok(());
                 }
-                home.rows.with_table(|table| {
+                version.rows.with_table(|table| {
                     for (question, answer) in answers {
                         table.insert(question, answer, Origin::HotSet);
                     }

@@ -44,8 +44,8 @@ struct Move<'a> {
 
 impl<'a> Move<'a> {
     fn to(version: &'a Version) -> Self {
-        version.home.rows.with_table(|table| table.target = version.edition);
-        Self { rows: &version.home.rows, settings: version.settings() }
+        version.rows.with_table(|table| table.target = version.edition);
+        Self { rows: &version.rows, settings: version.settings() }
     }
 
     fn apply(&self, changes: &[Entry<'_>], adds_rows: bool) {
@@ -70,9 +70,9 @@ impl Drop for Move<'_> {
 pub async fn absorb(version: Arc<Version>, before: Edition, batches: Vec<Batch>) -> bool {
     let env = version.home.forest.env.clone();
     let is_small = batches.iter().map(Batch::size_bytes).sum::<u64>() <= SMALL_FLUSH_BYTES;
-    let Some(filling) = version.home.rows.fill() else { return false };
+    let Some(filling) = version.rows.fill() else { return false };
     let absorb = async move {
-        let (_filling, forest, rows) = (filling, &version.home.forest, &version.home.rows);
+        let (_filling, forest, rows) = (filling, &version.home.forest, &version.rows);
         let _keeping = rows.keeping.lock().await;
         rows.has_missed.store(false, Relaxed);
         let through = rows.with_table(|table| table.through);
@@ -107,7 +107,7 @@ pub async fn keep_rows(tree: Weak<Local>, filling: Filling, urgency: Urgency) {
     let newest = || tree.upgrade()?.version().filter(|version| version.head.is_some());
     let mut filling = Some(filling);
     while let Some(version) = newest().filter(|_| filling.is_some()) {
-        let rows = &version.home.rows;
+        let rows = &version.rows;
         let mut known = rows.keeping.lock().await;
         if let Some(hot_set) = version.hot_set.as_ref().filter(|it| Some(it.id()) != *known) {
             // What the disk cache has is warm enough.
@@ -143,7 +143,8 @@ fn report(home: &Home, outcome: Result<(), Error>) {
 
 async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
     let home = &version.home;
-    let (through, size_bytes) = home.rows.with_table(|table| (table.through, table.size_bytes()));
+    let (through, size_bytes) =
+        version.rows.with_table(|table| (table.through, table.size_bytes()));
     if through >= version.edition {
         return Ok(());
     }
@@ -154,7 +155,7 @@ async fn catch_up(version: &Version, urgency: Urgency) -> Result<(), Error> {
     let runs = version.runs_after(through);
     let newest_older = version.files_up_to(through).map(|file| Timestamp(file.info.newest)).max();
     if newest_older.is_none() || version.purged > through {
-        home.rows.with_table(|table| table.doubt_rows_from(newest_older));
+        version.rows.with_table(|table| table.doubt_rows_from(newest_older));
     }
     let parse =
         |info: &FileInfo, bytes: &Bytes| Ok((Metadata::of_file(info, bytes)?, bytes.clone()));

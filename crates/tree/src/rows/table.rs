@@ -133,6 +133,14 @@ impl Table {
         }
     }
 
+    /// All that are right for `edition`. This counts as no use.
+    pub fn answers(&self, edition: Edition) -> impl Iterator<Item = &Answer> {
+        let slots = self.shelves.iter().flat_map(LinkedHashMap::values);
+        slots
+            .filter(move |slot| (slot.since..=self.through).contains(&edition))
+            .map(|it| &it.answer)
+    }
+
     /// The last used first.
     pub fn proven(&self) -> impl Iterator<Item = &Answer> {
         self.shelves[Shelf::Proven as usize].values().rev().map(|slot| &slot.answer)

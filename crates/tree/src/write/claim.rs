@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::future::try_join;
 use tidemark_protocol::{Epoch, Generation, Incarnation};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
+use super::fence_writer::FenceWriter;
 use super::holder::Holder;
 use crate::format::{Edition, Manifest};
 use crate::tree::Local;
@@ -15,23 +17,25 @@ type Permit<'a> = &'a (dyn Fn() -> bool + Sync);
 
 pub async fn claim(tree: &Arc<Local>, permit: Permit<'_>) -> Result<Writer, Error> {
     let home = &tree.home;
-    let Some(found) = tree.fetch_manifest().await? else {
+    let (found, fence) = try_join(tree.fetch_manifest(), FenceWriter::fetch(home)).await?;
+    let is_new = found.is_none();
+    if is_new && fence.stored.generation == Generation::ZERO {
         if !permit() {
             return Err(Error::Superseded);
         }
-        let blank = Manifest { generation: Generation(1), ..Manifest::default() };
-        return Ok(Writer::start(Holder::new(tree, Version::load(tree, blank), None)));
-    };
+        let blank = Version::load(tree, claimed(tree, Manifest::default(), &fence, 0));
+        return Ok(Writer::start(Holder::new(tree, blank, None, fence)));
+    }
     // Keeps what is loaded for its files until the claim has them.
-    let last = Version::load(tree, home.parse_manifest(&found.bytes)?);
-    if let Some(current) = tree.version() {
+    let last = found.as_ref().map(|found| home.parse_manifest(&found.bytes)).transpose()?;
+    let last = last.map(|manifest| Version::load(tree, manifest));
+    if let (Some(last), Some(current)) = (&last, tree.version()) {
         warmer::before_claim(home, last.files_not_in(&current)).await;
     }
-    take_over(tree, Some(found), permit, |found| {
-        let found = found.ok_or_else(|| Error::damaged(&home.manifest_path, "it is missing"))?;
-        let old = home.parse_manifest(&found.bytes)?;
-        let (generation, version) = (old.generation.next(), old.version.saturating_add(1));
-        Ok(Manifest { generation, version, ..old })
+    take_over(tree, found, fence, permit, |found| match found {
+        Some(found) => home.parse_manifest(&found.bytes),
+        None if is_new => Ok(Manifest::default()),
+        None => Err(Error::damaged(&home.manifest_path, "it is missing")),
     })
     .await
 }
@@ -42,44 +46,64 @@ pub async fn salvage(tree: &Arc<Local>, leap: u64, permit: Permit<'_>) -> Result
         Err(StorageError::NotFound) => None,
         other => Some(other.map_err(|error| Error::from_storage(&home.manifest_path, error))?),
     };
-    take_over(tree, found, permit, |found| {
+    let fence = FenceWriter::fetch(home).await?;
+    let highest = fence.stored.clone().max(tree.fence());
+    take_over(tree, found, fence, permit, |found| {
         // A rival may have salvaged it first, with the same leap or a higher one.
         let old = found.and_then(|found| home.parse_manifest(&found.bytes).ok());
         let (generation, version, head) =
             old.map(|old| (old.generation, old.version, old.head)).unwrap_or_default();
-        let old = head.unwrap_or_default();
+        let old = highest.raise(generation, head).unwrap_or_default();
         let head = Head {
             incarnation: old.incarnation.max(Incarnation(leap)),
             epoch: old.epoch.max(Epoch(leap)),
             log_epoch: old.log_epoch,
+            changelog: old.changelog,
             dropped: true,
             ..Head::default()
         };
-        let version = version.saturating_add(1).max(leap);
+        let version = version.max(leap);
         Ok(Manifest {
-            generation: generation.next().max(Generation(leap)),
+            // The claim adds one.
+            generation: generation.max(Generation(leap.saturating_sub(1))),
             version,
             head: Some(head),
-            edition: Edition(version),
+            edition: Edition(version.saturating_add(1)),
             ..Manifest::default()
         })
     })
     .await
 }
 
-/// Swaps in the `successor` of whatever is there, until that wins.
+/// `old` under a new claim, whose generation and epoch are past all that the partition is known to
+/// have had: by its fence in storage, or by this copy.
+fn claimed(tree: &Local, old: Manifest, fence: &FenceWriter, version: u64) -> Manifest {
+    let highest = fence.stored.clone().max(tree.fence());
+    Manifest {
+        generation: old.generation.max(highest.generation).next(),
+        version,
+        lineage: old.lineage.claimed(tree.home.forest.env.random(), version),
+        head: highest.raise(old.generation, old.head),
+        ..old
+    }
+}
+
+/// Claims what `read` makes of whatever is there, until that swap wins.
 ///
 /// A swap that ends in doubt is given up. Should it land later, it is a claim that nobody uses,
 /// and it cannot land on top of another.
 async fn take_over(
     tree: &Arc<Local>,
     mut found: Option<Object>,
+    mut fence: FenceWriter,
     permit: Permit<'_>,
-    successor: impl Fn(Option<&Object>) -> Result<Manifest, Error>,
+    read: impl Fn(Option<&Object>) -> Result<Manifest, Error>,
 ) -> Result<Writer, Error> {
     let (home, forest) = (&tree.home, &tree.home.forest);
     loop {
-        let version = Version::load(tree, successor(found.as_ref())?);
+        let old = read(found.as_ref())?;
+        let number = old.version.saturating_add(1);
+        let version = Version::load(tree, claimed(tree, old, &fence, number));
         // A file that is open already keeps its bounds, whatever a forged manifest says of it.
         let manifest = version.to_manifest();
         manifest.check().map_err(|problem| Error::damaged(&home.manifest_path, problem))?;
@@ -91,7 +115,12 @@ async fn take_over(
         let swap = forest.storage.swap(&home.manifest_path, expected, bytes.clone()).await;
         match swap.map_err(|error| Error::Unavailable(error.to_string()))? {
             Swap::Won(tag) => {
-                return Ok(Writer::start(Holder::new(tree, version, Some(Object { bytes, tag }))));
+                // An open that is sent again may be told this epoch, with no further swap.
+                if fence.stored.epoch < version.fence().epoch {
+                    fence.save(&version).await?;
+                }
+                let object = Some(Object { bytes, tag });
+                return Ok(Writer::start(Holder::new(tree, version, object, fence)));
             }
             Swap::Lost(other) => found = other,
         }

@@ -77,7 +77,7 @@ pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> R
     if afresh || !absorb(holder.version(), before, batches).await {
         holder.tree.keep_rows(Urgency::Warming);
     }
-    holder.home.rows.changed.notify_one();
+    holder.version().rows.changed.notify_one();
     Ok(())
 }
 

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use futures::future::try_join;
 use parking_lot::Mutex;
 use tidemark_protocol::{Generation, Incarnation, Offset};
 use tidemark_storage::{Object, Swap, Tag};
 use tokio::sync::{Notify, watch};
 
+use super::fence_writer::FenceWriter;
 use super::proposal::Proposal;
 use super::upkeep::Upkeep;
 use crate::format::Bulletin;
@@ -30,6 +32,8 @@ pub struct Holder {
     /// Changes only under `seat`.
     current: ArcSwap<Version>,
     seat: tokio::sync::Mutex<Seat>,
+    /// Locked after `seat`.
+    fence: tokio::sync::Mutex<FenceWriter>,
     pub upkeep: Mutex<Upkeep>,
     /// Where the last manifest stands, and its bytes. Locked before `upkeep`.
     announced: Mutex<(Incarnation, Offset, Bytes)>,
@@ -51,15 +55,20 @@ enum Seat {
 }
 
 impl Holder {
-    pub fn new(tree: &Arc<Local>, version: Version, object: Option<Object>) -> Arc<Self> {
-        let version = Arc::new(version);
+    pub fn new(
+        tree: &Arc<Local>,
+        version: Version,
+        object: Option<Object>,
+        fence: FenceWriter,
+    ) -> Arc<Self> {
         let seat = object.as_ref().map_or(Seat::Empty, |object| Seat::Ours(object.tag.clone()));
         let holder = Arc::new(Self {
             home: tree.home.clone(),
             generation: version.generation,
             tree: tree.clone(),
-            current: version.clone().into(),
+            current: Arc::new(version.clone()).into(),
             seat: seat.into(),
+            fence: fence.into(),
             upkeep: Upkeep::new(&tree.home).into(),
             announced: Mutex::default(),
             news: watch::Sender::default(),
@@ -68,11 +77,11 @@ impl Holder {
             saved_for_heir: Notify::new(),
         });
         if let Some(object) = object {
-            holder.adopt(version.clone(), object.bytes);
+            holder.adopt(version, object.bytes);
             tree.expect(Vec::new());
             holder.sweep_after_claim();
         }
-        tree.wake(&version);
+        tree.wake(&holder.version());
         holder.upkeep.lock().saver =
             Some(tree.home.forest.env.spawn(holder.clone().keep_hot_set()));
         holder
@@ -111,12 +120,16 @@ impl Holder {
             let swap = forest.storage.swap(&home.manifest_path, expected.as_ref(), bytes.clone());
             swap.await.map_err(|error| Error::Unavailable(error.to_string()))
         };
-        match home.persist(attempt).await? {
+        // Beside the swap, so that an open takes no longer. Two rivals for the very first manifest
+        // have the same generation, so the fence waits until it is known who won.
+        let fence = async {
+            if expected.is_some() { self.fence.lock().await.save(&next).await } else { Ok(()) }
+        };
+        match try_join(home.persist(attempt), fence).await?.0 {
             Swap::Won(tag) => {
                 proposal.won();
                 base.files_not_in(&next).iter().for_each(|file| file.set_doomed(true));
-                let next = Arc::new(next);
-                self.adopt(next.clone(), bytes);
+                let next = self.adopt(next, bytes);
                 // A busy disk cache declines files, and may have time for them by now.
                 if forest.disk.is_some() && !next.files().all(|file| file.is_on_disk()) {
                     self.tree.warm(next.files(), Pace::Reads);
@@ -131,10 +144,12 @@ impl Holder {
         }
     }
 
-    /// Calls `look` between swaps, unless the last one left a doubt about what the manifest names.
+    /// Calls `look` between swaps, unless the last one left a doubt about what the manifest names. By
+    /// then the fence has this generation, so every later holder's is higher.
     pub async fn when_settled(&self, look: impl FnOnce(&Version)) {
-        if let Seat::Ours(_) = *self.seat.lock().await {
-            look(&self.version());
+        let (seat, version) = (self.seat.lock().await, self.version());
+        if matches!(*seat, Seat::Ours(_)) && self.fence.lock().await.save(&version).await.is_ok() {
+            look(&version);
         }
     }
 
@@ -154,15 +169,16 @@ impl Holder {
         Error::Superseded
     }
 
-    fn adopt(&self, version: Arc<Version>, bytes: Bytes) {
+    fn adopt(&self, version: Version, bytes: Bytes) -> Arc<Version> {
+        let (version, _) = self.tree.switch_to_stored(version, None);
         let position = version.head.as_ref().map(|head| (head.incarnation, head.offset));
         self.current.store(version.clone());
-        self.tree.switch(version);
         self.tree.set_served(true);
         if let Some((incarnation, offset)) = position {
             *self.announced.lock() = (incarnation, offset, bytes);
             self.announce();
         }
+        version
     }
 
     /// Tells standbys of the manifest, and of the files that merges have written so far.

@@ -4,6 +4,7 @@
 //! into one, when the `policy` says so. Both end in a swap of the manifest, by the `holder`.
 
 mod claim;
+mod fence_writer;
 mod flush;
 mod holder;
 mod input;

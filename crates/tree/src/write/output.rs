@@ -232,5 +232,5 @@ impl<'a> Output<'a> {
 fn keeps_hot_blocks(home: &Home) -> bool {
     let memory = &home.forest.memory;
     home.forest.disk.is_none()
-        && (home.rows.is_read() || memory.blocks.weight() < memory.budget_bytes / UNREAD_PART)
+        && (home.rows().is_read() || memory.blocks.weight() < memory.budget_bytes / UNREAD_PART)
 }

@@ -48,11 +48,11 @@ impl Drop for Proposal {
 }
 
 /// Our swap may have landed first, and been claimed with its files. It cannot land any more once
-/// the manifest is newer than `base`.
+/// the manifest is past `base`.
 fn doom_unnamed(tree: &Arc<Local>, base: &Version, added: Vec<Arc<File>>, found: Option<Object>) {
     let found = found.and_then(|object| tree.home.parse_manifest(&object.bytes).ok());
     let found = found.map(|manifest| Version::load(tree, manifest));
-    if let Some(named) = found.filter(|it| it.is_newer_than(base)).map(|it| it.file_ids()) {
+    if let Some(named) = found.filter(|it| !base.descends_from(it)).map(|it| it.file_ids()) {
         let unnamed = added.iter().filter(|file| !named.contains(&file.info.id()));
         unnamed.for_each(|file| file.set_doomed(true));
     }

@@ -23,7 +23,7 @@ impl Holder {
         let (home, forest) = (&self.home, &self.home.forest);
         loop {
             let is_time = async {
-                home.rows.changed.notified().await;
+                home.rows().changed.notified().await;
                 let step = forest.env.jitter(forest.config.hot_set_age) / STEPS;
                 for _ in 0..STEPS {
                     forest.env.sleep(step).await;
@@ -46,7 +46,7 @@ impl Holder {
             if is_for_heir {
                 self.saved_for_heir.notify_waiters();
                 // The change that it may have been waiting on can be one that is still unsaved.
-                home.rows.changed.notify_one();
+                home.rows().changed.notify_one();
             }
         }
     }
@@ -85,7 +85,7 @@ impl Holder {
             let hot_set = (!hot_set.parts.is_empty()).then(|| hot_set.clone());
             (incarnation(base) == Some(drafted_in)).then_some(Version { hot_set, ..next })
         };
-        hot_set.note_saved(home).await;
+        hot_set.note_saved(&self.version()).await;
         self.swap(change).await
     }
 }

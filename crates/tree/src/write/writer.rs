@@ -115,9 +115,16 @@ impl Writer {
         self.0.upkeep.lock().stop();
     }
 
-    /// Completes if a merge finds that another holder has claimed the tree.
+    /// Completes if a merge finds that another holder has claimed the tree, or if the copy meets a
+    /// manifest of another history.
     pub async fn superseded(&self) {
-        let _ = self.0.superseded.subscribe().wait_for(|&superseded| superseded).await;
+        let (mut lost, mut rows) = (self.0.superseded.subscribe(), self.0.home.rows.subscribe());
+        let own = self.0.version().rows.clone();
+        tokio::select! {
+            biased;
+            _ = lost.wait_for(|&superseded| superseded) => {}
+            _ = rows.wait_for(|rows| !Arc::ptr_eq(rows, &own)) => {}
+        }
     }
 }
 

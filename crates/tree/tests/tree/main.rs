@@ -6,6 +6,7 @@ mod fixture;
 mod holders;
 mod merges;
 mod model;
+mod restore;
 mod room;
 mod rows;
 mod sizes;

@@ -115,7 +115,7 @@ impl Victim {
                 unless_owned: false,
                 ceiling: None,
             }),
-            31 => Body::Verify(wire::Verify { partition }),
+            31 => Body::Verify(wire::Verify { partition, cache_only: random.bool() }),
             32 => Body::Describe(wire::Describe { partition }),
             33 => Body::Locate(wire::Locate { job: "job".into(), task: 1 }),
             34 => Body::Unpin(wire::Unpin { view: self.view }),

@@ -187,8 +187,9 @@ impl Bucket for BucketClient {
         let (paths, node) = (paths.to_vec(), self.node.clone());
         let delete = move |world: &World, _: &str| {
             for path in &paths {
+                let object = world.objects.object(path);
                 world.objects.tamper(path, None);
-                manifests::deleted(world, &node, path);
+                manifests::deleted(world, &node, path, object);
             }
             Ok(())
         };

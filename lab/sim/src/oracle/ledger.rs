@@ -2,6 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_protocol::{Epoch, LogEpoch, Offset};
+use tidemark_storage::Object;
 
 use crate::machine::Process;
 use crate::oracle::manifests::Manifest;
@@ -23,7 +24,17 @@ pub(crate) struct Ledger {
     pub(crate) epochs: BTreeMap<LogEpoch, Epoch>,
     /// The objects that faults have damaged.
     pub(crate) damaged: Vec<String>,
-    /// Whether the operator has asked to drop it.
+    /// The highest epoch that an open has been answered with. No restore takes it back.
+    pub(crate) answered_epoch: Epoch,
+    /// The highest epoch that a manifest has had.
+    pub(super) highest_epoch: Epoch,
+    /// The operator put it there.
+    pub(crate) is_restored: bool,
+    /// The objects that are live again only by a restore. See [`crate::restore`].
+    pub(crate) revived: BTreeSet<String>,
+    /// The files that nodes have deleted, as a bucket with versions keeps them.
+    pub(super) deleted: BTreeMap<String, Object>,
+    /// Whether the operator has asked to drop it, or has restored it.
     pub(crate) dropped: bool,
 }
 

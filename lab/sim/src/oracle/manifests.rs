@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_client::{Answer, Query, Range, Row, Store};
 use tidemark_protocol::{Direction, Generation, KeyRange};
-use tidemark_storage::Storage;
+use tidemark_storage::{Object, Storage};
 use tidemark_tree::{Config, Error, Forest, Head, Snapshot};
 
 use crate::ambush::Moment;
@@ -17,6 +17,7 @@ const MAX_RUNS: usize = 12;
 /// One manifest in this many is compared with the log, row by row.
 const AUDIT_ONE_IN: u64 = 16;
 
+#[derive(Clone)]
 pub(crate) struct Manifest {
     pub(crate) head: Head,
     pub(crate) generation: Generation,
@@ -54,6 +55,13 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
         Err(error) => return world.violate("unreadable manifest", error.to_string()),
     };
     world.note(format_args!("{path}: generation {}, {runs} runs, {:?}", new.generation, new.head));
+    let is_no_claim = ledger.manifest.as_ref().is_some_and(|old| old.generation == new.generation);
+    if std::mem::take(&mut ledger.is_restored) && is_no_claim {
+        for file in new.files.iter().filter(|file| world.objects.object(file).is_none()) {
+            world.objects.tamper(file, ledger.deleted.get(file).cloned());
+        }
+        ledger.revived.extend(new.files.iter().cloned());
+    }
     let is_missing =
         |file: &&String| world.objects.object(file).is_none() && !ledger.damaged.contains(file);
     if let Some(file) = new.files.iter().find(is_missing) {
@@ -77,6 +85,7 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
     let is_stage =
         new.is_half_merged && ledger.manifest.as_ref().is_some_and(|it| !it.is_half_merged);
     ledger.durable_offsets.insert(new.head.offset);
+    ledger.highest_epoch = ledger.highest_epoch.max(new.head.epoch);
     (ledger.manifest, ledger.holder) = (Some(new), Some(node.clone()));
     drop(ledger);
     if is_stage {
@@ -89,6 +98,11 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
 }
 
 impl Manifest {
+    /// Its own, and those of its files.
+    pub(crate) fn paths(&self) -> impl Iterator<Item = &String> {
+        self.files.iter().chain([&self.path])
+    }
+
     fn may_follow(&self, old: &Self) -> bool {
         let (new_head, old_head) = (&self.head, &old.head);
         let progress =
@@ -125,11 +139,16 @@ pub(crate) fn reading(world: &World, path: &str) {
 }
 
 /// Checks an object that `node` has just deleted.
-pub(crate) fn deleted(world: &World, node: &Process, path: &str) {
+pub(crate) fn deleted(world: &World, node: &Process, path: &str, object: Option<Object>) {
     let Some(partition) = partition_of(world, path) else { return };
     world.trace.count("file deleted");
-    if is_live(world, partition, path) {
+    let (is_live, mut ledger) = (is_live(world, partition, path), world.ledgers.of(partition));
+    if is_live && ledger.revived.contains(path) {
+        world.objects.tamper(path, object);
+    } else if is_live {
         world.violate("live file deleted", format!("{node:?} deleted {path}"));
+    } else {
+        ledger.deleted.extend(object.map(|object| (path.to_owned(), object)));
     }
 }
 
@@ -162,7 +181,8 @@ pub(crate) fn orphans(world: &World) -> Vec<String> {
 }
 
 pub(crate) fn is_orphan(world: &World, path: &str) -> bool {
-    partition_of(world, path).is_some_and(|partition| !is_live(world, partition, path))
+    let partition = partition_of(world, path).filter(|_| !path.starts_with("fences/"));
+    partition.is_some_and(|partition| !is_live(world, partition, path))
 }
 
 /// Compares what is durable with the log at the durable offset.

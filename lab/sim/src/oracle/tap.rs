@@ -221,10 +221,11 @@ impl Tap {
             epoch: Epoch(description.epoch),
             applied: Offset(description.applied),
         };
-        let epoch = counters(ledger).0;
-        if epoch < open.epoch || !ledger.durable_offsets.contains(&Offset(description.durable)) {
+        let is_durable = ledger.durable_offsets.contains(&Offset(description.durable));
+        if ledger.highest_epoch < open.epoch || !is_durable {
             return Err("open answered before it was durable");
         }
+        ledger.answered_epoch = ledger.answered_epoch.max(open.epoch);
         let visit = ledger.visits.entry(self.node.id).or_default();
         if visit.accepted.iter().any(|segment| slipped_past(segment, &open)) {
             return Err("segment accepted during a newer open");
@@ -266,14 +267,19 @@ fn check_progress(
     progress: &wire::Progress,
 ) -> Result<(), &'static str> {
     let current = ledger.manifest.as_ref().filter(|it| it.head.epoch == epoch && !it.head.dropped);
-    if current.is_some_and(|it| progress.durable.max(progress.floor) > it.head.offset.0) {
+    let reported = Offset(progress.durable.max(progress.floor));
+    // A holder learns of a restore only when it next looks at the manifest.
+    let was_durable = !ledger.revived.is_empty() && ledger.durable_offsets.contains(&reported);
+    if current.is_some_and(|it| reported > it.head.offset) && !was_durable {
         return Err("offset reported durable too early");
     }
     Ok(())
 }
 
 fn counters(ledger: &Ledger) -> (Epoch, Generation) {
-    ledger.manifest.as_ref().map(|it| (it.head.epoch, it.generation)).unwrap_or_default()
+    let stored = ledger.manifest.as_ref().map(|it| (it.head.epoch, it.generation));
+    let (epoch, generation) = stored.unwrap_or_default();
+    (epoch.max(ledger.answered_epoch), generation)
 }
 
 /// A message without its bulk.

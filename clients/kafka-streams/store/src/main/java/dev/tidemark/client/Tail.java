@@ -146,8 +146,8 @@ final class Tail {
   private void checkBoundary(long offset) {
     if (offset < floor) {
       throw new Failure(
-          Kind.CORRUPT,
-          "the store is back at offset " + offset + ", after it reported " + floor + " as durable");
+          Kind.FENCED,
+          "the store was restored to offset " + offset + ", below the floor of " + floor);
     }
     if (offset > sent || (offset != floor && !segments.containsKey(offset))) {
       throw new Failure(Kind.FENCED, "another writer took the store to offset " + offset);

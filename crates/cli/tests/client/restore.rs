@@ -1,0 +1,133 @@
+//! An operator puts an older copy of a manifest back, as `docs/repair.md` describes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_client::{Client, Config, Error, Store, StoreSpec, Task, Timestamp};
+use tidemark_env::Env;
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{Reason, Records};
+use tidemark_rpc::{CallError, Grpc, Lane, Peers};
+
+use crate::{PATIENCE, World, partition, reader};
+
+const STORE: Store = Store(0);
+const MANIFEST: &str = "manifests/job/rows/0";
+/// The files of the saved manifest outlast the test, whatever is merged.
+const NODE_ARGS: &str = "--delete-grace 1h";
+
+/// With no cache, so that each read of a durable row is a node's answer.
+fn client(world: &World) -> Client {
+    Client::new(Config { cache_bytes: 0, ..world.config() })
+}
+
+async fn write(task: &mut Task, value: &str) -> Result<(), Error> {
+    task.put(STORE, b"key", value.as_bytes(), Timestamp::ZERO)?;
+    task.commit(0).await?;
+    task.flush().await
+}
+
+impl World {
+    async fn open_rows(&self, client: &Client) -> Task {
+        self.open(client, &[StoreSpec::new("rows")]).await
+    }
+
+    async fn save_manifest(&self) -> Bytes {
+        self.cluster.storage().get(MANIFEST).await.unwrap().bytes
+    }
+
+    async fn restore_manifest(&self, saved: Bytes) {
+        let storage = self.cluster.storage();
+        storage.put(MANIFEST, "damaged".into()).await.unwrap();
+        storage.put(MANIFEST, saved).await.unwrap();
+    }
+
+    /// Sends an empty segment of `epoch` at the right offset to the first node.
+    async fn send_segment(&self, client: &Client, epoch: u64) -> Result<(), Reason> {
+        let start = client.describe(&partition("rows")).await.unwrap().applied;
+        let append = request::Body::Append(wire::Append {
+            partition: Some(partition("rows").to_wire()),
+            checksum: Records::default().checksum(),
+            epoch,
+            start,
+            end: start,
+            ..Default::default()
+        });
+        let peers = Peers::new(Env::system(), Arc::new(Grpc::default()));
+        match peers.call(&self.config().seeds[0], Lane::Bulk, append, PATIENCE).await {
+            Ok(_) => Ok(()),
+            Err(CallError::Refused(refusal)) => Err(refusal.reason()),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn after_a_manifest_is_restored_every_reader_sees_each_new_value() {
+    let world = World::start(2, NODE_ARGS).await;
+    let client = client(&world);
+    let mut task = world.open_rows(&client).await;
+    write(&mut task, "first").await.unwrap();
+    assert_eq!(task.get(STORE, b"key").await, Ok(Some("first".into())));
+    let saved = world.save_manifest().await;
+    for number in 0..6u8 {
+        task.put(STORE, &[number], b"other", Timestamp::ZERO).unwrap();
+        task.commit(0).await.unwrap();
+        task.flush().await.unwrap();
+    }
+    world.restore_manifest(saved).await;
+
+    let outcome = write(&mut task, "committed").await;
+    let mut task = world.open_rows(&client).await;
+    for value in ["committed", "second", "third"] {
+        let reader = reader(&client, "rows", task.offsets(STORE).committed);
+        assert_eq!(reader.get(b"key").await.unwrap().value, Some(value.into()));
+        assert_eq!(task.get(STORE, b"key").await, Ok(Some(value.into())));
+        write(&mut task, if value == "committed" { "second" } else { "third" }).await.unwrap();
+    }
+    assert!(matches!(outcome, Err(Error::Fenced(_))), "{outcome:?}");
+    world.expect("verify job", true, "job/rows/0 ok: 7 rows").await;
+}
+
+#[tokio::test]
+async fn an_owner_that_only_reads_is_told_to_open_again() {
+    let world = World::start(1, NODE_ARGS).await;
+    let client = client(&world);
+    let mut task = world.open_rows(&client).await;
+    write(&mut task, "first").await.unwrap();
+    let saved = world.save_manifest().await;
+    write(&mut task, "second").await.unwrap();
+    world.cluster.nodes[0].kill().await;
+    world.restore_manifest(saved).await;
+    world.cluster.nodes[0].restart().await.unwrap();
+
+    let outcome = task.get(STORE, b"another key").await;
+    assert!(matches!(outcome, Err(Error::Fenced(_))), "{outcome:?}");
+    assert_eq!(world.open_rows(&client).await.get(STORE, b"key").await, Ok(Some("second".into())));
+}
+
+#[tokio::test]
+async fn earlier_owners_stay_fenced_even_if_no_node_remembers_them() {
+    let world = World::start(1, NODE_ARGS).await;
+    let client = client(&world);
+    let mut task = world.open_rows(&client).await;
+    write(&mut task, "first").await.unwrap();
+    let (saved, mut epochs) = (world.save_manifest().await, vec![task.epoch(STORE).0]);
+    for _ in 0..2 {
+        world.cluster.nodes[0].kill().await;
+        world.cluster.nodes[0].restart().await.unwrap();
+        epochs.push(world.open_rows(&client).await.epoch(STORE).0);
+    }
+    let before = client.describe(&partition("rows")).await.unwrap();
+    world.cluster.nodes[0].kill().await;
+    world.restore_manifest(saved).await;
+    world.cluster.nodes[0].restart().await.unwrap();
+
+    for &epoch in &epochs {
+        assert_eq!(world.send_segment(&client, epoch).await, Err(Reason::Fenced), "epoch {epoch}");
+    }
+    let epoch = world.open_rows(&client).await.epoch(STORE).0;
+    let after = client.describe(&partition("rows")).await.unwrap();
+    assert!(epoch > before.epoch && after.generation > before.generation, "{after:?}");
+    assert_eq!(world.send_segment(&client, epoch).await, Ok(()));
+}

@@ -1,0 +1,96 @@
+//! The high-water mark of a partition's generations and epochs.
+//!
+//! The manifest has them too, but an operator may restore an older one. So they are also kept in an
+//! object of their own, and a claim goes on from whichever is higher.
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_protocol::{ChangelogId, Epoch, Generation, LogEpoch};
+
+use super::manifest::sealed;
+use super::seal::unseal;
+use crate::Head;
+
+const SEED: u32 = u32::from_le_bytes(*b"fenc");
+
+/// Ordered by generation, and then by epoch.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fence {
+    pub generation: Generation,
+    pub epoch: Epoch,
+    log_epoch: Option<LogEpoch>,
+    owned: bool,
+    changelog: Bytes,
+}
+
+#[derive(Message)]
+struct StoredFence {
+    #[prost(uint64, tag = 1)]
+    generation: u64,
+    #[prost(uint64, tag = 2)]
+    epoch: u64,
+    #[prost(uint64, optional, tag = 3)]
+    log_epoch: Option<u64>,
+    #[prost(bool, tag = 4)]
+    owned: bool,
+    #[prost(bytes = "bytes", tag = 5)]
+    changelog: Bytes,
+    /// Lets a writer whose answer was lost tell its own write from a rival's.
+    #[prost(fixed64, tag = 6)]
+    nonce: u64,
+}
+
+impl Fence {
+    pub fn new(generation: Generation, head: Option<&Head>) -> Self {
+        let Head { epoch, log_epoch, owned, changelog, .. } = head.cloned().unwrap_or_default();
+        Self { generation, epoch, log_epoch, owned, changelog: changelog.bytes().clone() }
+    }
+
+    /// The head of a manifest of `generation`, with every epoch that it has forgotten fenced off.
+    ///
+    /// The fence is also ahead if an open or a drop wrote it, and never got to write the manifest.
+    /// That fences nobody who was not about to be, and the open may be sent again. A later
+    /// generation has seen to that case, or never heard of it, and so takes no notice of the fence.
+    pub fn raise(&self, generation: Generation, head: Option<Head>) -> Option<Head> {
+        let epoch = head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
+        if self.generation < generation || self.epoch <= epoch {
+            return head;
+        }
+        let mut head = head.unwrap_or(Head { dropped: true, ..Head::default() });
+        head.epoch = self.epoch.next();
+        if !head.exists() {
+            // A tombstone refuses its own log epoch too.
+            let refused = |last: LogEpoch| last.0.checked_sub(self.owned.into()).map(LogEpoch);
+            head.log_epoch = self.log_epoch.and_then(refused);
+            head.changelog = ChangelogId::new(&self.changelog).unwrap_or_default();
+        } else if *head.changelog.bytes() == self.changelog {
+            head.log_epoch = head.log_epoch.max(self.log_epoch);
+            head.owned |= self.owned;
+        }
+        Some(head)
+    }
+
+    pub fn encode(&self, nonce: u64) -> Bytes {
+        let stored = StoredFence {
+            generation: self.generation.0,
+            epoch: self.epoch.0,
+            log_epoch: self.log_epoch.map(|epoch| epoch.0),
+            owned: self.owned,
+            changelog: self.changelog.clone(),
+            nonce,
+        };
+        sealed(&stored, SEED)
+    }
+
+    /// `None` if it is damaged.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let stored = StoredFence::decode(unseal(bytes, SEED).ok()?).ok()?;
+        Some(Self {
+            generation: Generation(stored.generation),
+            epoch: Epoch(stored.epoch),
+            log_epoch: stored.log_epoch.map(LogEpoch),
+            owned: stored.owned,
+            changelog: stored.changelog,
+        })
+    }
+}

@@ -1,0 +1,59 @@
+# What if an operator puts an older manifest back?
+
+**The decision.** Each manifest carries its *lineage*: the last eight claims that led to it. A node that meets one that does not
+descend from its own drops its cached rows. Each partition has a second object, its *fence*, with its highest generation and epoch.
+And a file is deleted only after a fresh read of the manifest has shown that it is not named.
+
+**The problem.** Everything assumed that a manifest only moves forward, and our own page on repair suggested a backup. A test from
+outside did that with the nodes running, and the owner and an outside reader both got an old value, while `verify` said ok. We
+reproduced it, and found three more failures with the same cause:
+
+| what went back | what followed |
+| --- | --- |
+| editions | The cache of rows took the new history's edition 3 for its own, and skipped the flushes. That is the wrong answer. |
+| the epoch | A segment of an owner that had been superseded twice was accepted. |
+| the durable offset | An owner that only read got `Retry` for ever. One that wrote got `Corrupt`. |
+| the set of live files | Files that a merge had dropped were still queued for deletion, and the restored manifest named them. |
+
+## How does a cache know?
+
+| option | why not |
+| --- | --- |
+| Drop it if the generation or the version is lower. | A standby that sleeps until the new history has passed its version sees nothing wrong. The test misses from 0 to 7 versions for that reason. |
+| Drop it at each claim. | Every failover would be cold without a disk. |
+| Use the log's offset as the edition, so that any history is right. | The neatest. But stored hot sets and runs have the old editions, and a cache that is ahead of its tree needs rules of its own. |
+| **A lineage**, as in PostgreSQL's timeline history. | About 100 bytes a manifest. A copy that has missed eight claims starts cold. |
+
+One claim's versions form a line, so a claim's random id and a version name one manifest for ever. Each history gets a new cache object,
+and is not given the old one emptied: a pinned view of the old history, or a load that is under way, would fill that again.
+
+## How do earlier owners stay fenced?
+
+A node's memory is not enough, since the usual repair stops the nodes. Nothing in a restored manifest says that it is old.
+
+| option | why not |
+| --- | --- |
+| Leap far ahead when a node notices. | Nobody notices if all have restarted. |
+| Epochs from the placement's version. | The cluster can be made anew, and then that starts over too. |
+| The highest generation among the files' names. | An open writes no file. |
+| Write a second object after the manifest. | Each open, and so each move, waits for one more PUT. |
+| **Write it beside the manifest.** | One more GET for a claim, and one more PUT for a claim and for an open, all side by side with the manifest's. |
+
+Side by side, the fence can land without its manifest. That looks like a restore, and must be harmless. It is: an open that has begun
+fences the old owner anyway (rule 3), and the new one may send its open again. Two things that we first planned were not harmless.
+To raise the incarnation would have told a drop that is sent again that it was done. So incarnations now follow from the epoch, and a
+restore leaves them alone. And a tombstone refuses its own log epoch, which would have locked out an owner whose first open was cut short.
+
+A claim does not wait for the fence. Its generation is written with its first swap or sweep, so a takeover makes no burst of PUTs.
+
+## What is left
+
+The simulation restores manifests under all its other faults. In its first 400 seeds it found what no design of ours can prevent: a restored
+manifest has its old ETag again, so a paused holder's swap from that time can land on it, and name a file that has been swept since. A delete that
+is on its way is as blind. Both end in a missing file, which `verify` names, and never in a wrong answer. A command that writes the manifest with
+a new nonce would end the first.
+
+The read before a delete costs one GET for each partition in a batch of deletes, so about one for each merge.
+
+`verify` used to pass the cache of rows by. To get each row as well would miss a deleted row that is still cached, and would push out the working
+set. So the holder and the standby each compare all that they have cached with one scan of their files.
