@@ -62,6 +62,7 @@ either what was chosen or a target that was missed.
 | [client-cache](client-cache.md) | What does a task cache, and how does that stay right? | Rows, absent keys and ranges, updated as records leave the tail. |
 | [future-timestamps](future-timestamps.md) | How is one bad timestamp kept from emptying a store? | Clients refuse it by their clocks. For one that is in the log, the manifest keeps a ceiling. |
 | [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? | It watches the producer, and learns which keys to prefetch. |
+| [scanned-pages](scanned-pages.md) | Why did a punctuator wait for a node on each delete? | A scan forgot its rows. Its pages are now cached, and keys that come in order are read ahead. |
 | [forgotten-deletes](forgotten-deletes.md) | How does a Streams store know that it has been behind for too long? | By a mark that its owner renews, and never by timestamps in the log. |
 | [kafka-import](kafka-import.md) | When may an import go on, from a log that forgets its deletes? | Within half of `delete.retention.ms`, by a mark that is kept in a consumer group. |
 

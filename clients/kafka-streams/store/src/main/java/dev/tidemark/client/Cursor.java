@@ -1,24 +1,17 @@
 package dev.tidemark.client;
 
-import dev.tidemark.client.Node.Lane;
-import dev.tidemark.client.Wire.Answer;
-import dev.tidemark.client.Wire.StoreRead;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 
 /**
- * A range that is read from nodes page by page, with the overlay laid over each.
+ * A range that is read page by page.
  *
  * <p>It does not show what its own thread writes while it is open. It may show what others write.
  */
 final class Cursor implements Rows {
   private static final int FIRST_PAGE_ROWS = 64;
-  private static final int LAST_PAGE_ROWS = 4096;
-
-  /** A page of more rows than this stays out of the way of small reads. */
-  private static final int MAX_QUICK_ROWS = 256;
 
   private final Partition owner;
   private final boolean reverse;
@@ -58,10 +51,8 @@ final class Cursor implements Rows {
   @Override
   public boolean hasNext() {
     while (!page.hasNext() && unread != null) {
-      var read = StoreRead.newBuilder().addRanges(unread.toWire(reverse, pageRows));
-      var lane = pageRows > MAX_QUICK_ROWS ? Lane.BULK : Lane.QUICK;
-      page = owner.reader.ask(lane, read, this::takePage).iterator();
-      pageRows = Math.min(4 * pageRows, LAST_PAGE_ROWS);
+      page = owner.reader.scan(unread, reverse, pageRows, this::takePage).iterator();
+      pageRows = Math.min(4 * pageRows, Pages.MAX_ROWS);
     }
     if (unread == null) {
       owner.cursors.remove(this);
@@ -80,25 +71,10 @@ final class Cursor implements Rows {
     owner.cursors.remove(this);
   }
 
-  private List<Row> takePage(Answer answer) {
-    if (answer.getPagesCount() != 1) {
-      throw Failure.malformed("it does not answer what was asked");
-    }
-    var range = unread;
-    var stored = range.rows(answer.getPages(0), reverse);
-    if (!answer.getPages(0).getMore()) {
-      unread = null;
-    } else if (reverse) {
-      unread = new Range(range.start(), stored[0].key);
-      range = new Range(stored[0].key, range.end());
-    } else {
-      unread = new Range(Range.after(stored[stored.length - 1].key), range.end());
-      range = new Range(range.start(), unread.start());
-    }
-    if (unread != null && unread.isEmpty()) {
-      unread = null;
-    }
-    var rows = owner.overlay.layOver(range, stored);
+  private List<Row> takePage(Pages.Slice slice) {
+    var range = slice.range();
+    var rows = slice.rows();
+    unread = unread.rest(range, reverse);
     var changed =
         range.end() == null
             ? before.tailMap(range.start())

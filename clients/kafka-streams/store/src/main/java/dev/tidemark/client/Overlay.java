@@ -39,13 +39,19 @@ final class Overlay {
   /** Transactions up to this are below the floor. */
   private long durable;
 
+  final Pages pages;
   long time;
-  long sizeBytes;
+  private long sizeBytes;
 
-  Overlay(Wire.Settings settings, long time) {
+  Overlay(Wire.Settings settings, long time, Pages pages) {
     escaped = settings.getEscapedPrefix();
     retentionMs = settings.getRetentionMs();
     this.time = time;
+    this.pages = pages;
+  }
+
+  long sizeBytes() {
+    return sizeBytes + pages.sizeBytes;
   }
 
   Prefix prefix(byte[] key) {
@@ -103,6 +109,7 @@ final class Overlay {
       open.add(span);
     }
     updateCopies(row);
+    pages.put(row);
   }
 
   private void updateCopies(Row row) {
@@ -154,9 +161,12 @@ final class Overlay {
     sizeBytes += span.sizeBytes;
   }
 
-  /** Looks at up to {@code count} spans, and forgets those that were not read since last time. */
-  void evict(int count) {
-    for (count = Math.min(count, clock.size()); count > 0; count--) {
+  /**
+   * Looks at one {@code share} of the spans, and forgets those that were not read since last time.
+   */
+  void evict(int share) {
+    pages.evict(share, !open.isEmpty());
+    for (int count = Math.min(clock.size() / share + 1, clock.size()); count > 0; count--) {
       var span = clock.remove();
       boolean stays = span.referenced || span.fetch != null;
       span.referenced = false;
@@ -183,10 +193,6 @@ final class Overlay {
       span.knownFrom = null;
       prune(span);
     }
-  }
-
-  int spanCount() {
-    return clock.size();
   }
 
   /** The rows of {@code range} now, given those that a node has at the floor or above. */

@@ -21,6 +21,9 @@ public final class Partition implements AutoCloseable {
 
   private static final int SAMPLED_ROWS = 4096;
 
+  /** The pages of a partition's scans take at most this share of the worker's memory. */
+  private static final int PAGES_SHARE = 8;
+
   /** How far the partition has come. */
   public record Offsets(long committed, long applied, long durable, long floor) {}
 
@@ -54,7 +57,9 @@ public final class Partition implements AutoCloseable {
     incarnation = opened.getIncarnation();
     ceiling = opened.getCeiling();
     time = opened.getStreamTimeMs();
-    overlay = new Overlay(opened.getSettings(), time);
+    overlay =
+        new Overlay(
+            opened.getSettings(), time, new Pages(client.config.memoryBytes() / PAGES_SHARE));
     tail = new Tail(opened.getDurable());
     reader = new Reader(this, overlay, tail);
     sender = new Sender(this, tail);
@@ -222,15 +227,15 @@ public final class Partition implements AutoCloseable {
     client.memory.balance();
   }
 
-  private synchronized void report() {
-    long sizeBytes = failure == null ? overlay.sizeBytes + packedBytes : 0;
+  synchronized void report() {
+    long sizeBytes = failure == null ? overlay.sizeBytes() + packedBytes : 0;
     client.memory.addBytes(sizeBytes - reportedBytes);
     reportedBytes = sizeBytes;
   }
 
   /** Moves the clock on by one {@code share} of its spans. */
   synchronized void evict(int share) {
-    overlay.evict(overlay.spanCount() / share + 1);
+    overlay.evict(share);
     report();
   }
 
@@ -274,7 +279,7 @@ public final class Partition implements AutoCloseable {
   }
 
   public synchronized long cacheBytes() {
-    return overlay.sizeBytes;
+    return overlay.sizeBytes();
   }
 
   public Counters counters() {

@@ -41,6 +41,21 @@ public record Range(byte[] start, byte[] end) {
     return compare(key, start) >= 0 && (end == null || compare(key, end) < 0);
   }
 
+  Range intersection(Range other) {
+    boolean endsFirst = other.end == null || (end != null && compare(end, other.end) < 0);
+    return new Range(
+        compare(start, other.start) > 0 ? start : other.start, endsFirst ? end : other.end);
+  }
+
+  /** What a scan has left after its first {@code part}. Null if nothing. */
+  Range rest(Range part, boolean reverse) {
+    if (!reverse && part.end == null) {
+      return null;
+    }
+    var rest = reverse ? new Range(start, part.start) : new Range(part.end, end);
+    return rest.isEmpty() ? null : rest;
+  }
+
   Wire.Range toWire(boolean reverse, int limit) {
     var range = Wire.Range.newBuilder().setStart(UnsafeByteOperations.unsafeWrap(start));
     if (end != null) {

@@ -1,12 +1,14 @@
 package dev.tidemark.client;
 
 import dev.tidemark.client.Node.Lane;
+import dev.tidemark.client.Pages.Slice;
 import dev.tidemark.client.Wire.Answer;
 import dev.tidemark.client.Wire.Read;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.StoreRead;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,10 +27,14 @@ final class Reader {
   /** A span is not read further back once it takes this share of the worker's memory. */
   private static final int SPAN_SHARE = 32;
 
+  /** A page of more rows than this stays out of the way of small reads. */
+  private static final int MAX_QUICK_ROWS = 256;
+
   private final Partition owner;
   private final Overlay overlay;
   private final Tail tail;
   private final Counters counters;
+  private final ReadAhead readAhead = new ReadAhead();
 
   Reader(Partition owner, Overlay overlay, Tail tail) {
     this.owner = owner;
@@ -88,6 +94,12 @@ final class Reader {
       var fetch = new Fetch();
       synchronized (owner) {
         owner.check();
+        var paged = paged(range);
+        if (paged != null) {
+          counters.hits.increment();
+          readAhead.noteHit();
+          return paged;
+        }
         var span = use(overlay.span(prefix, copy));
         if (span.covers(range.start())) {
           counters.hits.increment();
@@ -103,6 +115,10 @@ final class Reader {
         await(underWay);
         continue;
       }
+      var ahead = waited ? null : readAhead(prefix, range);
+      if (ahead != null) {
+        return ahead;
+      }
       Function<Answer, List<Row>> learn =
           answer -> {
             fetch.learn(overlay, answer);
@@ -115,6 +131,72 @@ final class Reader {
         return rows;
       }
     }
+  }
+
+  /** The rows of {@code range} if one page has them all, or else null. */
+  private List<Row> paged(Range range) {
+    var slice = overlay.pages.read(range, false, Integer.MAX_VALUE);
+    if (slice == null || range.rest(slice.range(), false) != null) {
+      return null;
+    }
+    slice.rows().removeIf(row -> value(row) == null);
+    return slice.rows();
+  }
+
+  /** The same after a page was read from {@code prefix} on. Null if that would not pay. */
+  private List<Row> readAhead(Prefix prefix, Range range) {
+    int pageRows;
+    boolean reverse;
+    synchronized (owner) {
+      pageRows = readAhead.noteMiss(prefix);
+      reverse = readAhead.isReverse();
+    }
+    if (pageRows == 0) {
+      return null;
+    }
+    var whole = Range.prefix(Arrays.copyOf(prefix.key, prefix.length));
+    var ahead = reverse ? new Range(new byte[0], whole.end()) : new Range(whole.start(), null);
+    return fetchPage(ahead, reverse, pageRows, slice -> paged(range));
+  }
+
+  /** Uses the first page of {@code range} under the lock, from memory if it is there. */
+  <T> T scan(Range range, boolean reverse, int pageRows, Function<Slice, T> use) {
+    synchronized (owner) {
+      owner.check();
+      readAhead.noteScan();
+      var slice = overlay.pages.read(range, reverse, pageRows);
+      if (slice != null) {
+        counters.hits.increment();
+        return use.apply(slice);
+      }
+    }
+    return fetchPage(range, reverse, pageRows, use);
+  }
+
+  private <T> T fetchPage(Range range, boolean reverse, int pageRows, Function<Slice, T> use) {
+    // Room is made first, or the new page could be evicted before its rows are used.
+    owner.settle();
+    var read = StoreRead.newBuilder().addRanges(range.toWire(reverse, pageRows));
+    var lane = pageRows > MAX_QUICK_ROWS ? Lane.BULK : Lane.QUICK;
+    return ask(lane, read, answer -> use.apply(learnPage(range, reverse, answer)));
+  }
+
+  private Slice learnPage(Range range, boolean reverse, Answer answer) {
+    if (answer.getPagesCount() != 1) {
+      throw Failure.malformed("it does not answer what was asked");
+    }
+    var stored = range.rows(answer.getPages(0), reverse);
+    if (answer.getPages(0).getMore()) {
+      range =
+          reverse
+              ? new Range(stored[0].key, range.end())
+              : new Range(range.start(), Range.after(stored[stored.length - 1].key));
+    }
+    var slice = new Slice(range, overlay.layOver(range, stored));
+    slice.rows().removeIf(row -> row.value == null);
+    overlay.pages.add(slice.first(Pages.MAX_ROWS, reverse));
+    owner.report();
+    return slice;
   }
 
   private void await(Fetch prefetch) {

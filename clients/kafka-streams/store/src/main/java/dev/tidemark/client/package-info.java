@@ -8,7 +8,8 @@
  * <ul>
  *   <li>A segment: {@code Records} packs it, {@code Tail} keeps it, and {@code Sender} sends it.
  *   <li>A read: {@code Reader} looks among the {@code Overlay}'s {@code Span}s. What they lack, a
- *       {@code Fetch} asks for, or a {@code Cursor} page by page. {@code Hedge} picks the node.
+ *       {@code Fetch} asks for, or a {@code Cursor} page by page. {@code Pages} keeps those, and
+ *       {@code ReadAhead} asks for more. {@code Hedge} picks the node.
  *   <li>Nodes: a {@code Router} follows one task among the {@code Nodes}. Each {@code Node} has two
  *       {@code Connection}s.
  *   <li>{@code Memory} shares one budget among all partitions.

@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import static dev.tidemark.client.Owner.bytes;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -9,10 +10,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.ByteString;
 import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Wire.StoreRead;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner and one real node. */
 class PartitionTest {
@@ -40,6 +46,55 @@ class PartitionTest {
       assertEquals(List.of("1", "2"), List.of(owner.get("row"), owner.get("absent")));
       assertEquals(List.of("p\0\1b", "p\0\1c"), owner.keys(prefix));
       assertEquals(3, owner.partition.counters().misses.sum());
+    }
+  }
+
+  /** Enough rows for many pages, which overlap, empty, merge and are evicted. */
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 16, 1 << 20, 1 << 26})
+  void scansAndTheReadsThatTheirPagesAnswerAgreeWithAMap(int memoryBytes) {
+    long seed = Long.getLong("tidemark.seed", System.nanoTime());
+    var random = new Random(seed);
+    var model = new TreeMap<String, String>();
+    try (var owner = new Owner(Dev.shared().config(memoryBytes), job)) {
+      for (int step = 0; step < 1500; step++) {
+        var where = "step " + step + " of -Dtidemark.seed=" + seed;
+        int first = random.nextInt(3000);
+        int length = random.nextInt(random.nextBoolean() ? 20 : 400);
+        var keys = IntStream.range(first, first + length).mapToObj("%04d"::formatted).toList();
+        boolean reverse = random.nextBoolean();
+        switch (random.nextInt(10)) {
+          case 0, 1, 2 -> {
+            var value = random.nextInt(3) == 0 ? null : "v" + step;
+            keys.forEach(key -> owner.put(key, value));
+            keys.forEach(key -> model.compute(key, (same, old) -> value));
+          }
+          case 3, 4 -> {
+            for (int at = 0; at < length; at++) {
+              var key = keys.get(reverse ? length - 1 - at : at);
+              assertEquals(model.get(key), owner.get(key), where);
+            }
+          }
+          case 5 -> owner.put("x", null).commit().partition.flush(Duration.ZERO);
+          case 6 -> owner.partition.evict(1 + random.nextInt(4));
+          default -> {
+            var from = "%04d".formatted(first);
+            var to = random.nextBoolean() ? null : "%04d".formatted(first + 2 * length);
+            var part = to == null ? model.tailMap(from, true) : model.subMap(from, true, to, false);
+            var expected = (reverse ? part.descendingMap() : part).entrySet().stream();
+            var found = new ArrayList<String>();
+            try (var rows = owner.partition.range(new Range(bytes(from), bytes(to)), reverse)) {
+              while (found.size() < length && rows.hasNext()) {
+                var row = rows.next();
+                found.add(new String(row.key, UTF_8) + "=" + new String(row.value, UTF_8));
+              }
+            }
+            assertEquals(expected.limit(length).map(Object::toString).toList(), found, where);
+          }
+        }
+      }
+      Dev.chill(owner.put("x", null).commit().partition);
+      assertEquals(0, owner.partition.cacheBytes());
     }
   }
 
