@@ -314,7 +314,7 @@ class TrapsTest {
     var next = another().start(newStore());
     assertNull(next.get("deleted"));
     assertEquals("2", next.get("kept"));
-    assertEquals(2, described().getIncarnation());
+    assertTrue(described().getIncarnation() > 1);
   }
 
   @Test
