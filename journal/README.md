@@ -35,10 +35,10 @@ either what was chosen or a target that was missed.
 | --- | --- | --- |
 | [file-format](file-format.md) | How do index and filters fit 3 bytes a row? | Binary fuse filters, and a front-coded index of 4 KB blocks. |
 | [range-path](range-path.md) | How does "the newest ten" touch few runs? | The manifest bounds what follows each prefix, so old runs stay closed. |
-| [merge-policy](merge-policy.md) | Which runs are merged, and when? | A binomial schedule, restated in sizes. It beat tiering narrowly. |
-| [compaction-debt](compaction-debt.md) | What do merges that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
+| [compaction-policy](compaction-policy.md) | Which runs are compacted, and when? | A binomial schedule, restated in sizes. It beat tiering narrowly. |
+| [compaction-debt](compaction-debt.md) | What do compactions that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
 | [restored-manifest](restored-manifest.md) | What if an operator puts an older manifest back? | A lineage tells caches that history has forked, and a second object keeps epochs from coming again. |
-| [replay](replay.md) | How fast can one partition be filled, and who pays for it? | About 500,000 records a second, with flushes that overlap. Merges are the limit. |
+| [replay](replay.md) | How fast can one partition be filled, and who pays for it? | About 500,000 records a second, with flushes that overlap. Compactions are the limit. |
 
 ## Caches and memory
 
@@ -49,8 +49,8 @@ either what was chosen or a target that was missed.
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? | io_uring, or a plain `pread` on tmpfs. |
 | [stalls](stalls.md) | Why does one very busy task stop for 80 ms every so often? | It runs an aborted transaction again. Smaller stalls came from reads that cleared away dead files. |
 | [overloaded-disk](overloaded-disk.md) | Why did a job commit a third of what its disk could carry? | Our own hedges, retries and queues. At most 96 reads now go to the device at once. |
-| [room](room.md) | What gives way when the surviving nodes cannot hold all their copies? | Standbys before holders, filters before indexes, and whole trees on disk. |
-| [reclaiming](reclaiming.md) | How are two copies made to fit the disks? | Merges drop dead rows sooner as a disk fills. |
+| [room](room.md) | What gives way when the surviving nodes cannot hold all their copies? | Standbys before primaries, filters before indexes, and whole trees on disk. |
+| [reclaiming](reclaiming.md) | How are two copies made to fit the disks? | Compactions drop dead rows sooner as a disk fills. |
 | [read-memory](read-memory.md) | How did one read take gigabytes? | It guessed sizes from earlier rows. Now a lookup borrows bytes before it allocates, or the reply stops short. |
 | [memory](memory.md) | Why does a node take more than its budget? | The allocator and buffers. jemalloc and a second limit help, and the target is still missed. |
 
@@ -70,7 +70,7 @@ either what was chosen or a target that was missed.
 
 | entry | the question | the answer |
 | --- | --- | --- |
-| [node-cpu](node-cpu.md) | Where does a node's time go? | Into serving reads, with no one hot spot. Merges are a tenth. |
+| [node-cpu](node-cpu.md) | Where does a node's time go? | Into serving reads, with no one hot spot. Compactions are a tenth. |
 | [serving-threads](serving-threads.md) | Which thread answers a request? | Its connection's, and connections are packed onto as few threads as the load needs. |
 | [worker-cpu](worker-cpu.md) | Where does a worker's time go? | Into transport, and probably waiting for memory. One change of many saved 9%. |
 
@@ -81,13 +81,13 @@ either what was chosen or a target that was missed.
 | [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? | Tasks hash into slots, and the most senior node places those. |
 | [scaling-out](scaling-out.md) | What breaks on 50 machines, and how is size weighed against load? | The planner chased its own moves. Now two passes share one measure. |
 | [dormancy](dormancy.md) | How does an idle task cost nothing when its slot moves? | It is left behind, and loaded when it is next used. |
-| [orphans](orphans.md) | Who deletes a dropped store's files if its node restarts first? | The next holders of that node's slots look for them, once. |
+| [orphans](orphans.md) | Who deletes a dropped store's files if its node restarts first? | The next primaries of that node's slots look for them, once. |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? | A standby, and eight fixes to the seconds that follow. |
-| [heir](heir.md) | Why did reads wait half a second when a frozen node came back? | The floor passed the target of a move. The holder now has it load the last manifest, after the release and before the placement changes. |
-| [drain-patience](drain-patience.md) | How long does a drain wait for a node that never gets warm? | 45 s in all, by default. Then it hands the rest over cold. |
+| [move-target](move-target.md) | Why did reads wait half a second when a frozen node came back? | The floor passed the target of a move. The primary now has it load the last manifest, after the release and before the placement changes. |
+| [drain-timeout](drain-timeout.md) | How long does a drain wait for a node that never gets warm? | 45 s in all, by default. Then it hands the rest over cold. |
 | [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? | Four attempts at a time. Downloads go before the misses that they will end. |
 | [credentials](credentials.md) | What happens when the source of the bucket's keys fails? | They are refreshed in the background, and the last ones stay in use. |
-| [lost-placement](lost-placement.md) | How is a lost placement replaced, without two holders? | By a command that revokes every lease, while the nodes run. |
+| [lost-placement](lost-placement.md) | How is a lost placement replaced, without two primaries? | By a command that revokes every lease, while the nodes run. |
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |
 

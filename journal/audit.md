@@ -31,7 +31,7 @@ The price is that Streams' own record cache must be off, and the changelogs are 
 
 `AuditTest` spoils a small history in nine ways, and each must break only its own promise. We also
 built a client that takes a failed commit for a good one. In 15 s and two aborts, it gave 113 wrong
-answers, to tasks and to outside readers.
+answers, to tasks and to external readers.
 
 ## What it found
 
@@ -50,7 +50,7 @@ audit restarts such an instance. A thread that dies of anything else is a violat
 
 Release builds, on a machine whose load was three to seven times its cores. Before the guard:
 
-| seed | what | seconds | calls | outside reads | violations |
+| seed | what | seconds | calls | external reads | violations |
 | --- | --- | --- | --- | --- | --- |
 | 1 | | 25 | 355,014 | 1,603 | 0 |
 | 2 | | 200 | 820,266 | 5,495 | 0 |
@@ -62,7 +62,7 @@ Release builds, on a machine whose load was three to seven times its cores. Befo
 
 With the guard:
 
-| seed | what | seconds | calls | outside reads | violations |
+| seed | what | seconds | calls | external reads | violations |
 | --- | --- | --- | --- | --- | --- |
 | 61 | as 23; 37 commits timed out | 120 | 77,246 | 1,299 | 0 |
 | 62 | as 23; 37 commits timed out | 120 | 64,158 | 1,214 | 0 |

@@ -36,7 +36,7 @@ one wrong byte still shows.
 
 Chance does not find a stale segment at exactly the right offset: the new owner's replay moves the
 offset within milliseconds. So workers have traps between the client and its network and log. For
-this case one holds the old owner's segment, and another the new owner's replay. A holder is caught
+this case one holds the old owner's segment, and another the new owner's replay. A primary is caught
 while it deletes by a proxy that holds the DELETE back, and delivers it after the takeover.
 
 A fault counts only if it bit: the cut held bytes back, the trap sprang, a write met the full disk.
@@ -55,7 +55,7 @@ four times its cores: 3,300 s of faults, 114,590,450 operations, 1,046 faults, e
 | --- | --- |
 | a fault alone, and overlapping another | 132, 914 |
 | an old owner's segment at exactly the applied offset | 53 |
-| an old owner's segment at its old holder | 50 |
+| an old owner's segment at its old primary | 50 |
 | a forged stale segment at the applied offset | 15 |
 | a prefetch answered below the floor | 29 |
 | an idle owner sending its tail again | 25 |
@@ -64,12 +64,12 @@ four times its cores: 3,300 s of faults, 114,590,450 operations, 1,046 faults, e
 | a node that read a wall clock which had jumped | 6 |
 
 There was no wrong answer and no lost commit. In 2 runs an orphan stayed: a file of an older
-generation was still in storage 60 s after its partition had gone idle. Both came after an old holder
-had woken. It seems that its upload landed after the new holder had looked for orphans.
+generation was still in storage 60 s after its partition had gone idle. Both came after an old primary
+had woken. It seems that its upload landed after the new primary had looked for orphans.
 
 ```sh
-tidemark chaos --seconds 60 --seed 32 --rate 60000 --faults old_holder_wakes_in_a_merge,\
-old_holder_wakes_deleting,old_holder_wakes_after_a_drop,storage_applies_puts_late,storage_loses_answers
+tidemark chaos --seconds 60 --seed 32 --rate 60000 --faults old_primary_wakes_in_a_compaction,\
+old_primary_wakes_deleting,old_primary_wakes_after_a_drop,storage_applies_puts_late,storage_loses_answers
 tidemark chaos --seconds 100 --seed 42 --rate 40000 --faults node_drain_and_join,\
 cut_node_storage_one_way,cut_node_peers,planner_stop,planner_kill,storage_slow,store_drop
 ```
@@ -151,7 +151,7 @@ A release build of commit 44bc167, checked by someone who wrote none of it. Each
 virtual machine of its own with 4 cores. No run was repeated or left out.
 
 ```sh
-tidemark chaos --seed 201 --seconds 420 --rate 60000 --patience 60s
+tidemark chaos --seed 201 --seconds 420 --rate 60000 --timeout 60s
 ```
 
 | seeds | seconds of faults | faults | operations checked | too old to check | violations |
@@ -161,7 +161,7 @@ tidemark chaos --seed 201 --seconds 420 --rate 60000 --patience 60s
 
 Every run converged. In the first sixteen, each of the 44 kinds struck 26 times or more, and 1,577
 faults overlapped another. An old owner's segment came at exactly the applied offset 72 times, and at
-its old holder 93 times. 810 commits were never confirmed to their owner, and nodes read damage from
+its old primary 93 times. 810 commits were never confirmed to their owner, and nodes read damage from
 their disks 68 times.
 
 Seed 217 had seven machines, as above. Power went 5 times under the log, 5 under storage, twice under a
@@ -177,7 +177,7 @@ Both forms of `failover` ran once on 8 cores, with `--scale 0.1 --tasks 200 --ra
 | `failover-tight.toml` | 889 ms | 729 ms | not during the freeze, and 38 s after it; filters were evicted | the pause and the p99 |
 | `failover` | 28 ms | 8.6 ms | at once | state was 6.9 times memory, not 8 |
 
-## With TLS, staged merges and many tasks
+## With TLS, staged compactions and many tasks
 
 Release builds from 405eb2a on, side by side on a machine whose load was three to seven times its
 cores. From seed 303 on, the caches were on a real disk. No run is left out.
@@ -197,28 +197,28 @@ set that was replaced between the two looks, though we did not trace it. [The re
 has the change to that step.
 
 With 12 tasks, seeds 301 and 302 never evicted a filter. With 120, nodes did so in 132 seconds. Small files
-are what brings on merges in stages and flushes in parts, so all runs now have them. No counter shows
+are what brings on compactions in stages and flushes in parts, so all runs now have them. No counter shows
 those, nor a connection that moves between threads, so we cannot say how often they came about. Stages have one
 now: in a later run of 90 s, on seed 7301, nodes had one in 95 seconds between them, and there was no violation.
 
-Seed 304 ran on a build in which an old hot set could bring back a deleted row, after a merge was cut
+Seed 304 ran on a build in which an old hot set could bring back a deleted row, after a compaction was cut
 short. It did not catch that. The bug was found by reading, and the tree's own tests guard it.
 
 ## On the frozen code
 
 A release build of commit 440b83e, checked by someone who wrote none of it. Each seed ran once. The
-first four ran side by side, on a machine whose load was twice its cores. Chaos had `--patience 90s`.
+first four ran side by side, on a machine whose load was twice its cores. Chaos had `--timeout 90s`.
 Two fixes came after that, to the limit on memory and to the disk's reads. Only the last two seeds have them.
 
 | seed | how | seconds | faults | operations | violations |
 | --- | --- | --- | --- | --- | --- |
 | 7101 | `--rate 60000` | 300 | 66 | 6,894,678 | 0 |
 | 7102 | `--secure --tasks 120` | 240 | 56 | 12,367,511 | 0 |
-| 7103 | [the audit](audit.md) | 300 | 60, and 26 failed commits | 1,543,604 calls, 8,629 outside reads | 0 |
-| 7104 | the audit, with `--import-seconds 70 num.standby.replicas=1` | 70 and 150 | 42, and 8 failed commits | 490,903 calls, 4,570 outside reads | a thread died |
+| 7103 | [the audit](audit.md) | 300 | 60, and 26 failed commits | 1,543,604 calls, 8,629 external reads | 0 |
+| 7104 | the audit, with `--import-seconds 70 num.standby.replicas=1` | 70 and 150 | 42, and 8 failed commits | 490,903 calls, 4,570 external reads | a thread died |
 | 7105 | `--rate 60000`, on seven machines | 240 | 77, and 19 from outside | 11,632,014 | 0 |
 | 7106 | commit 773931f; `--rate 60000` | 120 | 36 | 3,630,615 | 0 |
-| 7107 | commit 773931f; the audit | 120 | 23, and 20 failed commits | 1,197,740 calls, 5,755 outside reads | 0 |
+| 7107 | commit 773931f; the audit | 120 | 23, and 20 failed commits | 1,197,740 calls, 5,755 external reads | 0 |
 
 Seed 7104 failed, though no answer was wrong and no input lost. An instance that was still on RocksDB
 was paused for 7 s, and its transactions time out after 6. The broker aborted one, and answered its
@@ -237,7 +237,7 @@ wiped: 18 partitions agreed with the log, and 18 had been trimmed.
 
 Someone who wrote none of the code listed the promises of the README and the documents again, and
 compared them with chaos and the audit. Each is in [the guarantees](../docs/guarantees.md) with its guard or its gap. They then read the changes from
-1dd7f20 to bd3a007: above all the trim, the sieve, overlapped flushes, held replies, dormancy and merges for room.
+1dd7f20 to bd3a007: above all the trim, the sieve, overlapped flushes, held replies, dormancy and compactions for room.
 
 That found no wrong answer, and nothing that sticks. It found one waste: a read's first round had grown to 256
 lookups, which for the largest values is 2 GB for a reply of one. It is 64 again.
@@ -246,9 +246,9 @@ On a release build of bd3a007, side by side on 16 cores, each seed once:
 
 | seed | how | seconds | faults | operations | violations |
 | --- | --- | --- | --- | --- | --- |
-| 8201 | `--rate 60000 --patience 90s` | 300 | 79 | 7,517,840 | 0 |
+| 8201 | `--rate 60000 --timeout 90s` | 300 | 79 | 7,517,840 | 0 |
 | 8202 | `--secure --tasks 120` | 300 | 68 | 12,531,882 | 0 |
-| 8203 | [the audit](audit.md) | 300 | 61, and 22 failed commits | 1,736,401 calls, 10,776 outside reads | 0 |
+| 8203 | [the audit](audit.md) | 300 | 61, and 22 failed commits | 1,736,401 calls, 10,776 external reads | 0 |
 | 8204 | the command below | 300 | 68 | 4,374,008 | 0 |
 
 Each kind of chaos's faults struck twice or more. In seed 8202, it took 62 s for every task to make its 20 commits
@@ -258,7 +258,7 @@ after the faults, and 53 s to search for orphans. Each may take 120.
 tasks and slow storage, tails grow longer, and they did in 44:
 
 ```sh
-tidemark chaos --seed 8204 --seconds 300 --tasks 4 --rate 400000 --patience 90s --faults storage_slow,\
+tidemark chaos --seed 8204 --seconds 300 --tasks 4 --rate 400000 --timeout 90s --faults storage_slow,\
 storage_down,storage_stop,storage_throttles,storage_loses_answers,storage_applies_puts_late,node_kill,node_stop,\
 every_node_wiped,store_drop,task_move,worker_kill,old_owner_wakes,read_answer_below_the_floor,node_drain_and_join
 ```
@@ -296,8 +296,8 @@ slots still has more time than at first, and the benchmark still excuses a succe
 
 | change | as strict? |
 | --- | --- |
-| `cold_nodes_take_over_from_saved_hot_sets` lost its bound of 150 GETs, after it got 160. | No, and it stays weaker: it shows only that real nodes load hot sets. In virtual time, `a_new_holder_loads_the_hot_set_and_catches_it_up` allows a tree no GET for a read. With the hot set spoilt by hand it took 396, and failed. The sizes and one bound of those tests were tuned as they were written. |
-| Two tests of long merges now interleave their keys. | Yes. Merges now pass disjoint files through, so the old keys made no long merge. The bounds are the same, and each test asserts that its merge was long. `a_standby_keeps_the_files_that_a_merge_passes_through` has the old keys. |
+| `cold_nodes_take_over_from_saved_hot_sets` lost its bound of 150 GETs, after it got 160. | No, and it stays weaker: it shows only that real nodes load hot sets. In virtual time, `a_new_primary_loads_the_hot_set_and_catches_it_up` allows a tree no GET for a read. With the hot set spoilt by hand it took 396, and failed. The sizes and one bound of those tests were tuned as they were written. |
+| Two tests of long compactions now interleave their keys. | Yes. Compactions now pass disjoint files through, so the old keys made no long compaction. The bounds are the same, and each test asserts that its compaction was long. `a_standby_keeps_the_files_that_a_compaction_passes_through` has the old keys. |
 | The disk cache's restart test marks its whole file as wanted before it counts free bytes. | Not quite. A torn or removed file that was still counted would have passed as room. Now it marks those too. |
 | `a_replay_that_compaction_overtakes_stops_the_open` now starts from a store with a row. | No. It left no test of a replay from empty, which is what the fix changed. A new test has all three cases. With a log that hides its compaction, the deleted row came back and it failed. |
 | The benchmark no longer catches a commit that wrote nothing as a stale segment. | Yes. Such a commit has no segment, and the task is caught at its next. The tests still require stale segments to be tried. |
@@ -320,7 +320,7 @@ the earlier ones had found weaker:
 | `cold-cache` went from 4000 MB of memory to 3400. | Stricter. |
 | The tree's model test read last, after it had counted the files. | Not quite. A hot set that this read left as an orphan would have passed. It now reads, settles and then counts, with the same seeds. |
 | `replies_that_are_never_read_do_not_pile_up` lost its bound on resident memory, with no note. | No. The rest trusts the node's own count. The bound is back, and passed 5 times of 5. |
-| `a_long_scan_outlasts_the_drain_of_its_holder` lost its write in mid-scan, with no note. | No. The new holder no longer wrote while the old one served the scan. The write is back, and passed 13 times of 13. |
+| `a_long_scan_outlasts_the_drain_of_its_primary` lost its write in mid-scan, with no note. | No. The new primary no longer wrote while the old one served the scan. The write is back, and passed 13 times of 13. |
 | The benchmark's liar spoils one row each time that it is read, and not just once. | Almost. It is still one byte of one row, but a check that looked at only some reads could now pass. The reason, that a slow answer is dropped unseen, was never traced. |
 | In an outage that hangs, the S3 stand-in reads a request's body first, and drops it if its caller gives up. | Almost. Such puts used to land after the outage. Late puts remain a fault of their own, in chaos and in the simulation. |
 | The disks of the tree's tests and of the simulation evict unwanted files first. | Yes. The real one does too, and the simulation must now reach seven more situations. |
@@ -333,7 +333,7 @@ the earlier ones had found weaker:
 The reviewer made one other change. Chaos's search for orphans listed the
 bucket once, and then verified each partition in turn. With 360 partitions, some hot set was always
 replaced in between, or so it seems: see seed 303 above. A retry now goes on from the partition that
-differed. Each must still match exactly, within the same patience. Someone else read that change,
+differed. Each must still match exactly, within the same timeout. Someone else read that change,
 and found it as strict for each partition.
 
 A fourth review read the changes from 85c9bc4 to 440b83e, and the broker's restart again. No scenario changed.
@@ -354,9 +354,9 @@ A fifth review read the changes from 1dd7f20 to bd3a007. No fault scenario, limi
 
 | change | as strict? |
 | --- | --- |
-| `peak` gives its tasks 1,300 MB of cache, where they had 600, and seats them by holder. It had no note. | No, it is easier, and its figures do not compare with earlier ones. It has no fault, and its targets are the same, 8 times memory included. The peers get that memory too. |
+| `peak` gives its tasks 1,300 MB of cache, where they had 600, and seats them by primary. It had no note. | No, it is easier, and its figures do not compare with earlier ones. It has no fault, and its targets are the same, 8 times memory included. The peers get that memory too. |
 | The client's model test trims by records, and no longer by batches. | Yes. It failed when a step hid its records from the cache, and when the last step did. |
-| The simulation ends a merge's stage after one file, stops holders just then, and audits each first stage. | Stricter. It must reach six more situations. |
+| The simulation ends a compaction's stage after one file, stops primaries just then, and audits each first stage. | Stricter. It must reach six more situations. |
 | The ledger no longer asserts that one flush runs at a time. | Yes, for what is now allowed. It asserts that none begins beside an open or a drop. |
 | All the others | Yes. They add cases, move a test's rig, or follow a change of an interface. |
 

@@ -11,7 +11,7 @@ Two faults were found from outside, and their obvious fixes undo each other.
 - A node on a copy of a live bucket handed out the copied routes for one lease. `tidemark drop` through it took
   production's store.
 - After `cluster/` was deleted, versions started over. Clients believed only higher ones, so a task that did nothing but
-  write blocked in `commit` for good. A read that ran out of patience did reset the version, and an existing test
+  write blocked in `commit` for good. A read that ran out of timeout did reset the version, and an existing test
   restarted its one node at the same address, so neither showed it.
 
 A client that accepts any new cluster accepts the copy too. With both steps added as faults, 156 of the simulation's
@@ -35,7 +35,7 @@ the path to a recreated cluster at every such restart, and the tests that kill a
 
 To a client, a successor and a copy look the same. All that it has is the operator's word, which is its seeds. An
 address that it merely learned may have gone to anyone. A task that finds a new cluster only at such addresses fails
-after its patience, and the error says what to configure.
+after its timeout, and the error says what to configure.
 
 A member that answers with a running lease always wins over the seed. One without a lease does not: it may be cut off
 from storage while the others have been replaced. The price is that a copy's node at a seed's address takes the clients

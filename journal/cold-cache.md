@@ -8,7 +8,7 @@ budget of GETs. At a tenth of the scale, reads are fast again 7 s after a kill. 
 
 ## The problem
 
-A node cached only blocks. A hot row of 350 bytes kept 4 KB alive, and a merge scattered it among
+A node cached only blocks. A hot row of 350 bytes kept 4 KB alive, and a compaction scattered it among
 cold ones. A node that took over had nothing, and asked storage for each row on its own.
 
 All figures are from `cold-cache` at scale 0.1: 240 tasks, 4 nodes, 37,882 payments a second, 8 cores
@@ -39,7 +39,7 @@ The target is a p99 under 10 ms within 15 s. Read p99 in ms, for each second aft
   task for 110 ms, the busiest tasks most often. That is a little over 1% of payments. Sending each GET twice
   would shorten the stall to 80 ms; it was not tried. **Later** [it was](#meeting-it).
 - **It is back at its old level after 11 s, and then relapses for 20 s.** The planner moves 129 more
-  partitions to even out the survivors. Their warm-up, the new metadata and the merges that were put off share
+  partitions to even out the survivors. Their warm-up, the new metadata and the compactions that were put off share
   a budget that is already full. A planner that rests after a failure is the thing to try.
   **Later** that proved [the wrong suspect](#meeting-it).
 - State was 7.4 times the memory that held rows at the worst moment, and not 8.
@@ -65,7 +65,7 @@ times, so some seconds pass 10 ms before the kill too. It has not run with 2,400
   latency varies widely, all three go at once. They have a quarter of the budget at most.
   **Later** [there were four](#a-margin).
 - **Rows that are lost stay lost.** A page costs a GET for each run, so a node that lacks a few thousand
-  spends its whole budget on them. Merges starve, and their runs and buffers take more rows.
+  spends its whole budget on them. Compactions starve, and their runs and buffers take more rows.
   One collapse began with the buffers of the takeover's flushes, which evicted a quarter of a node's
   rows within two seconds. Now buffers displace blocks and unproven rows first, and the lanes narrow
   before they reach the rest.
@@ -83,11 +83,11 @@ times, so some seconds pass 10 ms before the kill too. It has not run with 2,400
 
 Each flush that is published starts an *edition*. A tree's table of cached answers is right through one
 edition, and each answer says since which. A snapshot uses an answer only between the two. A flush applies its
-records to the table, so merges have nothing to invalidate. Each run says the last edition that it has changes
+records to the table, so compactions have nothing to invalidate. Each run says the last edition that it has changes
 of, so a table that is behind reads the later runs, whole, and applies them. That serves a saved hot set and a
 standby that skipped manifests alike.
 
-A merge may drop a tombstone together with its row, and then no run tells of the delete. So the manifest
+A compaction may drop a tombstone together with its row, and then no run tells of the delete. So the manifest
 keeps the last edition that lost one. A table from before it doubts every row that may be younger than
 the older runs.
 
@@ -117,16 +117,16 @@ code gave 8,606 and 6,913.
 
 ## What failed
 
-- **Cold standbys made the misses.** On a busy machine owners often suspect a holder for a moment.
-  Their reads went to a standby with nothing loaded, took the whole budget and starved merges, whose
+- **Cold standbys made the misses.** On a busy machine owners often suspect a primary for a moment.
+  Their reads went to a standby with nothing loaded, took the whole budget and starved compactions, whose
   buffers then evicted the hot rows. The job collapsed before any node died. Such a standby now asks
-  the holder first, and merges wait for a lull before they take memory.
+  the primary first, and compactions wait for a lull before they take memory.
 - **Reads ahead of all else** would starve the warm-up that answers them. So a tree's reads go behind
   its warm-up, and leave the line when it has answered them.
 - **Misses that share a GET** took up to 1 MB each with no bound, and evicted what they came for.
 - **Written rows pushed out read ones** before a flush could prove them. A read answer now stays
   eight times as long on probation.
-- **Merges need the budget too.** Without a disk they took 180 GETs a second, with a flush age of 10 s.
+- **Compactions need the budget too.** Without a disk they took 180 GETs a second, with a flush age of 10 s.
   With 5 s and smaller chunks, the preload did not finish in three minutes.
 
 ## A margin
@@ -142,7 +142,7 @@ The rest of the time went to what followed. `cold-cache --scale 0.1`, on new see
 
 - **Hot rows need no metadata.** With the hot set first, tasks go on while that loads, and find the rows that the
   hot set lacked meanwhile.
-- **That alone gained nothing.** Merges that were put off keep the budget full for another 10 s. Each stray then waited
+- **That alone gained nothing.** Compactions that were put off keep the budget full for another 10 s. Each stray then waited
   for a turn, and its hedges were left out because a read was in line. Strays keep nearly 1% of payments slow at any
   time, so that was enough. Now background work leaves the saved-up turns to reads.
 - The first of four answers comes after 56 ms on average, against 65. Hedges still have a quarter of the budget at most.

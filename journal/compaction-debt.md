@@ -1,7 +1,7 @@
 # Compaction debt, and one deep task
 
-**The problem.** When merges fall behind, a tree gains a run with each flush, and every read has more runs to
-look into. Our defence is [a cap of 12 runs](merge-policy.md#debt). The scenario `compaction-debt` asks
+**The problem.** When compactions fall behind, a tree gains a run with each flush, and every read has more runs to
+look into. Our defence is [a cap of 12 runs](compaction-policy.md#debt). The scenario `compaction-debt` asks
 whether that keeps reads under 10 ms. The scenario `deep` asks the same of one task at its real size of 33 GB.
 
 **In short.** The cap holds, and 12 runs cost little. Reads get slow when the cores are full. At full scale
@@ -13,8 +13,8 @@ No run had a wrong answer or a lost update. [A second pass](#the-second-pass) ha
 
 ## `compaction-debt`
 
-Merges are held to a quarter of their need for 60 s. Without the defence, the cap was 1,000 runs, so no
-flush was merged and no writer was held back.
+Compactions are held to a quarter of their need for 60 s. Without the defence, the cap was 1,000 runs, so no
+flush was compacted and no writer was held back.
 
 | scale | defence | most runs | issued read p99, worst 5 s | backlog gone | amplification | rate held |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -35,7 +35,7 @@ flush was merged and no writer was held back.
   same before the limit and during it. At 0.1 it reached 16 times, once reads queued up.
   **Later** that came down to [about twice](memory.md).
 - **The cap is paid for with rewriting, more than with back-pressure.** No task blocked. By the end of the
-  minute, flushes at the cap were rewriting about twice what merges normally do. Flushes by age come
+  minute, flushes at the cap were rewriting about twice what compactions normally do. Flushes by age come
   no less often when a writer is slowed, so back-pressure could not have saved much of it.
 
 ## `deep`
@@ -76,7 +76,7 @@ nodes take a third more CPU than at rest and the 8 cores are nearly full. Reads 
 into, and flushes at the cap rewrite at the priority of reads. Their shares were not measured.
 
 Debt does not grow in `peak`. Over five stretches of 40 s at scale 0.08 its mean was 11, 14, 11, 22 and
-10 MB, and its least was zero in each. It counts running merges, so with more trees it is never zero, and
+10 MB, and its least was zero in each. It counts running compactions, so with more trees it is never zero, and
 `debt_growth_bytes` then compares two samples of noise.
 
 | `deep` | cores | rate held | read p99 in a usual second | most runs | amplification | metadata a row | move |
@@ -103,7 +103,7 @@ that ran nothing else. The scenario was cut to 95 s, with the whole minute of th
 
 | | cores in use | threads waiting for one: serving, workers | read p99, from due |
 | --- | --- | --- | --- |
-| merges held, trees at 12 runs | 4.5 to 5 | 0.1, 0.2 | 5.1 to 5.4 ms |
+| compactions held, trees at 12 runs | 4.5 to 5 | 0.1, 0.2 | 5.1 to 5.4 ms |
 | the 10 s after their release | 5.9 | 0.9, 1.3 | up to 8.4 ms |
 
 Twelve runs cost a fifth more disk reads and no latency. No read waited for a GET, and nothing points to a lock.

@@ -40,7 +40,7 @@ crate brings a read down to about a fifth of the pool's CPU.
 threads busy, and so hid what waking the ring's thread costs under a real load.
 
 Mapping the files would spare tmpfs the system call, and was not measured: a file that is cut short
-would kill the process, where a damaged cache may only cause misses.
+would kill the process, where a corrupt cache may only cause misses.
 
 ## How to write
 

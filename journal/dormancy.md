@@ -12,14 +12,14 @@ Only the last was built.
 
 - **Place tasks, not slots.** That undoes [what slots are for](slots-and-leases.md#what-is-placed).
 - **Move only slots that have no idle task.** In `many` there are none.
-- **Only swap holder and standby,** who both have the files. A node that joins would then get nothing.
+- **Only swap primary and standby,** who both have the files. A node that joins would then get nothing.
 - **Leave every idle task behind.** A slot with no task loaded counts as unused. So each node that joined
   would unload some idle state for good, and a drain would leave it cold.
 - **Leave it behind if its slot is in use for another task's sake (chosen).** Each node decides that alone, from
   when its copies were last asked for. The planner does not know of it. A slot that is all idle moves as before,
   and a node that drains hands everything over.
 
-The price: a task that has been unused for six flush ages may find its holder cold, and may have no standby until
+The price: a task that has been unused for six flush ages may find its primary cold, and may have no standby until
 it is used again. That holds after a death too. Reads and segments are as right as ever, since loading on first use
 is how every partition starts.
 
@@ -41,7 +41,7 @@ load anew 100 times, within a fifth of its usual one.
 uneven, some move is always under way.
 
 On 16 nodes with 6,000 tasks, nothing moved after the sixth second. The idle tasks still cost 1,167 requests: a new
-holder lists a tree's files 10, 30 and 70 s after its claim, and those claims were from the preload. The last listing only
+primary lists a tree's files 10, 30 and 70 s after its claim, and those claims were from the preload. The last listing only
 has to come after any late upload has landed, which is 45 s, and now comes then.
 
 On `many`'s own 4 nodes they then cost **none**, in one run of 30 s. On 2 nodes they cost 9,407 in 45 s, with no move. Those

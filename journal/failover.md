@@ -43,18 +43,18 @@ The first moments after a kill or a freeze were fine from the start. The trouble
 1. **Hedges fed an overload.** When every node is busy, every node looks silent. With 600 tasks moving
    on two small nodes, 20,000 reads a second went to a second node, and the job never caught up. Now a
    hedge that the first node wins doubles that node's allowance, up to 160 ms, and this fades.
-2. **An heir can lack files.** The heir is the standby that takes over. A holder may swap a manifest and die
-   before it tells its standby. The heir now downloads the difference before it claims, while the owner reads
+2. **A move target can lack files.** The move target is the standby that takes over. A primary may swap a manifest and die
+   before it tells its standby. The move target now downloads the difference before it claims, while the owner reads
    the manifest before. We found this by reading the code after a 360 ms pause at a takeover. A test shows the
    misses.
 3. **A hedge made a new standby jump.** One read at a copy with nothing loaded had it switch at once
    and fetch everything: 1,836 GETs in a second with only 60 tasks, and pauses of 400 ms. A copy that
-   is behind now refuses the read while the holder answers. New standbys load one GET a file, at a
+   is behind now refuses the read while the primary answers. New standbys load one GET a file, at a
    quarter of the GET budget.
 4. **"Warm" was not.** A follower counted as warm when it answered quickly, even with downloads to go
    or a full disk. It now says whether it has its files, and a move waits for that.
-   **Later** a drain's wait [got a limit](drain-patience.md).
-5. **A full disk evicted the wrong files.** By reads for each byte, a holder's large file could lose to a
+   **Later** a drain's wait [got a limit](drain-timeout.md).
+5. **A full disk evicted the wrong files.** By reads for each byte, a primary's large file could lose to a
    standby's small one. Files that were never read now go first.
    **Later** whole trees [got places](room.md#disk-whole-trees-have-places).
 6. **Reads starved the warm-up.** After a wipe, misses filled the GET budget, downloads got a few turns
@@ -101,4 +101,4 @@ now catches only commits that wrote something: 0 of 51 on the same seed.
 ## A node that comes back
 
 Reads used to wait 0.3 to 1.6 s when the frozen node was given its first slots. The fault lay in all planned moves:
-[the floor did not wait for the heir](heir.md).
+[the floor did not wait for the move target](move-target.md).

@@ -3,14 +3,14 @@
 ## The problem
 
 A miss must cost one ranged GET, and a cold file one GET for its metadata. Metadata stays in memory,
-at 3 bytes a row or less. No damaged, misplaced or foreign byte may pass for a row, or for "absent".
+at 3 bytes a row or less. No corrupt, misplaced or foreign byte may pass for a row, or for "absent".
 
 The figures come from `cargo run --release -p tidemark-tree --example speed`: 2M rows in 100 flushes,
 values half random, one thread, a bucket in memory. The machine was overloaded (a load of 70 to 100
 on 32 cores), and the same run took up to twice as long a few minutes later. Trust the sizes. The
 times are those of the first run. Two later runs, with priority on 8 cores, were within 20% of them.
 
-| rows | stored | metadata | flush | one merge pass | get, in memory | absent key |
+| rows | stored | metadata | flush | one compaction pass | get, in memory | absent key |
 | --- | --- | --- | --- | --- | --- | --- |
 | 50 bytes, random keys | 49.8 B | 2.39 B | 315 ns | 369 ns | 2.3 µs | 475 ns |
 | 350 bytes, random keys | 204.3 B | 2.88 B | 643 ns | 1,113 ns | 2.6 µs | 454 ns |
@@ -59,12 +59,12 @@ leave just that. So a manifest with no head is written before a partition's firs
 
 Page faults 16% (the bucket is in the process, and grows), lz4 compression 15%, decompression about 7%,
 fetching and comparing keys about 11%, building filters 4% and sorting 2 to 3%. Not tried yet: passing
-untouched blocks through a merge, and leaving young runs uncompressed.
+untouched blocks through a compaction, and leaving young runs uncompressed.
 
 ## Bad bytes
 
 Tests flip each byte of a file and of a manifest, and cut each at every length. A fuzzer changes blocks,
 metadata and manifests and seals them again, so that it gets past the checksum: 10.2M inputs, no panic
-(`TIDEMARK_FUZZ_ROUNDS=3400000`). It does not forge the order of rows. `verify` reports that, and a merge
-would stop the process on it. **Later** [another fuzzer](fuzzing.md#what-was-found) did, and a merge now
-reports such a file as damaged.
+(`TIDEMARK_FUZZ_ROUNDS=3400000`). It does not forge the order of rows. `verify` reports that, and a compaction
+would stop the process on it. **Later** [another fuzzer](fuzzing.md#what-was-found) did, and a compaction now
+reports such a file as corrupt.

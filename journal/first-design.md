@@ -17,7 +17,7 @@ a scenario of the benchmark:
 | the failure | the scenario | what came of it |
 | --- | --- | --- |
 | A task's old owner wakes after 30 s, and writes over its successor. | `rebalance` | [failover](failover.md) |
-| Merges fall behind, and a read has to look into dozens of runs. | `compaction-debt` | [compaction-debt](compaction-debt.md) |
+| Compactions fall behind, and a read has to look into dozens of runs. | `compaction-debt` | [compaction-debt](compaction-debt.md) |
 | A node takes over with empty caches, and object storage gets 50,000 GETs a second. | `cold-cache` | [cold-cache](cold-cache.md) |
 
 ## What makes a write safe
@@ -36,7 +36,7 @@ sends it again. That choice brought three things:
 
 - Nodes never read the log, and acknowledge a write without waiting for storage.
 - A task can lay its tail over an older answer. So any copy that has reached the start of the tail can serve
-  it, with no lease, and reads go to the standby the moment that a holder is silent.
+  it, with no lease, and reads go to the standby the moment that a primary is silent.
 - The tail has a bound. When storage is down it fills and the task waits, which is all the back-pressure that
   is needed.
 
@@ -53,7 +53,7 @@ two nodes, 82,354 states. It broke no promise, and without any one rule it broke
   of 10 bits would send 6.6% of those to storage, and Bloom filters of 16 bits 0.37%. Binary fuse filters of
   16 bits send 0.012%, for 225 GB in the whole cluster against 125 and 200. They were chosen, with a budget of
   3 bytes a row for filters and indexes together.
-- **A cap on runs.** As a tree grows to 33 GB, merging runs of like size lets it reach 16 to 24 runs. A
+- **A cap on runs.** As a tree grows to 33 GB, compacting runs of like size lets it reach 16 to 24 runs. A
   binomial schedule never passes 8, and writes each row 5.8 times against 3.7 to 5.0. It was chosen, with a
   hard cap of 12: falling behind may slow writers, but not readers.
 - **Three caches.** Under Zipf 0.99, a cache that holds half of all keys still misses 5% of reads. So memory
@@ -68,10 +68,10 @@ The shape stands. These parts did not:
 - The model had no drops, late requests or second log. Those led to [five changes](protocol.md), and
   [the simulation](simulation.md) has taken the model's place.
 - "8 runs" and "each row written at most 8 times" cannot both hold with small flushes. A large tree now has
-  [up to 10](merge-policy.md#a-test-that-was-changed).
+  [up to 10](compaction-policy.md#a-test-that-was-changed).
 - Tiering was taken to mean many runs. With a rule against too many, it is
-  [a close second](merge-policy.md#the-other-side-tiering-over-a-levelled-last-run).
+  [a close second](compaction-policy.md#the-other-side-tiering-over-a-levelled-last-run).
 - The planner was to be elected by a lease of its own. It is simply
   [the most senior node](slots-and-leases.md#the-planner).
-- $780 a month counted only flushes. With merges, hot sets and leases, [the estimate](../docs/sizing.md) is
+- $780 a month counted only flushes. With compactions, hot sets and leases, [the estimate](../docs/sizing.md) is
   $2,300.

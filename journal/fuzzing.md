@@ -14,7 +14,7 @@ code builds a good input, and the fuzzer spoils a field or a few bytes of it.
 Behind a checksum, random damage tests only the checksum. So stored formats are fuzzed twice:
 
 - **Checksum left broken.** The answer must be right, or an error that names the object. It must never
-  be "absent". A damaged disk cache must cause no error at all.
+  be "absent". A corrupt disk cache must cause no error at all.
 - **Checksum repaired** (`resealed`). This stands for a bug in a writer. Any rows may come out, but
   nothing may panic, hang or take much memory.
 
@@ -36,7 +36,7 @@ CPU. "Accepted" inputs got past the decoder; each target's comment says what tha
 | `tree-object` | a file or the manifest; also swapped or missing | 1,500,000 | 107,694 | 108 KB |
 | `tree-cache` | a file in the disk cache | 500,000 | 500,000 | 86 KB |
 | `tree-resealed` | the manifest, an index, a filter or a block | 3,000,000 | 1,450,088 | 48 MB |
-| `tree-news` | what a standby is sent, both ways | 1,000,000 | 533,947 | 24 MB |
+| `tree-update` | what a standby is sent, both ways | 1,000,000 | 533,947 | 24 MB |
 | `log-request` | a frame to the log | 2,000,000 | 309,868 | 17 MB |
 | `log-answer` | a frame from the log | 1,000,000 | 147,046 | 33 MB |
 | `log-file` | one of the log's files | 1,000,000 | 92,456 | 16 KB |
@@ -56,8 +56,8 @@ that are within a format's limit and so are believed. A short run of every targe
    more than 131,072; the same message is refused with no more memory than its own. The sender's batches
    keep under that limit.
 2. **Rows out of order in a block with a good checksum** reached an assertion in the file builder. The
-   node would stop, and so would each next holder when it tried the same merge. A merge now checks the
-   order of its input, and reports the file as damaged. That is one more comparison for each row; its
+   node would stop, and so would each next primary when it tried the same compaction. A compaction now checks the
+   order of its input, and reports the file as corrupt. That is one more comparison for each row; its
    cost was not measured.
 3. **A placement that admits members only from a later version** made each node draw a new id and write
    a new lease, for ever and without a pause. It is now damage.
@@ -69,12 +69,12 @@ With checksums left broken, nothing was found.
 
 ## A wrong guess
 
-The first `tree-resealed` passed 30,000 inputs. It flushed three times and was meant to cause merges,
-but a tree merges only above eight runs. With ten flushes, finding 2 came within the first 10,000 inputs.
+The first `tree-resealed` passed 30,000 inputs. It flushed three times and was meant to cause compactions,
+but a tree compactions only above eight runs. With ten flushes, finding 2 came within the first 10,000 inputs.
 
 To see that the checks can fail, three were taken out of the code, once: the tree's seal, the cluster's
 checksum, and the log's test of whether a bad group is the last. `tree-object`, `tree-cache`,
-`tree-news`, `cluster` and `log-file` each failed within a second.
+`tree-update`, `cluster` and `log-file` each failed within a second.
 
 ## Not covered
 
@@ -87,7 +87,7 @@ checksum, and the log's test of whether a bad group is the last. `tree-object`, 
 
 A second long run was stopped after 13 million inputs, before the RPC targets had finished. It found one
 panic (`tree-resealed --seed 3680 --scale 0`): a claim asserted that the runs of a forged manifest, with
-a good checksum, were still in order once loaded. It now reports the manifest as damaged.
+a good checksum, were still in order once loaded. It now reports the manifest as corrupt.
 
 ## The last run
 

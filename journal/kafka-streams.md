@@ -80,9 +80,9 @@ rules held in both. These differences were brought over, each with a test in `Ov
 | what happened | now |
 | --- | --- |
 | gRPC for Java buffers whatever it is given. A node that took no requests later got all 51 tries of a megabyte, which had waited in memory. | Requests wait in the client until the stream is ready, and those that are given up never leave. |
-| A holder that was busy or had no lease got up to a megabyte of the tail with each try. | It is asked with one segment, and a busy one after a pause. |
+| A primary that was busy or had no lease got up to a megabyte of the tail with each try. | It is asked with one segment, and a busy one after a pause. |
 | A prefetch that a live node was 400 ms late with was thrown away and sent again, for each record in turn. | Its answer counts whenever it comes. Only a silent node's is sent again. |
-| A standby that did not know a new token yet ended the stream thread. | Only the holder's refusal is final. |
+| A standby that did not know a new token yet ended the stream thread. | Only the primary's refusal is final. |
 
 The Rust client also limits its hedges of slow reads, since a worker has thousands of reads under way. That was left out:
 a stream thread has one, and prefetches are not hedged. A task that [stayed behind](dormancy.md) needed no change.

@@ -10,18 +10,18 @@ A check in bold is new.
 | promise | chaos | the audit |
 | --- | --- | --- |
 | A committed update is never lost, even with every node and its disk. | Each commit is in the log. All rows are read back after a wipe. | the same, and each input counts once |
-| The store is an exact prefix of the log: no aborted record, no gap. | each outside read and each segment | each outside read |
+| The store is an exact prefix of the log: no aborted record, no gap. | each external read and each segment | each external read |
 | A segment at another offset is refused, and one in parts applies whole. | forged segments; values of 300 KB | |
 | A task reads its own writes, by every kind of read, cached or prefetched. | each read; **batches of 512 to 6,000** | each read |
-| A reader gets the offset that it names, or waits. A scan is at one offset. | each outside read; **large ones too** | each page |
+| A reader gets the offset that it names, or waits. A scan is at one offset. | each external read; **large ones too** | each page |
 | A superseded owner, a late open and a late import are refused. | traps and forgeries | only by their effect |
-| A holder that has lost its lease accepts nothing, and deletes nothing live. | holders that wake in a merge, in a delete, or with their owner | only by its effect |
+| A primary that has lost its lease accepts nothing, and deletes nothing live. | primaries that wake in a compaction, in a delete, or with their owner | only by its effect |
 | Slow or absent storage delays writes, and drops none. | all checks, through eight faults of storage | the same, through three |
 | Durable offsets never fall. Epochs never start over, even after a drop. | each report of one | durable offsets |
 | Rows expire by stream time, whatever the wall clocks say. | each read, while clocks jump | windows and sessions |
-| An old, damaged, full or empty cache disk changes no answer. | all four | old and empty |
+| An old, corrupt, full or empty cache disk changes no answer. | all four | old and empty |
 | A task can move to any worker. Nothing sticks once faults end. | moves; the five steps of recovery | moves; recovery |
-| An idle owner sends its tail to a new holder. | yes | yes |
+| An idle owner sends its tail to a new primary. | yes | yes |
 | A dormant task is right when it is next used. | **left behind by a move or a death, then read, moved or resumed** | |
 | A drain ends, and exits with 0. | **each drain that it waits for** | that it ends |
 | No tree has over 12 runs. | **each description** | |
@@ -45,10 +45,10 @@ A check in bold is new.
 - **Rights and limits:** one job's token on another job, hostile callers, new certificates, and keys and values of the largest sizes.
 - **Of Kafka Streams:** the DSL's operators, interactive queries, going back to RocksDB, what is refused at the start, and TLS.
 - **Of operating:** old formats, status, metrics, alerts, exit codes and settings, and when `drain` says that a node has left.
-- **How, and not what:** that a standby answers for a silent holder, that a move is warm and its target is at the floor, and that an
+- **How, and not what:** that a standby answers for a silent primary, that a move is warm and its target is at the floor, and that an
   outage of storage moves no task. The runs check only the answers.
 - **Refusals:** of storage without conditional writes, and of an open with other settings.
-- **Rare paths:** damaged hot sets, transactions larger than memory, views that expire, an interrupted import, and the Rust client on Kafka.
+- **Rare paths:** corrupt hot sets, transactions larger than memory, views that expire, an interrupted import, and the Rust client on Kafka.
 - **By no test at all:** real S3, GCS and Azure, a replicated Kafka, Docker and Kubernetes.
 
 ## What it found
@@ -56,16 +56,16 @@ A check in bold is new.
 No run gave a wrong answer or lost an update. Two promises of recovery were broken, and the store was fixed for both.
 
 - **A drain could go on for minutes, with no fault to explain it.** Chaos used to kill such a node after 24 s, and count
-  nothing. [The cause and the fix](drain-patience.md). Of three such drains that were traced, two waited for an heir that did not
+  nothing. [The cause and the fix](drain-timeout.md). Of three such drains that were traced, two waited for a move target that did not
   get warm, and one was in its 20 s for open scans. The logs of the [earlier four](chaos.md#after-the-two-last-fixes) were gone.
 - **A stream thread died if it was stopped just before its commit,** for longer than its transaction's timeout. It had
   happened once by chance, on RocksDB. With commits held back on purpose it happened 5 times in 6, on Tidemark. The
   client now gives up the tasks and keeps the thread. RocksDB has no such guard, so the time before the switch in `--import-seconds` can still fail that way.
 
 With 120 tasks, the slowest step of recovery took 55 to 93 s of its 120. It is the search for orphans, which verifies 360 partitions
-in turn while outside readers go on. When sampled, the node of 2 MiB was at its budget of 1,000 GETs a second. The limit stays.
+in turn while external readers go on. When sampled, the node of 2 MiB was at its budget of 1,000 GETs a second. The limit stays.
 
-A warm-up that meets a damaged cache disk can log the *object* as damaged. That was left alone.
+A warm-up that meets a corrupt cache disk can log the *object* as corrupt. That was left alone.
 
 ## The runs on the final code
 
@@ -76,16 +76,16 @@ from outside are as [in the next section](#the-runs-on-fecd049). The machine was
 | --- | --- | --- | --- | --- | --- |
 | 960001 | 930001 | 300 | 66 | 6,232,613 | 0 |
 | 960002 | 930002 | 300 | 57 | 13,543,635 | 0 |
-| 960003 | 930003 | 300 | 64, and 27 failed commits | 1,954,043 calls, 10,174 outside reads | 0 |
-| 960004 | 930004 | 60 and 150 | 41, and 11 failed commits | 734,078 calls, 4,995 outside reads | **a thread died, on RocksDB** |
+| 960003 | 930003 | 300 | 64, and 27 failed commits | 1,954,043 calls, 10,174 external reads | 0 |
+| 960004 | 930004 | 60 and 150 | 41, and 11 failed commits | 734,078 calls, 4,995 external reads | **a thread died, on RocksDB** |
 | 960005 | 930005 | 180 | 23 | 6,786,992 | 0 |
 | 960006 | 930006, on separate machines | 270 | 66, and 21 from outside | 8,382,503 | 0 |
-| 960007 | 930007, beside it | 270 | 19, the same 21, and 26 failed commits | 1,187,170 calls, 3,547 outside reads | 0 |
+| 960007 | 930007, beside it | 270 | 19, the same 21, and 26 failed commits | 1,187,170 calls, 3,547 external reads | 0 |
 | 960008 | the command below | 180 | 30 | 5,925,350 | 0 |
 
 ```sh
-tidemark chaos --seed 960008 --seconds 180 --tasks 40 --rate 60000 --patience 90s --faults node_drain_and_join,\
-node_kill_in_a_drain,heir_fails_in_a_move,store_drop,old_holder_wakes_after_a_drop,storage_slow,node_stop
+tidemark chaos --seed 960008 --seconds 180 --tasks 40 --rate 60000 --timeout 90s --faults node_drain_and_join,\
+node_kill_in_a_drain,move_target_fails_in_a_move,store_drop,old_primary_wakes_after_a_drop,storage_slow,node_stop
 ```
 
 **Seed 960004** is [the known case](#what-it-found). An instance was stopped for 14 s, 35 s before the job switched to Tidemark, and stock Streams took the
@@ -105,21 +105,21 @@ A release build, run by a second person who wrote none of the store. Each seed r
 
 | seed | how | seconds | faults | checked | violations |
 | --- | --- | --- | --- | --- | --- |
-| 930001 | `chaos --rate 60000 --patience 90s` | 300 | 65 | 10,603,923 | 0 |
+| 930001 | `chaos --rate 60000 --timeout 90s` | 300 | 65 | 10,603,923 | 0 |
 | 930002 | `chaos --secure --tasks 120` | 300 | 61 | 14,541,046 | 0 |
-| 930003 | `audit --delay-one-commit-in 1000` | 300 | 59, and 19 failed commits | 1,442,509 calls, 7,626 outside reads | 0 |
-| 930004 | `audit --import-seconds 60 --delay-one-commit-in 500 num.standby.replicas=1` | 60 and 150 | 42, and 12 failed commits | 584,463 calls, 4,481 outside reads | 0 |
+| 930003 | `audit --delay-one-commit-in 1000` | 300 | 59, and 19 failed commits | 1,442,509 calls, 7,626 external reads | 0 |
+| 930004 | `audit --import-seconds 60 --delay-one-commit-in 500 num.standby.replicas=1` | 60 and 150 | 42, and 12 failed commits | 584,463 calls, 4,481 external reads | 0 |
 | 930005 | the command below | 180 | 22 | 5,467,728 | 0 |
-| 930006 | `chaos --rate 40000 --patience 90s`, on separate machines | 270 | 66, and 21 from outside | 6,860,752 | 0 |
-| 930007 | `audit --delay-one-commit-in 1000`, beside it | 270 | 19, the same 21, and 21 failed commits | 1,089,290 calls, 3,100 outside reads | 0 |
+| 930006 | `chaos --rate 40000 --timeout 90s`, on separate machines | 270 | 66, and 21 from outside | 6,860,752 | 0 |
+| 930007 | `audit --delay-one-commit-in 1000`, beside it | 270 | 19, the same 21, and 21 failed commits | 1,089,290 calls, 3,100 external reads | 0 |
 
 ```sh
-tidemark chaos --seed 930005 --seconds 180 --rate 60000 --patience 90s --secure --faults dormant_tasks_wake,\
-dormant_tasks_stay_behind,dormant_tasks_lose_their_holder,token_replaced,node_drain_and_join,\
+tidemark chaos --seed 930005 --seconds 180 --rate 60000 --timeout 90s --secure --faults dormant_tasks_wake,\
+dormant_tasks_stay_behind,dormant_tasks_lose_their_primary,token_replaced,node_drain_and_join,\
 node_kill_in_a_drain,worker_stop,cut_worker_node_one_way,storage_slow
 ```
 
-Each of chaos's 51 kinds of fault struck. A dormant task was seen left behind 14 times, and 2 of those then lost their holder. There were
+Each of chaos's 51 kinds of fault struck. A dormant task was seen left behind 14 times, and 2 of those then lost their primary. There were
 1,960 large reads by owners and 265 from outside, 2 new tokens, and 9 late commits. 66 segments were too old to check.
 
 **Separate machines.** There were nine: four nodes, storage, the log, the broker, the Rust workers and the Streams
@@ -172,7 +172,7 @@ found have [since been closed](#tightened-after-the-runs-on-fecd049).
 | A kill in a drain is a fault of its own. | Narrower. It struck 6 times in the final runs, but always in a drain's first 2 s. |
 | Five more kinds of fault, so a seed draws another order. | Yes. The runs of 300 s have 61 and 65 faults, and had 65 and 66. Seed 1 of `scripts/test` has 15, and had 18. Of those 18 kinds it keeps 8, and no longer meets a failing planner. |
 | A revoked token must stop working. | New. It failed seed 930102, whose keyring was put back by hand. Any error passed for a refusal, so a node that was down just then was not checked. |
-| Dormant tasks, large reads, and at most 12 runs. | New. The reads go through the old checks. Up to eight tasks have no outside reader while they sleep. The limit on runs has not been seen to fail. |
+| Dormant tasks, large reads, and at most 12 runs. | New. The reads go through the old checks. Up to eight tasks have no external reader while they sleep. The limit on runs has not been seen to fail. |
 | The audit's late commits, and its use of a cluster elsewhere. | Yes. Both are off unless asked for. The first failed seed 910004. |
 | The fuzzer's node is on loopback, and the harness opens the bucket. | Yes. Limits and seeds are the same. Seed 1991 failed with the new address, and is now a test. |
 
@@ -188,7 +188,7 @@ A third person closed those four gaps. The store did not change. The runs up to 
 | --- | --- | --- |
 | No kill came late in a drain. | One attempt in three waits for 2 to 32 s. The others come in the first 2 s, as before. | Four of the seven kills below came late: after 2.2, 3.1, 8.9 and 22.3 s. |
 | A node could end in any way before its kill. | It must exit with 0. | It failed seed 940101, whose node was killed by hand just then. |
-| Any error passed for a revoked token's refusal. | Each node must answer `DENIED`. One that is down is asked until `--patience` is up. | It failed seed 940102, whose node was stopped by hand for longer than that. |
+| Any error passed for a revoked token's refusal. | Each node must answer `DENIED`. One that is down is asked until `--timeout` is up. | It failed seed 940102, whose node was stopped by hand for longer than that. |
 | `scripts/test` met no failing planner. | Two more runs of 15 s, one with only `planner_kill` and one with only `planner_stop`. Each requires that its fault struck. Seed 1 is as it was. | All four tests of chaos passed on 8 cores and on 2. On 2, the new ones take 52 s together. |
 
 This ran once, on a debug build and 6 cores. It had 29 faults, of which 5 were new tokens and 10 struck the planner. It checked

@@ -92,17 +92,17 @@ For the other side, set `--memory-limit` to `--memory`.
 **Wrong guess.** Raising `--memory` by the missing third did not cure `cold-cache`, and we took that for a second
 cause. But the overhead had grown to a third of the larger budget, and the cached rows were still a fifth fewer.
 
-## Merges keep their width
+## Compactions keep their width
 
-At first, fewer merges ran while memory was short, too. The comparison with the baseline then showed debt that
+At first, fewer compactions ran while memory was short, too. The comparison with the baseline then showed debt that
 grew by 460 to 684 MB in 20 s at half the peak, with trees at 12 runs. A node at full scale showed why. Of its
 750 MB, metadata took 330, the uncounted rest 250, and unflushed segments 187. So memory was always short, and
-merges always had only a third of their *lanes*, the memory that is set aside for their buffers.
+compactions always had only a third of their *lanes*, the memory that is set aside for their buffers.
 
 | all 32 GB, half the rate, one run each | debt on a node | most runs |
 | --- | --- | --- |
-| merges give way (stopped early, and disturbed by a build) | 1.0 to 1.1 GB | 12 |
-| merges keep their width | 12 to 22 MB at the end; it fell during the run | 11 |
+| compactions give way (stopped early, and disturbed by a build) | 1.0 to 1.1 GB | 12 |
+| compactions keep their width | 12 to 22 MB at the end; it fell during the run | 11 |
 
 What this adds to resident memory in `compaction-debt` and `outage` has not been measured. The lanes bound it
 at a fifth of the budget.
@@ -148,7 +148,7 @@ and what is not counted is more than the rest. A small node's 150 MB cannot hold
 
 ## The line for a turn
 
-A large read that waits for its turn keeps its whole request, and only `--caller-memory` bounds those.
+A large read that waits for its turn keeps its whole request, and only `--request-memory` bounds those.
 [alternatives/bounded-line.patch](alternatives/bounded-line.patch) holds the line to
 about an eighth of `--memory`. A read that finds it full is turned away, but only while half of the places for reads that wait for
 object storage are taken, and never while [the disk is busy](overloaded-disk.md). So those that join just before a node

@@ -15,7 +15,7 @@ real disk. The first pass found no large gain. The second found one, in
 | reading blocks, in the kernel | 5.9 | index | 2.0 |
 | checksum and lz4 | 4.0 | block cache | 1.6 |
 | filters | 3.3 | the rest of serving | 9.4 |
-| waking threads | 3.3 | merges | 4.0 |
+| waking threads | 3.3 | compactions | 4.0 |
 | allocating and copying | 4.8 | flushes | 1.8 |
 | gRPC and the network | 3.4 | uploads, downloads and disk writes | 3.3 |
 
@@ -70,7 +70,7 @@ cost a quarter of a gigabyte more on each node. And one large read could no long
 ## The second pass
 
 With call stacks, on tmpfs at scale 0.1, a node's time was 45% reading, 35% gRPC, sockets and sleeping,
-and 15% flushes and merges. A worker's was half transport. No function had more than 5%.
+and 15% flushes and compactions. A worker's was half transport. No function had more than 5%.
 
 **Kept.** Side by side with the version before, the first three together took a node from 45.7 to
 44.3 µs and a worker from 29.2 to 28.9. Such pairs differ by 4% by chance, so this is **not a measured gain**.
@@ -99,7 +99,7 @@ They are kept as plainly less work.
   same size would miss about 35% and 44%. Twice the entries would save 6 points, which by our estimate about
   pays for the codec. **Later** it was built, and [saved 2%](client-cache.md#compressed-spans).
 
-**Wrong guess.** We expected that merging more would pay, since a disk read costs as much as merging
+**Wrong guess.** We expected that compacting more would pay, since a disk read costs as much as compacting
 a few kilobytes.
 
 ## The third pass
@@ -110,7 +110,7 @@ seed, in microseconds a payment. Write amplification differs by chance between s
 | what | nodes, before and after | workers | where |
 | --- | --- | --- | --- |
 | The tasks' caches get 1,300 MB in place of 600 | 44.1, 40.7 | 29.2, 29.5 | tmpfs, scale 0.07 |
-| Tasks of one holder are seated on one worker, so that they share its messages | 40.7, 35.2 | 29.5, 26.6 | the same |
+| Tasks of one primary are seated on one worker, so that they share its messages | 40.7, 35.2 | 29.5, 26.6 | the same |
 | The same two, on cores that are all busy | 30.2, 28.9 | 22.2, 23.0 | tmpfs, scale 0.25 on 8 cores |
 | Filters are probed in stages, and a file's descriptor is at hand | 37.1, 35.9; 37.3, 37.9 | 27.0, 27.1 | tmpfs, scale 0.1 |
 | [Replies leave together](transport.md#replies-that-leave-together) | 45.1, 45.4; 49.7, 45.8; 49.3, 49.4; 47.1, 46.3 | 22.6, 20.8; 24.7, 22.6; 25.5, 23.6; 24.2, 22.3 | real disk, scale 0.033 |
@@ -122,14 +122,14 @@ seed, in microseconds a payment. Write amplification differs by chance between s
 - **A page now loads at once the runs that it is likely to need**, where it took one, one, two and two. A prefix
   that a run of `n` rows lacks is taken to be rarer than one row in `n`. That reads 4% more blocks, and
   waits for the disk once in place of two or three times. Its gain was not measured apart.
-- **Staged probes are not a measured gain.** The second pair had more merging on the newer side.
+- **Staged probes are not a measured gain.** The second pair had more compacting on the newer side.
 
 **Not kept.**
 
 | what | result |
 | --- | --- |
 | A tick of 6 ms, for 4 | 10% less CPU, and RocksDB would gain too. But p99 is then 9 ms when all is well. |
-| Merges at `SCHED_IDLE`, and the checker at a low priority | p99 fell from 12 to 8 ms in one run, and not at all in the next. |
+| Compactions at `SCHED_IDLE`, and the checker at a low priority | p99 fell from 12 to 8 ms in one run, and not at all in the next. |
 | A long time slice for background threads | nothing |
 | 2 serving threads a node in place of 6, on busy cores | 27.7 µs against 27.4, and p99 25 ms against 22 |
 
@@ -143,14 +143,14 @@ counters to show it.
 ## At full scale
 
 Before the third pass's last changes, the full rate fell behind at 1.43 million updates a second with a tenth
-of the machine idle. Large reads were queueing on the threads that also answer probes, so holders passed for
+of the machine idle. Large reads were queueing on the threads that also answer probes, so primaries passed for
 dead, and standbys that were behind read from storage.
 [Both are fixed](reclaiming.md#what-else-was-in-the-way), and no more than 1,024 lookups are now shared out at
 once. The rate then held.
 
-At 60% of it, read p99 is 6 ms but for waves of merges: 600 to 800 MB/s for three or four seconds, against a
-mean near 200, with 17 cores in the nodes against 12. All trees were loaded together, so their large merges
+At 60% of it, read p99 is 6 ms but for waves of compactions: 600 to 800 MB/s for three or four seconds, against a
+mean near 200, with 17 cores in the nodes against 12. All trees were loaded together, so their large compactions
 fall due together. In five minutes at half the rate the only large wave came in the warm-up. We tried to prove
-the cause by holding merges to their mean, but the limit was worked out from the preload, and never bit. **Not
-built:** letting a large merge wait for a flush or two while others run.
-**Later** we [found no such waves](stalls.md#waves-of-merges) at smaller scales.
+the cause by holding compactions to their mean, but the limit was worked out from the preload, and never bit. **Not
+built:** letting a large compaction wait for a flush or two while others run.
+**Later** we [found no such waves](stalls.md#waves-of-compactions) at smaller scales.

@@ -55,7 +55,7 @@ After a wipe, each file took one GET for its metadata and one for itself, both b
 | downloads first | 90 s | caught up in 15 s, and **not steady** when the run ended 13 s later | 250, and then **1,700** |
 | and a standby without its files turns reads away | as written | 16.7 s, and 6.0 s after storage was back | 250 |
 
-The second line was a surprise. Once the holders were warm, owners' hedged reads went on asking the cold standbys.
+The second line was a surprise. Once the primaries were warm, owners' hedged reads went on asking the cold standbys.
 
 What is left is one GET for each file and two or three for each manifest, at the budget's rate. A priority by
 heat was not built: the lane is empty within 10 s, and a file that reads keep missing already has a lane of
@@ -66,7 +66,7 @@ limit. **Later** it did, at `bd3a007`: the job was steady 48 s after the wipe.
 
 At the full scale on separate machines, read p99 rose to 270 ms while storage hung, with cores to spare.
 Owners were sending 3,000 to 4,700 segments a second, none was applied, and the nodes' connection buffers grew
-from 74 to 596 MB. A holder without a lease refuses, and each try carried up to a megabyte of the tail. After
+from 74 to 596 MB. A primary without a lease refuses, and each try carried up to a megabyte of the tail. After
 a refusal for lack of memory a try already carried one commit's records. Now the Rust client does that after
 this refusal too, at the price of one more round trip after a takeover. That the resends made the reads slow
 is a guess, and the change has not been measured.

@@ -29,9 +29,9 @@ The first three were not timed apart.
 A read of 512 keys or more also goes by way of prefetches now, so it names each key once and outlives a
 caller who gives up.
 
-**What it costs.** A holder whose disk is slow but busy makes a read wait up to 2 s where it waited 250 ms.
-A holder that is stuck with one read, just after another was hedged in vain, is passed over up to 8 s
-later. A holder that is silent is passed over as soon as before. A disk that needs more than 96 reads at once for its
+**What it costs.** A primary whose disk is slow but busy makes a read wait up to 2 s where it waited 250 ms.
+A primary that is stuck with one read, just after another was hedged in vain, is passed over up to 8 s
+later. A primary that is silent is passed over as soon as before. A disk that needs more than 96 reads at once for its
 full rate does not reach it.
 
 **Wrong guesses.** That the benchmark's habit of dropping a slow read was the cause: it drops only the first.

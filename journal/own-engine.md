@@ -19,7 +19,7 @@ One core, 2 million rows of 200 bytes in 7 runs, all of it cached. Most are sing
 | gets | 45,000 | 142,000 | 811,000 |
 | gets of absent keys | 58,000 | 313,000 | 15 million |
 | ranges of 10 rows | 12,000; at best 23,000 | 30,000 | 114,000 |
-| updates, with compaction | 94,000 to 134,000 | 196,000 | 3.9 million rows in one pass of a merge |
+| updates, with compaction | 94,000 to 134,000 | 196,000 | 3.9 million rows in one pass of a compaction |
 | cores for 1.5 million updates a second and their reads, by calculation | 52 to 77 | 29 | 7 |
 
 The prototype had rows of one width, and no cache, compression or network. It showed only that there was room
@@ -34,7 +34,7 @@ they move:
 | Opening took 2.7 s, and the first read 0.5 s more. | A task should move in under 2 s. |
 | A fenced writer went on accepting writes for up to 5.9 s. | A stale owner must be refused. |
 | A follower cannot be made the writer. | A standby should take over warm. |
-| During compaction 11.8% of reads took over 10 ms, unless its output was cached. That is chosen by fixed ranges of keys, not by what is read. | Merges must not slow reads. |
+| During compaction 11.8% of reads took over 10 ms, unless its output was cached. That is chosen by fixed ranges of keys, not by what is read. | Compactions must not slow reads. |
 | 600 idle trees made 477 to 1,919 GETs a second. | An idle partition should cost nothing. |
 | Trees share no budget of memory. | A node has thousands. |
 
@@ -47,12 +47,12 @@ engine. So we wrote the tree, took libraries for what is around it, and kept Sla
 From [performance.md](../docs/performance.md) as of `fecd049`. It has the commands, and any later figures.
 
 - For each core, Tidemark commits 2.5 to 2.9 times as many payments as embedded SlateDB, and 1.3 to 1.5 times
-  as many as embedded RocksDB 11.12. **Later** that proved to rest on placing tasks by their holder, which no shipped client
+  as many as embedded RocksDB 11.12. **Later** that proved to rest on placing tasks by their primary, which no shipped client
   does. With tasks spread over 6 nodes, runs from outside gave 0.80 to 0.93 times.
 - A task of 33 GB moves in 0.3 to 0.4 s, and a partition that is idle and stays where it is makes no request.
 - **The aim of twice RocksDB was not reached, and 7 cores was far off.** The full rate takes 25, with the
   clients. Most of that is what the prototype left out: reading blocks from a disk, messages, and waking
-  threads ([node-cpu](node-cpu.md), [worker-cpu](worker-cpu.md)). Merges were only a tenth of a node's first
+  threads ([node-cpu](node-cpu.md), [worker-cpu](worker-cpu.md)). Compactions were only a tenth of a node's first
   profile.
-- The risk was real. Our own merges once had
-  [a bug that could bring back a deleted row](merge-policy.md#space), and the random tests had passed.
+- The risk was real. Our own compactions once had
+  [a bug that could bring back a deleted row](compaction-policy.md#space), and the random tests had passed.

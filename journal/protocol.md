@@ -24,7 +24,7 @@ was ever given. With a fixed 0, an importer from before a drop could write into 
 ## Describe tells only of durable epochs
 
 An open without log epochs says "after epoch e". Suppose Describe reported an epoch whose manifest
-was still on its way, and the holder then died. That number would be issued again, to a newer owner,
+was still on its way, and the primary then died. That number would be issued again, to a newer owner,
 and the older claim "after e" would be let in behind it. So a pending epoch fences segments at once,
 but is reported to nobody.
 
@@ -44,7 +44,7 @@ the store that was made after it, perhaps once the log no longer covers it.
 **First design.** An open scan pins the floor.
 
 It need not. Every page at or above the floor, with the tail laid over it, is the same state, and
-the task cannot write while it scans. So a slow scan never fills the tail. Only outside readers pin
+the task cannot write while it scans. So a slow scan never fills the tail. Only external readers pin
 a view, and it is a snapshot with no iterator: the next page is just a narrower range.
 
 ## Any size of segment

@@ -2,7 +2,7 @@
 
 ## The problem
 
-"The newest 10 under this prefix" is the dearest read of a typical job. A plain merging iterator opens a
+"The newest 10 under this prefix" is the dearest read of a typical job. A plain compacting iterator opens a
 block in every run before it yields a row, and a prefix filter does not help a busy prefix, which is in
 every run.
 
@@ -45,7 +45,7 @@ direction. Each page starts over at one block. **Later** a long page came to
 
 ## Batches
 
-Only outside readers search unflushed segments. So a batch is kept as it arrived, and sorted by the first
+Only external readers search unflushed segments. So a batch is kept as it arrived, and sorted by the first
 such reader. A flush sorts all its batches once, by 16 bytes of each key after what all keys share.
 
 ## Not done
@@ -53,4 +53,4 @@ such reader. A flush sorts all its batches once, by 16 bytes of each key after w
 Tombstones are skipped one by one, with a yield every 1,024 rows. They go when they reach the oldest run,
 which takes 40% of its rows or the ordinary schedule. A queue that is deleted from its head, in a large tree,
 will read slowly until then. **Later** ranges that step over many dead rows came to
-[start a merge](merge-policy.md#dead-rows).
+[start a compaction](compaction-policy.md#dead-rows).

@@ -23,6 +23,6 @@ The bound is the pool and one lookup. That is 16 MiB for a get, and for a range 
 
 **Measured,** by `reads_of_many_large_rows_keep_a_node_near_its_memory`: 80 rows of 8 MiB on a node with 128 MiB, in a debug build, one run each. Its
 peak was 1,076 MiB before. Now it is 162 MiB after the batches of gets and of ranges, and 418 MiB once 80 readers have asked at the same time. We had not
-expected that last step. It is finished replies, which count toward `--caller-memory`, of 1 GiB by default. The test sets that to 128 MiB too.
+expected that last step. It is finished replies, which count toward `--request-memory`, of 1 GiB by default. The test sets that to 128 MiB too.
 
 **Left.** The pool is first come, first served, so one job's large rows can delay another's. And a reply should be counted in the same budget as the rest.

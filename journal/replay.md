@@ -24,16 +24,16 @@ Runs are on 8 cores of a busy machine.
 - A flush of 32 MiB or more is split by key into up to 8 parts, which are sorted, packed and uploaded side by side.
 - While an owner replays it reads nothing, so its floor does not wait for the standby. A bulk load's does,
   which is the difference between the two.
-- A merge has three uploads under way, and reads further ahead when its input is not on the disk.
+- A compaction has three uploads under way, and reads further ahead when its input is not on the disk.
 
 **The bottleneck is the tail, divided by the time of two flushes.** A record waits for the flush before its
 own, and then for its own. Each takes 0.5 to 0.6 s, of which 0.35 s are the upload and the swap. So a tail
 of 128 MiB turns over every 1.1 to 1.2 s. A larger `tail_bytes` is the way to go faster.
 
 Flushes that overlap would shorten that, and at first were not built. They would make seven runs a second, where a
-merge takes half a second at least, so the tree would be at its cap within two.
+compaction takes half a second at least, so the tree would be at its cap within two.
 
-Over a long time merges are the limit. `deep`'s preload, of three stores with a disk cache, took in 60 GB of
+Over a long time compactions are the limit. `deep`'s preload, of three stores with a disk cache, took in 60 GB of
 log at about 70 MB a second.
 
 ## The neighbours
@@ -53,7 +53,7 @@ any. **Later** that proved [not to be the whole cause](#flushes-that-overlap).
 The nodes' logs showed flushes of 17 and 92 MB in turn, so one tail took 1.3 s. Now a flush that has grown to
 twice `--flush-size` writes its run while the one before is still under way, and then has only to swap it in.
 There are never more than two, and only one within two runs of the cap. The floor of such flushes does not
-wait for the standby, which had cost a load 0.45 s for each tail. So if the holder dies in a bulk load, the
+wait for the standby, which had cost a load 0.45 s for each tail. So if the primary dies in a bulk load, the
 standby has to catch up before it answers.
 
 | thousands of records a second, on the same 8 cores | before | now |
@@ -65,12 +65,12 @@ standby has to catch up before it answers.
 Nine replays on the builds in between gave 455 to 539, and the last three loads there 443 to 507. A replay's
 time includes its open.
 
-**The bottleneck is now the merges.** One goes at about 70 MB a second, and its inputs keep their places
+**The bottleneck is now the compactions.** One goes at about 70 MB a second, and its inputs keep their places
 meanwhile. So the tree reaches 12 runs once or twice in a run, and a flush then takes 1.4 s. Stages four times
 as long gave replays of 535, 549 and 476, and loads of 523, 532 and 426. That is within the noise, and was not
 kept.
 
-**Wrong guess:** that the load pushed the neighbours' blocks out. It could, since a merge spreads a few cached
+**Wrong guess:** that the load pushed the neighbours' blocks out. It could, since a compaction spreads a few cached
 rows over all its output, and now a tree that nobody reads displaces nothing. But the misses went on. The
-planner was moving the neighbours off the busy node, and a hot set has only rows that were read twice. An heir
+planner was moving the neighbours off the busy node, and a hot set has only rows that were read twice. A move target
 without a disk cache now loads young files whole, while it has memory to spare.

@@ -5,7 +5,7 @@ descend from its own drops its cached rows. Each partition has a second object, 
 And a file is deleted only after a fresh read of the manifest has shown that it is not named.
 
 **The problem.** Everything assumed that a manifest only moves forward, and our own page on repair suggested a backup. A test from
-outside did that with the nodes running, and the owner and an outside reader both got an old value, while `verify` said ok. We
+outside did that with the nodes running, and the owner and an external reader both got an old value, while `verify` said ok. We
 reproduced it, and found three more failures with the same cause:
 
 | what went back | what followed |
@@ -13,7 +13,7 @@ reproduced it, and found three more failures with the same cause:
 | editions | The cache of rows took the new history's edition 3 for its own, and skipped the flushes. That is the wrong answer. |
 | the epoch | A segment of an owner that had been superseded twice was accepted. |
 | the durable offset | An owner that only read got `Retry` for ever. One that wrote got `Corrupt`. |
-| the set of live files | Files that a merge had dropped were still queued for deletion, and the restored manifest named them. |
+| the set of live files | Files that a compaction had dropped were still queued for deletion, and the restored manifest named them. |
 
 ## How does a cache know?
 
@@ -49,11 +49,11 @@ A claim does not wait for the fence. Its generation is written with its first sw
 ## What is left
 
 The simulation restores manifests under all its other faults. In its first 400 seeds it found what no design of ours can prevent: a restored
-manifest has its old ETag again, so a paused holder's swap from that time can land on it, and name a file that has been swept since. A delete that
+manifest has its old ETag again, so a paused primary's swap from that time can land on it, and name a file that has been swept since. A delete that
 is on its way is as blind. Both end in a missing file, which `verify` names, and never in a wrong answer. A command that writes the manifest with
 a new nonce would end the first.
 
-The read before a delete costs one GET for each partition in a batch of deletes, so about one for each merge.
+The read before a delete costs one GET for each partition in a batch of deletes, so about one for each compaction.
 
 `verify` used to pass the cache of rows by. To get each row as well would miss a deleted row that is still cached, and would push out the working
-set. So the holder and the standby each compare all that they have cached with one scan of their files.
+set. So the primary and the standby each compare all that they have cached with one scan of their files.

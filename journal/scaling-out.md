@@ -22,7 +22,7 @@ that one's tasks over loopback. The models stay with the coordinator, where all 
 ## What the runs found
 
 1. **The placement chased its own moves.** A node reported all the work that its *copy* had ever done, and not
-   just that of its present tenure as holder. A slot that came back to a former holder brought all its past
+   just that of its present tenure as primary. A slot that came back to a former primary brought all its past
    work at once, looked heavy, and moved again. We found it through the same mistake in a new simulation of
    1,000 nodes, which never settled: after 77 s the heaviest had 187% of the mean. With work counted from the
    tenure it is 117% after 11 s.
@@ -48,7 +48,7 @@ copy needs, whichever is more.
 
 In the model, with a tenth of the tasks idle and thirty times as large, and the cluster 85% full:
 
-| nodes | the fullest, before | after | holders moved |
+| nodes | the fullest, before | after | primaries moved |
 | --- | --- | --- | --- |
 | 8 | 105% | 89% | 7 |
 | 16 | 116% | 91% | 22 |
@@ -59,9 +59,9 @@ to 107% of the mean. All nodes are taken to be alike: a mixed cluster is filled 
 
 ## Wrong guesses
 
-- The model warmed every target at once. So it was content when the size pass overloaded a holder and the
+- The model warmed every target at once. So it was content when the size pass overloaded a primary and the
   load pass swapped some slots back. In `failover`, a node that came back empty beside two full ones sat at
-  167% of the mean load for 35 s: nothing gets warm on a full node. No holder is overloaded for room now.
+  167% of the mean load for 35 s: nothing gets warm on a full node. No primary is overloaded for room now.
 - We blamed the moves in `many` on the size pass, and kept it from moving small slots. The idle tasks'
   requests fell only from 60,685 to 41,058 a minute, and the first run, with no size pass, had a burst at about the
   same second. In the later runs it comes as nodes refuse segments for lack of memory, which may make their loads swing.
@@ -70,4 +70,4 @@ to 107% of the mean. All nodes are taken to be alike: a mixed cluster is filled 
 - Under overload, the rate of commits looked the same for each node at 4 and at 32. But the tails were
   filling. What the nodes applied is the honest figure, and that falls.
 - The first test of an idle partition's memory found 788 KB. It was counting the spare room of buffers that
-  the bucket in memory had kept. The figure is 34 KB, for owner, holder and standby together.
+  the bucket in memory had kept. The figure is 34 KB, for owner, primary and standby together.

@@ -49,7 +49,7 @@ moves, but every disk read and every socket would pass through one thread.
   so later. Scans give way every 1,024 rows.
 - io_uring is entered from a serving thread, so whatever blocks there stalls reads. One run had a
   pause of 160 ms. Noting a file's access time can wait for the file system's journal, so files are
-  now opened with `O_NOATIME`. That this was the cause is a guess. A caller whose holder stalls reads
+  now opened with `O_NOATIME`. That this was the cause is a guess. A caller whose primary stalls reads
   from the standby after 10 ms.
 
 ## Wrong guesses

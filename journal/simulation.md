@@ -29,15 +29,15 @@ waiters, and 1 seed of 200 gave another hash on each run. The gate now wakes the
 
 It draws 1 to 4 nodes, tiny blocks, files, tails and caches, a workload, and some of 25 kinds of fault
 (`faults.rs`). Faults start for 20 to 90 s, and overlap. Some wait for their moment: they stop a worker
-between its commit and its segment, or a holder just before it swaps, deletes or writes a merge.
+between its commit and its segment, or a primary just before it swaps, deletes or writes a compaction.
 
-Merges swap in their output after each file, and seeds that kill or stop nodes also do so just after such a
-stage. In 400 seeds, 158 merges were seen half done, each was compared with the log, and 29 holders were
+Compactions swap in their output after each file, and seeds that kill or stop nodes also do so just after such a
+stage. In 400 seeds, 158 compactions were seen half done, each was compared with the log, and 29 primaries were
 stopped there. With stages of eight files, hardly any were.
 
 All the while the oracle checks each read against the log, each segment and open that a node accepts,
 and each manifest and delete that reaches the bucket. When the faults stop, every task must commit
-again. Then the owners go idle, and one may lose its holder. Durable offsets must reach the log's,
+again. Then the owners go idle, and one may lose its primary. Durable offsets must reach the log's,
 orphans must go, and requests must cease.
 
 The test runs 400 seeds, and fails too if one of the rare situations in its list was never reached.
@@ -49,14 +49,14 @@ CPU in the test profile, on a shared machine.
 
 | | count |
 | --- | --- |
-| owner reads, and outside reads, checked | 9,336,461 and 1,054,117 |
+| owner reads, and external reads, checked | 9,336,461 and 1,054,117 |
 | commits | 2,975,813 |
 | takeovers | 69,869 |
 | stale segments at exactly the right offset, all refused | 2,292 |
-| stale segments at an old holder, all refused | 9,126 |
+| stale segments at an old primary, all refused | 9,126 |
 | answers that the floor had overtaken | 23,030 |
 | manifests with 12 runs | 9,066 |
-| idle owners that lost their holder | 1,587 |
+| idle owners that lost their primary | 1,587 |
 
 ## Bugs found
 
@@ -65,8 +65,8 @@ They all passed, which made us doubt the oracle until the mutants had run.
 
 | seed | violation | cause | fix |
 | --- | --- | --- | --- |
-| 4241 | an orphan stays | A woken holder abandoned an upload, and its DELETE overtook its PUT. | The file is kept for 5 s first. |
-| 5206 | an orphan stays | A woken holder abandoned its swap, and never learnt that it had lost. The new holder was idle, so did not sweep. | It reads the manifest back in the background. |
+| 4241 | an orphan stays | A woken primary abandoned an upload, and its DELETE overtook its PUT. | The file is kept for 5 s first. |
+| 5206 | an orphan stays | A woken primary abandoned its swap, and never learnt that it had lost. The new primary was idle, so did not sweep. | It reads the manifest back in the background. |
 | 28 | false alarm | `verify` described a store just before its first open, and took it for another log's. | It says that there is no such store. |
 | 494, 699, 1979 | false alarm | The log was compacted or trimmed while `verify` read it. A first fix missed compaction up to exactly the offset compared (699). | If the log forgot anything meanwhile, the rows count as not compared. |
 | 103 | false alarm | An old owner woke in its replay, after the log had dropped what its successor made durable. It said "corrupt". | It asks the log first, and says "fenced". |
@@ -100,14 +100,14 @@ Each patch in `lab/mutants` names the violation that must catch it, on a seed th
 | 5, lease is not checked | 22 | stale segment accepted |
 | 6, manifest is overwritten | 24 | manifest went back |
 | 7, stale answer is used | 2 | wrong owner read |
-| 8, aborted record gets through | 0 | wrong outside read |
+| 8, aborted record gets through | 0 | wrong external read |
 | 9, live file is deleted | 1 | live file deleted |
 
 Patch 7 removes both the node's check and the owner's. We also tried subtler ones once, and did not keep
 them. The owner's check of rule 7 alone was caught by seed 4, tombstones dropped one run too early by
 seed 0, and an old epoch honoured until the new one is durable by seed 23. A late open without a log epoch was
 caught by seed 46, and a lost swap that deletes files which did land by seed 160. **One was missed** in
-1,000 seeds: a lease counted from its renewal's answer, not its sending. We think that the holder's second
+1,000 seeds: a lease counted from its renewal's answer, not its sending. We think that the primary's second
 look at the placement after a lapse hides most of it. The cluster's own tests cover that rule.
 
 ## What it does not cover

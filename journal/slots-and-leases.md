@@ -19,7 +19,7 @@ request. The options that were turned down were reasoned about, not built.
   placement has a fixed size: 194 KB for 1,000 nodes and 16,384 slots. The cost is that tasks which
   share a slot move together, so a cluster wants 16 slots a node or more.
 
-Unused slots are dealt out in turn, which we call the *stripe*, and each holder's slots are dealt out to all
+Unused slots are dealt out in turn, which we call the *stripe*, and each primary's slots are dealt out to all
 the others as standbys.
 
 ## Leases
@@ -51,15 +51,15 @@ after a gap of half a lease, and while one's own renewals do not show up. The se
 storage that reads but does not write. Listings must be strongly consistent, as they are on S3, GCS
 and Azure.
 
-The planner keeps no memory of load or of moves. Holders smooth their own loads and time their own
-moves, and the placement carries a slot's load to its next holder.
+The planner keeps no memory of load or of moves. Primaries smooth their own loads and time their own
+moves, and the placement carries a slot's load to its next primary.
 
 | what | measured |
 | --- | --- |
 | a node dies, the planner or another (20 seeds) | its tasks have a writer after 4.2 to 4.5 s |
 | every node restarts (10 seeds) | 5.1 to 5.3 s |
 | joining and draining (5 seeds) | the longest stall of segments is 0.6 to 1.0 s; no cold start |
-| 4 nodes become 8, 600 tasks | 164 slots change holder, in 9 placements |
+| 4 nodes become 8, 600 tasks | 164 slots change primary, in 9 placements |
 | 1,000 nodes, 33,334 tasks, the plan alone | even within 20% after 4 placements and 562 moves |
 | 1,000 members at rest | 3,500 GET, 1,000 PUT and 11 LIST a second |
 | the same, over the 10 s after the planner's death | 3,900 GET, 1,200 PUT and 9 LIST a second |
@@ -68,7 +68,7 @@ Of the GETs, 2,000 a second are conditional ones for the placement. That one obj
 allows 5,500 reads a second to a prefix.
 
 Five rules were broken on purpose, one at a time, to see the tests fail: the read after a lapse,
-counting from the send, the release, the holder's share of the lease, and watching one's own renewals.
+counting from the send, the release, the primary's share of the lease, and watching one's own renewals.
 Counting from the send went unnoticed at first, and now has a test of its own.
 
 ## Wrong guesses

@@ -22,7 +22,7 @@ perf record -C 0-5 -e block:block_rq_issue -e sched:sched_switch -e cpu-clock/fr
   their slow seconds were the same ones. An abort comes every 20 s and delays reads for 0.1 to 0.2 s. That is
   up to one read in 100, so aborts alone bring p99 to its limit. A task at a real rate has a fortieth as much to run again.
 - **A read cleared away dead files.** In one gap of 20 ms, the serving thread was taking blocks out of the
-  cache. It had been the last to hold the files that a merge replaced. That work grows with the run.
+  cache. It had been the last to hold the files that a compaction replaced. That work grows with the run.
 - **Gaps of 8 to 10 ms** came as the kernel zeroed a huge page that the virtual machine had never touched.
 
 ## Dead files
@@ -50,11 +50,11 @@ prefetch the next batch first, in a rerun too. A first version left reruns out.
 
 **Not kept.** A rerun is bound by the worker's one thread, and prefetching adds to that thread's work.
 
-## Waves of merges
+## Waves of compactions
 
-At full scale, merges write 3.7 times their mean for about 5 s, some 20 s after the load starts. [We blamed](node-cpu.md#at-full-scale)
-the schedule, which is the same for every tree, and meant to make large merges take turns. First we looked for the waves where a
-fix could be tried: `peak --cache-on-tmpfs --series FILE`, with `merged_bytes` summed over 5 s.
+At full scale, compactions write 3.7 times their mean for about 5 s, some 20 s after the load starts. [We blamed](node-cpu.md#at-full-scale)
+the schedule, which is the same for every tree, and meant to make large compactions take turns. First we looked for the waves where a
+fix could be tried: `peak --cache-on-tmpfs --series FILE`, with `compacted_bytes` summed over 5 s.
 
 | | the most, over the mean |
 | --- | --- |
@@ -63,7 +63,7 @@ fix could be tried: `peak --cache-on-tmpfs --series FILE`, with `merged_bytes` s
 | `--scale 0.05 --tasks 60`, 300 s | 1.8 |
 
 Trees do drift apart under load. The large wave seems to need the full scale's preload, which we did not prove.
-So **nothing was built**: it would have been a second limit on merges, tuned to the start of one benchmark.
+So **nothing was built**: it would have been a second limit on compactions, tuned to the start of one benchmark.
 
 ## Wrong guesses
 

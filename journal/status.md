@@ -13,7 +13,7 @@ node's at all: the log's end, a task's full tail, and what the other nodes are d
 3. **The owner says so**, in one optional field of the requests that it sends anyway. The field is
    absent unless it has more to send or is blocked.
 
-The third was chosen. Its limit is that a job that is not running has no lag. A holder believes an owner
+The third was chosen. Its limit is that a job that is not running has no lag. A primary believes an owner
 for 20 s, so one that died while it was blocked does not keep an alert firing.
 
 ## Rates

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The owner keeps what it has committed until it is durable, sends it to the holder, and lays it over every
+The owner keeps what it has committed until it is durable, sends it to the primary, and lays it over every
 answer. With the open transaction that is the *overlay*, and a *trim* takes out what has become durable. Each
 payment writes three rows into it and looks into it three times, so its cost for a row is paid 1.5 million
 times a second. It must also survive aborts, dropped futures and takeovers.
@@ -16,7 +16,7 @@ machine, on 8 cores set apart for the run.
 - **One map for each transaction.** Aborts and trims are free, but a read looks into 50 maps at a
   flush age of 5 s, and 600 at 60 s.
 - **One index into the packed records (chosen).** A row is copied once, into the bytes that go to the
-  log and to the holder. The open transaction shares the index, so a commit costs nothing for each
+  log and to the primary. The open transaction shares the index, so a commit costs nothing for each
   row. An abort removes its keys and puts back the few records that it hid.
 
 The index hashes a key's prefix, and keeps only that prefix's keys in order. A store without a prefix
@@ -41,7 +41,7 @@ The tail is a pure state machine: confirmations and reports in, the next request
 one request under way, and what waits meanwhile is joined. A task that commits every 100 ms never
 watches, since the replies to its segments carry the floor.
 
-The first version asked for a flush only once, for fear of tiny runs. But a holder ignores the request
+The first version asked for a flush only once, for fear of tiny runs. But a primary ignores the request
 while a flush is under way, so the owner now asks until the offset is durable.
 
 ## Replay

@@ -45,7 +45,7 @@ The four were not timed apart. Reads that need a node fell only from 1.76 to 1.7
 
 | what | workers, µs, with and without | why not |
 | --- | --- | --- |
-| Tasks of one holder seated on one worker | 37.2 / 40.3, 30.8 / 30.8, 31.6 / 31.8 | 23% fewer writes, but within the noise with 2 nodes. Try it again with many |
+| Tasks of one primary seated on one worker | 37.2 / 40.3, 30.8 / 30.8, 31.6 / 31.8 | 23% fewer writes, but within the noise with 2 nodes. Try it again with many |
 | A worker's tasks commit on one beat | 33.6 / 35.0, 31.4 / 31.8, 33.3 / 32.5 | no gain |
 | A batch's keys in one buffer | 33.6 / 30.8, 31.4 / 28.5, 33.3 / 29.8 | worse: see below |
 | jemalloc with huge pages and no purging, for mimalloc | 36.1 / 39.1, 29.1 / 31.7, 47.3 / 49.2 | a gain, and 2 to 5% in the nodes, but 30% more resident memory. With its defaults, 41.9 / 40.3 |
@@ -55,7 +55,7 @@ The four were not timed apart. Reads that need a node fell only from 1.76 to 1.7
 
 The first two were timed with the third in place on both sides. The allocator and the tick were timed without LTO.
 
-**Later** four of these were taken after all. Seating by holder and larger caches gained
+**Later** four of these were taken after all. Seating by primary and larger caches gained
 [in the nodes](node-cpu.md#the-third-pass), and are now `peak`'s settings. jemalloc came in
 [to save memory](memory.md#the-allocator). Release builds have had fat LTO since `3c74651`.
 
@@ -98,5 +98,5 @@ another, each sorting and packing on one thread, and that the floor then waits f
 shares have not been measured.
 
 A replay could forget records as soon as they are applied, since the log still has them. It was not
-built: if the holder then died, the replay would have to read the log again, and one that stops half way
+built: if the primary then died, the replay would have to read the log again, and one that stops half way
 through a compacted log cannot be taken up.

@@ -17,9 +17,9 @@ import grpc
 from tidemark.v1 import tidemark_pb2 as wire
 from tidemark.v1.tidemark_pb2_grpc import TidemarkStub
 
-PATIENCE_S = 60
+TIMEOUT_S = 60
 Refusal = wire.Refusal
-PASSING = (Refusal.NOT_HOLDER, Refusal.BEHIND, Refusal.BUSY, Refusal.UNAVAILABLE)
+PASSING = (Refusal.NOT_PRIMARY, Refusal.BEHIND, Refusal.BUSY, Refusal.UNAVAILABLE)
 
 
 def call(address, **body):
@@ -39,10 +39,10 @@ def read(node, job, store, task, key, offset):
     """Returns the offset that was read at, and the value or None. Any node says where to ask."""
     wanted = wire.StoreRead(store=store, at_least=offset, keys=[key])
     request = wire.Read(job=job, task=task, stores=[wanted], wait_ms=5000)
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while True:
-        holder = call(node, locate=wire.Locate(job=job, task=task)).route.holder
-        reply = call(holder or node, read=request)
+        primary = call(node, locate=wire.Locate(job=job, task=task)).route.primary
+        reply = call(primary or node, read=request)
         if reply.HasField("answers"):
             answer = reply.answers.stores[0]
             lookup = answer.lookups[0]

@@ -19,7 +19,7 @@ data:
     cache_dir = "/cache/files"
     cache_size = "450GiB"
     # Within terminationGracePeriodSeconds.
-    drain_patience = "12min"
+    drain_timeout = "12min"
     log_format = "json"
     keyring = "/etc/tidemark/tokens/keyring.toml"
     token_file = "/etc/tidemark/tokens/node.token"
@@ -70,7 +70,7 @@ spec:
       serviceAccountName: tidemark
       # Otherwise the service would set variables that start with TIDEMARK_.
       enableServiceLinks: false
-      # A drain warms each heir first. To be killed before that loses nothing, and costs a lease.
+      # A drain warms each move target first. To be killed before that loses nothing, and costs a lease.
       terminationGracePeriodSeconds: 900
       securityContext:
         runAsNonRoot: true

@@ -6,13 +6,13 @@ tests:
   - name: each way of falling behind is lag, and a failover or a busy job's usual backlog is not
     interval: 1m
     input_series:
-      - { series: 'tidemark_job_held_back_seconds{job="tidemark", instance="a", stream_job="refused"}', values: 0 30 90 150 }
+      - { series: 'tidemark_job_write_stall_seconds{job="tidemark", instance="a", stream_job="refused"}', values: 0 30 90 150 }
       - { series: 'tidemark_job_flushing_seconds{job="tidemark", instance="a", stream_job="stuck"}', values: 0 70 130 190 }
       - { series: 'tidemark_job_lag_offsets{job="tidemark", instance="a", stream_job="slow"}', values: 0 9000 18000 27000 }
       - { series: 'tidemark_job_records_total{job="tidemark", instance="a", stream_job="slow"}', values: 0+600x3 }
       - { series: 'tidemark_job_lag_offsets{job="tidemark", instance="a", stream_job="busy"}', values: 9000x3 }
       - { series: 'tidemark_job_records_total{job="tidemark", instance="a", stream_job="busy"}', values: 0+600000x3 }
-      - { series: 'tidemark_job_held_back_seconds{job="tidemark", instance="a", stream_job="busy"}', values: 0 5 5 0 }
+      - { series: 'tidemark_job_write_stall_seconds{job="tidemark", instance="a", stream_job="busy"}', values: 0 5 5 0 }
     alert_rule_test:
       - { alertname: TidemarkLag, eval_time: 1m }
       - alertname: TidemarkLag
@@ -49,7 +49,7 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: { job: tidemark, stream_job: fraud, severity: warning }
-            exp_annotations: { summary: "Merges of job fraud are behind." }
+            exp_annotations: { summary: "Compactions of job fraud are behind." }
 
   - name: a standby that stays cold counts, and one that warms up does not
     interval: 1m
@@ -86,9 +86,9 @@ tests:
   - name: a lasting lack of memory or of disk counts, and one during a move does not
     interval: 1m
     input_series:
-      - { series: 'tidemark_unplaced_standbys{job="tidemark", instance="a"}', values: 2x16 }
+      - { series: 'tidemark_standbys_without_disk_cache{job="tidemark", instance="a"}', values: 2x16 }
       - { series: 'tidemark_evicted_filter_bytes{job="tidemark", instance="b"}', values: 9000x16 }
-      - { series: 'tidemark_unplaced_standbys{job="tidemark", instance="c"}', values: 0x10 2x5 }
+      - { series: 'tidemark_standbys_without_disk_cache{job="tidemark", instance="c"}', values: 0x10 2x5 }
     alert_rule_test:
       - { alertname: TidemarkNoRoom, eval_time: 14m }
       - alertname: TidemarkNoRoom
@@ -138,14 +138,14 @@ tests:
   - name: damage is told at once
     interval: 1m
     input_series:
-      - { series: 'tidemark_damaged_partitions{job="tidemark", instance="a"}', values: 0 1 }
+      - { series: 'tidemark_corrupt_partitions{job="tidemark", instance="a"}', values: 0 1 }
     alert_rule_test:
-      - { alertname: TidemarkDamage, eval_time: 0m }
-      - alertname: TidemarkDamage
+      - { alertname: TidemarkCorruption, eval_time: 0m }
+      - alertname: TidemarkCorruption
         eval_time: 1m
         exp_alerts:
           - exp_labels: { job: tidemark, severity: critical }
-            exp_annotations: { summary: "An object in the bucket is damaged or missing." }
+            exp_annotations: { summary: "An object in the bucket is corrupt or missing." }
 
   - name: a lost placement is told once for all nodes
     interval: 1m
@@ -158,7 +158,7 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: { job: tidemark, severity: critical }
-            exp_annotations: { summary: "The placement is damaged or missing, so no node can join or take over." }
+            exp_annotations: { summary: "The placement is corrupt or missing, so no node can join or take over." }
 
   - name: a keyring that stays unusable is told
     interval: 1m

@@ -6,7 +6,7 @@ groups:
       - alert: TidemarkLag
         # Refused segments, a stuck flush, or an owner that stays far ahead of what is applied.
         expr: |
-          max by (job, stream_job) (tidemark_job_held_back_seconds) > 15
+          max by (job, stream_job) (tidemark_job_write_stall_seconds) > 15
           or max by (job, stream_job) (tidemark_job_flushing_seconds) > 60
           or sum by (job, stream_job) (tidemark_job_lag_offsets)
             > 15 * sum by (job, stream_job) (rate(tidemark_job_records_total[2m])) + 1000
@@ -28,7 +28,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "Merges of job {{ $labels.stream_job }} are behind."
+          summary: "Compactions of job {{ $labels.stream_job }} are behind."
 
       - alert: TidemarkColdStandby
         # A partition with no standby at all counts too.
@@ -48,7 +48,7 @@ groups:
           summary: "Over 1% of the reads of job {{ $labels.stream_job }} wait for object storage."
 
       - alert: TidemarkNoRoom
-        expr: tidemark_unplaced_standbys > 0 or tidemark_evicted_filter_bytes > 0
+        expr: tidemark_standbys_without_disk_cache > 0 or tidemark_evicted_filter_bytes > 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -79,18 +79,18 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} is down, or has no lease."
 
-      - alert: TidemarkDamage
-        expr: sum by (job) (tidemark_damaged_partitions) > 0
+      - alert: TidemarkCorruption
+        expr: sum by (job) (tidemark_corrupt_partitions) > 0
         labels: { severity: critical }
         annotations:
-          summary: "An object in the bucket is damaged or missing."
+          summary: "An object in the bucket is corrupt or missing."
 
       - alert: TidemarkPlacementLost
         expr: max by (job) (tidemark_placement_lost) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The placement is damaged or missing, so no node can join or take over."
+          summary: "The placement is corrupt or missing, so no node can join or take over."
 
       - alert: TidemarkAccessFiles
         expr: tidemark_unusable_access_files > 0

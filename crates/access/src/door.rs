@@ -217,9 +217,9 @@ impl Door {
         let rooms = self.0.rooms.lock();
         vec![
             ("open_connections", rooms.known.len as u64),
-            ("stranger_connections", rooms.strangers.len as u64),
-            ("displaced_connections", self.0.displaced.load(Relaxed)),
-            ("turned_away_connections", self.0.turned_away.load(Relaxed)),
+            ("unauthenticated_connections", rooms.strangers.len as u64),
+            ("evicted_connections", self.0.displaced.load(Relaxed)),
+            ("rejected_connections", self.0.turned_away.load(Relaxed)),
             ("connection_buffer_bytes", self.0.buffer_bytes.load(Relaxed)),
         ]
     }

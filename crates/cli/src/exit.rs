@@ -13,7 +13,7 @@ Exit codes:
   2  the arguments are wrong
   3  there is no such key, store, job or object
   4  a node or the storage did not answer in time: try again
-  5  an object is damaged
+  5  an object is corrupt
   6  the token is missing, or does not allow this
   7  `status` has found something wrong";
 
@@ -23,7 +23,7 @@ pub enum Exit {
     Usage = 2,
     Absent = 3,
     Unavailable = 4,
-    Damaged = 5,
+    Corrupt = 5,
     Denied = 6,
     Unwell = 7,
 }
@@ -45,12 +45,12 @@ impl Exit {
             called.or(logged).or(error.downcast_ref().cloned()).map(|error| match error {
                 Error::Invalid(_) => Self::Usage,
                 Error::Retry(_) | Error::Reopen(_) => Self::Unavailable,
-                Error::Corrupt(_) => Self::Damaged,
+                Error::Corrupt(_) => Self::Corrupt,
                 Error::Denied(_) => Self::Denied,
                 Error::Fenced(_) => Self::Failed,
             });
         let from_tree = error.downcast_ref().map(|error| match error {
-            tidemark_tree::Error::Damaged { .. } => Self::Damaged,
+            tidemark_tree::Error::Corrupt { .. } => Self::Corrupt,
             _ => Self::Unavailable,
         });
         let from_storage = error.is::<tidemark_storage::Error>().then_some(Self::Unavailable);

@@ -18,7 +18,7 @@ fn chaos(dir: &Path, args: &[&str]) -> Value {
     assert!(status.success(), "{stderr}\n{stdout}");
     let report: Value = serde_json::from_slice(&std::fs::read(json).unwrap()).unwrap();
     assert_eq!(report["violations"], 0);
-    for kind in ["gets", "ranges", "writes", "commits", "aborts", "segments", "outside_reads"] {
+    for kind in ["gets", "ranges", "writes", "commits", "aborts", "segments", "external_reads"] {
         assert!(report["checked"][kind].as_u64() > Some(0), "no {kind} were checked");
     }
     report

@@ -117,9 +117,9 @@ async fn kill_9_under_load_changes_nothing_that_was_confirmed_or_shown() {
     };
     let process = Process::start(spec).await.unwrap();
     let patient =
-        LogClient::new([process.address().to_string()]).with_patience(Duration::from_secs(120));
+        LogClient::new([process.address().to_string()]).with_timeout(Duration::from_secs(120));
     let hasty =
-        LogClient::new([process.address().to_string()]).with_patience(Duration::from_millis(200));
+        LogClient::new([process.address().to_string()]).with_timeout(Duration::from_millis(200));
     let (commits, mut counted) = watch::channel(0);
     let start = |index| {
         let log = if index % 2 == 0 { &patient } else { &hasty };
@@ -133,7 +133,7 @@ async fn kill_9_under_load_changes_nothing_that_was_confirmed_or_shown() {
         let enough = counted.wait_for(|count| *count >= kill * COMMITS_BETWEEN_KILLS);
         tokio::time::timeout(Duration::from_secs(120), enough).await.unwrap().unwrap();
         process.kill().await;
-        // Every other outage outlasts the hasty owners' patience.
+        // Every other outage outlasts the hasty owners' timeout.
         tokio::time::sleep(Duration::from_millis(kill % 2 * 250)).await;
         process.restart().await.unwrap();
     }

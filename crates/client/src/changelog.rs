@@ -106,7 +106,7 @@ pub enum LogError {
     /// There was no answer. A commit may or may not have happened: only opening again can tell.
     #[error("the log is unavailable: {0}")]
     Unavailable(String),
-    /// The log no longer has the records that were asked for, or they are damaged.
+    /// The log no longer has the records that were asked for, or they are corrupt.
     #[error("the log has lost records: {0}")]
     Lost(String),
     /// The request is wrong, and would be wrong again.

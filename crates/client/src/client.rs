@@ -49,13 +49,13 @@ impl Shared {
         router
     }
 
-    /// Sends an `Open` or a `Describe` to the holder of `task`.
+    /// Sends an `Open` or a `Describe` to the primary of `task`.
     pub(crate) async fn description(
         &self,
         task: &TaskId,
         body: request::Body,
     ) -> Result<wire::Description, Error> {
-        match self.router(task).request(body, self.config.patience).await? {
+        match self.router(task).request(body, self.config.timeout).await? {
             reply::Body::Description(description) => Ok(description),
             _ => Err(Error::malformed("it is not a description")),
         }
@@ -80,13 +80,13 @@ impl Shared {
         let (id, ceiling) = (Some(partition.to_wire()), ceiling.map(Ceiling::into));
         let drop = wire::DropStore { partition: id, incarnation, unless_owned, ceiling };
         let router = self.router(&partition.task);
-        router.request(request::Body::DropStore(drop), self.config.patience).await?;
+        router.request(request::Body::DropStore(drop), self.config.timeout).await?;
         Ok(())
     }
 
     /// Sends a request about the node itself, once.
     async fn ask_node(&self, address: &str, body: request::Body) -> Result<reply::Body, Error> {
-        Ok(self.nodes.call_address(address, Lane::Bulk, body, self.config.patience).await?)
+        Ok(self.nodes.call_address(address, Lane::Bulk, body, self.config.timeout).await?)
     }
 }
 
@@ -124,7 +124,7 @@ impl Client {
         Reader::new(&self.0, partition, at_least, wait)
     }
 
-    /// The partition's offsets and epoch, from its holder.
+    /// The partition's offsets and epoch, from its primary.
     pub async fn describe(&self, partition: &PartitionId) -> Result<wire::Description, Error> {
         self.0.describe(partition).await
     }
@@ -156,7 +156,7 @@ impl Client {
         let attempt = |left| async move {
             env.timeout(left, nodes.locate(task, None)).await.unwrap_or(Err(CallError::TimedOut))
         };
-        let route = router.persist(config.patience, attempt).await?;
+        let route = router.persist(config.timeout, attempt).await?;
         router.learn(&route);
         Ok(route)
     }
@@ -178,8 +178,12 @@ impl Client {
     }
 
     /// Holds the merges of the node at `address` to a rate, until it restarts. `None` lifts the limit.
-    pub async fn limit_merges(&self, address: &str, bytes_per_s: Option<u64>) -> Result<(), Error> {
-        let body = request::Body::LimitMerges(wire::LimitMerges { bytes_per_s });
+    pub async fn limit_compactions(
+        &self,
+        address: &str,
+        bytes_per_s: Option<u64>,
+    ) -> Result<(), Error> {
+        let body = request::Body::LimitCompactions(wire::LimitCompactions { bytes_per_s });
         self.0.ask_node(address, body).await.map(drop)
     }
 

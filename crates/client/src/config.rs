@@ -18,13 +18,13 @@ pub struct Config {
     pub tail_bytes: u64,
     /// Writes go to the log, uncommitted, whenever a store has this much unsent, or a megabyte.
     pub send_bytes: usize,
-    /// An owner's read goes to the standby too once the holder has been silent for this long. A
-    /// holder that is slow with one read and answers others is not silent. While such hedges are in
+    /// An owner's read goes to the standby too once the primary has been silent for this long. A
+    /// primary that is slow with one read and answers others is not silent. While such hedges are in
     /// vain, the wait grows, up to 16 times.
     pub hedge_after: Duration,
     /// A read, an open or an outside call gives up with [`Error::Retry`](crate::Error::Retry) after
     /// this long.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// In a store with retention, a write whose timestamp is further than this ahead of the wall
     /// clock is refused, and a replay stops before such a record. `Duration::MAX` allows any.
     pub max_timestamp_ahead: Duration,
@@ -40,7 +40,7 @@ impl Config {
             tail_bytes: 128 << 20,
             send_bytes: 512 << 10,
             hedge_after: Duration::from_millis(10),
-            patience: Duration::from_secs(30),
+            timeout: Duration::from_secs(30),
             max_timestamp_ahead: Duration::from_secs(3600),
         }
     }

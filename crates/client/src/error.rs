@@ -23,7 +23,7 @@ pub enum Error {
     /// Nothing changed. The token is missing or unknown, or does not allow this. Get one that does.
     #[error("denied: {0}")]
     Denied(String),
-    /// The store or the log is damaged, or they do not belong together. Call an operator.
+    /// The store or the log is corrupt, or they do not belong together. Call an operator.
     #[error("corrupt: {0}")]
     Corrupt(String),
 }
@@ -53,8 +53,8 @@ pub(crate) fn reason(error: &CallError) -> Option<Reason> {
 
 /// Whether sending the same request again cannot help.
 pub(crate) fn is_final(error: &CallError) -> bool {
-    use Reason::{Damaged, Denied, Fenced, Invalid, Mismatch, UnknownStore};
-    matches!(reason(error), Some(Invalid | UnknownStore | Fenced | Damaged | Mismatch | Denied))
+    use Reason::{Corrupt, Denied, Fenced, Invalid, Mismatch, UnknownStore};
+    matches!(reason(error), Some(Invalid | UnknownStore | Fenced | Corrupt | Mismatch | Denied))
 }
 
 impl From<CallError> for Error {
@@ -63,7 +63,7 @@ impl From<CallError> for Error {
         match reason(&error) {
             Some(Reason::Invalid | Reason::UnknownStore) => Self::Invalid(message),
             Some(Reason::Fenced) => Self::Fenced(message),
-            Some(Reason::Damaged | Reason::Mismatch) => Self::Corrupt(message),
+            Some(Reason::Corrupt | Reason::Mismatch) => Self::Corrupt(message),
             Some(Reason::Denied) => Self::Denied(message),
             _ => Self::Retry(message),
         }

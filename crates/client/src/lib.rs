@@ -2,7 +2,7 @@
 //!
 //! A [`Client`] opens a [`Task`], which reads, writes and commits. A [`Reader`] reads from outside.
 //!
-//! - `owner`: a write's way, from the task to the log and on to the holder.
+//! - `owner`: a write's way, from the task to the log and on to the primary.
 //! - `read`: a read's way, from the task to a node and back.
 //! - `partition`: what both work on: a store's overlay, tail and cache. No I/O.
 //! - `route`: where tasks live, and which nodes answer.

@@ -1,4 +1,4 @@
-//! Reads from outside a task. Only the holder answers them, from what it has applied.
+//! Reads from outside a task. Only the primary answers them, from what it has applied.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,13 +35,13 @@ pub struct Reader {
     store: Name,
     at_least: Offset,
     wait: Duration,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Reader {
     pub(crate) fn new(client: &Shared, id: PartitionId, at_least: Offset, wait: Duration) -> Self {
-        let (router, patience) = (client.router(&id.task), client.config.patience);
-        Self { router, store: id.store, at_least, wait, patience }
+        let (router, timeout) = (client.router(&id.task), client.config.timeout);
+        Self { router, store: id.store, at_least, wait, timeout }
     }
 
     /// One value.
@@ -74,7 +74,7 @@ impl Reader {
         }
     }
 
-    /// The rows of a range of any length, a page in memory at a time. If the holder is lost on
+    /// The rows of a range of any length, a page in memory at a time. If the primary is lost on
     /// the way, the stream ends in [`Error::Retry`].
     pub async fn scan(
         &self,
@@ -123,11 +123,11 @@ impl Reader {
     ) -> Result<(wire::Answer, View), Error> {
         let until = self.router.env().now() + self.wait;
         let attempt = |left| self.attempt(lane, read.clone(), until, left);
-        let patience = self.wait.saturating_add(self.patience);
-        let (holder, reply) = self.router.persist(patience, attempt).await?;
+        let timeout = self.wait.saturating_add(self.timeout);
+        let (primary, reply) = self.router.persist(timeout, attempt).await?;
         let answer = only_answer(reply?)?;
         let offset = Offset(answer.offset);
-        let view = View { reader: self.clone(), holder, lane, id: answer.view, offset };
+        let view = View { reader: self.clone(), primary, lane, id: answer.view, offset };
         if offset < self.at_least {
             return Err(Error::malformed("it is below the offset that was named"));
         }
@@ -142,19 +142,19 @@ impl Reader {
         until: Instant,
         limit: Duration,
     ) -> Result<(Arc<Node>, Result<reply::Body, CallError>), CallError> {
-        let (env, holder) = (self.router.env(), self.router.holder(limit).await?);
+        let (env, primary) = (self.router.env(), self.router.primary(limit).await?);
         let body = self.request(read, until - env.now());
-        match self.router.call(&holder, lane, body, limit).await {
+        match self.router.call(&primary, lane, body, limit).await {
             Err(error) if reason(&error) != Some(Reason::Behind) || env.now() < until => Err(error),
-            reply => Ok((holder, reply)),
+            reply => Ok((primary, reply)),
         }
     }
 }
 
-/// The state that an answer was read from. The holder keeps it until this is dropped.
+/// The state that an answer was read from. The primary keeps it until this is dropped.
 struct View {
     reader: Reader,
-    holder: Arc<Node>,
+    primary: Arc<Node>,
     /// A view belongs to one stream.
     lane: Lane,
     /// 0 if the answer left nothing out.
@@ -164,13 +164,13 @@ struct View {
 
 impl View {
     async fn read(&self, read: wire::StoreRead) -> Result<wire::Answer, Error> {
-        let Reader { router, patience, .. } = &self.reader;
+        let Reader { router, timeout, .. } = &self.reader;
         let body = self.reader.request(wire::StoreRead { view: self.id, ..read }, Duration::ZERO);
         let answer =
-            only_answer(router.nodes.call(&self.holder, self.lane, body, *patience).await?)?;
+            only_answer(router.nodes.call(&self.primary, self.lane, body, *timeout).await?)?;
         if answer.offset != self.offset.0 {
             return Err(Error::Retry(
-                "the holder no longer has the state that was being read".into(),
+                "the primary no longer has the state that was being read".into(),
             ));
         }
         Ok(answer)
@@ -182,11 +182,11 @@ impl Drop for View {
         if self.id == 0 {
             return;
         }
-        let (nodes, holder, lane) =
-            (self.reader.router.nodes.clone(), self.holder.clone(), self.lane);
+        let (nodes, primary, lane) =
+            (self.reader.router.nodes.clone(), self.primary.clone(), self.lane);
         let unpin = request::Body::Unpin(wire::Unpin { view: self.id });
-        // If this is lost, the holder lets the view go after a while.
-        let unpin = async move { _ = nodes.call(&holder, lane, unpin, UNPIN_LIMIT).await };
+        // If this is lost, the primary lets the view go after a while.
+        let unpin = async move { _ = nodes.call(&primary, lane, unpin, UNPIN_LIMIT).await };
         self.reader.router.env().detach(unpin);
     }
 }

@@ -114,7 +114,7 @@ impl Census {
         };
         match object.as_ref().map(|object| unseal(&object.bytes)) {
             Some(Ok(lease)) => entry.lease = Some(lease),
-            Some(Err(damage)) => tracing::warn!(path = id.path(), %damage, "a lease is damaged"),
+            Some(Err(damage)) => tracing::warn!(path = id.path(), %damage, "a lease is corrupt"),
             None => {}
         }
         (entry.tag, entry.reading) = (object.map(|object| object.tag), Reading::Fresh);

@@ -11,9 +11,9 @@ const MAX_BYTES: usize = 4 << 20;
 /// An object is not what any member wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub(crate) struct Damaged(pub &'static str);
+pub(crate) struct Corrupt(pub &'static str);
 
-pub(crate) const UNKNOWN_FORMAT: Damaged = Damaged("its format is unknown to this version");
+pub(crate) const UNKNOWN_FORMAT: Corrupt = Corrupt("its format is unknown to this version");
 
 pub(crate) fn seal(message: &impl Message) -> Bytes {
     let mut bytes = vec![FORMAT];
@@ -22,16 +22,16 @@ pub(crate) fn seal(message: &impl Message) -> Bytes {
     bytes.into()
 }
 
-pub(crate) fn unseal<M: Message + Default>(bytes: &[u8]) -> Result<M, Damaged> {
+pub(crate) fn unseal<M: Message + Default>(bytes: &[u8]) -> Result<M, Corrupt> {
     if bytes.len() > MAX_BYTES {
-        return Err(Damaged("it is too long"));
+        return Err(Corrupt("it is too long"));
     }
-    let (body, checksum) = bytes.split_last_chunk().ok_or(Damaged("it is too short"))?;
+    let (body, checksum) = bytes.split_last_chunk().ok_or(Corrupt("it is too short"))?;
     if xxh3_64(body) != u64::from_le_bytes(*checksum) {
-        return Err(Damaged("its checksum does not match"));
+        return Err(Corrupt("its checksum does not match"));
     }
     match body.split_first() {
-        Some((&FORMAT, message)) => M::decode(message).map_err(|_| Damaged("it does not parse")),
+        Some((&FORMAT, message)) => M::decode(message).map_err(|_| Corrupt("it does not parse")),
         _ => Err(UNKNOWN_FORMAT),
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 pub(crate) const FOLDER: &str = "cluster/leases";
 
 /// A member stops accepting segments at this share of its lease.
-pub(crate) const HOLDER_SHARE: f64 = 0.9;
+pub(crate) const PRIMARY_SHARE: f64 = 0.9;
 /// A planner waits for this share of it. So the two clocks may run at rates that are a sixth apart.
 pub(crate) const PLANNER_SHARE: f64 = 1.05;
 
@@ -71,7 +71,7 @@ pub(crate) struct Lease {
     /// The slots whose tasks are loaded and do next to nothing, in order.
     #[prost(uint32, repeated, tag = "12")]
     pub idle: Vec<u32>,
-    /// Its GET budget is used up, as after a cold takeover. A warm-up would starve reads and merges.
+    /// Its GET budget is used up, as after a cold takeover. A warm-up would starve reads and compactions.
     #[prost(bool, tag = "13")]
     pub strained: bool,
     /// The cluster id in the placement that the member last read. A lease that was copied from

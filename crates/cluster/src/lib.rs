@@ -1,11 +1,11 @@
 //! Leases and placement, with object storage as the only coordinator.
 //!
-//! Tasks hash into slots. One object, the placement, names each slot's holder and standby. Each
+//! Tasks hash into slots. One object, the placement, names each slot's primary and standby. Each
 //! [`Member`] polls it, and renews a lease object of its own (`renewal`), in which it also reports
 //! its load (`meter`). The senior members watch the leases (`census`), and the most senior that is
 //! alive (`planner`) revokes the silent ones and writes the next placement (`plan`).
 //!
-//! A slot changes hands only once its holder has released it or its lease is revoked. Neither can
+//! A slot changes hands only once its primary has released it or its lease is revoked. Neither can
 //! be undone, and the placement changes only by compare-and-swap, so two planners do no harm.
 //!
 //! A *member* is one life of a node: one that restarts, or whose lease is revoked, joins as another.

@@ -27,16 +27,16 @@ pub struct Config {
     /// How many slots tasks are hashed into. Only the node that creates the cluster decides.
     pub slots: u32,
     /// How long a drain waits, in all, for other nodes to warm up. Then it hands the rest over cold.
-    pub drain_patience: Duration,
+    pub drain_timeout: Duration,
 }
 
 impl Config {
     /// The defaults, for a node at `address`.
     pub fn new(address: String) -> Self {
-        let (lease, drain_patience) = (Duration::from_secs(4), Duration::from_secs(45));
-        // A multiple of n × (n - 1) for up to ten nodes. So holders and standbys are dealt evenly
+        let (lease, drain_timeout) = (Duration::from_secs(4), Duration::from_secs(45));
+        // A multiple of n × (n - 1) for up to ten nodes. So primaries and standbys are dealt evenly
         // even to a job whose tasks wrap around from the last slot to the first.
-        Self { address, lease, slots: 5040, drain_patience }
+        Self { address, lease, slots: 5040, drain_timeout }
     }
 }
 
@@ -98,7 +98,7 @@ impl Member {
     /// Rule 5: the tenure goes on and the lease runs, by the clock at this moment. On every segment's path.
     pub fn may_write(&self, task: &TaskId, tenure: Tenure) -> bool {
         let view = self.shared.view.read();
-        role(&view, task) == Role::Holder(tenure) && self.lease_runs(&view)
+        role(&view, task) == Role::Primary(tenure) && self.lease_runs(&view)
     }
 
     /// The number of the task's slot, once there is a placement. A slot's tasks move together.
@@ -127,11 +127,11 @@ impl Member {
             (view.own_placement().cloned().unwrap_or_default(), lapsed)
         };
         let Some(slot) = placement.slot(task) else { return wire::Route::default() };
-        // Starting from the holder spreads the clients' fallbacks over a large cluster.
-        let (before, after) = placement.seats.split_at(slot.holder as usize);
+        // Starting from the primary spreads the clients' fallbacks over a large cluster.
+        let (before, after) = placement.seats.split_at(slot.primary as usize);
         let members = after.iter().chain(before).take(MEMBERS_IN_A_ROUTE);
         wire::Route {
-            holder: placement.address(slot.holder).into(),
+            primary: placement.address(slot.primary).into(),
             standby: slot.standby.map_or("", |seat| placement.address(seat)).into(),
             version: placement.version,
             members: members.map(|seat| seat.address.clone()).collect(),
@@ -140,17 +140,17 @@ impl Member {
         }
     }
 
-    /// The addresses that the holder keeps warm: the standby first, then the target of a move.
+    /// The addresses that the primary keeps warm: the standby first, then the target of a move.
     pub fn followers(&self, task: &TaskId) -> Vec<String> {
         let view = self.shared.view.read();
         let Some(placement) = view.own_placement() else { return Vec::new() };
         let Some(slot) = placement.slot(task) else { return Vec::new() };
-        let target = slot.target().filter(|&to| to != slot.holder && Some(to) != slot.standby);
+        let target = slot.target().filter(|&to| to != slot.primary && Some(to) != slot.standby);
         slot.standby.into_iter().chain(target).map(|seat| placement.address(seat).into()).collect()
     }
 
-    /// The follower that is to become the holder, while a move is planned.
-    pub fn heir(&self, task: &TaskId) -> Option<String> {
+    /// The follower that is to become the primary, while a move is planned.
+    pub fn move_target(&self, task: &TaskId) -> Option<String> {
         let view = self.shared.view.read();
         let placement = view.own_placement()?;
         let moving = placement.slot(task)?.moving;
@@ -158,11 +158,11 @@ impl Member {
         Some(placement.address(moving.to).into())
     }
 
-    /// The heir, once this node has been told to release the task to it. The heir takes over when
+    /// The move target, once this node has been told to release the task to it. The move target takes over when
     /// this node reports it warm for all of the slot's tasks that it still reports.
     pub fn released_to(&self, task: &TaskId) -> Option<String> {
         let view = self.shared.view.read();
-        let slot = view.placement.slot(task).filter(|slot| Some(slot.holder) == view.seat)?;
+        let slot = view.placement.slot(task).filter(|slot| Some(slot.primary) == view.seat)?;
         Some(view.placement.address(slot.release()?.to).into())
     }
 
@@ -201,7 +201,7 @@ impl Member {
         }
     }
 
-    /// Whether the placement in storage was damaged or missing when it was last read.
+    /// Whether the placement in storage was corrupt or missing when it was last read.
     pub fn placement_is_lost(&self) -> bool {
         self.shared.view.read().is_lost
     }

@@ -1,6 +1,6 @@
 //! From a node's reports on its tasks to what its lease says of its slots. No I/O.
 //!
-//! Holders do all the smoothing and all the waiting, so that a planner needs no memory.
+//! Primaries do all the smoothing and all the waiting, so that a planner needs no memory.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::placement::{Move, Placement, Slot};
 pub(crate) const TASK_LOAD: u64 = 10;
 const SMOOTHING: Duration = Duration::from_secs(10);
 const SHORTEST_SPAN: Duration = Duration::from_millis(100);
-/// A slot keeps its load this long with no task loaded. Otherwise a new holder would call it unused
+/// A slot keeps its load this long with no task loaded. Otherwise a new primary would call it unused
 /// before its owners have come back, and it would be moved off the node that is warm for it.
 const LINGER: Duration = Duration::from_secs(30);
 /// A slot is steady once its load has not grown by this factor for [`STEADY_AFTER`]. Members report
@@ -26,7 +26,7 @@ const STEADY_AFTER: Duration = Duration::from_secs(5);
 /// [`STEADY_AFTER`]. The warm-up for a few moves is over sooner.
 const STRAINED_AFTER: Duration = Duration::from_secs(2);
 /// A move goes ahead after this long, warm or not.
-const WARMING_PATIENCE: Duration = Duration::from_secs(300);
+const WARMING_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(crate) struct Meter {
@@ -170,7 +170,7 @@ impl Gauge {
         }
     }
 
-    /// It falls slowly, since a new holder loads its tasks one by one.
+    /// It falls slowly, since a new primary loads its tasks one by one.
     fn measure_size(&mut self, elapsed: Duration, size: u64) {
         let kept = 1.0 - elapsed.div_duration_f64(LINGER);
         self.size = size.max((self.size as f64 * kept) as u64);
@@ -181,6 +181,6 @@ impl Gauge {
         self.moving = known.or(moving.map(|moving| (moving, now)));
         self.warm = self
             .moving
-            .is_some_and(|(moving, began)| is_warm(moving.to) || now - began > WARMING_PATIENCE);
+            .is_some_and(|(moving, began)| is_warm(moving.to) || now - began > WARMING_TIMEOUT);
     }
 }

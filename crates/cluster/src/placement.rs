@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_protocol::TaskId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::{Damaged, unseal};
+use crate::format::{Corrupt, unseal};
 use crate::lease::MemberId;
 use crate::{Role, Tenure};
 
@@ -51,13 +51,13 @@ pub(crate) struct Seat {
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct Slot {
     #[prost(uint32, tag = "1")]
-    pub holder: u32,
-    /// The version in which the holder's tenure began.
+    pub primary: u32,
+    /// The version in which the primary's tenure began.
     #[prost(uint64, tag = "2")]
     pub since: u64,
     #[prost(uint32, optional, tag = "3")]
     pub standby: Option<u32>,
-    /// The load when the tenure began. It stands in until the holder has measured its own.
+    /// The load when the tenure began. It stands in until the primary has measured its own.
     #[prost(uint64, tag = "4")]
     pub load: u64,
     #[prost(message, optional, tag = "5")]
@@ -80,11 +80,11 @@ pub(crate) struct Move {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 pub(crate) enum Phase {
-    /// The target warms up, to become the holder.
-    WarmingHolder = 0,
+    /// The target warms up, to become the primary.
+    WarmingPrimary = 0,
     /// The target warms up, to become the standby.
     WarmingStandby = 1,
-    /// The holder's tenure is over. The target's begins once the holder says that it is level.
+    /// The primary's tenure is over. The target's begins once the primary says that it is level.
     Releasing = 2,
 }
 
@@ -110,9 +110,9 @@ impl Slot {
     }
 
     pub fn role(&self, seat: u32) -> Role {
-        if self.holder == seat && self.release().is_none() {
-            Role::Holder(Tenure(self.since))
-        } else if [Some(self.holder), self.standby, self.target()].contains(&Some(seat)) {
+        if self.primary == seat && self.release().is_none() {
+            Role::Primary(Tenure(self.since))
+        } else if [Some(self.primary), self.standby, self.target()].contains(&Some(seat)) {
             Role::Standby
         } else {
             Role::None
@@ -121,29 +121,29 @@ impl Slot {
 }
 
 impl Placement {
-    pub fn read(bytes: &[u8]) -> Result<Self, Damaged> {
+    pub fn read(bytes: &[u8]) -> Result<Self, Corrupt> {
         let placement: Self = unseal(bytes)?;
         placement.check().map(|()| placement)
     }
 
-    pub fn check(&self) -> Result<(), Damaged> {
+    pub fn check(&self) -> Result<(), Corrupt> {
         // It would bar every new id, and nodes would draw one after another without a pause.
         if self.admits_from > self.version {
-            return Err(Damaged("it admits members only from a later version"));
+            return Err(Corrupt("it admits members only from a later version"));
         }
         let mut ids = BTreeSet::new();
         if self.slots.len() > MAX_SLOTS || !self.seats.iter().all(|seat| ids.insert(seat.id)) {
-            return Err(Damaged("it has too many slots, or a member twice"));
+            return Err(Corrupt("it has too many slots, or a member twice"));
         }
         let seated = |seat: u32| (seat as usize) < self.seats.len();
         let sound = |slot: &Slot| {
-            [Some(slot.holder), slot.standby, slot.target()].into_iter().flatten().all(seated)
-                && slot.standby != Some(slot.holder)
+            [Some(slot.primary), slot.standby, slot.target()].into_iter().flatten().all(seated)
+                && slot.standby != Some(slot.primary)
                 && slot.moving.is_none_or(|moving| Phase::is_valid(moving.phase))
         };
         match !self.slots.is_empty() && self.slots.iter().all(sound) {
             true => Ok(()),
-            false => Err(Damaged("its slots do not agree with its members")),
+            false => Err(Corrupt("its slots do not agree with its members")),
         }
     }
 
@@ -173,7 +173,7 @@ impl Placement {
 
     /// The slots that `seat` holds or is releasing, with their numbers.
     pub fn held_by(&self, seat: u32) -> impl Iterator<Item = (u32, &Slot)> {
-        (0..).zip(&self.slots).filter(move |(_, slot)| slot.holder == seat)
+        (0..).zip(&self.slots).filter(move |(_, slot)| slot.primary == seat)
     }
 }
 
@@ -182,7 +182,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_placement_that_no_planner_could_have_written_is_damaged() {
+    fn a_placement_that_no_planner_could_have_written_is_corrupt() {
         let (seat, slot) = (Seat::default(), Slot::default());
         let good = Placement { seats: vec![seat.clone()], slots: vec![slot], ..Default::default() };
         assert_eq!(good.check(), Ok(()));

@@ -161,7 +161,7 @@ impl<'a> Planner<'a> {
             entries.filter(|&(&id, entry)| entry.is_overdue() && id != me && !placement.bars(id));
         let revocations = overdue.map(|(&id, entry)| async move {
             tracing::warn!(member = %id, "revoking a lease that was not renewed");
-            // The last loads stay in it, for the heirs.
+            // The last loads stay in it, for the move targets.
             let last = entry.lease.clone().unwrap_or_default();
             let revoked = Lease { nonce: this.shared.env.random(), revoked: true, ..last };
             (id, this.swap(&id.path(), entry.tag.as_ref(), seal(&revoked)).await)

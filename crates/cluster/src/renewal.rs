@@ -6,7 +6,7 @@ use tidemark_env::Instant;
 use tidemark_storage::{Swap, Tag};
 
 use crate::format::seal;
-use crate::lease::{HOLDER_SHARE, Lease, MemberId, whole_ms};
+use crate::lease::{Lease, MemberId, PRIMARY_SHARE, whole_ms};
 use crate::meter::Meter;
 use crate::placement::{Seat, Slot};
 use crate::retry::persist;
@@ -60,10 +60,10 @@ impl Life<'_> {
     fn is_over(&self, view: &View) -> bool {
         let placement = &view.placement;
         let is_needed = |seat: u32| {
-            let stays = |(other, heir): (u32, &Seat)| other != seat && !heir.draining;
-            // Other holders decide when its standbys are replaced, so it can only stop waiting.
-            let needs = |slot: &Slot| match self.is_out_of_patience(view) {
-                true => slot.holder == seat,
+            let stays = |(other, move_target): (u32, &Seat)| other != seat && !move_target.draining;
+            // Other primaries decide when its standbys are replaced, so it can only stop waiting.
+            let needs = |slot: &Slot| match self.has_timed_out(view) {
+                true => slot.primary == seat,
                 false => slot.role(seat) != Role::None,
             };
             placement.slots.iter().any(needs) && (0..).zip(&placement.seats).any(stays)
@@ -72,16 +72,16 @@ impl Life<'_> {
     }
 
     /// A node that is busy with reads may never catch up, and a cache is not worth waiting for.
-    fn is_out_of_patience(&self, view: &View) -> bool {
+    fn has_timed_out(&self, view: &View) -> bool {
         let Shared { env, config, .. } = self.shared;
-        view.draining_since.is_some_and(|since| env.now() - since >= config.drain_patience)
+        view.draining_since.is_some_and(|since| env.now() - since >= config.drain_timeout)
     }
 
     fn next_lease(&mut self) -> Lease {
         let Shared { env, config, view, .. } = self.shared;
         let (placement, draining, hurries) = {
             let view = view.read();
-            (view.placement.clone(), view.is_draining(), self.is_out_of_patience(&view))
+            (view.placement.clone(), view.is_draining(), self.has_timed_out(&view))
         };
         if let Some(seat) = placement.seat_of(self.id) {
             self.meter.measure(env.now(), &placement, seat, self.tenant.report());
@@ -116,7 +116,7 @@ impl Life<'_> {
     /// Lets the lease run from `sent`, when the renewal that has just won was first sent.
     async fn extend(&self, sent: Instant) {
         let Shared { env, config, view, .. } = self.shared;
-        let ends = sent + config.lease.mul_f64(HOLDER_SHARE);
+        let ends = sent + config.lease.mul_f64(PRIMARY_SHARE);
         {
             let mut view = view.write();
             if env.now() < view.lease_ends {
@@ -135,7 +135,7 @@ impl Life<'_> {
         self.shared.update(|view| (view.id, view.lease_ends) = (None, Instant::default()));
     }
 
-    /// A move waits for the holder's word that the target is warm, so it then speaks more often.
+    /// A move waits for the primary's word that the target is warm, so it then speaks more often.
     fn period(&self) -> Duration {
         self.shared.config.lease / if self.shared.view.read().moving { 8 } else { 4 }
     }

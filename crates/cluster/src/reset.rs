@@ -1,8 +1,8 @@
-//! Replacing a placement that is damaged or missing, while its members run or not.
+//! Replacing a placement that is corrupt or missing, while its members run or not.
 //!
 //! Nobody knows who holds what, so every lease is revoked. The new placement gives all slots to a
 //! member that does not exist, with the longest of those leases. The nodes join anew, wait that
-//! lease out as for any death, and so take over only once every former holder has stopped.
+//! lease out as for any death, and so take over only once every former primary has stopped.
 
 use std::time::Duration;
 
@@ -28,11 +28,11 @@ pub enum Stored {
     Sound,
     /// Its checksum is right, so a later version of Tidemark wrote it.
     Unknown,
-    /// It is damaged, missing, or older than one that a member has seen.
+    /// It is corrupt, missing, or older than one that a member has seen.
     Lost(Loss),
 }
 
-/// A placement that was found damaged or missing.
+/// A placement that was found corrupt or missing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Loss {
     /// What is wrong with it.

@@ -8,7 +8,7 @@ use tidemark_env::Env;
 use tidemark_storage::Error;
 
 const MAX_IN_FLIGHT: u32 = 8;
-const MIN_PATIENCE: Duration = Duration::from_millis(250);
+const MIN_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Starts `attempt` again and again, without waiting for earlier ones, until one succeeds. Storage
 /// takes most of a lease to give up on a request that hangs, which is too long here.
@@ -16,10 +16,10 @@ pub(crate) async fn persist<T, F>(env: &Env, lease: Duration, attempt: impl Fn()
 where
     F: Future<Output = Result<T, Error>>,
 {
-    let patience = (lease / 8).max(MIN_PATIENCE);
+    let timeout = (lease / 8).max(MIN_TIMEOUT);
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.push(env.timeout(patience * MAX_IN_FLIGHT, attempt()));
+        attempts.push(env.timeout(timeout * MAX_IN_FLIGHT, attempt()));
         let success = async {
             while let Some(outcome) = attempts.next().await {
                 match outcome {
@@ -30,7 +30,7 @@ where
             }
             std::future::pending().await
         };
-        if let Ok(output) = env.timeout(patience, success).await {
+        if let Ok(output) = env.timeout(timeout, success).await {
             return output;
         }
     }

@@ -13,8 +13,8 @@ pub struct Tenure(pub(crate) u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// It ingests the task's segments, while its lease runs.
-    Holder(Tenure),
-    /// It keeps a copy warm: as the standby, as the target of a move, or as a holder that is releasing.
+    Primary(Tenure),
+    /// It keeps a copy warm: as the standby, as the target of a move, or as a primary that is releasing.
     Standby,
     /// Nothing.
     None,

@@ -55,13 +55,13 @@ pub(crate) struct View {
     /// For its lease, while the placement is not its own.
     pub founder: Option<MemberId>,
     pub lease_ends: Instant,
-    /// The node is the holder or the target of a slot that is being moved.
+    /// The node is the primary or the target of a slot that is being moved.
     pub moving: bool,
     pub planning: bool,
     pub draining_since: Option<Instant>,
     /// The drain has finished.
     pub left: bool,
-    /// The placement in storage was damaged or missing when it was last read.
+    /// The placement in storage was corrupt or missing when it was last read.
     pub is_lost: bool,
 }
 
@@ -84,7 +84,7 @@ impl Shared {
         change(&mut view);
         let seat = view.id.and_then(|id| view.placement.seat_of(id));
         let mut moving = view.placement.slots.iter().filter(|slot| slot.moving.is_some());
-        let involved = moving.any(|slot| Some(slot.holder) == seat || slot.target() == seat);
+        let involved = moving.any(|slot| Some(slot.primary) == seat || slot.target() == seat);
         (view.seat, view.moving) = (seat, involved);
         if seat.is_some() {
             view.cluster = Some(view.placement.cluster);
@@ -100,13 +100,13 @@ impl Shared {
         }
     }
 
-    /// Acts on a stored placement, if it is the newest seen. False if it is damaged. Version `seen`
+    /// Acts on a stored placement, if it is the newest seen. False if it is corrupt. Version `seen`
     /// was known before the read began, so a lower one means that storage has gone back.
     pub fn adopt(&self, object: Object, seen: u64) -> bool {
         let placement = match Placement::read(&object.bytes) {
             Ok(placement) => placement,
             Err(damage) => {
-                self.report_loss(&format!("the placement is damaged: {damage}"));
+                self.report_loss(&format!("the placement is corrupt: {damage}"));
                 return false;
             }
         };

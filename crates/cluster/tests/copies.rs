@@ -26,8 +26,8 @@ async fn run(original: &mut World, copy: &World, ticks: u32) {
             let mut named = member.status().members;
             for task in original.tasks.iter().map(|task| &task.id) {
                 let route = member.route(task);
-                named.extend([route.holder, route.standby].into_iter().chain(route.members));
-                named.extend(member.followers(task).into_iter().chain(member.heir(task)));
+                named.extend([route.primary, route.standby].into_iter().chain(route.members));
+                named.extend(member.followers(task).into_iter().chain(member.move_target(task)));
             }
             assert_eq!(named.iter().find(|address| address.starts_with("node")), None);
         }

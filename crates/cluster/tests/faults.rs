@@ -254,7 +254,7 @@ async fn joining_and_draining_warm_the_target_first_and_stall_briefly() {
 
 /// It holds more slots than may move at once, and stands by for as many.
 #[tokio::test(start_paused = true)]
-async fn a_drain_waits_for_its_patience_and_no_longer_for_nodes_that_never_get_warm() {
+async fn a_drain_waits_for_its_timeout_and_no_longer_for_nodes_that_never_get_warm() {
     for (seed, nodes) in [(0, 2), (1, 3), (2, 3)] {
         let mut world = World::running(seed, nodes, 120).await;
         world.nodes.iter_mut().for_each(|node| node.stays_cold = true);

@@ -29,7 +29,7 @@ pub enum Pool {
     /// Long computation that writers wait for.
     Flush,
     /// Long computation that can wait, at low priority.
-    Merge,
+    Compaction,
 }
 
 /// What a machine provides. The simulation brings its own.

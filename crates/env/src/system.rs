@@ -18,7 +18,7 @@ const CLOCK: ClockId = ClockId::Boottime;
 const CLOCK: ClockId = ClockId::Monotonic;
 
 static FLUSH: LazyLock<Runtime> = LazyLock::new(|| threads("flush", 2, 0));
-static MERGE: LazyLock<Runtime> = LazyLock::new(|| threads("merge", 4, 10));
+static COMPACTION: LazyLock<Runtime> = LazyLock::new(|| threads("compaction", 4, 10));
 
 /// One thread for every `cores_each` cores.
 fn threads(name: &str, cores_each: usize, niceness: i32) -> Runtime {
@@ -57,7 +57,7 @@ impl Platform for System {
         match pool {
             Pool::Serve => self.0.spawn(task),
             Pool::Flush => FLUSH.spawn(task),
-            Pool::Merge => MERGE.spawn(task),
+            Pool::Compaction => COMPACTION.spawn(task),
         };
     }
 

@@ -41,13 +41,13 @@ pub(crate) fn coded_error(code: RDKafkaErrorCode, message: String) -> LogError {
 
 /// Calls again while leaders and coordinators move, which the client leaves to its caller.
 pub(crate) fn persist<T>(
-    patience: Duration,
+    timeout: Duration,
     call: impl Fn() -> Result<T, KafkaError>,
 ) -> Result<T, LogError> {
     let since = Instant::now();
     loop {
         match call().map_err(log_error) {
-            Err(LogError::Unavailable(_)) if since.elapsed() < patience => sleep(RETRY_PAUSE),
+            Err(LogError::Unavailable(_)) if since.elapsed() < timeout => sleep(RETRY_PAUSE),
             outcome => return outcome,
         }
     }

@@ -53,7 +53,7 @@ pub(crate) struct Policy {
 
 impl KafkaLog {
     pub(crate) async fn policy(&self, topic: &str) -> Result<Policy, LogError> {
-        let options = AdminOptions::new().request_timeout(Some(self.shared.config.patience));
+        let options = AdminOptions::new().request_timeout(Some(self.shared.config.timeout));
         let resources = [ResourceSpecifier::Topic(topic)];
         let asked = self.shared.admin.describe_configs(&resources, &options);
         let silent = |what| LogError::Unavailable(format!("Kafka did not tell {what} of {topic}"));
@@ -76,7 +76,7 @@ impl KafkaLog {
     async fn stores(&self, job: &Name, kind: Kind) -> Result<Vec<(String, u32)>, LogError> {
         let start = format!("{job}-");
         self.call(move |shared| {
-            let metadata = shared.admin.inner().fetch_metadata(None, shared.config.patience);
+            let metadata = shared.admin.inner().fetch_metadata(None, shared.config.timeout);
             let metadata = metadata.map_err(log_error)?;
             let stores = metadata.topics().iter().filter_map(|topic| {
                 let store = topic.name().strip_prefix(&start)?.strip_suffix(kind.topic_ending())?;
@@ -166,7 +166,7 @@ fn sample(shared: &Shared, topic: &Topic) -> Result<Vec<Vec<u8>>, LogError> {
     for index in 0..topic.partitions {
         let (mut from, end) = shared.bounds(topic, index)?;
         while from < end && keys.len() < SAMPLE_KEYS {
-            if since.elapsed() >= shared.config.patience {
+            if since.elapsed() >= shared.config.timeout {
                 return Err(LogError::Unavailable(format!("{} gives no records", topic.name)));
             }
             from =

@@ -39,14 +39,14 @@ pub struct KafkaConfig {
     /// Passed to every client as they are: see librdkafka's `CONFIGURATION.md`.
     pub properties: BTreeMap<String, String>,
     /// A call gives up with [`LogError::Unavailable`] after this long.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl KafkaConfig {
     /// For the brokers at `servers`, which has commas between them.
     pub fn new(servers: &str) -> Self {
         let properties = [("bootstrap.servers".into(), servers.into())].into();
-        Self { properties, patience: Duration::from_secs(30) }
+        Self { properties, timeout: Duration::from_secs(30) }
     }
 
     /// The user's properties come over `defaults`, and `fixed` over those.

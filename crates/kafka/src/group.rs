@@ -26,12 +26,12 @@ pub(crate) fn committed(
     group: &BaseConsumer,
     topics: &[String],
     partition: i32,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Vec<(u64, String)>, LogError> {
-    persist(patience, || {
+    persist(timeout, || {
         let (mut list, mut found) = (TopicPartitionList::new(), Vec::new());
         topics.iter().for_each(|topic| _ = list.add_partition(topic, partition));
-        for entry in group.committed_offsets(list, patience)?.elements() {
+        for entry in group.committed_offsets(list, timeout)?.elements() {
             entry.error()?;
             if let rdkafka::Offset::Offset(offset) = entry.offset() {
                 found.push((offset.cast_unsigned(), entry.metadata().into()));

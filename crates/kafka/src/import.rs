@@ -135,7 +135,7 @@ impl Importer {
     async fn is_owned(&self, partition: &PartitionId, is_fenced: bool) -> bool {
         let since = Instant::now();
         while !self.client.describe(partition).await.is_ok_and(|store| store.owned) {
-            if !is_fenced || since.elapsed() >= self.log.shared.config.patience {
+            if !is_fenced || since.elapsed() >= self.log.shared.config.timeout {
                 return false;
             }
             tokio::time::sleep(REPORT_PAUSE).await;
@@ -243,13 +243,13 @@ impl Importer {
     async fn load(&self, partition: &PartitionId) -> Result<Option<Mark>, LogError> {
         let (topic, marks) = (self.log.topic(partition).await?.name, self.marks.clone());
         let index = partition.task.index.cast_signed();
-        self.log.call(move |log| Mark::load(&marks, (&topic, index), log.config.patience)).await
+        self.log.call(move |log| Mark::load(&marks, (&topic, index), log.config.timeout)).await
     }
 
     async fn save(&self, partition: &PartitionId, mark: Mark) -> Result<(), LogError> {
         let (topic, marks) = (self.log.topic(partition).await?.name, self.marks.clone());
         let index = partition.task.index.cast_signed();
-        self.log.call(move |log| mark.save(&marks, (&topic, index), log.config.patience)).await
+        self.log.call(move |log| mark.save(&marks, (&topic, index), log.config.timeout)).await
     }
 }
 

@@ -68,7 +68,7 @@ impl Topic {
 
 impl Shared {
     pub(crate) fn describe(&self, name: String, kind: Kind) -> Result<Option<Topic>, LogError> {
-        let found = describe_topic(self.admin.inner(), &name, self.config.patience)?;
+        let found = describe_topic(self.admin.inner(), &name, self.config.timeout)?;
         Ok(found.map(|(id, partitions)| Topic { name, kind, id, partitions }))
     }
 
@@ -95,11 +95,11 @@ impl Shared {
 
     /// The first offset, and the end of what is decided.
     pub(crate) fn bounds(&self, topic: &Topic, index: u32) -> Result<(Offset, Offset), LogError> {
-        let (admin, patience) = (self.admin.inner(), self.config.patience);
-        let ask = || admin.fetch_watermarks(&topic.name, index.cast_signed(), patience);
+        let (admin, timeout) = (self.admin.inner(), self.config.timeout);
+        let ask = || admin.fetch_watermarks(&topic.name, index.cast_signed(), timeout);
         // By itself, the client would believe for minutes that a new topic does not exist.
-        let refresh = || admin.fetch_metadata(Some(&topic.name), patience);
-        let (start, end) = persist(patience, || ask().or_else(|_| refresh().and_then(|_| ask())))?;
+        let refresh = || admin.fetch_metadata(Some(&topic.name), timeout);
+        let (start, end) = persist(timeout, || ask().or_else(|_| refresh().and_then(|_| ask())))?;
         let silent = |_| LogError::Unavailable(format!("Kafka gave no offsets for {}", topic.name));
         Ok((Offset(start.try_into().map_err(silent)?), Offset(end.try_into().map_err(silent)?)))
     }

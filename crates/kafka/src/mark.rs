@@ -55,7 +55,7 @@ impl Mark {
     pub(crate) fn load(
         group: &BaseConsumer,
         (topic, partition): (&str, i32),
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Option<Self>, LogError> {
         let parse = |(offset, text): (u64, String)| {
             let mut numbers = text.split(' ').map(|word| word.parse().ok());
@@ -65,21 +65,21 @@ impl Mark {
             let kept = numbers.next().flatten().map(Duration::from_millis);
             Some(Self { incarnation, offset: Offset(offset), time, kept })
         };
-        Ok(committed(group, &[topic.into()], partition, patience)?.pop().and_then(parse))
+        Ok(committed(group, &[topic.into()], partition, timeout)?.pop().and_then(parse))
     }
 
     pub(crate) fn save(
         &self,
         group: &BaseConsumer,
         partition: (&str, i32),
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<(), LogError> {
         let ms = self.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
         let mut list = TopicPartitionList::new();
         let kept = self.kept.map(|kept| format!(" {}", kept.as_millis())).unwrap_or_default();
         let text = format!("{} {ms}{kept}", self.incarnation);
         add_offset(&mut list, partition, self.offset.0, &text).map_err(log_error)?;
-        persist(patience, || group.commit(&list, CommitMode::Sync))
+        persist(timeout, || group.commit(&list, CommitMode::Sync))
     }
 }
 

@@ -54,7 +54,7 @@ unsafe fn bytes<'a>(start: *const c_void, len: usize) -> Option<&'a [u8]> {
 pub(crate) fn describe_topic(
     client: &Client<impl ClientContext>,
     topic: &str,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Option<([u8; 16], u32)>, LogError> {
     let silent = || LogError::Unavailable(format!("Kafka did not describe {topic}"));
     let name = CString::new(topic).map_err(|error| LogError::Invalid(error.to_string()))?;
@@ -67,7 +67,7 @@ pub(crate) fn describe_topic(
         let names = Owned::new(names, c::rd_kafka_TopicCollection_destroy).ok_or_else(silent)?;
         let queue = queue.0.as_ptr();
         c::rd_kafka_DescribeTopics(client.native_ptr(), names.0.as_ptr(), ptr::null(), queue);
-        let event = c::rd_kafka_queue_poll(queue, millis(patience));
+        let event = c::rd_kafka_queue_poll(queue, millis(timeout));
         let event = Owned::new(event, c::rd_kafka_event_destroy).ok_or_else(silent)?;
         let code = c::rd_kafka_event_error(event.0.as_ptr()).into();
         if code != RDKafkaErrorCode::NoError {

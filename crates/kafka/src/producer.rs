@@ -49,7 +49,7 @@ pub(crate) struct KafkaProducer(Arc<Mutex<Transactions>>);
 struct Transactions {
     producer: ThreadedProducer<Acknowledged>,
     group: ConsumerGroupMetadata,
-    patience: Duration,
+    timeout: Duration,
     topics: Vec<String>,
     partition: i32,
     ends: Vec<Offset>,
@@ -70,15 +70,15 @@ impl KafkaProducer {
             topic => Err(invalid(format!("only Kafka Streams may write to {}", topic.name))),
         };
         let topics = partitions.iter().map(name).collect::<Result<Vec<_>, _>>()?;
-        let (patience, partition) = (log.config.patience, task.index.cast_signed());
+        let (timeout, partition) = (log.config.timeout, task.index.cast_signed());
         let id = format!("{}-tidemark-{partition}", task.job);
         let acknowledged = Acknowledged(Mutex::new(vec![None; stores.len()]));
         let producer = log.config.producer(&id, acknowledged)?;
         // This waits until the markers of the earlier owner's last transaction are written.
-        producer.init_transactions(patience).map_err(log_error)?;
+        producer.init_transactions(timeout).map_err(log_error)?;
         let group = format!("{}-tidemark", task.job);
         let consumer = log.config.consumer(&group)?;
-        let last = committed(&consumer, &topics, partition, patience)?.into_iter().max();
+        let last = committed(&consumer, &topics, partition, timeout)?.into_iter().max();
         let position = last.as_ref().map(|(_, position)| position.parse()).transpose();
         let extents = partitions.iter().map(|partition| log.extent(partition));
         let extents = extents.collect::<Result<Vec<_>, _>>()?;
@@ -88,7 +88,7 @@ impl KafkaProducer {
             commits: last.map_or(0, |(commits, _)| commits),
             written: None,
             producer,
-            patience,
+            timeout,
             topics,
             partition,
         };
@@ -133,7 +133,7 @@ impl Transactions {
             let since = Instant::now();
             while let Err((error, again)) = self.producer.send(message) {
                 let is_full = error.rdkafka_error_code() == Some(RDKafkaErrorCode::QueueFull);
-                if !is_full || since.elapsed() >= self.patience {
+                if !is_full || since.elapsed() >= self.timeout {
                     return Err(error);
                 }
                 std::thread::sleep(PAUSE);
@@ -150,7 +150,7 @@ impl Transactions {
         for topic in &self.topics {
             add_offset(&mut list, (topic, self.partition), self.commits, &position.to_string())?;
         }
-        self.producer.send_offsets_to_transaction(&list, &self.group, self.patience)
+        self.producer.send_offsets_to_transaction(&list, &self.group, self.timeout)
     }
 
     /// Only this producer writes the partitions, so a marker follows its last record in each.
@@ -159,14 +159,14 @@ impl Transactions {
         // The wrapper's flush sleeps 100 ms at a time, and an abort would not wait at all.
         let since = Instant::now();
         while self.producer.in_flight_count() > 0 {
-            if since.elapsed() >= self.patience {
+            if since.elapsed() >= self.timeout {
                 return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
             }
             std::thread::sleep(PAUSE);
         }
         match commits {
-            true => self.producer.commit_transaction(self.patience)?,
-            false => self.producer.abort_transaction(self.patience)?,
+            true => self.producer.commit_transaction(self.timeout)?,
+            false => self.producer.abort_transaction(self.timeout)?,
         }
         let mut acknowledged = self.producer.context().0.lock();
         for (store, end) in self.ends.iter_mut().enumerate().filter(|(store, _)| written[*store]) {

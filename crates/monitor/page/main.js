@@ -5,7 +5,7 @@ import { showPlots } from "./plots.js";
 import { age, bytes, count, dollars, element, pageLink, share, some, whole } from "./text.js";
 
 const EVERY_MS = 1000;
-const PATIENCE_MS = 6000;
+const REQUEST_TIMEOUT_MS = 6000;
 const JOBS_SHOWN = 100;
 const WORDS = { well: "Well", notice: "Notice", warning: "Warning", critical: "Critical" };
 /** A heading, what it means, its cell, and that cell's tone. */
@@ -13,7 +13,7 @@ const COLUMNS = [
   ["Stored", "The size of its files", (job) => bytes(job.stored_bytes)],
   ["Applied", "The sum of the offsets that can be read", (job) => whole(job.applied)],
   ["Durable", "The sum of the offsets in object storage", (job) => whole(job.durable)],
-  ["Lag", "Offsets that are committed and not applied", (job) => whole(job.lag), (job) => job.held_back_ms > 0 && "critical"],
+  ["Lag", "Offsets that are committed and not applied", (job) => whole(job.lag), (job) => job.write_stall_ms > 0 && "critical"],
   ["Runs", "Of the deepest tree", (job) => whole(job.max_runs)],
   ["Reads/s", "Keys and ranges that reach a node", (job) => count(job.reads_per_s)],
   ["Updates/s", "Records applied", (job) => count(job.updates_per_s)],
@@ -45,7 +45,7 @@ function showFindings(shown) {
 }
 
 function showJobs({ jobs }) {
-  const weight = (job) => [job.held_back_ms + job.blocked_ms, job.reads_per_s + job.updates_per_s];
+  const weight = (job) => [job.write_stall_ms + job.blocked_ms, job.reads_per_s + job.updates_per_s];
   const heaviest = jobs.toSorted((a, b) => weight(b)[0] - weight(a)[0] || weight(b)[1] - weight(a)[1]);
   const shown = new Set(heaviest.slice(0, JOBS_SHOWN));
   const row = (job) =>
@@ -87,7 +87,7 @@ async function ask() {
   try {
     // Not relative: a page that was opened with a password in its address may fetch no such address.
     const url = new URL(`status.json${location.search}`, location.origin + location.pathname);
-    const reply = await fetch(url, { signal: AbortSignal.timeout(PATIENCE_MS) });
+    const reply = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     return reply.ok ? await reply.json() : (await reply.text()).trim() || `the node answers ${reply.status}`;
   } catch {
     return "the node that served this page does not answer";

@@ -4,7 +4,7 @@ import { age, bytes, count, element, pageLink, some, whole } from "./text.js";
 
 /** A node with more jobs than this shows them as one field. */
 const JOBS_APART = 4;
-const LEGEND = { "": "well", "cold-standby": "cold standby", "merges-behind": "merges or flush behind", "held-back": "writes held back or future time", unknown: "no word" };
+const LEGEND = { "": "well", "cold-standby": "cold standby", "compactions-behind": "compactions or flush behind", "held-back": "writes held back or future time", unknown: "no word" };
 
 const [nodes, tip] = ["#nodes", "#tip"].map((id) => document.querySelector(id));
 /** By address: what each node held when it last answered. */
@@ -17,7 +17,7 @@ nodes.onpointermove = ({ clientX, clientY }) => explain((pointer = [clientX, cli
 nodes.onpointerleave = () => explain((pointer = null));
 
 export function showMap(status) {
-  const held = Map.groupBy(status.partitions, (partition) => partition.holder);
+  const held = Map.groupBy(status.partitions, (partition) => partition.primary);
   const known = (node) => (node.state === "silent" ? lastHeld : held).get(node.address) ?? [];
   lastHeld = new Map(status.nodes.map((node) => [node.address, known(node)]));
   const most = Math.max(...[...lastHeld.values()].map((partitions) => partitions.length));

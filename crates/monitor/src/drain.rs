@@ -18,7 +18,7 @@ pub struct Drain<'a> {
     observer: &'a Observer,
     address: &'a str,
     before: NodeReport,
-    has_heir: bool,
+    has_move_target: bool,
 }
 
 fn held(report: &NodeReport) -> u32 {
@@ -34,8 +34,8 @@ impl Observer {
     pub async fn plan_drain<'a>(&'a self, address: &'a str) -> Result<Drain<'a>, CallError> {
         let before = self.report(0, address, wire::Report::default()).await?;
         let stays = |other: &NodeReport| other.status.as_ref().is_some_and(|it| !it.draining);
-        let has_heir = self.others(&before).await.iter().any(stays);
-        Ok(Drain { observer: self, address, before, has_heir })
+        let has_move_target = self.others(&before).await.iter().any(stays);
+        Ok(Drain { observer: self, address, before, has_move_target })
     }
 
     /// The reports of the other members that `node` names, if they answer.
@@ -47,7 +47,7 @@ impl Observer {
 
     /// Whether the host is there, and says that nothing listens. Silence would prove nothing.
     async fn is_vacant(&self, address: &str) -> bool {
-        let connected = self.env.timeout(self.patience, TcpStream::connect(address)).await;
+        let connected = self.env.timeout(self.timeout, TcpStream::connect(address)).await;
         matches!(connected, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
 }
@@ -59,8 +59,8 @@ impl Drain<'_> {
     }
 
     /// Whether any other node answered at first, and was not draining itself.
-    pub fn has_heir(&self) -> bool {
-        self.has_heir
+    pub fn has_move_target(&self) -> bool {
+        self.has_move_target
     }
 
     /// Asks the node to hand over all that it holds, and then to exit. That cannot be taken back.
@@ -74,9 +74,9 @@ impl Drain<'_> {
 
     /// Waits until the node has left. `progress` is told how many partitions it still holds.
     /// It fails, with the node's last error, once no node has told anything for the observer's
-    /// patience. The drain may then be over or not.
+    /// timeout. The drain may then be over or not.
     pub async fn finished(&self, progress: impl Fn(u32)) -> Result<(), CallError> {
-        let Observer { env, patience, .. } = self.observer;
+        let Observer { env, timeout, .. } = self.observer;
         let (mut last, mut heard) = (self.before.clone(), env.now());
         loop {
             match self.observer.report(0, self.address, wire::Report::default()).await {
@@ -90,8 +90,10 @@ impl Drain<'_> {
                 Err(error) => match self.is_seated(&last).await {
                     Some(true) => heard = env.now(),
                     Some(false) => return Ok(()),
-                    None if !self.has_heir && self.all_have_exited(&last).await => return Ok(()),
-                    None if env.now() - heard >= *patience => return Err(error),
+                    None if !self.has_move_target && self.all_have_exited(&last).await => {
+                        return Ok(());
+                    }
+                    None if env.now() - heard >= *timeout => return Err(error),
                     None => {}
                 },
             }

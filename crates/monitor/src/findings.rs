@@ -17,7 +17,7 @@ const COLD_MS: u64 = 5000;
 const SLOW_FLUSH_MS: u64 = 10_000;
 /// A delete that fails by chance succeeds on a retry well within this time.
 const FAILING_DELETES_MS: u64 = 5000;
-/// A tree whose merges keep up has fewer runs than this. At one more, its writer is slowed.
+/// A tree whose compactions keep up has fewer runs than this. At one more, its writer is slowed.
 const DEBT_RUNS: u32 = 11;
 const FAILURE_SHARE: f64 = 0.05;
 /// With more misses than this, the slowest 1% of reads wait for object storage.
@@ -55,9 +55,9 @@ pub(crate) fn trouble(health: &Health, clock_ms: u64) -> Option<&'static str> {
     let troubles = [
         (health.stream_time_ms.saturating_sub(clock_ms) > AHEAD_MS, "future time"),
         (health.blocked_ms >= STALL_MS, "full tail"),
-        (health.held_back_ms >= STALL_MS, "held back"),
+        (health.write_stall_ms >= STALL_MS, "held back"),
         (health.flushing_ms >= SLOW_FLUSH_MS, "slow flush"),
-        (health.max_runs >= DEBT_RUNS, "merges behind"),
+        (health.max_runs >= DEBT_RUNS, "compactions behind"),
         (health.cold_standbys > 0, "cold standby"),
     ];
     troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble))
@@ -103,8 +103,9 @@ impl<'a> List<'a> {
         let mut stalls = BTreeMap::<(bool, String), Vec<&str>>::new();
         for (job, parts) in self.survey.by_job() {
             let healths = parts.iter().filter_map(|(node, job)| Some((*node, job.health?)));
-            let stalled = healths.filter(|(_, it)| it.held_back_ms.max(it.blocked_ms) >= STALL_MS);
-            let worst = stalled.max_by_key(|(_, it)| (it.blocked_ms, it.held_back_ms));
+            let stalled =
+                healths.filter(|(_, it)| it.write_stall_ms.max(it.blocked_ms) >= STALL_MS);
+            let worst = stalled.max_by_key(|(_, it)| (it.blocked_ms, it.write_stall_ms));
             if let Some((node, health)) = worst {
                 let stall = (health.blocked_ms < STALL_MS, self.cause(node, &health));
                 stalls.entry(stall).or_default().push(job);
@@ -130,7 +131,9 @@ impl<'a> List<'a> {
             _ if health.flushing_ms >= SLOW_FLUSH_MS => {
                 format!("a flush on node {address} has taken {}", time(health.flushing_ms))
             }
-            _ if health.max_runs >= DEBT_RUNS => format!("merges on node {address} are behind"),
+            _ if health.max_runs >= DEBT_RUNS => {
+                format!("compactions on node {address} are behind")
+            }
             _ if node.memory_is_full => {
                 format!("the memory of node {address} is full of unflushed segments")
             }
@@ -143,7 +146,7 @@ impl<'a> List<'a> {
         let reports = || self.survey.reports.values();
         let recent: Activity = reports().filter_map(|it| it.usage.as_ref()?.recent.as_ref()).sum();
         let failing = recent.failures as f64 / (recent.gets as f64 + recent.puts as f64).max(1.0);
-        let damaged: BTreeSet<_> = reports().flat_map(|node| &node.damaged).collect();
+        let corrupt: BTreeSet<_> = reports().flat_map(|node| &node.corrupt).collect();
         match self.outage.clone() {
             Some(outage) if self.found.iter().any(|it| it.text.ends_with(&outage)) => {}
             Some(outage) => self.say(Critical, outage),
@@ -157,12 +160,12 @@ impl<'a> List<'a> {
         }
         if self.nodes_where(|node| node.placement_is_lost).is_some() {
             let effect = "so no node can join or take over: run `tidemark reset-placement`";
-            self.say(Critical, format!("the placement is damaged or missing, {effect}"));
+            self.say(Critical, format!("the placement is corrupt or missing, {effect}"));
         }
-        for object in damaged {
+        for object in corrupt {
             self.say(
                 Critical,
-                format!("object {object} is damaged or missing: rebuild its partition"),
+                format!("object {object} is corrupt or missing: rebuild its partition"),
             );
         }
     }
@@ -215,7 +218,7 @@ impl<'a> List<'a> {
     fn room(&mut self) {
         for (metric, lack) in [
             ("evicted_filter_bytes", "memory for all indexes and filters, so reads are slow"),
-            ("unplaced_standbys", "disk for all standbys, so a failover would be slow"),
+            ("standbys_without_disk_cache", "disk for all standbys, so a failover would be slow"),
         ] {
             let lacks = |node: &NodeReport| {
                 node.status.as_ref().and_then(|it| it.metrics.get(metric)) > Some(&0)
@@ -251,7 +254,7 @@ impl<'a> List<'a> {
         let missing = misses as f64 / (memory_hits as f64 + disk_hits as f64 + misses as f64);
         let mut warn = |text| self.found.push(Finding { severity: Severity::Warning, text });
         if max_runs >= DEBT_RUNS {
-            warn(format!("merges of job {job} are behind: a tree has {max_runs} runs"));
+            warn(format!("compactions of job {job} are behind: a tree has {max_runs} runs"));
         }
         // An outage explains all the rest.
         if self.outage.is_some() {
@@ -308,13 +311,13 @@ mod tests {
     #[test]
     fn a_passing_stall_is_no_finding() {
         let health =
-            Health { held_back_ms: 900, blocked_ms: 900, cold_ms: 900, ..Health::default() };
+            Health { write_stall_ms: 900, blocked_ms: 900, cold_ms: 900, ..Health::default() };
         assert_eq!(sentences([node("a", 1, health), node("b", 1, health)]), [""; 0]);
     }
 
     #[test]
     fn a_thousand_jobs_behind_one_node_that_is_cut_off_make_one_sentence() {
-        let health = Health { held_back_ms: 9000, flushing_ms: 200_000, ..Health::default() };
+        let health = Health { write_stall_ms: 9000, flushing_ms: 200_000, ..Health::default() };
         let cut_off = NodeReport { storage_silence_ms: 200_000, ..node("a", 1000, health) };
         assert_eq!(
             sentences([cut_off, node("b", 1000, Health::default())]),
@@ -327,7 +330,7 @@ mod tests {
     #[test]
     fn the_cause_is_taken_from_the_node_where_the_job_is_stalled() {
         let full = |node| NodeReport { memory_is_full: true, ..node };
-        let stalled = node("b", 2, Health { held_back_ms: 9000, ..Health::default() });
+        let stalled = node("b", 2, Health { write_stall_ms: 9000, ..Health::default() });
         assert_eq!(
             sentences([full(node("a", 2, Health::default())), full(stalled)]),
             [

@@ -130,7 +130,7 @@ mod tests {
         let job = |number| JobReport {
             latest: None,
             job: format!("job-{number:05}"),
-            health: Some(Health { partitions: 1, held_back_ms: number, ..Health::default() }),
+            health: Some(Health { partitions: 1, write_stall_ms: number, ..Health::default() }),
             usage: None,
         };
         NodeReport { jobs: jobs.map(job).collect(), ..NodeReport::default() }
@@ -144,7 +144,7 @@ mod tests {
         for line in [
             "tidemark_job_partitions{stream_job=\"job-09000\"} 1.0",
             "tidemark_job_partitions{stream_job=\"(others)\"} 7951.0",
-            "tidemark_job_held_back_seconds{stream_job=\"(others)\"} 7.999",
+            "tidemark_job_write_stall_seconds{stream_job=\"(others)\"} 7.999",
         ] {
             assert!(text.lines().any(|found| found == line), "{line} is not in {text}");
         }

@@ -14,19 +14,14 @@ pub struct Observer {
     pub(crate) seeds: Vec<String>,
     peers: Peers,
     /// How long a node has for its report.
-    pub(crate) patience: Duration,
+    pub(crate) timeout: Duration,
 }
 
 impl Observer {
-    /// `seeds` are the addresses of any nodes. One that takes longer than `patience` to report
+    /// `seeds` are the addresses of any nodes. One that takes longer than `timeout` to report
     /// counts as silent.
-    pub fn new(
-        env: Env,
-        network: Arc<dyn Network>,
-        seeds: Vec<String>,
-        patience: Duration,
-    ) -> Self {
-        Self { peers: Peers::new(env.clone(), network), env, seeds, patience }
+    pub fn new(env: Env, network: Arc<dyn Network>, seeds: Vec<String>, timeout: Duration) -> Self {
+        Self { peers: Peers::new(env.clone(), network), env, seeds, timeout }
     }
 
     /// Unless `cluster` is 0, only a node of that cluster answers.
@@ -35,9 +30,9 @@ impl Observer {
         cluster: u64,
         address: &str,
         body: request::Body,
-        beyond_patience: Duration,
+        beyond_timeout: Duration,
     ) -> Result<reply::Body, CallError> {
-        let limit = self.patience + beyond_patience;
+        let limit = self.timeout + beyond_timeout;
         self.peers.call_member(cluster, address, Lane::Bulk, body, limit).await
     }
 

@@ -95,8 +95,8 @@ pub struct PartitionView {
     pub store: String,
     /// Its task.
     pub task: u32,
-    /// Its holder's address.
-    pub holder: String,
+    /// Its primary's address.
+    pub primary: String,
     /// Its standby's address. Empty if it has none.
     pub standby: String,
     /// Its owner's epoch.
@@ -182,9 +182,9 @@ fn partitions(survey: &Survey, limit: usize) -> Vec<PartitionView> {
     let view = |(node, report): (&NodeReport, &wire::PartitionReport)| {
         let (wire::Partition { job, store, task }, health) =
             (report.partition.clone()?, report.health?);
-        let (holder, standby) = (node.address.clone(), report.standby.clone());
+        let (primary, standby) = (node.address.clone(), report.standby.clone());
         let (epoch, trouble) = (report.epoch, trouble(&health, survey.clock_ms));
-        Some(PartitionView { job, store, task, holder, standby, epoch, trouble, health })
+        Some(PartitionView { job, store, task, primary, standby, epoch, trouble, health })
     };
     let reports = survey.reports.values();
     let all = reports.flat_map(|node| node.partitions.iter().map(move |report| (node, report)));

@@ -32,7 +32,7 @@ const HEAD_BYTES: usize = 16 << 10;
 const MAX_STREAMS: u32 = 8;
 const SILENCE: Duration = Duration::from_secs(30);
 /// The page goes on without a node that has not reported by then.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// Viewers share a survey for this long, so many of them cost the cluster no more than one.
 const SHARED_FOR: Duration = Duration::from_millis(500);
 const PARTITIONS_ON_THE_MAP: usize = 2048;
@@ -80,7 +80,7 @@ struct Status {
 impl Port {
     /// It reaches the other nodes through `network`.
     pub fn new(env: Env, network: Arc<dyn Network>) -> Self {
-        let observer = Observer::new(env.clone(), network, Vec::new(), PATIENCE);
+        let observer = Observer::new(env.clone(), network, Vec::new(), TIMEOUT);
         let (node, labels, surveys) = Default::default();
         Self(Arc::new(Inner { env, observer, node, labels, surveys }))
     }

@@ -22,10 +22,10 @@ pub struct StoreView {
     pub job: String,
     /// Its name.
     pub store: String,
-    /// The numbers of its partitions, the damaged ones too.
+    /// The numbers of its partitions, the corrupt ones too.
     pub tasks: Vec<u32>,
-    /// Those whose manifest is damaged. They are in none of the sums.
-    pub damaged: Vec<u32>,
+    /// Those whose manifest is corrupt. They are in none of the sums.
+    pub corrupt: Vec<u32>,
     /// The sum of the durable offsets.
     pub durable: u64,
     /// The size of its files.
@@ -55,8 +55,8 @@ impl StoreView {
                 self.max_runs = self.max_runs.max(description.runs);
                 self.retention_ms = description.settings.unwrap_or_default().retention_ms;
             }
-            Err(CallError::Refused(refusal)) if refusal.reason() == Reason::Damaged => {
-                self.damaged.push(task);
+            Err(CallError::Refused(refusal)) if refusal.reason() == Reason::Corrupt => {
+                self.corrupt.push(task);
             }
             Err(error) => return Err(error),
         }

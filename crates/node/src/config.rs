@@ -14,7 +14,7 @@ pub struct Config {
     /// A partition is flushed, at the latest, once a segment has been unflushed for this long.
     pub flush_age: Duration,
     /// How long the floor waits for the standby before it follows the durable offset.
-    pub standby_patience: Duration,
+    pub standby_timeout: Duration,
     /// The URL of its status page, if it has one. It only passes this on.
     pub page: String,
 }
@@ -28,7 +28,7 @@ impl Config {
             disk_bytes: None,
             flush_bytes: 16 << 20,
             flush_age: Duration::from_secs(60),
-            standby_patience: Duration::from_secs(2),
+            standby_timeout: Duration::from_secs(2),
             page: String::new(),
         }
     }

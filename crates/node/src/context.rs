@@ -85,11 +85,11 @@ impl Context {
         self.peers.call_member(self.member.cluster().get(), address, lane, body, limit).await
     }
 
-    pub fn not_holder(&self, task: &TaskId) -> Refusal {
+    pub fn not_primary(&self, task: &TaskId) -> Refusal {
         let message = format!("this node does not hold task {task}, or its lease has lapsed");
         Refusal {
             route: Some(self.member.route(task).into()),
-            ..Refusal::new(Reason::NotHolder, message)
+            ..Refusal::new(Reason::NotPrimary, message)
         }
     }
 
@@ -115,8 +115,8 @@ pub(crate) fn refusal(error: tidemark_tree::Error) -> Refusal {
     let reason = match error {
         Error::Unavailable(_) | Error::Outdated => Reason::Unavailable,
         Error::NoRoom => Reason::Busy,
-        Error::Damaged { .. } => Reason::Damaged,
-        Error::Superseded => Reason::NotHolder,
+        Error::Corrupt { .. } => Reason::Corrupt,
+        Error::Superseded => Reason::NotPrimary,
     };
     Refusal::new(reason, error.to_string())
 }

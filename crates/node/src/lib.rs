@@ -3,16 +3,16 @@
 //! A request enters at `session`, which finds the node's copy of its `partition`.
 //!
 //! - `holding`: a segment's way, from its arrival to object storage and the standby.
-//! - `read`: a read's way, on a holder or any other copy.
+//! - `read`: a read's way, on a primary or any other copy.
 //! - `report`: what operators are told.
 //! - `upkeep`: what a node does without being asked.
 //! - `orphans`: the search for files that a node left behind when it stopped.
 
 mod config;
 mod context;
-mod holding;
 mod orphans;
 mod partition;
+mod primary;
 mod read;
 mod report;
 mod session;

@@ -1,9 +1,9 @@
 //! Finds orphaned files in partitions that no node has loaded.
 //!
-//! A node's queue of files to delete is in memory, and ends with its process. A holder sweeps each
+//! A node's queue of files to delete is in memory, and ends with its process. A primary sweeps each
 //! partition that it claims, but nobody claims one that was dropped or is no longer used. So when a
 //! member leaves, each node checks the partitions of the slots that it has gained since the last
-//! one left. It only reads. Where it finds orphans it asks the holder to sweep, so every delete
+//! one left. It only reads. Where it finds orphans it asks the primary to sweep, so every delete
 //! still follows from a claim of a sound manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ use tidemark_tree::LANDING;
 use tokio::sync::Mutex;
 
 use crate::context::{Context, refusal};
-use crate::partition::IfDamaged;
+use crate::partition::IfCorrupt;
 
 /// When the slots are checked, after a member has left. By the first time, owners have claimed the
 /// partitions that are in use. By the second, that member's last uploads have landed.
@@ -54,7 +54,7 @@ pub(crate) async fn find_orphans(context: &Arc<Context>) {
     }
 }
 
-/// Goes on with slots that move away meanwhile, since their next holder has seen nobody leave.
+/// Goes on with slots that move away meanwhile, since their next primary has seen nobody leave.
 async fn check_slots(context: &Arc<Context>, slots: BTreeSet<u32>, one_at_a_time: &Mutex<()>) {
     let (env, began) = (&context.env, context.env.now());
     for delay in CHECK_AFTER {
@@ -78,11 +78,11 @@ async fn check_partition(context: &Arc<Context>, id: &PartitionId) -> Result<(),
         return Ok(());
     }
     let request = wire::Sweep { partition: Some(id.to_wire()) };
-    if matches!(context.member.role(&id.task), Role::Holder(_)) {
+    if matches!(context.member.role(&id.task), Role::Primary(_)) {
         return sweep(context.clone(), request).await;
     }
-    let (holder, body) = (context.member.route(&id.task).holder, request::Body::Sweep(request));
-    match context.call_member(&holder, Lane::Bulk, body, 2 * SWEEP_TIMEOUT).await {
+    let (primary, body) = (context.member.route(&id.task).primary, request::Body::Sweep(request));
+    match context.call_member(&primary, Lane::Bulk, body, 2 * SWEEP_TIMEOUT).await {
         Ok(_) => Ok(()),
         Err(CallError::Refused(refusal)) => Err(*refusal),
         Err(error) => Err(Refusal::new(Reason::Unavailable, error.to_string())),
@@ -92,7 +92,7 @@ async fn check_partition(context: &Arc<Context>, id: &PartitionId) -> Result<(),
 /// Claims the partition, and queues its orphans for deletion.
 pub(crate) async fn sweep(context: Arc<Context>, sweep: wire::Sweep) -> Result<(), Refusal> {
     let partition = context.partitions.named(&context.forest, sweep.partition.as_ref())?;
-    let holding = partition.hold(&context, IfDamaged::Refuse).await?;
+    let holding = partition.hold(&context, IfCorrupt::Refuse).await?;
     context.within(SWEEP_TIMEOUT, async { holding.writer.sweep().await.map_err(refusal) }).await
 }
 
@@ -105,7 +105,7 @@ where
     loop {
         match attempt().await {
             Err(refusal)
-                if [Reason::Unavailable, Reason::NotHolder, Reason::Busy]
+                if [Reason::Unavailable, Reason::NotPrimary, Reason::Busy]
                     .contains(&refusal.reason()) => {}
             other => return other,
         }

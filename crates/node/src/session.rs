@@ -11,9 +11,9 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Incarnation, Name, Reason, Refusal, TaskId};
 
 use crate::context::{Context, Life, refusal};
-use crate::holding::{Delivery, FOLLOW_LIMIT, Holding, Opening};
 use crate::orphans::sweep;
-use crate::partition::IfDamaged;
+use crate::partition::IfCorrupt;
+use crate::primary::{Delivery, FOLLOW_LIMIT, Opening, PrimaryPartition};
 use crate::read::{Views, read};
 use crate::report::{Counter, list, peek};
 
@@ -98,8 +98,8 @@ impl tidemark_rpc::Session for Session {
                 context.enter(Life::Draining);
                 ready(Ok(DONE)).boxed()
             }
-            Request::LimitMerges(it) => {
-                context.forest.limit_merges(it.bytes_per_s);
+            Request::LimitCompactions(it) => {
+                context.forest.limit_compactions(it.bytes_per_s);
                 ready(Ok(DONE)).boxed()
             }
         }
@@ -116,8 +116,8 @@ fn answer<T>(
 async fn holding(
     context: &Arc<Context>,
     partition: Option<&wire::Partition>,
-) -> Result<Arc<Holding>, Refusal> {
-    context.partitions.named(&context.forest, partition)?.hold(context, IfDamaged::Refuse).await
+) -> Result<Arc<PrimaryPartition>, Refusal> {
+    context.partitions.named(&context.forest, partition)?.hold(context, IfCorrupt::Refuse).await
 }
 
 async fn append(context: Arc<Context>, append: wire::Append) -> Result<wire::Progress, Refusal> {
@@ -126,7 +126,7 @@ async fn append(context: Arc<Context>, append: wire::Append) -> Result<wire::Pro
     let (end, backlog) = (append.end, append.backlog);
     drop(append);
     let record_count = delivery.records.len();
-    let progress = partition.hold(&context, IfDamaged::Refuse).await?.append(delivery).await;
+    let progress = partition.hold(&context, IfCorrupt::Refuse).await?.append(delivery).await;
     partition.vitals.note_owner(&context.env, end, backlog, &progress);
     match progress.as_ref().map_err(Refusal::reason) {
         Ok(_) => {
@@ -143,7 +143,7 @@ async fn append(context: Arc<Context>, append: wire::Append) -> Result<wire::Pro
 async fn watch(context: Arc<Context>, watch: wire::Watch) -> Result<wire::Progress, Refusal> {
     let partition = context.partitions.named(&context.forest, watch.partition.as_ref())?;
     let (holding, vitals) =
-        (partition.hold(&context, IfDamaged::Refuse).await?, partition.vitals.clone());
+        (partition.hold(&context, IfCorrupt::Refuse).await?, partition.vitals.clone());
     // A copy that a request is using cannot be forgotten.
     drop(partition);
     let progress = holding.watch(&watch).await;
@@ -165,9 +165,9 @@ async fn describe(
 
 async fn drop_store(context: Arc<Context>, drop: wire::DropStore) -> Result<(), Refusal> {
     let partition = context.partitions.named(&context.forest, drop.partition.as_ref())?;
-    // A damaged manifest cannot tell that it has no owner.
-    let if_damaged = if drop.unless_owned { IfDamaged::Refuse } else { IfDamaged::Drop };
-    let holding = partition.hold(&context, if_damaged).await?;
+    // A corrupt manifest cannot tell that it has no owner.
+    let if_corrupt = if drop.unless_owned { IfCorrupt::Refuse } else { IfCorrupt::Drop };
+    let holding = partition.hold(&context, if_corrupt).await?;
     let ceiling = drop.ceiling.map(Into::into);
     holding.drop_store(Incarnation(drop.incarnation), drop.unless_owned, ceiling).await?;
     context.damage.forget(&partition.id);
@@ -178,18 +178,18 @@ async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Ver
     let partition = context.partitions.named(&context.forest, verify.partition.as_ref())?;
     let check = async || {
         if verify.cache_only {
-            let Some(snapshot) = partition.tree.snapshot() else { return Ok(Default::default()) };
-            return snapshot.verify_cache().await.map(|()| Default::default()).map_err(refusal);
+            let Some(view) = partition.tree.view() else { return Ok(Default::default()) };
+            return view.verify_cache().await.map(|()| Default::default()).map_err(refusal);
         }
-        partition.hold(&context, IfDamaged::Refuse).await?;
-        let snapshot = partition.tree.refresh().await.map_err(refusal)?;
-        let snapshot = snapshot
+        partition.hold(&context, IfCorrupt::Refuse).await?;
+        let view = partition.tree.refresh().await.map_err(refusal)?;
+        let view = view
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
-        let files = snapshot.verify().await.map_err(|error| context.refuse(error))?;
+        let files = view.verify().await.map_err(|error| context.refuse(error))?;
         // The cache has moved on with the flushes that came meanwhile.
-        let latest = partition.tree.snapshot().unwrap_or_else(|| snapshot.clone());
+        let latest = partition.tree.view().unwrap_or_else(|| view.clone());
         latest.verify_cache().await.map_err(refusal)?;
-        Ok(wire::Verified { files, bytes: snapshot.stored_bytes() })
+        Ok(wire::Verified { files, bytes: view.stored_bytes() })
     };
     // A check is larger than a waiting request counts for, so it is made only when its turn has come.
     let in_turn = async {
@@ -201,12 +201,12 @@ async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Ver
 
 async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<wire::Followed, Refusal> {
     let partition = context.partitions.named(&context.forest, follow.partition.as_ref())?;
-    let (tree, news) = (&partition.tree, follow.news);
+    let (tree, manifest_update) = (&partition.tree, follow.manifest_update);
     let load = async {
-        match (follow.inherits, follow.last) {
-            (false, _) => tree.follow(news).await,
-            (true, false) => tree.inherit(news).await,
-            (true, true) => tree.inherit_last(news).await,
+        match (follow.is_move_target, follow.last) {
+            (false, _) => tree.follow(manifest_update).await,
+            (true, false) => tree.inherit(manifest_update).await,
+            (true, true) => tree.inherit_last(manifest_update).await,
         }
     };
     context.within(FOLLOW_LIMIT, load.map_err(refusal)).await?;

@@ -10,10 +10,10 @@ use tidemark_cluster::Role;
 use tidemark_env::Pool;
 
 use crate::context::{Context, Life};
-use crate::holding::CROWDED_SHARE;
 use crate::orphans::find_orphans;
-use crate::partition::{Blanks, IfDamaged, Partition, review_dormancy};
-use crate::read::watch_holders;
+use crate::partition::{Blanks, IfCorrupt, Partition, review_dormancy};
+use crate::primary::CROWDED_SHARE;
+use crate::read::watch_primaries;
 use crate::report::keep_history;
 
 const CLAIM_EVERY: Duration = Duration::from_secs(10);
@@ -30,7 +30,7 @@ pub(crate) async fn run(context: Arc<Context>) {
     tokio::join!(
         biased;
         promote(&context),
-        watch_holders(&context),
+        watch_primaries(&context),
         forget_unused(&context),
         find_orphans(&context),
         relieve_memory(&context),
@@ -46,13 +46,13 @@ async fn promote(context: &Arc<Context>) {
     loop {
         let mut due = context.partitions.all();
         due.retain(|partition| {
-            let given = matches!(context.member.role(&partition.id.task), Role::Holder(_));
+            let given = matches!(context.member.role(&partition.id.task), Role::Primary(_));
             let is_due = given && partition.holding().is_none() && !partition.is_dormant();
-            is_due && partition.tree.snapshot().is_some()
+            is_due && partition.tree.view().is_some()
         });
         // A claim that fails is tried again by the next request, or the next round.
         let claim = |partition: Arc<Partition>| async move {
-            drop(partition.hold(context, IfDamaged::Refuse).await)
+            drop(partition.hold(context, IfCorrupt::Refuse).await)
         };
         futures::stream::iter(due).for_each_concurrent(CLAIMS_AT_ONCE, claim).await;
         let _ = context.env.timeout(CLAIM_EVERY, placement.changed()).await;
@@ -67,11 +67,11 @@ async fn forget_unused(context: &Context) {
         for partition in context.partitions.all() {
             let wanted = match partition.holding() {
                 Some(holding) => {
-                    holding.writer.snapshot().is_some() || holding.state().ledger.applied().exists()
+                    holding.writer.view().is_some() || holding.state().ledger.applied().exists()
                 }
                 None => {
                     context.member.role(&partition.id.task) != Role::None
-                        && partition.tree.snapshot().is_some()
+                        && partition.tree.view().is_some()
                 }
             };
             let used = partition.used.swap(false, Relaxed);

@@ -79,7 +79,7 @@ impl Rig {
             .await
             .unwrap();
         let rig = Self { env, storage, session: node.session(), node };
-        while reason(rig.describe().await) == Some(Reason::NotHolder) {
+        while reason(rig.describe().await) == Some(Reason::NotPrimary) {
             rig.env.sleep(Duration::from_millis(100)).await;
         }
         rig
@@ -184,7 +184,7 @@ async fn a_crash_keeps_what_an_open_flushed_and_the_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_outside_reader_waits_for_its_offset_and_for_a_replay_from_empty() {
+async fn an_external_reader_waits_for_its_offset_and_for_a_replay_from_empty() {
     let rig = Rig::new().await;
     rig.open(1, 4).await;
     rig.append(segment(1, 0, 2, &["a"], 1)).await;
@@ -263,14 +263,14 @@ async fn a_drop_fences_the_owner_and_its_late_copy_spares_the_next_store() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_manifest_is_named_and_a_drop_replaces_it_without_reusing_an_epoch() {
+async fn a_corrupt_manifest_is_named_and_a_drop_replaces_it_without_reusing_an_epoch() {
     let rig = Rig::new().await;
     let old = rig.open(1, 0).await;
     rig.storage.put("manifests/job/store/0", "rubbish".into()).await.unwrap();
     let rig = rig.crash().await;
     let refusal = rig.read_at(0).await.unwrap_err();
     assert!(
-        refusal.reason() == Reason::Damaged && refusal.message.contains("manifests/job/store/0")
+        refusal.reason() == Reason::Corrupt && refusal.message.contains("manifests/job/store/0")
     );
     rig.drop_store(0).await;
     assert!(rig.open(2, 0).await.epoch > old.epoch);

@@ -39,7 +39,7 @@ counter! {
     LogEpoch
 }
 counter! {
-    /// Fences a partition's earlier holders.
+    /// Fences a partition's earlier primaries.
     Generation
 }
 counter! {

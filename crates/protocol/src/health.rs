@@ -17,7 +17,7 @@ impl AddAssign<&Self> for Health {
             cold_standbys: self.cold_standbys.saturating_add(other.cold_standbys),
             full_tails: self.full_tails.saturating_add(other.full_tails),
             max_runs: self.max_runs.max(other.max_runs),
-            held_back_ms: self.held_back_ms.max(other.held_back_ms),
+            write_stall_ms: self.write_stall_ms.max(other.write_stall_ms),
             blocked_ms: self.blocked_ms.max(other.blocked_ms),
             flushing_ms: self.flushing_ms.max(other.flushing_ms),
             cold_ms: self.cold_ms.max(other.cold_ms),

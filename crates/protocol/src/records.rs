@@ -1,4 +1,4 @@
-//! Changelog records, packed once by the task and passed on as they are to the log and the holder.
+//! Changelog records, packed once by the task and passed on as they are to the log and the primary.
 
 use bytes::Bytes;
 

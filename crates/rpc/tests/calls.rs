@@ -11,7 +11,7 @@ use tidemark_protocol::{MAX_MESSAGE_BYTES, Reason, Refusal};
 use tidemark_rpc::{CallError, Grpc, Lane, Peers, Service, Session, exchange, serve};
 use tokio::net::TcpListener;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// The service never answers a call for this task.
 const SILENT: u32 = u32::MAX;
 
@@ -47,8 +47,8 @@ fn locate(task: u32, job: String) -> request::Body {
     request::Body::Locate(wire::Locate { job, task })
 }
 
-fn route(task: u32, holder: String) -> reply::Body {
-    reply::Body::Route(wire::Route { holder, version: task.into(), ..Default::default() })
+fn route(task: u32, primary: String) -> reply::Body {
+    reply::Body::Route(wire::Route { primary, version: task.into(), ..Default::default() })
 }
 
 async fn start() -> (Peers, String) {
@@ -63,7 +63,7 @@ async fn each_of_many_calls_gets_its_own_reply_though_together_they_exceed_a_mes
     let (peers, address) = start().await;
     let padding = |task| "x".repeat(if task % 1000 == 0 { 9 << 20 } else { 10 });
     let calls = (0..3000)
-        .map(|task| peers.call(&address, Lane::Quick, locate(task, padding(task)), PATIENCE));
+        .map(|task| peers.call(&address, Lane::Quick, locate(task, padding(task)), TIMEOUT));
     for (task, reply) in (0..).zip(join_all(calls).await) {
         assert!(reply == Ok(route(task, padding(task))), "call {task} got another reply");
     }
@@ -81,19 +81,19 @@ async fn a_silent_refused_or_oversized_call_harms_no_other() {
         call(locate(SILENT, "".into()), Duration::from_millis(20)).await,
         Err(CallError::TimedOut)
     );
-    assert_eq!(reason(call(request::Body::Status(wire::Status {}), PATIENCE).await), Reason::Busy);
+    assert_eq!(reason(call(request::Body::Status(wire::Status {}), TIMEOUT).await), Reason::Busy);
     assert_eq!(
-        reason(call(locate(0, "x".repeat(MAX_MESSAGE_BYTES)), PATIENCE).await),
+        reason(call(locate(0, "x".repeat(MAX_MESSAGE_BYTES)), TIMEOUT).await),
         Reason::Invalid
     );
-    assert_eq!(call(locate(1, "".into()), PATIENCE).await, Ok(route(1, "".into())));
+    assert_eq!(call(locate(1, "".into()), TIMEOUT).await, Ok(route(1, "".into())));
 }
 
 #[tokio::test]
 async fn a_bad_address_is_named_in_the_error() {
     let peers = Peers::new(Env::system(), Arc::new(Grpc::default()));
     let error =
-        peers.call("not an address", Lane::Bulk, locate(0, "".into()), PATIENCE).await.unwrap_err();
+        peers.call("not an address", Lane::Bulk, locate(0, "".into()), TIMEOUT).await.unwrap_err();
     assert!(matches!(error, CallError::Unreachable(why) if why.contains("not an address")));
 }
 
@@ -103,7 +103,7 @@ async fn reads_of_many_empty_keys_never_add_up_to_a_message_that_the_node_reject
     let read = |keys| {
         let store = wire::StoreRead { keys: vec![Default::default(); keys], ..Default::default() };
         let read = wire::Read { stores: vec![store], ..Default::default() };
-        peers.call(&address, Lane::Quick, request::Body::Read(read), PATIENCE)
+        peers.call(&address, Lane::Quick, request::Body::Read(read), TIMEOUT)
     };
     for reply in join_all([4096; 100].into_iter().chain([1 << 20]).map(read)).await {
         assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");

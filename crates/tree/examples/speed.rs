@@ -14,7 +14,7 @@ use tidemark_protocol::{
     Timestamp,
 };
 use tidemark_storage::{Cloud, Storage};
-use tidemark_tree::{Config, Forest, Head, Snapshot};
+use tidemark_tree::{Config, Forest, Head, View};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -49,7 +49,7 @@ async fn main() {
         let writer = tree.claim(&|| true).await.unwrap();
         let settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(prefix_bytes) };
         let head = Head { incarnation: Incarnation(1), settings, ..Head::default() };
-        let (mut flushing, mut merging, mut keys) = (Duration::ZERO, Duration::ZERO, Vec::new());
+        let (mut flushing, mut compacting, mut keys) = (Duration::ZERO, Duration::ZERO, Vec::new());
         for flush in 0..FLUSHES {
             let (mut records, mut value) = (RecordsBuilder::default(), vec![0; row_bytes - 16]);
             for time in flush * ROWS_PER_FLUSH..(flush + 1) * ROWS_PER_FLUSH {
@@ -64,20 +64,20 @@ async fn main() {
             let published = Instant::now();
             env.sleep(Duration::from_secs(5)).await;
             flushing += published - start;
-            merging += published.elapsed();
+            compacting += published.elapsed();
         }
         let metric = |name| metric(&forest, name);
-        let (rows, passes) = (metric("rows"), metric("merged_bytes") / metric("flushed_bytes"));
+        let (rows, passes) = (metric("rows"), metric("compacted_bytes") / metric("flushed_bytes"));
         println!(
-            "{name}: {} runs, {:.1} bytes a row, metadata {:.2}; flush {:.0} ns, {passes:.2} merges of {:.0} ns",
+            "{name}: {} runs, {:.1} bytes a row, metadata {:.2}; flush {:.0} ns, {passes:.2} compactions of {:.0} ns",
             metric("max_runs"),
             metric("stored_bytes") / rows,
             metric("metadata_bytes") / rows,
             flushing.as_nanos() as f64 / rows,
-            merging.as_nanos() as f64 / rows / passes,
+            compacting.as_nanos() as f64 / rows / passes,
         );
         rng.shuffle(&mut keys);
-        read(&forest, &tree.snapshot().unwrap(), &keys, &mut rng).await;
+        read(&forest, &tree.view().unwrap(), &keys, &mut rng).await;
     }
 }
 
@@ -85,22 +85,22 @@ fn metric(forest: &Forest, name: &str) -> f64 {
     forest.metrics().iter().find(|metric| metric.0 == name).unwrap().1 as f64
 }
 
-async fn read(forest: &Forest, snapshot: &Snapshot, keys: &[Bytes], rng: &mut Rng) {
+async fn read(forest: &Forest, view: &View, keys: &[Bytes], rng: &mut Rng) {
     let absent: Vec<Bytes> = (0..READS).map(|_| key(rng, 0, 0).into()).collect();
     for (name, keys) in [("present", keys), ("absent", &absent)] {
         let start = Instant::now();
         for key in keys {
-            snapshot.get(key).await.unwrap();
+            view.get(key).await.unwrap();
         }
         println!("  get, {name}: {:?}", start.elapsed() / keys.len() as u32);
     }
-    if snapshot.head().settings.prefix != Prefix::NONE {
+    if view.head().settings.prefix != Prefix::NONE {
         let ranges: Vec<_> = (0..READS).map(|_| KeyRange::prefix(&prefix(rng))).collect();
-        let (hits, start) = (metric(forest, "cache_hits"), Instant::now());
+        let (hits, start) = (metric(forest, "block_cache_hits"), Instant::now());
         for range in &ranges {
-            snapshot.page(range, Direction::Reverse, 10, usize::MAX).await.unwrap();
+            view.page(range, Direction::Reverse, 10, usize::MAX).await.unwrap();
         }
-        let blocks = (metric(forest, "cache_hits") - hits) / f64::from(READS);
+        let blocks = (metric(forest, "block_cache_hits") - hits) / f64::from(READS);
         println!("  newest 10: {:?}, {blocks:.2} blocks", start.elapsed() / READS);
     }
 }

@@ -18,7 +18,7 @@ pub(crate) enum Contents {
     Spilled {
         /// Oldest first.
         runs: Vec<Arc<Run>>,
-        /// Later holders take the files for orphans.
+        /// Later primaries take the files for orphans.
         generation: Generation,
         size_bytes: u64,
         /// What they were written from, if that is still in memory.
@@ -44,7 +44,7 @@ impl Batch {
     }
 }
 
-/// Records in memory, in log order. Only an outside reader makes it sort them.
+/// Records in memory, in log order. Only an external reader makes it sort them.
 pub(crate) struct Held {
     records: Records,
     before: Timestamp,

@@ -4,22 +4,22 @@ pub enum Error {
     /// Object storage did not answer. Try again.
     #[error("{0}")]
     Unavailable(String),
-    /// An object that the newest manifest needs is damaged or missing.
-    #[error("object {object} is damaged: {problem}")]
-    Damaged {
+    /// An object that the newest manifest needs is corrupt or missing.
+    #[error("object {object} is corrupt: {problem}")]
+    Corrupt {
         /// Its path.
         object: String,
         /// What is wrong with it.
         problem: String,
     },
-    /// The snapshot is old, and its files have been deleted. The tree has loaded a newer one.
-    #[error("the snapshot is too old")]
+    /// The view is old, and its files have been deleted. The tree has loaded a newer one.
+    #[error("the view is too old")]
     Outdated,
     /// The lookup needs more memory than its request may have now. Ask for it in another.
     #[error("there is no room for the result")]
     NoRoom,
-    /// Another holder has claimed the tree, or the permit has ended. Drop the writer.
-    #[error("another holder has claimed the partition")]
+    /// Another primary has claimed the tree, or the permit has ended. Drop the writer.
+    #[error("another primary has claimed the partition")]
     Superseded,
 }
 
@@ -30,17 +30,17 @@ const MISSING: Problem = "it is missing";
 
 impl Error {
     pub(crate) fn is_missing(&self) -> bool {
-        matches!(self, Self::Damaged { problem, .. } if problem == MISSING)
+        matches!(self, Self::Corrupt { problem, .. } if problem == MISSING)
     }
 
-    pub(crate) fn damaged(object: &str, problem: Problem) -> Self {
-        Self::Damaged { object: object.into(), problem: problem.into() }
+    pub(crate) fn corrupt(object: &str, problem: Problem) -> Self {
+        Self::Corrupt { object: object.into(), problem: problem.into() }
     }
 
     /// For a request about an object that has to exist.
     pub(crate) fn from_storage(object: &str, error: tidemark_storage::Error) -> Self {
         match error {
-            tidemark_storage::Error::NotFound => Self::damaged(object, MISSING),
+            tidemark_storage::Error::NotFound => Self::corrupt(object, MISSING),
             other => Self::Unavailable(other.to_string()),
         }
     }

@@ -2,7 +2,7 @@ use tidemark_protocol::{
     Ceiling, ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Settings, Timestamp,
 };
 
-/// What a manifest says beside its files. The holder decides it; the tree stores it.
+/// What a manifest says beside its files. The primary decides it; the tree stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Head {
     /// Rises whenever the partition is made anew.
@@ -23,7 +23,7 @@ pub struct Head {
     pub offset: Offset,
     /// Stream time at `offset`.
     pub stream_time: Timestamp,
-    /// Below this offset the partition is still being filled, and serves no outside reader.
+    /// Below this offset the partition is still being filled, and serves no external reader.
     pub ready_at: Offset,
     /// Which of the log's timestamps do not count. A tombstone keeps it for the next incarnation.
     pub ceiling: Option<Ceiling>,

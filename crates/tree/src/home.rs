@@ -115,7 +115,7 @@ impl Home {
 
     pub fn parse_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
         Manifest::parse(bytes, &self.partition)
-            .map_err(|problem| Error::damaged(&self.manifest_path, problem))
+            .map_err(|problem| Error::corrupt(&self.manifest_path, problem))
     }
 
     pub async fn list_files(&self) -> Result<Vec<FileId>, Error> {

@@ -1,14 +1,14 @@
-//! One LSM tree on object storage: files, manifest, merging and caches.
+//! One LSM tree on object storage: files, manifest, compacting and caches.
 //!
 //! A node has one [`Forest`], and a [`Tree`] for each partition of which it keeps a copy. Reads go
-//! through a [`Snapshot`], and the holder changes the tree through a [`Writer`].
+//! through a [`View`], and the primary changes the tree through a [`Writer`].
 //!
 //! - `format`: the bytes of files and manifests. No I/O.
-//! - `forest`: what trees share: memory, the GET budget, the merge queue, the deletion of files.
+//! - `forest`: what trees share: memory, the GET budget, the compaction queue, the deletion of files.
 //! - `file`, `version`, `tree`, `warmer`: what a copy has loaded, and how it moves on.
 //! - `read`: gets and ranges.
 //! - `rows`: the cache of rows and pages, and the hot set.
-//! - `write`: claims, flushes, merges and sweeps.
+//! - `write`: claims, flushes, compactions and sweeps.
 //! - `outline`: what manifests and files say of themselves, for operators.
 
 mod batch;
@@ -34,6 +34,6 @@ pub use crate::forest::{Allowance, FileCache, Forest, Hits, LANDING, ReadMemory}
 pub use crate::head::Head;
 pub use crate::home::{job_of, partition_of};
 pub use crate::outline::{FileOutline, Outline};
-pub use crate::read::{Get, Row, Snapshot, Walk};
+pub use crate::read::{Get, Row, View, Walk};
 pub use crate::tree::Tree;
-pub use crate::write::{News, Writer};
+pub use crate::write::{ManifestUpdate, Writer};

@@ -12,7 +12,7 @@ use crate::{Error, Forest, Head};
 /// A manifest.
 #[derive(Clone, Debug, Default)]
 pub struct Outline {
-    /// The holder that wrote it.
+    /// The primary that wrote it.
     pub generation: Generation,
     /// Rises with every swap.
     pub version: u64,
@@ -71,7 +71,7 @@ impl Forest {
         }))
     }
 
-    /// Whether it has files that its manifest does not name. They may be uploads that a holder is
+    /// Whether it has files that its manifest does not name. They may be uploads that a primary is
     /// about to publish, so only a [`Writer::sweep`](crate::Writer::sweep) may delete any.
     pub async fn has_orphans(&self, partition: PartitionId) -> Result<bool, Error> {
         let home = Home::new(self.0.clone(), partition);
@@ -95,7 +95,7 @@ impl Forest {
         // One byte more shows an object that is too long.
         let read = self.0.storage.get_range(path, 0..info.size_bytes() + 1, || async { true });
         let bytes = read.await.map_err(|error| Error::from_storage(path, error))?;
-        check(info, &bytes).map_err(|problem| Error::damaged(path, problem))?;
+        check(info, &bytes).map_err(|problem| Error::corrupt(path, problem))?;
         Ok(Some(outline(&home, info)))
     }
 }

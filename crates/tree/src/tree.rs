@@ -14,12 +14,12 @@ use tidemark_storage::Object;
 
 use crate::file::File;
 use crate::forest::{Urgency, await_places, review_places};
-use crate::format::{Bulletin, Fence};
+use crate::format::{Fence, StoredManifestUpdate};
 use crate::home::Home;
 use crate::rows::{RowCache, keep_rows};
 use crate::version::Version;
 use crate::warmer::{CATCH_UP_LIMIT, Pace};
-use crate::{Error, Hits, Snapshot, Warmth, Writer, warmer, write};
+use crate::{Error, Hits, View, Warmth, Writer, warmer, write};
 
 /// A full disk cache is given this long to be rid of the copies that have moved away.
 const ROOM_WAIT: Duration = Duration::from_secs(4);
@@ -46,10 +46,10 @@ pub(crate) struct Local {
 
 #[derive(Default)]
 struct Warming {
-    /// The files of the holder's last news. What they have loaded outlives a cancelled `follow`.
+    /// The files of the primary's last news. What they have loaded outlives a cancelled `follow`.
     expected: Vec<Arc<File>>,
     task: Option<Spawned<()>>,
-    /// When a holder last asked, it had all the files that it is going to download.
+    /// When a primary last asked, it had all the files that it is going to download.
     has_files: bool,
     /// Since when the disk cache has lacked some of its files.
     lacks_since: Option<Instant>,
@@ -77,40 +77,41 @@ impl Tree {
     }
 
     /// The newest manifest that this copy has switched to, if any. Cheap: it is on every read's path.
-    pub fn snapshot(&self) -> Option<Snapshot> {
-        Snapshot::of(self.0.version()?)
+    pub fn view(&self) -> Option<View> {
+        View::of(self.0.version()?)
     }
 
     /// Switches to the manifest in storage at once, without warming first: a reader is waiting.
     /// `None` if the partition never existed. Concurrent callers share GETs, but never one that
     /// started before their call.
-    pub async fn refresh(&self) -> Result<Option<Snapshot>, Error> {
+    pub async fn refresh(&self) -> Result<Option<View>, Error> {
         let started_before = self.0.refreshes_started.load(SeqCst);
         let mut last = self.0.last_refresh.lock().await;
         if last.0 <= started_before {
             let number = self.0.refreshes_started.fetch_add(1, SeqCst) + 1;
             *last = (number, self.0.reload().await);
         }
-        last.1.clone().map(|()| self.snapshot())
+        last.1.clone().map(|()| self.view())
     }
 
-    /// As a standby: warms the caches for the holder's [`News`](crate::News), then switches to its
+    /// As a standby: warms the caches for the primary's [`ManifestUpdate`](crate::ManifestUpdate), then switches to its
     /// manifest. The bytes came off the network.
-    pub async fn follow(&self, news: Bytes) -> Result<(), Error> {
-        self.follow_with(news, false).await
+    pub async fn follow(&self, manifest_update: Bytes) -> Result<(), Error> {
+        self.follow_with(manifest_update, false).await
     }
 
-    /// As [`Tree::follow`], for a copy that is about to become the holder. Whatever standbys are
+    /// As [`Tree::follow`], for a copy that is about to become the primary. Whatever standbys are
     /// told to load, it returns once it is as warm as can be.
-    pub async fn inherit(&self, news: Bytes) -> Result<(), Error> {
-        self.follow_with(news, true).await
+    pub async fn inherit(&self, manifest_update: Bytes) -> Result<(), Error> {
+        self.follow_with(manifest_update, true).await
     }
 
-    /// As [`Tree::inherit`], for the last news of a holder that has released. Segments wait
+    /// As [`Tree::inherit`], for the last news of a primary that has released. Segments wait
     /// meanwhile, so it warms up only as briefly as a claim does, and switches in any case.
-    pub async fn inherit_last(&self, news: Bytes) -> Result<(), Error> {
+    pub async fn inherit_last(&self, manifest_update: Bytes) -> Result<(), Error> {
         let (local, home) = (&self.0, &self.0.home);
-        let manifest = home.parse_manifest(&self.parse_news(&news)?.manifest)?;
+        let manifest =
+            home.parse_manifest(&self.parse_manifest_update(&manifest_update)?.manifest)?;
         let version = Version::load(local, manifest);
         if let Some(current) = local.version() {
             warmer::before_claim(home, version.files_not_in(&current)).await;
@@ -126,7 +127,7 @@ impl Tree {
         self.0.home.counters.hits()
     }
 
-    /// Whether it is kept as warm as a holder.
+    /// Whether it is kept as warm as a primary.
     pub fn is_awake(&self) -> bool {
         self.0.is_awake.load(Relaxed)
     }
@@ -142,7 +143,7 @@ impl Tree {
     }
 
     /// Starts to warm it as a claim would, since reads have no other copy to go to. This lasts until
-    /// a holder is heard from.
+    /// a primary is heard from.
     pub fn wake(&self) {
         if !self.0.is_awake.swap(true, Relaxed) {
             self.0.set_served(true);
@@ -150,20 +151,23 @@ impl Tree {
         }
     }
 
-    fn parse_news(&self, news: &Bytes) -> Result<Bulletin, Error> {
-        let damaged =
-            |problem| Error::damaged(&format!("news of {}", self.0.home.partition), problem);
-        Bulletin::parse(news).map_err(damaged)
+    fn parse_manifest_update(
+        &self,
+        manifest_update: &Bytes,
+    ) -> Result<StoredManifestUpdate, Error> {
+        let corrupt =
+            |problem| Error::corrupt(&format!("news of {}", self.0.home.partition), problem);
+        StoredManifestUpdate::parse(manifest_update).map_err(corrupt)
     }
 
-    async fn follow_with(&self, news: Bytes, inherits: bool) -> Result<(), Error> {
-        if news.is_empty() {
+    async fn follow_with(&self, manifest_update: Bytes, is_move_target: bool) -> Result<(), Error> {
+        if manifest_update.is_empty() {
             return Ok(());
         }
         let (local, home) = (&self.0, &self.0.home);
-        let bulletin = self.parse_news(&news)?;
+        let bulletin = self.parse_manifest_update(&manifest_update)?;
         let version = Version::load(local, home.parse_manifest(&bulletin.manifest)?);
-        // The copy may also become the holder while it loads.
+        // The copy may also become the primary while it loads.
         let is_overtaken = || local.version().is_some_and(|it| !version.descends_from(&it));
         // Of two histories, only storage can say which is the present one.
         if is_overtaken() && local.version().is_some_and(|it| !it.descends_from(&version)) {
@@ -173,7 +177,7 @@ impl Tree {
             return Ok(());
         }
         home.standing.set_heat(bulletin.heat, home.forest.env.now());
-        local.set_served(inherits);
+        local.set_served(is_move_target);
         if local.version().is_none() {
             await_places(&home.forest).await;
             if is_overtaken() {
@@ -181,8 +185,8 @@ impl Tree {
             }
         }
         let current = local.version();
-        let warmth = if inherits { Warmth::Everything } else { home.forest.config.warmth };
-        let is_warm = current.filter(|_| !inherits || self.is_awake());
+        let warmth = if is_move_target { Warmth::Everything } else { home.forest.config.warmth };
+        let is_warm = current.filter(|_| !is_move_target || self.is_awake());
         let upcoming = bulletin.upcoming.into_iter().map(|info| File::open(home, info));
         let upcoming: Vec<_> = upcoming.collect();
         warmer::fetch_ahead(home, local.unexpected(&upcoming));
@@ -193,7 +197,7 @@ impl Tree {
                 Some(current) => {
                     warmer::catch_up(home, version.files_not_in(current), warmth).await?
                 }
-                None if inherits => {
+                None if is_move_target => {
                     warmer::inherit(home, &warmer::handles(version.files())).await?
                 }
                 None => warmer::recruit(home, &warmer::handles(version.files())).await?,
@@ -207,15 +211,15 @@ impl Tree {
             version.rows.cool(version.edition);
         }
         if warmth != Warmth::None {
-            local.warm(&files, if inherits { Pace::Reads } else { Pace::Standby });
+            local.warm(&files, if is_move_target { Pace::Reads } else { Pace::Standby });
             match is_warm {
                 Some(_) => _ = home.forest.env.timeout(CATCH_UP_LIMIT, version.rows.filled()).await,
                 None => version.rows.filled().await,
             }
         }
         if !is_overtaken() {
-            local.is_awake.store(inherits, Relaxed);
-            local.set_served(inherits);
+            local.is_awake.store(is_move_target, Relaxed);
+            local.set_served(is_move_target);
         }
         Ok(())
     }
@@ -237,15 +241,15 @@ impl Tree {
             && !missing.any(|file| warmer::is_due(file))
     }
 
-    /// Becomes the holder: raises the manifest's generation, which fences earlier holders.
+    /// Becomes the primary: raises the manifest's generation, which fences earlier primaries.
     /// `permit` is asked after each read of the manifest and before the swap. Where there is no
-    /// manifest nothing is written until the first publish; but files without one are `Damaged`.
-    /// Waits only briefly for files, so that a damaged tree can still be dropped.
+    /// manifest nothing is written until the first publish; but files without one are `Corrupt`.
+    /// Waits only briefly for files, so that a corrupt tree can still be dropped.
     pub async fn claim(&self, permit: &(dyn Fn() -> bool + Sync)) -> Result<Writer, Error> {
         write::claim(&self.0, permit).await
     }
 
-    /// As [`Tree::claim`], for a tree whose manifest is damaged or missing: replaces it with a
+    /// As [`Tree::claim`], for a tree whose manifest is corrupt or missing: replaces it with a
     /// tombstone. The old counters are unknown, so all of them restart from `leap`, which the
     /// caller promises to be above them.
     pub async fn salvage(
@@ -266,7 +270,7 @@ impl Local {
     pub async fn fetch_manifest(&self) -> Result<Option<Object>, Error> {
         let existed = self.version().is_some();
         match self.home.fetch_manifest().await? {
-            None if existed => Err(Error::damaged(&self.home.manifest_path, "it is missing")),
+            None if existed => Err(Error::corrupt(&self.home.manifest_path, "it is missing")),
             found => Ok(found),
         }
     }
@@ -364,7 +368,7 @@ impl Local {
         }
     }
 
-    /// For the holder.
+    /// For the primary.
     pub fn wake(self: &Arc<Self>, version: &Version) {
         self.is_awake.store(true, Relaxed);
         self.set_served(true);

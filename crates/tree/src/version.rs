@@ -115,7 +115,7 @@ impl Version {
         }
     }
 
-    /// The version after this one, by the same holder.
+    /// The version after this one, by the same primary.
     pub fn next(&self, head: Option<Head>, runs: Vec<Arc<Run>>) -> Self {
         Self { number: self.number.saturating_add(1), head, runs, ..self.clone() }
     }

@@ -1,6 +1,6 @@
 //! Loads metadata and downloads files before reads ask for them.
 //!
-//! A file that turns out damaged or missing is skipped: a read that needs it will say so.
+//! A file that turns out corrupt or missing is skipped: a read that needs it will say so.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -19,12 +19,12 @@ const METADATA_LOADS: usize = 64;
 const DOWNLOADS: usize = 8;
 /// Lanes admit in turn. So with this many in line, trees become warm one by one, and not all at the end.
 const REFILL_DOWNLOADS: usize = 64;
-/// An heir's files may take this part of the block cache's free room, before they are unpacked.
-const HEIR_PART: u64 = 16;
+/// A move target's files may take this part of the block cache's free room, before they are unpacked.
+const MOVE_TARGET_PART: u64 = 16;
 /// A standby waits no longer for downloads, since the owner's floor waits for the standby.
 pub const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 /// How many trees a node starts to stand by for at once, and how long another waits for its turn.
-/// Waiting longer would only have it download files that merges have replaced meanwhile.
+/// Waiting longer would only have it download files that compactions have replaced meanwhile.
 const RECRUITS: usize = 32;
 const RECRUIT_WAIT: Duration = Duration::from_secs(1);
 /// New standbys get one in this many of the GET budget's turns. After a death there are very many.
@@ -139,7 +139,7 @@ async fn load_all_metadata(files: &[Weak<File>], urgency: Urgency) -> Result<(),
     run(files.iter().map(|file| load_metadata(file, urgency)).collect(), METADATA_LOADS).await
 }
 
-/// For an heir: the old holder may have swapped in files that it never told its standby of. The
+/// For a move target: the old primary may have swapped in files that it never told its standby of. The
 /// owner reads the manifest before them until they are warm.
 pub async fn before_claim(home: &Home, files: Vec<Arc<File>>) {
     let warmth = home.forest.config.warmth;
@@ -160,13 +160,14 @@ pub async fn inherit(home: &Home, files: &[Weak<File>]) -> Result<(), Error> {
 /// whole.
 async fn load_young_blocks(home: &Home, files: &[Weak<File>]) -> Result<(), Error> {
     let memory = &home.forest.memory;
-    let mut room_bytes = memory.spare_block_bytes() / HEIR_PART;
+    let mut room_bytes = memory.spare_block_bytes() / MOVE_TARGET_PART;
     let fitting = files.iter().filter_map(Weak::upgrade).take_while(|file| {
         room_bytes.checked_sub(file.info.size_bytes()).map(|left| room_bytes = left).is_some()
     });
     let load = async |file: Arc<File>| {
         let _room = home.forest.warming.bulk.enter(file.info.size_bytes()).await;
-        if file.is_hot(0) || memory.spare_block_bytes() / HEIR_PART < file.info.size_bytes() {
+        if file.is_hot(0) || memory.spare_block_bytes() / MOVE_TARGET_PART < file.info.size_bytes()
+        {
             return Ok(());
         }
         Box::pin(file.load_all_blocks()).await
@@ -175,8 +176,8 @@ async fn load_young_blocks(home: &Home, files: &[Weak<File>]) -> Result<(), Erro
     run(loads, DOWNLOADS).await
 }
 
-/// Downloads what a running merge has written. Other warming starts over with each piece of news,
-/// and so would never keep up with a fast merge.
+/// Downloads what a running compaction has written. Other warming starts over with each piece of news,
+/// and so would never keep up with a fast compaction.
 pub fn fetch_ahead(home: &Home, files: Vec<Weak<File>>) {
     let forest = home.forest.clone();
     if forest.config.warmth == Warmth::Everything && !files.is_empty() {
@@ -240,6 +241,6 @@ async fn fetch(
     urgency: Urgency,
 ) -> Result<(), Error> {
     let outcome = file.download(room, urgency).await;
-    file.unsound.store(matches!(outcome, Err(Error::Damaged { .. })), Relaxed);
+    file.unsound.store(matches!(outcome, Err(Error::Corrupt { .. })), Relaxed);
     outcome
 }

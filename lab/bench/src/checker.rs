@@ -24,7 +24,7 @@ const READ_BYTES: usize = 1 << 20;
 /// How many tasks' state is scanned at once.
 const SCANS: usize = 32;
 const SCAN_TRIES: usize = 3;
-/// How long the last segments may take to reach their holder.
+/// How long the last segments may take to reach their primary.
 const SCAN_WAIT: Duration = Duration::from_secs(60);
 /// The memory that a peer's database is opened with for its scan.
 const PEER_SCAN_BYTES: u64 = 16 << 20;
@@ -181,7 +181,7 @@ impl Follower {
                     }
                     other => other.with_context(|| format!("cannot follow {}", self.task))?,
                 }
-                // A holder that is slow or dead only puts the trimming off.
+                // A primary that is slow or dead only puts the trimming off.
                 drop(timeout(FOLLOW_EVERY, self.trim(table)).await);
             }
         }

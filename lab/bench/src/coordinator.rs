@@ -168,11 +168,11 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Waits until no merge is left to do.
+    /// Waits until no compaction is left to do.
     async fn settle(&mut self) -> Result<()> {
         let (mut least, mut progressed) = (u64::MAX, Instant::now());
         loop {
-            let debt = self.probe.read(self.site).await.gauges.get("merge_debt_bytes");
+            let debt = self.probe.read(self.site).await.gauges.get("compaction_debt_bytes");
             if debt == 0 {
                 return Ok(());
             }
@@ -180,21 +180,21 @@ impl<'a> Run<'a> {
                 (least, progressed) = (debt, Instant::now());
             }
             ensure!(progressed.elapsed() < STUCK, "compaction does not settle");
-            self.status(format!("{} left to merge", ByteSize(debt).display().si()));
+            self.status(format!("{} left to compact", ByteSize(debt).display().si()));
             self.attend(Instant::now() + POLL).await?;
         }
     }
 
     /// Does what a job's assignor would that knows where tasks live.
     async fn seat(&mut self) -> Result<()> {
-        if !self.scenario.workers.by_holder || self.scenario.embedding.is_some() {
+        if !self.scenario.workers.by_primary || self.scenario.embedding.is_some() {
             return Ok(());
         }
-        let (began, mut holders) = (Instant::now(), Vec::new());
+        let (began, mut primaries) = (Instant::now(), Vec::new());
         for task in &self.tasks {
-            holders.push(self.client.locate(task).await?.holder);
+            primaries.push(self.client.locate(task).await?.primary);
         }
-        self.crew.seat_by(&holders).await?;
+        self.crew.seat_by(&primaries).await?;
         while !self.crew.all_are_open() {
             self.attend(Instant::now() + POLL).await?;
             ensure!(began.elapsed() < STUCK, "tasks cannot be opened on their new workers");

@@ -85,12 +85,13 @@ impl<'a> Crew<'a> {
         Ok(())
     }
 
-    /// Deals the tasks out again, as many to each worker, so that those of one holder are together.
-    pub async fn seat_by(&mut self, holders: &[String]) -> Result<()> {
+    /// Deals the tasks out again, as many to each worker, so that those of one primary are together.
+    pub async fn seat_by(&mut self, primaries: &[String]) -> Result<()> {
         let mut order: Vec<_> = (0..self.tasks.len()).collect();
-        order.sort_by_key(|&task| (&holders[task], self.tasks[task].worker));
+        order.sort_by_key(|&task| (&primaries[task], self.tasks[task].worker));
         for (place, task) in order.into_iter().enumerate() {
-            let (old, new) = (self.tasks[task].worker, place * self.members.len() / holders.len());
+            let (old, new) =
+                (self.tasks[task].worker, place * self.members.len() / primaries.len());
             if new != old {
                 (self.tasks[task].worker, self.tasks[task].opened_at) = (new, None);
                 self.members[old].orders.send(&Order::Release(task as u32)).await?;

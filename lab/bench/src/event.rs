@@ -51,8 +51,8 @@ pub(crate) enum Action {
         #[serde(rename = "for", with = "humantime_serde")]
         duration: Duration,
     },
-    /// Holds merges to this share of the rate that they had before.
-    LimitMerges {
+    /// Holds compactions to this share of the rate that they had before.
+    LimitCompactions {
         share: f64,
         #[serde(rename = "for", with = "humantime_serde")]
         duration: Duration,
@@ -72,7 +72,7 @@ impl Action {
         match self {
             Self::MoveTasks { share }
             | Self::PauseWorkers { share, .. }
-            | Self::LimitMerges { share, .. } => Some(share),
+            | Self::LimitCompactions { share, .. } => Some(share),
             _ => None,
         }
     }
@@ -92,7 +92,7 @@ impl Action {
 
     /// Whether the job is not expected to be steady until it is over.
     pub fn halts_the_job(self) -> bool {
-        matches!(self, Self::WipeNodes | Self::StopStorage { .. } | Self::LimitMerges { .. })
+        matches!(self, Self::WipeNodes | Self::StopStorage { .. } | Self::LimitCompactions { .. })
     }
 
     fn duration(&mut self) -> Option<&mut Duration> {
@@ -100,7 +100,7 @@ impl Action {
             Self::PauseWorkers { duration, .. }
             | Self::StopNode { duration }
             | Self::StopStorage { duration, .. }
-            | Self::LimitMerges { duration, .. } => Some(duration),
+            | Self::LimitCompactions { duration, .. } => Some(duration),
             _ => None,
         }
     }

@@ -15,7 +15,7 @@ use crate::message::Caller;
 
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 /// The parts of a run may be started in any order within this time.
-const CALL_PATIENCE: Duration = Duration::from_secs(60);
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const CALL_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Outbox<T>(OwnedWriteHalf, PhantomData<T>);
@@ -27,7 +27,7 @@ pub(crate) async fn call(address: &str, caller: Caller) -> Result<TcpStream> {
     let began = Instant::now();
     let mut stream = loop {
         match TcpStream::connect(address).await {
-            Err(_) if began.elapsed() < CALL_PATIENCE => sleep(CALL_EVERY).await,
+            Err(_) if began.elapsed() < CALL_TIMEOUT => sleep(CALL_EVERY).await,
             other => break other.with_context(|| format!("cannot reach {address}"))?,
         }
     };

@@ -21,7 +21,7 @@ use crate::site::{Processes, Site, node_spec, storage_faults};
 use crate::timeline::Timeline;
 
 const DRAIN_LIMIT: Duration = Duration::from_secs(150);
-/// What merges need is what they did in this many seconds before they are limited.
+/// What compactions need is what they did in this many seconds before they are limited.
 const NEED_STRETCH_S: usize = 60;
 
 pub(crate) struct Mishaps<'a> {
@@ -73,12 +73,13 @@ impl<'a> Mishaps<'a> {
         let number = timeline.events.len() - 1;
         let episode = &timeline.events[number];
         let course = match episode.action {
-            Action::LimitMerges { share, duration } => {
+            Action::LimitCompactions { share, duration } => {
                 let before = &timeline.seconds[..episode.began.as_secs() as usize];
                 let before = &before[before.len().saturating_sub(NEED_STRETCH_S)..];
-                let merged_bytes: u64 = before.iter().map(|one| one.rise("merged_bytes")).sum();
-                let need_bytes_per_s = merged_bytes as f64 / before.len().max(1) as f64;
-                Some(self.limit_merges(site, share * need_bytes_per_s, duration))
+                let compacted_bytes: u64 =
+                    before.iter().map(|one| one.rise("compacted_bytes")).sum();
+                let need_bytes_per_s = compacted_bytes as f64 / before.len().max(1) as f64;
+                Some(self.limit_compactions(site, share * need_bytes_per_s, duration))
             }
             Action::StopStorage { requests, duration } => {
                 Some(self.stop_storage(site, requests, duration).await?)
@@ -170,8 +171,8 @@ impl<'a> Mishaps<'a> {
 
     /// Asks for the event, and watches for it.
     async fn look_out(&self, site: &Site, action: Action) -> Result<Course> {
-        let holder = self.client.locate(&self.busiest).await?.holder;
-        self.say(format!("that is yours to do, now; the busiest task is at {holder}"));
+        let primary = self.client.locate(&self.busiest).await?.primary;
+        self.say(format!("that is yours to do, now; the busiest task is at {primary}"));
         let lookout = Lookout { client: self.client.clone(), nodes: site.live_nodes() };
         ensure!(!lookout.nodes.is_empty(), "no node is left");
         let known = site.nodes.clone();
@@ -211,20 +212,23 @@ impl<'a> Mishaps<'a> {
     }
 
     async fn busiest_node(&self, processes: &Processes) -> Result<Process> {
-        let holder = self.client.locate(&self.busiest).await?.holder;
+        let primary = self.client.locate(&self.busiest).await?.primary;
         let mut nodes = processes.live_nodes().into_iter();
-        let node = nodes.find(|node| node.address().to_string() == holder);
-        node.with_context(|| format!("the busiest task is at {holder:?}, which is no running node"))
+        let node = nodes.find(|node| node.address().to_string() == primary);
+        node.with_context(|| {
+            format!("the busiest task is at {primary:?}, which is no running node")
+        })
     }
 
-    fn limit_merges(&self, site: &Site, bytes_per_s: f64, duration: Duration) -> Course {
+    fn limit_compactions(&self, site: &Site, bytes_per_s: f64, duration: Duration) -> Course {
         let nodes = site.live_nodes();
-        self.say(format!("merges may write {:.1} MB a second", bytes_per_s / 1e6));
+        self.say(format!("compactions may write {:.1} MB a second", bytes_per_s / 1e6));
         let (client, each) = (self.client.clone(), (bytes_per_s / nodes.len() as f64) as u64);
         let course = async move {
-            try_join_all(nodes.iter().map(|node| client.limit_merges(node, Some(each)))).await?;
+            try_join_all(nodes.iter().map(|node| client.limit_compactions(node, Some(each))))
+                .await?;
             sleep(duration).await;
-            try_join_all(nodes.iter().map(|node| client.limit_merges(node, None))).await?;
+            try_join_all(nodes.iter().map(|node| client.limit_compactions(node, None))).await?;
             Ok(Aftermath::default())
         };
         course.boxed()

@@ -89,9 +89,9 @@ pub(crate) struct Workers {
     pub cache: ByteSize,
     /// The most for each task.
     pub tail: ByteSize,
-    /// Before the load starts, tasks that have the same holder are put on the same workers.
+    /// Before the load starts, tasks that have the same primary are put on the same workers.
     #[serde(default)]
-    pub by_holder: bool,
+    pub by_primary: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]

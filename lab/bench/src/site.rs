@@ -223,7 +223,7 @@ pub fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
         format!("--standby={}", nodes.standby),
     ];
     if let Some(gets_per_s) = nodes.gets_per_s {
-        args.push(format!("--get-budget={}", gets_per_s.div_ceil(nodes.count.into())));
+        args.push(format!("--storage-get-rate={}", gets_per_s.div_ceil(nodes.count.into())));
     }
     if let Some(size) = nodes.disk_cache {
         args.push(format!("--cache-dir={}", cache_dir.display()));
@@ -236,7 +236,7 @@ impl Folders {
     /// The stand-ins go on tmpfs if it has room. Fails if something fits nowhere.
     fn make(local: &Local, scenario: &Scenario) -> Result<Self> {
         let (disk, tmpfs) = (local.dir.as_path(), Path::new(TMPFS));
-        // Files that merges have replaced and the untrimmed log come on top of the state.
+        // Files that compactions have replaced and the untrimmed log come on top of the state.
         let stand_in_bytes = scenario.state_bytes() * 3 / 2 + ByteSize::mib(256).0;
         let cache_bytes = scenario.nodes.disk_cache.map_or(0, |size| size.0);
         let caches = if local.cache_on_tmpfs { tmpfs } else { disk };

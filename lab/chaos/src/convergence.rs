@@ -42,12 +42,12 @@ pub(crate) async fn converge(stage: &Stage) {
         step(Promise::Recovers, "the deletion of dropped stores' files", result).await;
     }
     if running && stage.site.is_some() {
-        let result = idle_owners_survive_their_holders(stage).await;
-        step(Promise::Saved, "durability after the holders of idle owners died", result).await;
+        let result = idle_owners_survive_their_primaries(stage).await;
+        step(Promise::Saved, "durability after the primaries of idle owners died", result).await;
     }
     // Not released again, or the workers would be taken to have crashed.
     let workers = || async { stage.claims.take((0..WORKERS).map(Thing::Worker)) };
-    std::mem::forget(eventually(stage.options.patience, workers).await);
+    std::mem::forget(eventually(stage.options.timeout, workers).await);
     for (worker, member) in stage.crew.members.iter().enumerate() {
         stage.expect_alive(&member.process).await;
         stage.crew.kill(worker).await;
@@ -60,10 +60,10 @@ pub(crate) async fn converge(stage: &Stage) {
 
 /// Waits until each task has no zombie, has committed again, and is idle.
 async fn commit_and_idle(stage: &Stage) -> Result<()> {
-    let (crew, patience) = (&stage.crew, stage.options.patience);
+    let (crew, timeout) = (&stage.crew, stage.options.timeout);
     let each = (0..stage.options.tasks).map(|task| async move {
         crew.set_idle(task, false);
-        eventually(patience, || async {
+        eventually(timeout, || async {
             let post = crew.post(task);
             let present = |&worker: &usize| post.seats[worker].presence != Presence::Absent;
             let present: Vec<_> = (0..WORKERS).filter(present).collect();
@@ -73,13 +73,13 @@ async fn commit_and_idle(stage: &Stage) -> Result<()> {
         .await?;
         // One commit may have been under way, and one more may come before a fence is noticed.
         let wanted = crew.post(task).commits + 20;
-        eventually(patience, || async {
+        eventually(timeout, || async {
             ensure!(crew.post(task).commits >= wanted, "task {task} does not commit");
             Ok(())
         })
         .await?;
         crew.set_idle(task, true);
-        eventually(patience, || async {
+        eventually(timeout, || async {
             let presence = crew.seat(task, crew.post(task).worker).presence;
             ensure!(presence == Presence::Idle, "task {task} is stuck in a call");
             Ok(())
@@ -100,17 +100,17 @@ async fn all_durable(stage: &Stage) -> Result<()> {
         );
         Ok(())
     };
-    let patience = stage.options.patience;
+    let timeout = stage.options.timeout;
     let each =
-        stage.places().map(|(task, store)| eventually(patience, move || durable(task, store)));
+        stage.places().map(|(task, store)| eventually(timeout, move || durable(task, store)));
     try_join_all(each).await.map(drop)
 }
 
 /// Storage must hold exactly the files that the manifests name, and each must be sound.
-/// Outside readers keep hot sets changing, so one listing may never fit all partitions at once.
+/// External readers keep hot sets changing, so one listing may never fit all partitions at once.
 async fn no_orphans(stage: &Stage, storage: &Control) -> Result<()> {
     let passed = AtomicUsize::new(0);
-    eventually(stage.options.patience, || async {
+    eventually(stage.options.timeout, || async {
         let mut stored: BTreeMap<String, Vec<_>> = BTreeMap::new();
         for object in storage.list(BUCKET).await? {
             if let ["files", _, job, store, task, ..] =
@@ -125,7 +125,7 @@ async fn no_orphans(stage: &Stage, storage: &Control) -> Result<()> {
                 partition: Some(partition.to_wire()),
                 cache_only: false,
             });
-            let answer = stage.call(&stage.holder(task).await?, verify).await;
+            let answer = stage.call(&stage.primary(task).await?, verify).await;
             let reply::Body::Verified(named) = answer.with_context(|| format!("{partition}"))?
             else {
                 bail!("the answer to Verify is of another kind");
@@ -143,7 +143,7 @@ async fn no_orphans(stage: &Stage, storage: &Control) -> Result<()> {
     .await
 }
 
-async fn idle_owners_survive_their_holders(stage: &Stage) -> Result<()> {
+async fn idle_owners_survive_their_primaries(stage: &Stage) -> Result<()> {
     commit_and_idle(stage).await?;
     wipe_nodes(stage).await?;
     all_durable(stage).await
@@ -157,8 +157,8 @@ async fn read_all(stage: &Stage) -> Result<()> {
         let scanned = witness::scan(stage, task, store, end, EVERYTHING).await;
         scanned.with_context(|| format!("{} at {end}", stage.partition(task, store)))
     };
-    let patience = stage.options.patience;
-    let each = stage.places().map(|(task, store)| eventually(patience, move || read(task, store)));
+    let timeout = stage.options.timeout;
+    let each = stage.places().map(|(task, store)| eventually(timeout, move || read(task, store)));
     try_join_all(each).await.map(drop)
 }
 

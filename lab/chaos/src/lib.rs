@@ -2,7 +2,7 @@
 //!
 //! [`run`] starts a `crew` of workers, each a process in [`work`], and unless it is given a cluster
 //! a `site` of nodes and stand-ins, joined by `link`s that can be cut. Workers send their record up
-//! a pipe, and the `witness` adds the log and outside reads. The `nemesis` draws `faults` until the
+//! a pipe, and the `witness` adds the log and external reads. The `nemesis` draws `faults` until the
 //! time is up; then `convergence` must follow. Like the checker, this knows only the public API.
 
 mod claims;

@@ -186,14 +186,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn any_damaged_byte_shows() {
+    fn any_corrupt_byte_shows() {
         let value = value(OwnerId { process: 1, open: 2 }, 3, Size::Small);
         let bytes = value_bytes(value);
         assert_eq!(parse_value(&bytes), value);
         for index in 0..bytes.len() {
-            let mut damaged = bytes.clone();
-            damaged[index] ^= 1;
-            assert_ne!(parse_value(&damaged), value);
+            let mut corrupt = bytes.clone();
+            corrupt[index] ^= 1;
+            assert_ne!(parse_value(&corrupt), value);
             assert_ne!(parse_value(&bytes[..index]), value);
         }
     }

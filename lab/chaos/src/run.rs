@@ -55,7 +55,7 @@ pub struct Options {
     /// The kinds of fault to draw from. Empty for all that can be done to the cluster.
     pub faults: Vec<String>,
     /// How long each step of convergence may take.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Gives the cluster that it starts TLS and tokens.
     pub secure: bool,
     /// A cluster to use instead of starting one.
@@ -123,9 +123,9 @@ pub async fn run(options: Options) -> Result<Report> {
         () = play(&stage) => {}
         _ = join5(follower.follow(), follower.trim(), readers, crashes, caches) => {}
     }
-    // An outside read may name any offset that was decided before the readers stopped.
+    // An external read may name any offset that was decided before the readers stopped.
     if let Err(error) =
-        eventually(options.patience, || async { Ok(follower.catch_up().await?) }).await
+        eventually(options.timeout, || async { Ok(follower.catch_up().await?) }).await
     {
         stage.broken(Promise::Saved, format!("the log cannot be read: {error:#}")).await;
     }
@@ -147,7 +147,7 @@ pub async fn run(options: Options) -> Result<Report> {
 
 async fn play(stage: &Stage) {
     let all_commit = || stage.crew.roster().tasks.iter().all(|post| post.commits > 0);
-    if until(stage.options.patience, all_commit).await {
+    if until(stage.options.timeout, all_commit).await {
         stage.remark("every task commits, and the faults begin".into()).await;
         nemesis::rage(stage).await;
         stage.remark("the faults are over".into()).await;
@@ -167,7 +167,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
             (Some(site), Remote { nodes, logs: vec![log.to_string()], storage: vec![storage] })
         }
     };
-    let log = LogClient::new(&remote.logs).with_patience(Duration::from_secs(5));
+    let log = LogClient::new(&remote.logs).with_timeout(Duration::from_secs(5));
     let partitions = log.partitions(&job).await.context("cannot reach the log")?;
     ensure!(partitions.is_empty(), "the log has a job {job} already: name another");
     let worker = |index: usize| {
@@ -187,7 +187,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
     };
     let crew = Crew::start((0..WORKERS).map(worker).collect(), &shim, record.clone()).await?;
     let mut config = Config::new(&remote.nodes);
-    (config.patience, config.credentials) = (Duration::from_secs(12), credentials.clone());
+    (config.timeout, config.credentials) = (Duration::from_secs(12), credentials.clone());
     Ok(Stage {
         options,
         clock,

@@ -16,7 +16,7 @@ use crate::shim::{Dials, Shim};
 pub(crate) const NODES: usize = 3;
 pub(crate) const LEASE: Duration = Duration::from_secs(2);
 
-/// Small enough that flushes, merges, evictions and deletions happen all the time.
+/// Small enough that flushes, compactions, evictions and deletions happen all the time.
 const NODE_ARGS: &str =
     "--file-size 16KiB --flush-size 128KiB --flush-age 2s --delete-grace 2s --threads 2";
 
@@ -43,7 +43,7 @@ pub(crate) struct Node {
     pub server: Server,
     pub build: Build,
     pub cache_dir: PathBuf,
-    /// At the address that it advertises. Other nodes and outside readers come this way.
+    /// At the address that it advertises. Other nodes and external readers come this way.
     pub from_peers: Link,
     pub from_workers: Vec<Link>,
     pub to_storage: Link,

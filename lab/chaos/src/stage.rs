@@ -102,9 +102,9 @@ impl Stage {
         Ok(description)
     }
 
-    /// The address that the task's holder advertises.
-    pub async fn holder(&self, task: u32) -> Result<String> {
-        Ok(self.client.locate(&rows::task_id(&self.options.job, task)).await?.holder)
+    /// The address that the task's primary advertises.
+    pub async fn primary(&self, task: u32) -> Result<String> {
+        Ok(self.client.locate(&rows::task_id(&self.options.job, task)).await?.primary)
     }
 
     pub async fn call(&self, address: &str, body: request::Body) -> Result<reply::Body, CallError> {
@@ -139,7 +139,7 @@ impl Stage {
 
     /// A node may refuse to start while another fault keeps it from its storage, but not for ever.
     pub async fn restart(&self, process: &Process) {
-        if let Err(error) = eventually(self.options.patience, || process.restart()).await {
+        if let Err(error) = eventually(self.options.timeout, || process.restart()).await {
             self.broken(Promise::Recovers, format!("{error:#}")).await;
         }
     }

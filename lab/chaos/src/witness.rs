@@ -1,4 +1,4 @@
-//! Records what can be seen from outside the tasks: the log, outside reads, offsets and crashes.
+//! Records what can be seen from outside the tasks: the log, external reads, offsets and crashes.
 
 use std::time::Duration;
 
@@ -27,12 +27,12 @@ const CACHE_COUNTERS: [(&str, &str); 11] = [
     ("hot_sets_saved", "node_seconds_with_a_hot_set_saved"),
     ("hot_sets_loaded", "node_seconds_with_a_hot_set_loaded"),
     ("hedged_gets", "node_seconds_with_a_hedged_get"),
-    ("metadata_evictions", "node_seconds_with_filters_evicted"),
-    ("unplaced_standbys", "node_seconds_with_a_standby_losing_its_place"),
-    ("reclaiming_merges", "node_seconds_with_a_merge_for_room"),
-    ("merge_stages", "node_seconds_with_a_merge_half_done"),
+    ("index_filter_evictions", "node_seconds_with_filters_evicted"),
+    ("standbys_without_disk_cache", "node_seconds_with_a_standby_losing_its_place"),
+    ("disk_pressure_compactions", "node_seconds_with_a_compaction_for_room"),
+    ("compaction_stages", "node_seconds_with_a_compaction_half_done"),
     ("overlapped_flushes", "node_seconds_with_a_flush_beside_another"),
-    ("late_probes", "node_seconds_with_a_slow_holder"),
+    ("late_probes", "node_seconds_with_a_slow_primary"),
 ];
 
 /// Copies the committed log into the record.
@@ -142,7 +142,7 @@ pub(crate) async fn read_everything(stage: &Stage, task: u32, store: usize, at_l
 
 async fn expect_sound(stage: &Stage, task: u32, result: &Result<(), Error>) {
     if let Err(error @ Error::Corrupt(_)) = result {
-        stage.broken(Promise::Recovers, format!("an outside read of task {task}: {error}")).await;
+        stage.broken(Promise::Recovers, format!("an external read of task {task}: {error}")).await;
     }
 }
 
@@ -162,7 +162,7 @@ async fn get(
     let answer = reader.multi_get(&bytes).await?;
     assert_eq!(answer.value.len(), keys.len(), "each key has one answer");
     if is_large {
-        stage.reach("large_outside_read");
+        stage.reach("large_external_read");
     }
     let event = |(key, value)| {
         let (offset, rows) = (answer.offset.0, rows::parse_lookup(key, value));

@@ -173,7 +173,7 @@ pub enum Act {
 /// A request to a node, and its answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sighting {
-    /// An outside read.
+    /// An external read.
     Read {
         /// The offset that the reader named.
         at_least: u64,
@@ -193,7 +193,7 @@ pub enum Sighting {
         /// The partition as the open left it.
         state: Observation,
     },
-    /// A holder reported its offsets.
+    /// A primary reported its offsets.
     Offsets(Observation),
     /// An owner's segment.
     Segment {
@@ -205,7 +205,7 @@ pub enum Sighting {
         end: u64,
         /// Its records, unless it came in parts.
         digest: Option<Digest>,
-        /// What the holder said.
+        /// What the primary said.
         reply: Reply,
     },
     /// A request that no owner would send, which must be refused.
@@ -237,7 +237,7 @@ pub enum Reply {
     /// It was refused for its start.
     WrongOffset,
     /// It was refused by a node that does not hold the partition.
-    NotHolder,
+    NotPrimary,
     /// It was refused for another reason.
     Refused,
 }

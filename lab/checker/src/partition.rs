@@ -1,4 +1,4 @@
-//! Checks what nodes say about one partition: outside reads, offsets and segments.
+//! Checks what nodes say about one partition: external reads, offsets and segments.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,7 @@ pub(crate) struct Partition {
     epoch: Staircase<u64>,
     /// The incarnation and its durable offset.
     durable: Staircase<(u64, u64)>,
-    /// The incarnation, and the offset below which it serves no outside reader.
+    /// The incarnation, and the offset below which it serves no external reader.
     filled_at: Staircase<(u64, u64)>,
     /// As last reported.
     applied: u64,
@@ -170,7 +170,7 @@ impl Partition {
                 );
                 verdict.violate(Promise::Fenced, summary, Vec::new());
             }
-            Reply::NotHolder => verdict.reach("stale_segment_at_an_old_holder"),
+            Reply::NotPrimary => verdict.reach("stale_segment_at_an_old_primary"),
             _ if start == self.applied => verdict.reach("stale_segment_at_the_right_offset"),
             _ => verdict.reach("stale_segment_at_another_offset"),
         }
@@ -214,7 +214,7 @@ impl Partition {
         if offset < self.log.horizon() {
             return verdict.too_old_to_check += 1;
         }
-        verdict.count("outside_reads", 1);
+        verdict.count("external_reads", 1);
         let nothing = Overlay::new(self.log.stream_time_ms(offset), []);
         let right = self.log.answer(offset, &nothing, query);
         if right != got {

@@ -190,9 +190,9 @@ impl Cluster {
         self.nodes.iter().chain(&self.logs).chain(&self.s3)
     }
 
-    /// Gives the nodes `patience` to stop while they still have their storage, and kills the rest.
-    pub async fn stop(&self, patience: Duration) {
-        join_all(self.nodes.iter().map(|node| node.terminate(patience))).await;
+    /// Gives the nodes `timeout` to stop while they still have their storage, and kills the rest.
+    pub async fn stop(&self, timeout: Duration) {
+        join_all(self.nodes.iter().map(|node| node.terminate(timeout))).await;
         join_all(self.processes().map(Process::kill)).await;
     }
 }

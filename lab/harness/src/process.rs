@@ -112,12 +112,12 @@ impl Process {
         child.wait().await;
     }
 
-    /// Sends SIGTERM, and waits until it is dead. After `patience` it gets SIGKILL.
-    pub async fn terminate(&self, patience: Duration) -> ExitStatus {
+    /// Sends SIGTERM, and waits until it is dead. After `timeout` it gets SIGKILL.
+    pub async fn terminate(&self, timeout: Duration) -> ExitStatus {
         let child = self.child();
         child.signal(Signal::TERM);
         child.signal(Signal::CONT);
-        if timeout(patience, child.wait()).await.is_err() {
+        if tokio::time::timeout(timeout, child.wait()).await.is_err() {
             child.signal(Signal::KILL);
         }
         child.wait().await

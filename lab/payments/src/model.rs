@@ -6,7 +6,7 @@ use crate::{Input, Receipt, Table};
 
 /// A receipt can be checked until others are this much stream time ahead of it. A paused owner's
 /// come late.
-const PATIENCE_S: u64 = 90;
+const TIMEOUT_S: u64 = 90;
 
 /// Knows what any read of one task must find, at any recent position, from the input alone.
 ///
@@ -91,7 +91,7 @@ impl Model {
     }
 
     fn most_links(input: &Input) -> usize {
-        (input.window() + PATIENCE_S * input.payments_per_s()) as usize
+        (input.window() + TIMEOUT_S * input.payments_per_s()) as usize
     }
 
     fn link(&self, position: u64) -> Standing {

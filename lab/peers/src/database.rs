@@ -16,7 +16,7 @@ pub trait Host: Send + Sync {
     /// is the task's part of the process's memory.
     async fn open(&self, task: u32, memory_bytes: u64) -> Result<Arc<dyn Database>>;
 
-    /// `cache_bytes`, `unflushed_bytes`, `flushed_bytes` and `merged_bytes`, as a node counts them.
+    /// `cache_bytes`, `unflushed_bytes`, `flushed_bytes` and `compacted_bytes`, as a node counts them.
     fn metrics(&self) -> Vec<(&'static str, u64)>;
 }
 

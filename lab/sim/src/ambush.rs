@@ -14,9 +14,9 @@ pub(crate) enum Moment {
     Opened,
     /// The log has committed a worker's transaction, and the segment has not left.
     Committed,
-    /// A node is about to write a merge's output.
-    Merging,
-    /// A merge has swapped in a part of its output, and its node has not heard so yet.
+    /// A node is about to write a compaction's output.
+    Compacting,
+    /// A compaction has swapped in a part of its output, and its node has not heard so yet.
     Staged,
     /// A node is about to swap a manifest.
     Swapping,

@@ -16,7 +16,7 @@ use crate::restore::restore_manifest;
 use crate::world::World;
 
 /// How long an ambush waits for its moment.
-const AMBUSH_PATIENCE: Duration = Duration::from_secs(15);
+const AMBUSH_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -42,9 +42,9 @@ pub(crate) enum Fault {
     DamageObject,
     DieAfterCommit,
     StaleOwner,
-    StaleOwnerAndHolder,
+    StaleOwnerAndPrimary,
     LateOpen,
-    StaleHolder,
+    StalePrimary,
     CopyBucket,
     RecreateCluster,
     RestoreManifest,
@@ -72,12 +72,12 @@ const FAULTS: [(Fault, &str); 28] = [
     (CompactLog, "fault: log compacted"),
     (TrimLog, "fault: log trimmed"),
     (DropStore, "fault: store dropped"),
-    (DamageObject, "fault: object damaged"),
+    (DamageObject, "fault: object corrupt"),
     (DieAfterCommit, "fault: worker killed between commit and segment"),
     (StaleOwner, "fault: stale owner woke"),
-    (StaleOwnerAndHolder, "fault: stale owner and holder woke together"),
+    (StaleOwnerAndPrimary, "fault: stale owner and primary woke together"),
     (LateOpen, "fault: stale owner opened late"),
-    (StaleHolder, "fault: stale holder woke"),
+    (StalePrimary, "fault: stale primary woke"),
     (CopyBucket, "fault: bucket copied"),
     (RecreateCluster, "fault: cluster recreated"),
     (RestoreManifest, "fault: manifest restored"),
@@ -120,8 +120,8 @@ impl Storm {
 
 /// Injects the plan's faults, and returns once the last has mended.
 pub(crate) async fn rage(world: &Arc<World>) {
-    if [KillNode, StaleHolder].iter().any(|fault| world.plan.faults.contains(fault)) {
-        world.nature.detach(cut_merges_short(world.clone(), world.storm.prolong()));
+    if [KillNode, StalePrimary].iter().any(|fault| world.plan.faults.contains(fault)) {
+        world.nature.detach(cut_compactions_short(world.clone(), world.storm.prolong()));
     }
     while world.executor.now() < world.plan.storm {
         world.sleep(world.dice.up_to(world.plan.fault_gap)).await;
@@ -186,8 +186,8 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
             stale_owner(world, dice.pick(&[Moment::Opening, Moment::Opening, Moment::Opened]))
                 .await?;
         }
-        StaleOwnerAndHolder => stale_owner_and_holder(world).await?,
-        StaleHolder => stale_holder(world).await?,
+        StaleOwnerAndPrimary => stale_owner_and_primary(world).await?,
+        StalePrimary => stale_primary(world).await?,
         CopyBucket => copy_bucket(world, partition).await,
         RecreateCluster => recreate_cluster(world).await?,
         RestoreManifest => restore_manifest(world, partition).await?,
@@ -311,21 +311,21 @@ async fn rebuild(world: &Arc<World>, partition: Partition) {
 /// made that needless.
 async fn damage(world: &Arc<World>, partition: Partition) -> Option<()> {
     let path = manifests::any_live_object(world, partition)?;
-    if world.ledgers.of(partition).damaged.contains(&path) {
+    if world.ledgers.of(partition).corrupt.contains(&path) {
         return None;
     }
     let whole = world.objects.object(&path)?;
     let is_removed = world.dice.one_in(3) && !manifests::is_last_object(world, partition, &path);
-    let mut damaged = (!is_removed).then(|| whole.clone());
-    damaged.iter_mut().for_each(|object| object.bytes = world.dice.damage(&object.bytes));
-    world.note(format_args!("{path} is {}", if damaged.is_some() { "damaged" } else { "removed" }));
-    world.ledgers.of(partition).damaged.push(path.clone());
-    world.objects.tamper(&path, damaged.clone());
+    let mut corrupt = (!is_removed).then(|| whole.clone());
+    corrupt.iter_mut().for_each(|object| object.bytes = world.dice.damage(&object.bytes));
+    world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));
+    world.ledgers.of(partition).corrupt.push(path.clone());
+    world.objects.tamper(&path, corrupt.clone());
     world.sleep(a_while(&world.dice)).await;
     if world.plan.faults.contains(&DropStore) && world.dice.one_in(2) {
         rebuild(world, partition).await;
     }
-    if world.objects.object(&path) == damaged && manifests::is_live(world, partition, &path) {
+    if world.objects.object(&path) == corrupt && manifests::is_live(world, partition, &path) {
         world.note(format_args!("{path} is restored"));
         world.objects.tamper(&path, Some(whole));
     }
@@ -334,7 +334,7 @@ async fn damage(world: &Arc<World>, partition: Partition) -> Option<()> {
 
 async fn ambush(world: &World, moment: Moment, task: Option<usize>) -> Option<Caught> {
     let caught = world.ambushes.lay(moment, task);
-    let caught = world.nature.env().timeout(AMBUSH_PATIENCE, caught).await.ok()?.ok()?;
+    let caught = world.nature.env().timeout(AMBUSH_TIMEOUT, caught).await.ok()?.ok()?;
     world
         .note(format_args!("{:?} is paused at {moment:?} of task {}", caught.process, caught.task));
     Some(caught)
@@ -357,48 +357,48 @@ async fn stale_owner(world: &World, moment: Moment) -> Option<()> {
     Some(())
 }
 
-async fn stale_owner_and_holder(world: &World) -> Option<()> {
+async fn stale_owner_and_primary(world: &World) -> Option<()> {
     let owner = ambush(world, Moment::Committed, None).await?;
-    let holder = world.ledgers.of(Partition { task: owner.task, store: 0 }).holder.clone()?;
-    let cut = Trouble::Cut(holder.host, Host::Bucket);
-    let holder = pause(world, holder, owner.task);
+    let primary = world.ledgers.of(Partition { task: owner.task, store: 0 }).primary.clone()?;
+    let cut = Trouble::Cut(primary.host, Host::Bucket);
+    let primary = pause(world, primary, owner.task);
     world.workers.move_task(owner.task, owner.process.host);
     world.sleep(world.dice.millis(8_000..35_000)).await;
-    drop((owner, holder));
-    // Without the bucket, only its own clock can tell the holder that it is one no more.
+    drop((owner, primary));
+    // Without the bucket, only its own clock can tell the primary that it is one no more.
     if world.dice.one_in(2) {
         suffer(world, &[cut]).await;
     }
     Some(())
 }
 
-/// A holder stops half way through its work, and wakes after a takeover, or even after its store
+/// A primary stops half way through its work, and wakes after a takeover, or even after its store
 /// was dropped and made again.
-async fn stale_holder(world: &World) -> Option<()> {
-    let moment = world.dice.pick(&[Moment::Merging, Moment::Swapping, Moment::Deleting]);
-    let holder = ambush(world, moment, None).await?;
+async fn stale_primary(world: &World) -> Option<()> {
+    let moment = world.dice.pick(&[Moment::Compacting, Moment::Swapping, Moment::Deleting]);
+    let primary = ambush(world, moment, None).await?;
     world.trace.count(match moment {
-        Moment::Merging => "holder stopped in a merge",
-        Moment::Swapping => "holder stopped before a swap",
-        _ => "holder stopped before a delete",
+        Moment::Compacting => "primary stopped in a compaction",
+        Moment::Swapping => "primary stopped before a swap",
+        _ => "primary stopped before a delete",
     });
     world.sleep(world.dice.millis(5_000..20_000)).await;
     if world.plan.faults.contains(&DropStore) && world.dice.one_in(2) {
         let store = world.dice.below(world.plan.stores.len());
-        world.office.drop_store(world, Partition { task: holder.task, store }).await;
-        world.trace.count("store dropped under a stopped holder");
+        world.office.drop_store(world, Partition { task: primary.task, store }).await;
+        world.trace.count("store dropped under a stopped primary");
     }
     world.sleep(world.dice.millis(0..15_000)).await;
     Some(())
 }
 
-/// Leaves merges half done for the next holder. Their moments are too few for a fault to wait for one.
-async fn cut_merges_short(world: Arc<World>, _storm: Arc<()>) {
+/// Leaves compactions half done for the next primary. Their moments are too few for a fault to wait for one.
+async fn cut_compactions_short(world: Arc<World>, _storm: Arc<()>) {
     while world.executor.now() < world.plan.storm {
-        let Some(holder) = ambush(&world, Moment::Staged, None).await else { continue };
-        world.trace.count("holder stopped with a merge half done");
+        let Some(primary) = ambush(&world, Moment::Staged, None).await else { continue };
+        world.trace.count("primary stopped with a compaction half done");
         match world.dice.one_in(2) {
-            true => crash(&world, holder.process.clone()).await,
+            true => crash(&world, primary.process.clone()).await,
             false => world.sleep(world.dice.millis(5_000..10_000)).await,
         }
     }

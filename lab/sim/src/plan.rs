@@ -146,7 +146,7 @@ fn node_config(dice: &Dice, huge_values: bool) -> tidemark_node::Config {
     config.tree.warmth = dice.pick(&[Warmth::None, Warmth::HotSet, Warmth::Everything]);
     config.flush_bytes = dice.pick(&[200, 2 << 10, 1 << 20]);
     config.flush_age = millis(&[300, 3_000, 20_000]);
-    config.standby_patience = millis(&[20, 2_000]);
+    config.standby_timeout = millis(&[20, 2_000]);
     config
 }
 
@@ -157,6 +157,6 @@ fn client_config(dice: &Dice) -> tidemark_client::Config {
     config.tail_bytes = dice.pick(&[1 << 10, 16 << 10, 16 << 20]);
     config.send_bytes = dice.pick(&[1, 500, 1 << 20]);
     config.hedge_after = millis(&[1, 20, 200]);
-    config.patience = millis(&[3_000, 30_000]);
+    config.timeout = millis(&[3_000, 30_000]);
     config
 }

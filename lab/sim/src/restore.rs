@@ -17,9 +17,9 @@ pub(crate) async fn restore_manifest(world: &Arc<World>, partition: Partition) -
         return None;
     }
     let saved = world.ledgers.of(partition).manifest.clone()?;
-    let damaged = world.ledgers.of(partition).damaged.clone();
+    let corrupt = world.ledgers.of(partition).corrupt.clone();
     let copy = |path: &String| {
-        Some((path.clone(), world.objects.object(path).filter(|_| !damaged.contains(path))?))
+        Some((path.clone(), world.objects.object(path).filter(|_| !corrupt.contains(path))?))
     };
     let backup: Vec<_> = saved.paths().map(copy).collect::<Option<_>>()?;
     world.sleep(a_while(&world.dice)).await;

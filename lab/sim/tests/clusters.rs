@@ -115,7 +115,7 @@ impl World {
         self.nodes.lock()[address].0.report(&wire::Report::default()).status.unwrap()
     }
 
-    /// Commits more than the tail holds, and reads nothing, so only its sender looks for a holder.
+    /// Commits more than the tail holds, and reads nothing, so only its sender looks for a primary.
     async fn overfill(&self, task: &mut Task) -> Result<(), Error> {
         let work = async {
             for row in 0..40 {
@@ -155,10 +155,10 @@ async fn a_node_on_a_copy_and_its_client_call_no_member_of_the_original() {
     assert!(world.called.lock().iter().all(|(from, to)| is_copys(from) == is_copys(to)));
 }
 
-/// The copy's node is the holder there, at the very offset and epoch that the task is at.
+/// The copy's node is the primary there, at the very offset and epoch that the task is at.
 #[tokio::test(start_paused = true)]
 async fn a_node_on_a_copy_serves_nobody_who_looks_for_a_member_at_its_address() {
-    // The worker looks for its holder there, or the holder for its standby.
+    // The worker looks for its primary there, or the primary for its standby.
     for (lost, kept, caller) in [("a", "b", "worker"), ("b", "a", "a")] {
         let world = World::new();
         let original = world.bucket();
@@ -183,7 +183,7 @@ async fn a_node_on_a_copy_serves_nobody_who_looks_for_a_member_at_its_address() 
     }
 }
 
-/// The first cluster's holder is at the address of a node that holds nothing in the second.
+/// The first cluster's primary is at the address of a node that holds nothing in the second.
 #[tokio::test(start_paused = true)]
 async fn a_task_goes_on_in_a_recreated_cluster_whether_its_version_is_lower_equal_or_higher() {
     let mut orders = BTreeSet::new();
@@ -204,7 +204,7 @@ async fn a_task_goes_on_in_a_recreated_cluster_whether_its_version_is_lower_equa
     assert_eq!(orders.len(), 3);
 }
 
-/// The forgotten node has no seat, and still names itself as the holder.
+/// The forgotten node has no seat, and still names itself as the primary.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_outlives_its_cluster_does_not_keep_a_task_from_the_next() {
     let world = World::new();

@@ -52,12 +52,12 @@ async fn an_idle_task_costs_no_request_when_its_slot_moves_and_follows_once_it_i
 
     wires.start(NODES[2], &storage).await;
     work(&env, &mut busy, 60).await;
-    assert!(counts("held_partitions").await[2] > 0);
+    assert!(counts("primary_partitions").await[2] > 0);
     assert!(!meter.take_requests().contains_key("idle"));
 
     busy.append(&mut idle);
     work(&env, &mut busy, 60).await;
-    assert_eq!(counts("held_partitions").await.iter().sum::<u64>(), busy.len() as u64);
+    assert_eq!(counts("primary_partitions").await.iter().sum::<u64>(), busy.len() as u64);
     assert_eq!(counts("loaded_partitions").await.iter().sum::<u64>(), 2 * busy.len() as u64);
     assert_eq!(counts("cold_standby_partitions").await, [0; 3]);
 }

@@ -67,7 +67,7 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     }
     let loaded = client.status(NODES[1]).await.unwrap().metrics["loaded_partitions"];
     let each_bytes = (sizes_bytes[1] - sizes_bytes[0]) / i64::from(TASKS);
-    println!("owner, holder and standby together: {each_bytes} bytes");
+    println!("owner, primary and standby together: {each_bytes} bytes");
     assert!(loaded == tasks.len() as u64 && (0..64_000).contains(&each_bytes));
 
     // A move of its own slot is the one thing that costs an idle partition requests. It leaves its standby level.
@@ -75,6 +75,6 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     env.sleep(QUIET_AFTER).await;
     for address in [NODES[0], NODES[1], "third"] {
         let metrics = client.status(address).await.unwrap().metrics;
-        assert!(metrics["held_partitions"] > 0 && metrics["cold_standby_partitions"] == 0);
+        assert!(metrics["primary_partitions"] > 0 && metrics["cold_standby_partitions"] == 0);
     }
 }

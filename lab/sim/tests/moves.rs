@@ -67,7 +67,7 @@ async fn work(env: &Env, task: &mut Task, rounds: u8) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_read_finds_the_new_holder_below_its_floor() {
+async fn no_read_finds_the_new_primary_below_its_floor() {
     let env = Env::seeded(1);
     let cloud = Arc::new(Cloud::in_memory(env.clone()));
     let wires = Wires::new(&env, SLOTS);
@@ -87,7 +87,7 @@ async fn no_read_finds_the_new_holder_below_its_floor() {
     tokio::join!(biased; join_all(tasks.iter_mut().map(|task| work(&env, task, 90))), join);
 
     let metrics = client.status(NODES[2]).await.unwrap().metrics;
-    assert!(metrics["held_partitions"] >= 3, "{metrics:?}");
+    assert!(metrics["primary_partitions"] >= 3, "{metrics:?}");
     assert_eq!(metrics["reads_behind"], 0);
 }
 
@@ -133,12 +133,12 @@ async fn no_read_finds_it_below_the_floor_of_an_owner_that_asks_for_no_flush() {
         }
     };
     let metrics = join_during(Duration::from_millis(800), work).await;
-    assert!(metrics["held_partitions"] >= 3, "{metrics:?}");
+    assert!(metrics["primary_partitions"] >= 3, "{metrics:?}");
     assert_eq!(metrics["reads_behind"], 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_that_cannot_keep_up_does_not_hold_up_a_flush_that_the_owner_asks_for() {
+async fn a_move_target_that_cannot_keep_up_does_not_hold_up_a_flush_that_the_owner_asks_for() {
     let work = async |env: &Env, task: &mut Task, _| {
         // It would return only with the floor.
         _ = env.timeout(Duration::from_millis(10), task.flush()).await;
@@ -151,14 +151,14 @@ async fn an_heir_that_cannot_keep_up_does_not_hold_up_a_flush_that_the_owner_ask
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_handover_waits_no_longer_for_a_slow_heir_than_a_claim_waits_for_files() {
+async fn a_handover_waits_no_longer_for_a_slow_move_target_than_a_claim_waits_for_files() {
     let work = async |env: &Env, task: &mut Task, round: u8| {
-        // 2 s for the heir, and the rest for the placement to change twice.
+        // 2 s for the move target, and the rest for the placement to change twice.
         env.timeout(Duration::from_millis(2500), task.flush()).await.unwrap().unwrap();
         assert_eq!(task.get(Store(0), &[9]).await.unwrap().unwrap(), [round][..]);
         env.sleep(Duration::from_millis(500)).await;
     };
     let metrics = join_during(Duration::from_millis(800), work).await;
-    assert!(metrics["held_partitions"] >= 3, "{metrics:?}");
+    assert!(metrics["primary_partitions"] >= 3, "{metrics:?}");
     assert_eq!(metrics["reads_behind"], 0);
 }

@@ -156,7 +156,7 @@ fn recover(dir: &Path, closed: &BTreeSet<u64>, last: u64) -> io::Result<(Ledger,
     let replay = |earlier, file| {
         let path = path(dir, file);
         recovery::replay(earlier, file, &fs::read(&path)?.into(), file == last).map_err(|why| {
-            let message = format!("{} is damaged: {why}", path.display());
+            let message = format!("{} is corrupt: {why}", path.display());
             io::Error::new(io::ErrorKind::InvalidData, message)
         })
     };

@@ -27,7 +27,7 @@ pub enum Found {
     /// No whole group, and no sign that one was ever begun after it.
     Torn,
     /// A bad group that was synced once, since more was written after it.
-    Damaged,
+    Corrupt,
 }
 
 impl Stamp {
@@ -53,13 +53,13 @@ impl Stamp {
     pub fn find(self, file: &Bytes, byte: usize) -> Found {
         let Some((len, checksum)) = self.group_header(file, byte) else {
             let later = (byte + 1..file.len()).any(|byte| self.group_header(file, byte).is_some());
-            return if later { Found::Damaged } else { Found::Torn };
+            return if later { Found::Corrupt } else { Found::Torn };
         };
         let frames = byte + GROUP_HEADER_BYTES..byte + GROUP_HEADER_BYTES + len as usize;
         if file.get(frames.clone()).is_some_and(|frames| crc32_iscsi(frames) == checksum) {
             Found::Group(file.slice(frames))
         } else if frames.end < file.len() {
-            Found::Damaged
+            Found::Corrupt
         } else {
             Found::Torn
         }

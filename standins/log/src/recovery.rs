@@ -38,7 +38,7 @@ pub fn replay(
         let mut frames = match stamp.find(bytes, start) {
             Found::Group(frames) => frames,
             Found::Torn if is_last => break,
-            Found::Torn | Found::Damaged => {
+            Found::Torn | Found::Corrupt => {
                 return Err(format!("the group at byte {start} fails its checksum"));
             }
         };

@@ -47,9 +47,9 @@ impl Bucket {
         let mut state = State::default();
         for entry in fs::read_dir(path)? {
             let path = entry?.path();
-            let damaged = || format!("{} is damaged; remove it to go on", path.display());
-            let object = Object::load(&path).with_context(damaged)?;
-            ensure!(path.ends_with(file_name(&object.key)), damaged());
+            let corrupt = || format!("{} is corrupt; remove it to go on", path.display());
+            let object = Object::load(&path).with_context(corrupt)?;
+            ensure!(path.ends_with(file_name(&object.key)), corrupt());
             state.insert(Arc::new(object));
         }
         Ok(Self { folder, state: Mutex::new(state), released: Condvar::new() })

@@ -40,7 +40,7 @@ pub struct Args {
     faults: Vec<String>,
     /// How long each step of convergence may take
     #[arg(long, default_value = "120s", value_parser = parse_duration, value_name = "TIME")]
-    patience: Duration,
+    timeout: Duration,
     /// Use TLS and tokens, from workers to nodes and between nodes
     #[arg(long, conflicts_with = "nodes")]
     secure: bool,
@@ -74,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         tasks: args.tasks,
         operations_per_s: args.rate,
         faults: args.faults,
-        patience: args.patience,
+        timeout: args.timeout,
         secure: args.secure,
         remote: (!remote.nodes.is_empty()).then_some(remote),
     };

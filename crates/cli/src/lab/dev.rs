@@ -17,7 +17,7 @@ use crate::signals::Signals;
 use crate::terminal::Output;
 
 /// How long the nodes have to stop by themselves. Killing them loses nothing.
-const STOP_PATIENCE: Duration = Duration::from_secs(3);
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -69,7 +69,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     tokio::select! {
         biased;
         () = signals.next() => {}
-        () = cluster.stop(STOP_PATIENCE) => {}
+        () = cluster.stop(STOP_TIMEOUT) => {}
     }
     Ok(ExitCode::SUCCESS)
 }

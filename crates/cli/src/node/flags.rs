@@ -15,7 +15,7 @@ use tidemark_tree::Warmth;
 use super::gate::GateArgs;
 use super::{cores, resident};
 
-/// So that saving hot sets adds little to the PUTs of flushes and merges.
+/// So that saving hot sets adds little to the PUTs of flushes and compactions.
 const FLUSHES_PER_HOT_SET: u32 = 6;
 const USUAL_PORT: u16 = 7400;
 const USUAL_HTTP_PORT: u16 = 7480;
@@ -37,7 +37,7 @@ pub struct Args {
     /// port 7480 if that has 7400, or else any free one]
     #[arg(long, value_name = "ADDR")]
     http: Option<SocketAddr>,
-    /// The budget for unflushed segments, indexes, filters, merges and caches. The program and its
+    /// The budget for unflushed segments, indexes, filters, compactions and caches. The program and its
     /// allocator take more on top
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     pub(super) memory: ByteSize,
@@ -65,7 +65,7 @@ pub struct Args {
     lease: Duration,
     /// How long a drain waits for other nodes to warm up, before it hands the rest over cold
     #[arg(long, default_value = "45s", value_parser = parse_duration, value_name = "TIME")]
-    drain_patience: Duration,
+    drain_timeout: Duration,
     /// How many slots tasks are hashed into: 16 or more for each node that the cluster may ever
     /// have. Only the node that creates the cluster decides
     #[arg(long, default_value = "5040", value_parser = clap::value_parser!(u32).range(1..=32_768), value_name = "N")]
@@ -78,7 +78,7 @@ pub struct Args {
     standby: Standby,
     /// The most GETs a second for files and manifests, shared fairly among jobs
     #[arg(long, default_value = "1000", value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
-    get_budget: u32,
+    storage_get_rate: u32,
     /// The most threads that answer requests [default: three quarters of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -88,7 +88,7 @@ pub struct Args {
     /// The most that callers can make the node hold in buffers and waiting requests. The caches
     /// make room for it as far as they can
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
-    caller_memory: ByteSize,
+    request_memory: ByteSize,
     #[command(flatten)]
     pub(super) gate: GateArgs,
 }
@@ -117,8 +117,8 @@ impl Args {
             self.listen
         );
         ensure!(
-            self.caller_memory >= ByteSize::mib(128),
-            "--caller-memory must be at least 128MiB"
+            self.request_memory >= ByteSize::mib(128),
+            "--request-memory must be at least 128MiB"
         );
         self.gate.check_exposure(self.listen).and(self.gate.check_exposure(self.http()))
     }
@@ -147,7 +147,7 @@ impl Args {
     pub(super) fn limits(&self) -> Limits {
         Limits {
             connections: self.max_connections.get(),
-            memory_bytes: self.caller_memory.as_u64(),
+            memory_bytes: self.request_memory.as_u64(),
             threads: self.threads.or(NonZeroUsize::new(cores() - cores() / 4)),
         }
     }
@@ -159,12 +159,12 @@ impl Args {
         config.tree.file_bytes = self.file_size.as_u64().min(u32::MAX.into()) as usize;
         config.flush_age = self.flush_age;
         config.cluster.lease = self.lease;
-        config.cluster.drain_patience = self.drain_patience;
+        config.cluster.drain_timeout = self.drain_timeout;
         config.cluster.slots = self.slots;
         config.disk_bytes = self.cache_dir.as_ref().map(|_| self.cache_size.as_u64());
         config.tree.memory_bytes = self.memory.as_u64();
         config.tree.delete_grace = self.delete_grace;
-        config.tree.gets_per_s = self.get_budget;
+        config.tree.gets_per_s = self.storage_get_rate;
         config.tree.hot_set_age = self.flush_age.saturating_mul(FLUSHES_PER_HOT_SET);
         config.tree.warmth = match self.standby {
             Standby::None => Warmth::None,

@@ -29,8 +29,8 @@ use crate::reach::buckets;
 use crate::signals::Signals;
 
 /// A node that starts during an outage waits this long for storage before it gives up.
-const STORAGE_PATIENCE: Duration = Duration::from_secs(120);
-const DISK_PATIENCE: Duration = Duration::from_secs(30);
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(120);
+const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.check().map_err(|why| Exit::Usage.because(why.to_string()))?;
@@ -60,7 +60,7 @@ async fn open_disk_cache(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache
     let Some(path) = &args.cache_dir else { return Ok(None) };
     let (folder, size_bytes) = (path.clone(), args.cache_size.as_u64());
     let opening = tokio::task::spawn_blocking(move || DiskCache::open(&folder, size_bytes));
-    let opened = match tokio::time::timeout(DISK_PATIENCE, opening).await {
+    let opened = match tokio::time::timeout(DISK_TIMEOUT, opening).await {
         Ok(opened) => opened?,
         Err(elapsed) => Err(OpenError::Io(elapsed.into())),
     };
@@ -94,7 +94,7 @@ async fn start(
         let storage = Storage::new(env.clone(), bucket);
         Node::start(env.clone(), storage, disk.clone(), network.clone(), config.clone()).await
     };
-    let give_up = env.now() + STORAGE_PATIENCE;
+    let give_up = env.now() + STORAGE_TIMEOUT;
     loop {
         match attempt().await {
             Err(ProbeError::Storage(error)) if env.now() < give_up => {

@@ -11,7 +11,7 @@ use crate::exit::Exit;
 use crate::reach::{CallerArgs, observer};
 use crate::terminal::{Consent, Output, progress, some};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,9 +31,9 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { node, wait, consent, output, caller }: Args) -> anyhow::Result<ExitCode> {
-    let observer = observer(&caller, Vec::new(), PATIENCE)?;
+    let observer = observer(&caller, Vec::new(), TIMEOUT)?;
     let drain = observer.plan_drain(&node).await?;
-    if !drain.has_heir() {
+    if !drain.has_move_target() {
         consent.ask("No other node can take over. Jobs will stall until one starts.", "drain")?;
     }
     drain.begin().await?;

@@ -39,9 +39,9 @@ pub enum Command {
     Inspect(inspect::Args),
     /// Check a job's files against their checksums, and its rows against the log
     Verify(verify::Args),
-    /// Make a damaged partition anew, from a log that still covers it
+    /// Make a corrupt partition anew, from a log that still covers it
     Rebuild(rebuild::Args),
-    /// Replace a placement that is damaged or missing. The nodes can keep running
+    /// Replace a placement that is corrupt or missing. The nodes can keep running
     ResetPlacement(reset_placement::Args),
 }
 

@@ -10,7 +10,7 @@ use crate::exit::Exit;
 use crate::reach::NodeArgs;
 use crate::terminal::{Output, size, some, table};
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,7 +26,7 @@ pub struct Args {
 pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> {
     let partitions = if job.is_some() { usize::MAX } else { 0 };
     let detail = Detail { job, partitions, history: false };
-    let overview = nodes.observer(PATIENCE)?.overview(&detail).await?;
+    let overview = nodes.observer(TIMEOUT)?.overview(&detail).await?;
     output.print(&overview, || text(&overview))?;
     Ok(match overview.is_well() {
         false => Exit::Unwell.into(),
@@ -111,7 +111,7 @@ fn jobs(jobs: &[JobView]) -> String {
 fn partitions(partitions: &[PartitionView]) -> String {
     let heads = [
         "partition",
-        "holder",
+        "primary",
         "standby",
         "trouble",
         "epoch",
@@ -124,7 +124,7 @@ fn partitions(partitions: &[PartitionView]) -> String {
     let row = |it: &PartitionView| {
         [
             format!("{}/{}/{}", it.job, it.store, it.task),
-            it.holder.clone(),
+            it.primary.clone(),
             or_dash(Some(it.standby.clone()).filter(|standby| !standby.is_empty())),
             or_dash(it.trouble.map(Into::into)),
             it.epoch.to_string(),

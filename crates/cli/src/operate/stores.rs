@@ -8,7 +8,7 @@ use tidemark_monitor::StoreView;
 use tidemark_protocol::Name;
 
 use crate::exit::Exit;
-use crate::reach::{NodeArgs, PATIENCE};
+use crate::reach::{NodeArgs, TIMEOUT};
 use crate::terminal::{Output, progress, size, table};
 
 #[derive(clap::Args)]
@@ -27,8 +27,8 @@ pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> 
     output.print(&stores, || {
         if stores.is_empty() { "There is no store.".into() } else { text(&stores) }
     })?;
-    let is_sound = stores.iter().all(|store| store.damaged.is_empty());
-    Ok(if is_sound { ExitCode::SUCCESS } else { Exit::Damaged.into() })
+    let is_sound = stores.iter().all(|store| store.corrupt.is_empty());
+    Ok(if is_sound { ExitCode::SUCCESS } else { Exit::Corrupt.into() })
 }
 
 pub async fn list(
@@ -41,7 +41,7 @@ pub async fn list(
         bar.set_length(all as u64);
         bar.set_position(done as u64);
     };
-    Ok(nodes.observer(PATIENCE)?.stores(job, store, step).await?)
+    Ok(nodes.observer(TIMEOUT)?.stores(job, store, step).await?)
 }
 
 pub fn text(stores: &[StoreView]) -> String {
@@ -57,8 +57,8 @@ pub fn text(stores: &[StoreView]) -> String {
         ]
     };
     let heads = ["store", "retention", "partitions", "stored", "durable", "runs"];
-    let damaged = stores.iter().flat_map(|StoreView { job, store, damaged, .. }| {
-        damaged.iter().map(move |task| format!("\nthe manifest of {job}/{store}/{task} is damaged"))
+    let corrupt = stores.iter().flat_map(|StoreView { job, store, corrupt, .. }| {
+        corrupt.iter().map(move |task| format!("\nthe manifest of {job}/{store}/{task} is corrupt"))
     });
-    table(heads, 2, stores.iter().map(row)) + &damaged.collect::<String>()
+    table(heads, 2, stores.iter().map(row)) + &corrupt.collect::<String>()
 }

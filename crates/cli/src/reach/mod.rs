@@ -8,4 +8,4 @@ mod nodes;
 pub use self::bucket::{BucketArgs, buckets};
 pub use self::caller::CallerArgs;
 pub use self::logs::{KafkaArgs, Log, LogArgs};
-pub use self::nodes::{NodeArgs, PATIENCE, observer};
+pub use self::nodes::{NodeArgs, TIMEOUT, observer};

@@ -13,7 +13,7 @@ use tidemark_rpc::Grpc;
 use super::CallerArgs;
 
 /// How long a node has to answer, for a command that cannot go on without it.
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -23,7 +23,7 @@ pub struct NodeArgs {
     nodes: Vec<String>,
     /// How long to wait for a node to answer [default: 30s; for `status`, 3s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME", help_heading = None::<&str>)]
-    patience: Option<Duration>,
+    timeout: Option<Duration>,
     #[command(flatten)]
     caller: CallerArgs,
 }
@@ -31,7 +31,7 @@ pub struct NodeArgs {
 impl NodeArgs {
     pub fn config(&self) -> Result<Config> {
         let config = Config { credentials: self.caller.credentials()?, ..Config::new(&self.nodes) };
-        Ok(Config { patience: self.patience.unwrap_or(config.patience), ..config })
+        Ok(Config { timeout: self.timeout.unwrap_or(config.timeout), ..config })
     }
 
     /// On the current Tokio runtime.
@@ -40,11 +40,11 @@ impl NodeArgs {
     }
 
     /// On the current Tokio runtime.
-    pub fn observer(&self, usual_patience: Duration) -> Result<Observer> {
-        observer(&self.caller, self.nodes.clone(), self.patience.unwrap_or(usual_patience))
+    pub fn observer(&self, usual_timeout: Duration) -> Result<Observer> {
+        observer(&self.caller, self.nodes.clone(), self.timeout.unwrap_or(usual_timeout))
     }
 }
 
-pub fn observer(caller: &CallerArgs, seeds: Vec<String>, patience: Duration) -> Result<Observer> {
-    Ok(Observer::new(Env::system(), Arc::new(Grpc::new(caller.credentials()?)), seeds, patience))
+pub fn observer(caller: &CallerArgs, seeds: Vec<String>, timeout: Duration) -> Result<Observer> {
+    Ok(Observer::new(Env::system(), Arc::new(Grpc::new(caller.credentials()?)), seeds, timeout))
 }

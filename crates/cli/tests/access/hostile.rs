@@ -13,9 +13,9 @@ use tonic::Code;
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use crate::raw::{Call, Connection, EXCHANGE, framed, header};
-use crate::{PATIENCE, STORE, World, eventually, read, write};
+use crate::{STORE, TIMEOUT, World, eventually, read, write};
 
-/// Each half of the least that `--caller-memory` may be.
+/// Each half of the least that `--request-memory` may be.
 const HALF_BYTES: u64 = 64 << 20;
 const VALUE_BYTES: usize = 1 << 20;
 
@@ -28,7 +28,7 @@ struct Siege {
 
 impl Siege {
     async fn start(node_args: &str) -> Self {
-        let world = World::start(1, &format!("--caller-memory 128MiB {node_args}")).await;
+        let world = World::start(1, &format!("--request-memory 128MiB {node_args}")).await;
         let hostile = world.make_token("hostile", "hostile", "write").await;
         let honest = world.token("honest", "honest", "write").await;
         Self { world, hostile, honest }
@@ -56,7 +56,7 @@ impl Siege {
 }
 
 async fn closed(mut socket: impl AsyncRead + Unpin) {
-    let ended = tokio::time::timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.is_ok();
+    let ended = tokio::time::timeout(TIMEOUT, socket.read_to_end(&mut Vec::new())).await.is_ok();
     assert!(ended, "the node kept the connection");
 }
 
@@ -91,7 +91,7 @@ async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
         sockets.last_mut().unwrap().write_all(&[0x16, 3, 1, 2, 0, 1]).await.unwrap();
         sockets.push(Dialer::new(stranger.clone()).dial(&address).await.unwrap().0);
     }
-    assert!(siege.world.metric("stranger_connections").await <= 16);
+    assert!(siege.world.metric("unauthenticated_connections").await <= 16);
     write(&mut task, b"key", b"value").await;
     siege.expect_honest_job_served().await;
 
@@ -104,8 +104,8 @@ async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
     let answers = join_all(watches.iter_mut().map(Call::next::<HealthCheckResponse>)).await;
     assert_eq!(answers.iter().filter(|answer| answer.is_ok()).count(), 4);
     join_all(sockets.into_iter().map(closed)).await;
-    tokio::time::timeout(PATIENCE, watcher.ended).await.expect("the node kept the connection");
-    assert_eq!(siege.world.metric("stranger_connections").await, 0);
+    tokio::time::timeout(TIMEOUT, watcher.ended).await.expect("the node kept the connection");
+    assert_eq!(siege.world.metric("unauthenticated_connections").await, 0);
 }
 
 #[tokio::test]
@@ -120,7 +120,7 @@ async fn a_token_that_has_taken_every_connection_gives_way_to_another() {
     assert!(refused >= 100 - 32, "{refused}");
     siege.expect_honest_job_served().await;
     let metrics = siege.world.metrics().await;
-    assert!(metrics["open_connections"] <= 32 && metrics["displaced_connections"] > 0);
+    assert!(metrics["open_connections"] <= 32 && metrics["evicted_connections"] > 0);
 }
 
 #[tokio::test]
@@ -139,10 +139,10 @@ async fn huge_messages_are_refused_and_unfinished_ones_cost_their_sender_its_con
         call.send(most.clone());
     }
     // Four of them fit.
-    siege.until("displaced_connections", |count| count >= 16).await;
+    siege.until("evicted_connections", |count| count >= 16).await;
     write(&mut task, b"key", &[1; VALUE_BYTES]).await;
     assert!(siege.world.metric("connection_buffer_bytes").await <= HALF_BYTES);
-    assert!(siege.world.metric("displaced_connections").await <= 17);
+    assert!(siege.world.metric("evicted_connections").await <= 17);
     drop((streams, task));
     siege.until_all_is_freed().await;
 }
@@ -187,7 +187,7 @@ async fn small_messages_of_many_requests_count_for_what_they_take_in_memory() {
         let (_, call) = streams.push_mut(siege.stream().await);
         call.send_all(repeat_n(request::Body::Follow(Default::default()), 25_000));
     }
-    siege.until("displaced_connections", |count| count >= 14).await;
+    siege.until("evicted_connections", |count| count >= 14).await;
     siege.expect_honest_job_served().await;
     drop(streams);
     siege.until_all_is_freed().await;

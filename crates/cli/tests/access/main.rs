@@ -24,7 +24,7 @@ use tokio::process::Command;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
 /// Long enough for a busy machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const STORE: Store = Store(0);
 
 struct World {
@@ -91,7 +91,7 @@ impl World {
         for node in self.cluster.node_addresses() {
             eventually("the keyring is read again", async || {
                 let (address, unpin) = (node.to_string(), request::Body::Unpin(Default::default()));
-                let reply = peers(credentials).call(&address, Lane::Quick, unpin, PATIENCE).await;
+                let reply = peers(credentials).call(&address, Lane::Quick, unpin, TIMEOUT).await;
                 if known { reply.is_ok() } else { reason(&reply) == Some(Reason::Denied) }
             })
             .await;
@@ -101,13 +101,13 @@ impl World {
     fn client(&self, credentials: &Credentials) -> Client {
         let (seeds, credentials) = (self.cluster.node_addresses(), credentials.clone());
         let seeds = seeds.iter().map(ToString::to_string);
-        Client::new(Config { credentials, patience: PATIENCE, ..Config::new(seeds) })
+        Client::new(Config { credentials, timeout: TIMEOUT, ..Config::new(seeds) })
     }
 
     /// Opens task 0 of `job`, which has the store `rows`.
     async fn open(&self, credentials: &Credentials, job: &str) -> Task {
         let log = LogClient::new([self.cluster.logs[0].address().to_string()]);
-        let (id, log) = (TaskId::new(job, 0).unwrap(), Arc::new(log.with_patience(PATIENCE)));
+        let (id, log) = (TaskId::new(job, 0).unwrap(), Arc::new(log.with_timeout(TIMEOUT)));
         self.client(credentials).open(id, log, &[StoreSpec::new("rows")]).await.unwrap()
     }
 
@@ -117,7 +117,7 @@ impl World {
         let value = task.epoch(STORE).to_string();
         write(&mut task, b"key", value.as_bytes()).await;
         let (client, at) = (self.client(credentials), task.offsets(STORE).committed);
-        let found = client.reader(partition(job), at, PATIENCE).get(b"key").await.unwrap();
+        let found = client.reader(partition(job), at, TIMEOUT).get(b"key").await.unwrap();
         assert_eq!(found.value, Some(value.into()));
     }
 
@@ -147,7 +147,7 @@ fn peers(credentials: &Credentials) -> Peers {
     Peers::new(Env::system(), Arc::new(Grpc::new(credentials.clone())))
 }
 
-/// An outside read of `job/rows/0`.
+/// An external read of `job/rows/0`.
 fn read(job: &str, store: wire::StoreRead, wait_ms: u32) -> request::Body {
     let stores = vec![wire::StoreRead { store: "rows".into(), ..store }];
     request::Body::Read(wire::Read { job: job.into(), stores, wait_ms, ..Default::default() })
@@ -174,5 +174,5 @@ async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, waiting).await.unwrap_or_else(|_| panic!("never: {what}"));
+    tokio::time::timeout(TIMEOUT, waiting).await.unwrap_or_else(|_| panic!("never: {what}"));
 }

@@ -10,7 +10,7 @@ use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire::{Request, Requests, request};
 use tonic::Code;
 
-use crate::PATIENCE;
+use crate::TIMEOUT;
 
 pub const EXCHANGE: &str = "/tidemark.v1.Tidemark/Exchange";
 pub const CALL: &str = "/tidemark.v1.Tidemark/Call";
@@ -97,7 +97,7 @@ impl Call {
 
     /// The next message, or how the call ended. A broken connection is `Unavailable`.
     pub async fn next<R: Message + Default>(&mut self) -> Result<R, Code> {
-        tokio::time::timeout(PATIENCE, self.receive()).await.expect("the node says nothing")
+        tokio::time::timeout(TIMEOUT, self.receive()).await.expect("the node says nothing")
     }
 
     async fn receive<R: Message + Default>(&mut self) -> Result<R, Code> {

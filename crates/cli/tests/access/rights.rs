@@ -18,7 +18,7 @@ use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 use tonic_reflection::pb::v1::{ServerReflectionRequest, ServerReflectionResponse};
 
 use crate::raw::{CALL, Connection};
-use crate::{PATIENCE, STORE, World, eventually, partition, peers, read, reason, write};
+use crate::{STORE, TIMEOUT, World, eventually, partition, peers, read, reason, write};
 
 /// Each token is named for its right, with `-all` if it is for all jobs and not just for `job`.
 const TOKENS: &str = "monitor read write admin monitor-all read-all write-all node-all admin-all";
@@ -75,7 +75,7 @@ fn requests_of_no_job() -> Vec<(request::Body, &'static str)> {
         (Status(none()), FOR_ALL_JOBS),
         (List(none()), FOR_ALL_JOBS),
         (Report(none()), FOR_ALL_JOBS),
-        (LimitMerges(none()), "admin-all"),
+        (LimitCompactions(none()), "admin-all"),
         (Drain(none()), "admin-all"),
     ]
 }
@@ -119,7 +119,7 @@ async fn is_denied(world: &World, credentials: &Credentials, body: &request::Bod
         _ if matches!(body, request::Body::Drain(_)) => return false,
         other => other.map(|_| false).unwrap(),
     };
-    let streamed = peers.call(&address, Lane::Bulk, body.clone(), PATIENCE).await;
+    let streamed = peers.call(&address, Lane::Bulk, body.clone(), TIMEOUT).await;
     assert!(matches!(streamed, Ok(_) | Err(CallError::Refused(_))), "{streamed:?}");
     assert_eq!(reason(&streamed) == Some(Reason::Denied), denied, "{body:?}");
     denied
@@ -133,10 +133,10 @@ async fn each_request_is_for_those_in_the_table_and_nobody_else() {
         let (right, job) = name.strip_suffix("-all").map_or((name, "job"), |right| (right, "*"));
         tokens.push((name, world.make_token(&format!("the-{name}"), job, right).await));
     }
-    let mut outsiders = vec![world.showing(None), world.showing(Some("wrong"))];
+    let mut readers = vec![world.showing(None), world.showing(Some("wrong"))];
     // Jobs whose names are nearly the same.
     for job in ["jo", "job2", "JOB"] {
-        outsiders.push(world.token(job, job, "admin").await);
+        readers.push(world.token(job, job, "admin").await);
     }
 
     let mut owner = world.open(&tokens[2].1, "job").await;
@@ -144,12 +144,12 @@ async fn each_request_is_for_those_in_the_table_and_nobody_else() {
     let table = [requests("job", "rows"), requests_of_no_job()].concat();
     for (body, allowed) in &table {
         let others = tokens.iter().filter(|(name, _)| !allowed.split(' ').any(|it| it == *name));
-        for credentials in others.map(|(_, credentials)| credentials).chain(&outsiders) {
+        for credentials in others.map(|(_, credentials)| credentials).chain(&readers) {
             assert!(is_denied(&world, credentials, body).await, "{credentials:?} sent {body:?}");
         }
     }
-    assert!(is_denied(&world, &outsiders[0], &unpin()).await);
-    assert!(is_denied(&world, &outsiders[1], &unpin()).await);
+    assert!(is_denied(&world, &readers[0], &unpin()).await);
+    assert!(is_denied(&world, &readers[1], &unpin()).await);
     // None of that has fenced the owner, dropped its store or drained the node.
     write(&mut owner, b"other", b"value").await;
     assert_eq!(owner.range(STORE, Range::all()).await.unwrap().len(), 2);
@@ -209,7 +209,7 @@ async fn no_name_climbs_out_of_its_prefix() {
         let of_store = of_store.filter(|(body, _)| format!("{body:?}").contains("store: "));
         for (body, allowed) in requests(name, "rows").into_iter().chain(of_store) {
             let peers = if allowed == "node-all" { &node } else { &admin };
-            let reply = peers.call(&address, Lane::Bulk, body.clone(), PATIENCE).await;
+            let reply = peers.call(&address, Lane::Bulk, body.clone(), TIMEOUT).await;
             assert_eq!(reason(&reply), Some(Reason::Invalid), "{body:?}");
         }
     }
@@ -230,15 +230,15 @@ async fn a_job_sees_neither_the_views_nor_the_name_of_another() {
     let scan = |job, view| {
         read(job, wire::StoreRead { ranges: vec![none()], pin: true, view, ..none() }, 0)
     };
-    let first = victim.call(&address, Lane::Bulk, scan("jobsecret", 0), PATIENCE).await.unwrap();
+    let first = victim.call(&address, Lane::Bulk, scan("jobsecret", 0), TIMEOUT).await.unwrap();
     let reply::Body::Answers(first) = first else { panic!("not an answer") };
     let view = first.stores[0].view;
 
-    let ask = async |body| spy.call(&address, Lane::Bulk, body, PATIENCE).await;
+    let ask = async |body| spy.call(&address, Lane::Bulk, body, TIMEOUT).await;
     assert_eq!(reason(&ask(scan("job", view)).await), Some(Reason::ViewLost));
     assert_eq!(reason(&ask(scan("jobsecret", view)).await), Some(Reason::Denied));
     ask(request::Body::Unpin(wire::Unpin { view })).await.unwrap();
-    victim.call(&address, Lane::Bulk, scan("jobsecret", view), PATIENCE).await.unwrap();
+    victim.call(&address, Lane::Bulk, scan("jobsecret", view), TIMEOUT).await.unwrap();
 
     let report = wire::Report { job: "job".into(), partitions: true, history: true };
     for body in
@@ -255,7 +255,7 @@ async fn a_client_that_is_denied_says_so_and_does_not_try_again() {
     let other = world.token("other", "other", "admin").await;
     let before = world.metrics().await;
     for credentials in [world.showing(None), world.showing(Some("wrong")), other] {
-        let reader = world.client(&credentials).reader(partition("job"), Offset(0), PATIENCE);
+        let reader = world.client(&credentials).reader(partition("job"), Offset(0), TIMEOUT);
         assert!(matches!(reader.get(b"key").await, Err(Error::Denied(_))));
     }
     let after = world.metrics().await;
@@ -278,7 +278,7 @@ async fn tls_keeps_out_plain_text_foreign_certificates_and_foreign_nodes() {
         (Some(ClientTls { server_name: Some("localhost".into()), ..own() }), true),
     ] {
         let peers = peers(&Credentials { tls: tls.clone(), ..world.admin() });
-        let reply = peers.call(&world.address(), Lane::Quick, unpin(), PATIENCE).await;
+        let reply = peers.call(&world.address(), Lane::Quick, unpin(), TIMEOUT).await;
         assert_eq!(reply.is_ok(), is_let_in, "{tls:?}: {reply:?}");
     }
     world.expect_served(&world.admin(), "job").await;
@@ -291,7 +291,7 @@ async fn a_mistake_with_tls_is_named() {
     let is_named = async || world.logs().contains("not valid for name \"example.com\"");
     eventually("the node says what is wrong with its certificate", is_named).await;
     let plain = peers(&Credentials { tls: None, ..world.admin() });
-    let error = plain.call(&world.address(), Lane::Quick, unpin(), PATIENCE).await.unwrap_err();
+    let error = plain.call(&world.address(), Lane::Quick, unpin(), TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("if it uses TLS"), "{error}");
 }
 

@@ -9,7 +9,7 @@ use tidemark_rpc::Lane;
 use tonic::Code;
 
 use crate::raw::{CALL, Connection, EXCHANGE, framed};
-use crate::{PATIENCE, STORE, World, eventually, partition, peers, write};
+use crate::{STORE, TIMEOUT, World, eventually, partition, peers, write};
 
 impl World {
     /// Which shows that the nodes can call each other.
@@ -19,7 +19,7 @@ impl World {
             let (mut held, mut loaded, mut cold) = (0, 0, 0);
             for node in self.cluster.node_addresses() {
                 let metrics = client.status(&node.to_string()).await.unwrap().metrics;
-                held += metrics["held_partitions"];
+                held += metrics["primary_partitions"];
                 loaded += metrics["loaded_partitions"];
                 cold += metrics["cold_standby_partitions"];
             }
@@ -75,7 +75,7 @@ async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
     let late = framed(&Request { id: 1, cluster: 0, body: Some(drop) });
     held_back.sending.send_data(late, true).unwrap();
     assert_eq!(held_back.next::<Reply>().await, Err(Code::Unauthenticated));
-    tokio::time::timeout(PATIENCE, own.ended).await.expect("the node kept the connection");
+    tokio::time::timeout(TIMEOUT, own.ended).await.expect("the node kept the connection");
 
     bystander.send_all([request::Body::Status(wire::Status {})]);
     bystander.next::<Replies>().await.unwrap();
@@ -114,15 +114,15 @@ async fn certificates_and_their_authority_are_replaced_with_no_restart() {
     write(&mut task, b"before", b"value").await;
     let status = || request::Body::Status(wire::Status {});
     let veteran = peers(&world.admin());
-    veteran.call(&address, Lane::Quick, status(), PATIENCE).await.unwrap();
+    veteran.call(&address, Lane::Quick, status(), TIMEOUT).await.unwrap();
 
     world.secrets.renew_certificates().unwrap();
     world.until_known(&world.admin(), true).await;
     let tls = world.admin().tls.map(|tls| ClientTls { ca: old_ca, ..tls });
     let behind = peers(&Credentials { tls, ..world.admin() });
-    assert!(behind.call(&address, Lane::Quick, status(), PATIENCE).await.is_err());
+    assert!(behind.call(&address, Lane::Quick, status(), TIMEOUT).await.is_err());
     // The other lane is a new connection.
-    veteran.call(&address, Lane::Bulk, status(), PATIENCE).await.unwrap();
+    veteran.call(&address, Lane::Bulk, status(), TIMEOUT).await.unwrap();
     write(&mut task, b"after", b"value").await;
 
     // The node that stays must call the one that comes back with its new certificate.

@@ -13,7 +13,7 @@ use tidemark_rpc::Lane;
 use tokio::process::Command;
 
 use crate::raw::{Connection, EXCHANGE, header};
-use crate::{BINARY, PATIENCE, STORE, World, partition, peers, read, write};
+use crate::{BINARY, STORE, TIMEOUT, World, partition, peers, read, write};
 
 const KEY: &str = "4111kkkk1111";
 const VALUE: &str = "5500vvvv0004";
@@ -102,7 +102,7 @@ async fn no_key_value_or_token_appears_in_a_log_a_metric_or_an_error() {
     note(&task.range(STORE, Range::prefix(key.as_bytes())).await.err());
     for credentials in [&good, &wrong] {
         for body in bad_requests(task.epoch(STORE).0) {
-            note(&peers(credentials).call(&address, Lane::Bulk, body, PATIENCE).await.unwrap_err());
+            note(&peers(credentials).call(&address, Lane::Bulk, body, TIMEOUT).await.unwrap_err());
         }
         note(&world.printed("verify job", credentials).await);
     }
@@ -112,12 +112,12 @@ async fn no_key_value_or_token_appears_in_a_log_a_metric_or_an_error() {
     note(&call.next::<wire::Replies>().await.unwrap_err());
 
     world.damage_files().await;
-    let reader = client.reader(partition("job"), Offset(0), PATIENCE);
+    let reader = client.reader(partition("job"), Offset(0), TIMEOUT);
     note(&reader.get(KEY.as_bytes()).await.unwrap_err());
     note(&world.printed("verify job", &good).await);
     let report = wire::Report { partitions: true, history: true, ..Default::default() };
     let report = request::Body::Report(report);
-    note(&peers(&world.admin()).call(&address, Lane::Bulk, report, PATIENCE).await.unwrap());
+    note(&peers(&world.admin()).call(&address, Lane::Bulk, report, TIMEOUT).await.unwrap());
     note(&(world.metrics().await, client.metrics(), world.pages(&wrong).await));
     note(&world.pages(&world.admin()).await);
 

@@ -162,12 +162,12 @@ async fn cold_nodes_take_over_from_saved_hot_sets() {
 }
 
 #[tokio::test]
-async fn with_merges_held_back_trees_reach_their_cap_and_never_pass_it() {
+async fn with_compactions_held_back_trees_reach_their_cap_and_never_pass_it() {
     let events = r#"
         [[events]]
         at = "1s"
-        say = "Merges all but stop."
-        do = { limit_merges = { share = 0.001, for = "8s" } }
+        say = "Compactions all but stop."
+        do = { limit_compactions = { share = 0.001, for = "8s" } }
     "#;
     let scenario = TINY.replace("flush_age = \"1s\"", "flush_age = \"100ms\"") + events;
     let scenario = scenario.replace("duration = \"4s\"", "duration = \"10s\"");

@@ -95,7 +95,7 @@ async fn reads_of_many_large_rows_keep_a_node_near_its_memory() {
     task.flush().await.unwrap();
     world.cluster.nodes[0].kill().await;
     world.cluster.spec.node_args =
-        ["memory", "caller-memory"].map(|flag| format!("--{flag}={MEMORY_BYTES}")).into();
+        ["memory", "request-memory"].map(|flag| format!("--{flag}={MEMORY_BYTES}")).into();
     let node = world.cluster.add_node().await.unwrap();
     let client = Client::new(world.config());
     let mut task = world.open(&client, &[StoreSpec::new("large")]).await;

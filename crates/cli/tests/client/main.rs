@@ -17,7 +17,7 @@ use tidemark_log::LogClient;
 const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
 const JOB: &str = "job";
 /// Long enough for a busy machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 struct World {
     cluster: Cluster,
@@ -31,13 +31,13 @@ impl World {
         let node_args = node_args.split_whitespace().map(String::from).collect();
         let spec = ClusterSpec { node_count, node_args, ..ClusterSpec::new(BINARY, dir.path()) };
         let cluster = Cluster::start(spec).await.unwrap();
-        let log = LogClient::new([cluster.logs[0].address().to_string()]).with_patience(PATIENCE);
+        let log = LogClient::new([cluster.logs[0].address().to_string()]).with_timeout(TIMEOUT);
         Self { cluster, log, _dir: dir }
     }
 
     fn config(&self) -> Config {
         let seeds = self.cluster.node_addresses().into_iter().map(|address| address.to_string());
-        Config { patience: PATIENCE, ..Config::new(seeds) }
+        Config { timeout: TIMEOUT, ..Config::new(seeds) }
     }
 
     async fn open(&self, client: &Client, stores: &[StoreSpec]) -> Task {
@@ -54,5 +54,5 @@ fn partition(store: &str) -> PartitionId {
 }
 
 fn reader(client: &Client, store: &str, at_least: Offset) -> Reader {
-    client.reader(partition(store), at_least, PATIENCE)
+    client.reader(partition(store), at_least, TIMEOUT)
 }

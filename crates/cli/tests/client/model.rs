@@ -1,4 +1,4 @@
-//! Random operations must agree with a map, through flushes, merges, retention and restarts.
+//! Random operations must agree with a map, through flushes, compactions, retention and restarts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -174,10 +174,10 @@ impl Run {
         Ok(())
     }
 
-    async fn restart_holder(&mut self) -> Result<(), Error> {
-        let holder = self.client.locate(&crate::task_id()).await?.holder;
+    async fn restart_primary(&mut self) -> Result<(), Error> {
+        let primary = self.client.locate(&crate::task_id()).await?.primary;
         for node in
-            self.world.cluster.nodes.iter().filter(|node| node.address().to_string() == holder)
+            self.world.cluster.nodes.iter().filter(|node| node.address().to_string() == primary)
         {
             node.kill().await;
             node.restart().await.unwrap();
@@ -215,7 +215,7 @@ impl Run {
         for step in 1..=STEPS {
             self.step().await?;
             if step % (STEPS * 2 / 5) == 0 {
-                self.restart_holder().await?;
+                self.restart_primary().await?;
             }
         }
         self.commit(true).await?;

@@ -11,7 +11,7 @@ use tidemark_protocol::{Record, RecordsBuilder};
 use tidemark_rpc::{Grpc, Lane, Peers};
 use tokio::process::Command;
 
-use crate::{BINARY, PATIENCE, World, partition};
+use crate::{BINARY, TIMEOUT, World, partition};
 
 const STORE: Store = Store(0);
 const ROWS: u32 = 2000;
@@ -71,7 +71,7 @@ impl World {
 }
 
 #[tokio::test]
-async fn a_damaged_file_is_named_and_the_partition_is_rebuilt() {
+async fn a_corrupt_file_is_named_and_the_partition_is_rebuilt() {
     let (world, client) = filled().await;
     world.expect("verify job", true, "job/cards/0 ok: 2000 rows").await;
     let path = world.damage(false).await;
@@ -82,7 +82,7 @@ async fn a_damaged_file_is_named_and_the_partition_is_rebuilt() {
 }
 
 #[tokio::test]
-async fn a_partition_with_a_damaged_manifest_is_rebuilt_once_its_settings_are_given() {
+async fn a_partition_with_a_corrupt_manifest_is_rebuilt_once_its_settings_are_given() {
     let (world, client) = filled().await;
     let path = world.damage(true).await;
     world.expect("verify job", false, &path).await;
@@ -126,7 +126,7 @@ async fn a_value_that_the_log_never_had_is_found() {
     };
     let (peers, node) =
         (Peers::new(Env::system(), Arc::new(Grpc::default())), world.config().seeds.remove(0));
-    peers.call(&node, Lane::Bulk, request::Body::Append(append), PATIENCE).await.unwrap();
+    peers.call(&node, Lane::Bulk, request::Body::Append(append), TIMEOUT).await.unwrap();
     world.expect("verify job", false, "the log has lost records").await;
     world.expect("rebuild job/cards/0", false, "the log has lost records").await;
     task.put(STORE, &key, b"value", Timestamp::ZERO).unwrap();

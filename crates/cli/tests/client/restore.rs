@@ -9,11 +9,11 @@ use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Reason, Records};
 use tidemark_rpc::{CallError, Grpc, Lane, Peers};
 
-use crate::{PATIENCE, World, partition, reader};
+use crate::{TIMEOUT, World, partition, reader};
 
 const STORE: Store = Store(0);
 const MANIFEST: &str = "manifests/job/rows/0";
-/// The files of the saved manifest outlast the test, whatever is merged.
+/// The files of the saved manifest outlast the test, whatever is compacted.
 const NODE_ARGS: &str = "--delete-grace 1h";
 
 /// With no cache, so that each read of a durable row is a node's answer.
@@ -38,7 +38,7 @@ impl World {
 
     async fn restore_manifest(&self, saved: Bytes) {
         let storage = self.cluster.storage();
-        storage.put(MANIFEST, "damaged".into()).await.unwrap();
+        storage.put(MANIFEST, "corrupt".into()).await.unwrap();
         storage.put(MANIFEST, saved).await.unwrap();
     }
 
@@ -54,7 +54,7 @@ impl World {
             ..Default::default()
         });
         let peers = Peers::new(Env::system(), Arc::new(Grpc::default()));
-        match peers.call(&self.config().seeds[0], Lane::Bulk, append, PATIENCE).await {
+        match peers.call(&self.config().seeds[0], Lane::Bulk, append, TIMEOUT).await {
             Ok(_) => Ok(()),
             Err(CallError::Refused(refusal)) => Err(refusal.reason()),
             Err(error) => panic!("{error}"),

@@ -9,7 +9,7 @@ use tidemark_kafka::{Importer, Progress};
 use tidemark_protocol::wire::{self, open::Claim, request};
 use tidemark_rpc::{Grpc, Lane, Peers};
 
-use crate::world::{CLEANED_SOON, PATIENCE, World, eventually, now_ms};
+use crate::world::{CLEANED_SOON, TIMEOUT, World, eventually, now_ms};
 
 const COMPACTED: [(&str, &str); 1] = [("cleanup.policy", "compact")];
 
@@ -110,7 +110,7 @@ pub async fn it_stops_at_a_window_in_microseconds_until_it_is_given_a_ceiling(wo
 async fn call(world: &World, body: request::Body) {
     let peers = Peers::new(tidemark_env::Env::system(), std::sync::Arc::new(Grpc::default()));
     let address = world.cluster.nodes[0].address().to_string();
-    peers.call(&address, Lane::Bulk, body, PATIENCE).await.unwrap();
+    peers.call(&address, Lane::Bulk, body, TIMEOUT).await.unwrap();
 }
 
 pub async fn it_takes_up_a_recent_import_and_starts_over_after_an_old_one(world: &World) {
@@ -184,7 +184,7 @@ pub async fn it_follows_through_the_death_of_the_broker_and_yields_to_the_first_
         ..Default::default()
     };
     call(world, request::Body::Open(open)).await;
-    let status = tokio::time::timeout(PATIENCE, import.wait()).await.unwrap();
+    let status = tokio::time::timeout(TIMEOUT, import.wait()).await.unwrap();
     assert!(
         status.success() && import.log_end().contains("1 opened by the job"),
         "{}",

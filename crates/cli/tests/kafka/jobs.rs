@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_client::{Changelog, Error, PartitionId, Store, StoreSpec, TaskId, Timestamp};
 
-use crate::world::{PATIENCE, World};
+use crate::world::{TIMEOUT, World};
 
 pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     let (cards, seen) = (Store(0), Store(1));
@@ -29,7 +29,7 @@ pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
         let (partition, end) =
             (PartitionId::new("rust", name, 0).unwrap(), old.offsets(store).committed);
         assert_eq!(log.extent_with(&partition, end).await.unwrap().end, end);
-        world.client.reader(partition, end, PATIENCE).get(b"a").await.unwrap();
+        world.client.reader(partition, end, TIMEOUT).get(b"a").await.unwrap();
     }
     world.succeed("verify rust", "2 agree with the log").await;
 

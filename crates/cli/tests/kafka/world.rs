@@ -20,7 +20,7 @@ use tokio::task::block_in_place;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
 /// Long enough for a busy machine.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// The cleaner gets to a record once another has been written a moment later.
 pub const CLEANED_SOON: [(&str, &str); 3] =
     [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];
@@ -67,8 +67,8 @@ impl World {
         let seeds = [cluster.nodes[0].address().to_string()];
         Self {
             admin: ClientConfig::new().set("bootstrap.servers", &servers).create().unwrap(),
-            client: Client::new(Config { patience: PATIENCE, ..Config::new(seeds) }),
-            log: KafkaLog::new(KafkaConfig { patience: PATIENCE, ..KafkaConfig::new(&servers) })
+            client: Client::new(Config { timeout: TIMEOUT, ..Config::new(seeds) }),
+            log: KafkaLog::new(KafkaConfig { timeout: TIMEOUT, ..KafkaConfig::new(&servers) })
                 .unwrap(),
             cluster,
             broker,
@@ -81,11 +81,11 @@ impl World {
     pub async fn create(&self, topic: &str, settings: &[(&str, &str)]) {
         let new = NewTopic::new(topic, 1, TopicReplication::Fixed(1));
         let new = settings.iter().fold(new, |new, (name, value)| new.set(name, value));
-        let options = AdminOptions::new().request_timeout(Some(PATIENCE));
+        let options = AdminOptions::new().request_timeout(Some(TIMEOUT));
         self.admin.create_topics([&new], &options).await.unwrap().remove(0).unwrap();
         let bounds = || {
-            self.admin.inner().fetch_metadata(Some(topic), PATIENCE)?;
-            self.admin.inner().fetch_watermarks(topic, 0, PATIENCE)
+            self.admin.inner().fetch_metadata(Some(topic), TIMEOUT)?;
+            self.admin.inner().fetch_watermarks(topic, 0, TIMEOUT)
         };
         eventually(|| async { block_in_place(bounds) == Ok((0, 0)) }).await;
     }
@@ -95,7 +95,7 @@ impl World {
         config.set("bootstrap.servers", self.broker.address().to_string());
         config.set("transactional.id", topic).set("transaction.timeout.ms", "600000");
         let producer: ThreadedProducer<_> = config.create().unwrap();
-        block_in_place(|| producer.init_transactions(PATIENCE)).unwrap();
+        block_in_place(|| producer.init_transactions(TIMEOUT)).unwrap();
         Writer { producer, topic: topic.into(), rows: Rows::new() }
     }
 
@@ -156,7 +156,7 @@ impl World {
         let extent = self.log.extent(partition).await.unwrap();
         let (mut from, mut records, since) = (extent.intact_from, Vec::new(), Instant::now());
         while from < extent.end {
-            assert!(since.elapsed() < PATIENCE, "the log is stuck at {from} of {}", extent.end);
+            assert!(since.elapsed() < TIMEOUT, "the log is stuck at {from} of {}", extent.end);
             let segment = self.log.read(partition, from, extent.end, max_bytes).await.unwrap();
             assert!(segment.start == from && segment.end <= extent.end);
             records.extend(
@@ -171,7 +171,7 @@ impl World {
     }
 
     pub async fn stored(&self, partition: &PartitionId) -> Rows {
-        let reader = self.client.reader(partition.clone(), Offset::ZERO, PATIENCE);
+        let reader = self.client.reader(partition.clone(), Offset::ZERO, TIMEOUT);
         let rows = reader.scan(Range::all()).await.unwrap().value;
         rows.map_ok(|row| (text(&row.key), text(&row.value[8..]))).try_collect().await.unwrap()
     }
@@ -199,7 +199,7 @@ pub fn now_ms() -> i64 {
 pub async fn eventually<F: Future<Output = bool>>(holds: impl Fn() -> F) {
     let since = Instant::now();
     while !holds().await {
-        assert!(since.elapsed() < PATIENCE, "it never came about");
+        assert!(since.elapsed() < TIMEOUT, "it never came about");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
@@ -221,16 +221,16 @@ impl Writer {
             record.payload = *value;
             self.producer.send(record).map_err(|(error, _)| error).unwrap();
         }
-        block_in_place(|| self.producer.flush(PATIENCE)).unwrap();
+        block_in_place(|| self.producer.flush(TIMEOUT)).unwrap();
     }
 
     pub fn finish(&self) {
-        block_in_place(|| self.producer.commit_transaction(PATIENCE)).unwrap();
+        block_in_place(|| self.producer.commit_transaction(TIMEOUT)).unwrap();
     }
 
     pub fn abort(&self, records: &[(&str, Option<&str>)]) {
         self.send(records);
-        block_in_place(|| self.producer.abort_transaction(PATIENCE)).unwrap();
+        block_in_place(|| self.producer.abort_transaction(TIMEOUT)).unwrap();
     }
 
     pub fn commit<K: AsRef<[u8]>>(&mut self, records: &[(K, Option<&str>)]) {
@@ -249,7 +249,7 @@ impl Writer {
         let since = Instant::now();
         world.end(partition, self).await;
         while world.records(partition, 1 << 20).await.iter().any(|(logged, _)| logged == key) {
-            assert!(since.elapsed() < PATIENCE, "the cleaner never came");
+            assert!(since.elapsed() < TIMEOUT, "the cleaner never came");
             self.commit(&[("filler", Some(&format!("{since:?}{:?}", since.elapsed())[..]))]);
             tokio::time::sleep(Duration::from_millis(200)).await;
         }

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tidemark_client::{Error, Offset, PartitionId, Reader};
 use tidemark_harness::{BUCKET, Cluster, ClusterSpec, Process};
 
-use crate::job::{self, PATIENCE, client, row};
+use crate::job::{self, TIMEOUT, client, row};
 use crate::{BINARY, eventually};
 
 const ROWS: u64 = 400;
@@ -41,7 +41,7 @@ async fn restore(fixture: &Path, dir: &TempDir) -> Cluster {
 
 fn reader(node: &Process) -> Reader {
     let partition = PartitionId::new("job", "rows", 0).unwrap();
-    client(&node.address().to_string()).reader(partition, Offset(0), PATIENCE)
+    client(&node.address().to_string()).reader(partition, Offset(0), TIMEOUT)
 }
 
 async fn get_all(node: &Process) {
@@ -73,7 +73,7 @@ async fn a_node_takes_over_the_bucket_of_each_earlier_version_and_loads_its_hot_
         eventually("it is loaded", async || metrics(&node).await["hot_sets_loaded"] > 0).await;
         get_all(&node).await;
         assert!(metrics(&node).await["row_hits"] > ROWS / 2, "a hot set has most of the rows");
-        assert!(!logged(&node.spec().log, "damaged"));
+        assert!(!logged(&node.spec().log, "corrupt"));
     }
 }
 

@@ -10,10 +10,10 @@ use tidemark_client::{
 };
 use tidemark_log::LogClient;
 
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn client(node: &str) -> Client {
-    Client::new(Config { patience: PATIENCE, ..Config::new([node]) })
+    Client::new(Config { timeout: TIMEOUT, ..Config::new([node]) })
 }
 
 pub fn row(number: u64) -> Row {
@@ -33,9 +33,9 @@ pub async fn write(node: &str, log: &str, numbers: Range<u64>) -> Offset {
     task.offsets(Store(0)).committed
 }
 
-/// Checks the rows as an outside reader, which has only the store and never the log.
+/// Checks the rows as an external reader, which has only the store and never the log.
 pub async fn check(node: &str, at: Offset, count: u64) {
-    let reader = client(node).reader(PartitionId::new("job", "rows", 0).unwrap(), at, PATIENCE);
+    let reader = client(node).reader(PartitionId::new("job", "rows", 0).unwrap(), at, TIMEOUT);
     let rows = reader.scan(tidemark_client::Range::all()).await.unwrap().value;
     let rows: Vec<_> = rows.try_collect().await.unwrap();
     assert_eq!(rows, (0..count).map(row).collect::<Vec<_>>());

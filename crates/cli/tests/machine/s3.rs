@@ -244,7 +244,7 @@ async fn a_put_whose_caller_gives_up_in_an_outage_has_its_connection_closed() {
 }
 
 #[tokio::test]
-async fn senseless_faults_a_second_server_and_a_damaged_file_are_refused() {
+async fn senseless_faults_a_second_server_and_a_corrupt_file_are_refused() {
     let s3 = S3::start().await;
     let senseless = Faults { error_rate: 2.0, ..Faults::default() };
     assert!(s3.cluster.control().set_faults(&senseless).await.is_err());

@@ -121,9 +121,9 @@ async fn inspect_needs_no_node_tells_no_key_and_finds_damage() {
         world.run(&format!("inspect {object}")).await.expect(5, "a checksum does not match");
     }
     world.cluster.nodes[0].restart().await.unwrap();
-    world.run("stores").await.expect(5, "the manifest of fraud/seen/1 is damaged");
+    world.run("stores").await.expect(5, "the manifest of fraud/seen/1 is corrupt");
     world.run("get fraud/cards/0 a1").await.expect(5, path);
-    let sentence = format!("critical: object {path} is damaged or missing: rebuild its partition");
+    let sentence = format!("critical: object {path} is corrupt or missing: rebuild its partition");
     world.until_status(&sentence).await;
     world.run("drop fraud --yes").await.expect(0, "dropped 4 partitions");
     world.until_status("Nothing is wrong.").await;

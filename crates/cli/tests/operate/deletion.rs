@@ -4,7 +4,7 @@ use tidemark_client::{Client, Store, Timestamp};
 use tidemark_s3::Faults;
 
 use crate::load::{JOB, key};
-use crate::{PATIENCE, World, eventually};
+use crate::{TIMEOUT, World, eventually};
 
 impl World {
     async fn fill_and_drop(&self) {
@@ -31,7 +31,7 @@ impl World {
 async fn a_store_that_is_dropped_just_before_a_restart_loses_its_files() {
     let mut world = World::start(1, "--delete-grace 1h").await;
     world.fill_and_drop().await;
-    assert!(world.cluster.nodes[0].terminate(PATIENCE).await.success());
+    assert!(world.cluster.nodes[0].terminate(TIMEOUT).await.success());
     assert!(world.file_count().await > 0);
     world.cluster.spec.node_args = ["--delete-grace", "1s"].map(String::from).into();
     world.cluster.add_node().await.unwrap();

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tidemark_client::{Client, Config, PartitionId, Range, Store, Task, Timestamp};
 use tokio::task::JoinHandle;
 
-use crate::{CARD, PATIENCE, World, eventually};
+use crate::{CARD, TIMEOUT, World, eventually};
 
 pub const JOB: &str = "fraud";
 const STORE: &str = "cards";
@@ -83,9 +83,9 @@ async fn pay(
         task.put(Store(0), &key(card), &row(card, payments).unwrap(), Timestamp::ZERO).unwrap();
         task.commit(payments).await.unwrap();
         paid.store(payments, SeqCst);
-        // Only now and then, since an outside reader waits out an outage, and the task need not.
+        // Only now and then, since an external reader waits out an outage, and the task need not.
         if payments % 1000 == 10 || stopping.load(SeqCst) {
-            let reader = client.reader(id.clone(), task.offsets(Store(0)).committed, PATIENCE);
+            let reader = client.reader(id.clone(), task.offsets(Store(0)).committed, TIMEOUT);
             let rows = reader.scan(Range::all()).await.unwrap().value;
             let values: Vec<_> = rows.map_ok(|row| row.value).try_collect().await.unwrap();
             assert_eq!(values, Vec::from_iter((0..CARDS).filter_map(|card| row(card, payments))));

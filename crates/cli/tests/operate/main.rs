@@ -28,7 +28,7 @@ use tokio::process::Command;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
 /// Long enough for a busy machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// In every key and value that the tests write, and so in no log, metric or error.
 const CARD: &str = "4111111111111111";
 
@@ -68,12 +68,12 @@ impl World {
     fn config(&self) -> Config {
         let seeds = (0..self.cluster.nodes.len()).map(|node| self.address(node));
         let credentials = self.cluster.spec.credentials();
-        Config { patience: PATIENCE, credentials, ..Config::new(seeds) }
+        Config { timeout: TIMEOUT, credentials, ..Config::new(seeds) }
     }
 
     async fn open(&self, client: &Client, job: &str, task: u32, stores: &[&str]) -> Task {
         let log = LogClient::new([self.cluster.logs[0].address().to_string()]);
-        let (id, log) = (TaskId::new(job, task).unwrap(), Arc::new(log.with_patience(PATIENCE)));
+        let (id, log) = (TaskId::new(job, task).unwrap(), Arc::new(log.with_timeout(TIMEOUT)));
         let stores: Vec<_> = stores.iter().map(|store| StoreSpec::new(store)).collect();
         client.open(id, log, &stores).await.unwrap()
     }
@@ -162,7 +162,7 @@ async fn eventually<T, E: std::fmt::Debug>(
     loop {
         match attempt().await {
             Ok(result) => return result,
-            Err(last) => assert!(began.elapsed() < PATIENCE, "never: {what}. At last: {last:#?}"),
+            Err(last) => assert!(began.elapsed() < TIMEOUT, "never: {what}. At last: {last:#?}"),
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

@@ -10,7 +10,7 @@ use tidemark_harness::Process;
 use tidemark_s3::Outage;
 
 use crate::load::{JOB, Load, key};
-use crate::{PATIENCE, World, eventually, http};
+use crate::{TIMEOUT, World, eventually, http};
 
 const TASKS: u32 = 6;
 
@@ -20,7 +20,7 @@ async fn keep_reading(client: &Client) -> ! {
     loop {
         for (task, seen) in (0..).zip(&mut seen) {
             let id = PartitionId::new(JOB, "cards", task).unwrap();
-            let at = client.reader(id, *seen, PATIENCE).get(&key(0)).await.unwrap();
+            let at = client.reader(id, *seen, TIMEOUT).get(&key(0)).await.unwrap();
             assert!(at.value.is_some() && at.offset >= *seen);
             *seen = at.offset;
         }
@@ -36,7 +36,7 @@ async fn a_rolling_restart_under_load_fails_no_request() {
     load.progress().await;
     let roll = async {
         for node in &world.cluster.nodes {
-            assert!(node.terminate(PATIENCE).await.success(), "{}", node.log_end());
+            assert!(node.terminate(TIMEOUT).await.success(), "{}", node.log_end());
             assert!(node.log_end().contains("gave up the lease"), "{}", node.log_end());
             load.progress().await;
             node.restart().await.unwrap();
@@ -52,7 +52,7 @@ async fn a_rolling_restart_under_load_fails_no_request() {
 }
 
 #[tokio::test]
-async fn a_long_scan_outlasts_the_drain_of_its_holder() {
+async fn a_long_scan_outlasts_the_drain_of_its_primary() {
     let world = World::start(2, "").await;
     let client = Client::new(world.config());
     let mut task = world.open(&client, JOB, 0, &["cards"]).await;
@@ -60,21 +60,21 @@ async fn a_long_scan_outlasts_the_drain_of_its_holder() {
     (0..50).for_each(|card| task.put(Store(0), &key(card), &value, Timestamp::ZERO).unwrap());
     task.commit(1).await.unwrap();
     let id = PartitionId::new(JOB, "cards", 0).unwrap();
-    let reader = client.reader(id.clone(), task.offsets(Store(0)).committed, PATIENCE);
+    let reader = client.reader(id.clone(), task.offsets(Store(0)).committed, TIMEOUT);
     let rows = reader.scan(Range::all()).await.unwrap().value;
 
-    let holder = client.locate(&id.task).await.unwrap().holder;
-    let holder = world.cluster.nodes.iter().find(|node| node.address().to_string() == holder);
+    let primary = client.locate(&id.task).await.unwrap().primary;
+    let primary = world.cluster.nodes.iter().find(|node| node.address().to_string() == primary);
     let scan = async {
         let left =
-            async || Some(()).filter(|()| holder.unwrap().log_end().contains("gave up")).ok_or(());
-        eventually("the holder has left the cluster", left).await;
+            async || Some(()).filter(|()| primary.unwrap().log_end().contains("gave up")).ok_or(());
+        eventually("the primary has left the cluster", left).await;
         task.put(Store(0), &key(99), b"later", Timestamp::ZERO).unwrap();
         task.commit(2).await.unwrap();
         task.flush().await.unwrap();
         rows.try_collect::<Vec<_>>().await.unwrap()
     };
-    let (status, rows) = tokio::join!(holder.unwrap().terminate(PATIENCE), scan);
+    let (status, rows) = tokio::join!(primary.unwrap().terminate(TIMEOUT), scan);
     assert!(status.success() && rows.into_iter().map(|row| row.key).eq((0..50).map(key)));
 }
 
@@ -113,7 +113,7 @@ async fn a_node_is_alive_throughout_and_ready_only_between_joining_and_draining(
         (node, page)
     };
     let ((waiting, _), (node, page)) = (start("waiting").await, start("joining").await);
-    assert!(waiting.terminate(PATIENCE).await.success());
+    assert!(waiting.terminate(TIMEOUT).await.success());
     world.set_outage(None).await;
     until_probes_say(&page, [200, 200]).await;
 
@@ -124,5 +124,5 @@ async fn a_node_is_alive_throughout_and_ready_only_between_joining_and_draining(
         until_probes_say(&page, [200, 503]).await;
         world.set_outage(None).await;
     };
-    assert!(tokio::join!(node.terminate(PATIENCE), watch).0.success());
+    assert!(tokio::join!(node.terminate(TIMEOUT), watch).0.success());
 }

@@ -4,7 +4,7 @@ use tidemark_client::{Client, Config, Offset, PartitionId, Store, Timestamp};
 use tidemark_s3::{Faults, Outage};
 
 use crate::load::{JOB, Load, key};
-use crate::{CARD, PATIENCE, World, eventually};
+use crate::{CARD, TIMEOUT, World, eventually};
 
 const WELL: &str = "Nothing is wrong.";
 
@@ -109,18 +109,18 @@ async fn a_frozen_node_is_named_and_leaves_its_partitions_with_a_cold_standby() 
 }
 
 #[tokio::test]
-async fn merges_that_are_held_are_told_as_debt() {
+async fn compactions_that_are_held_are_told_as_debt() {
     let world = World::start(1, "").await;
     let client = Client::new(world.config());
-    client.limit_merges(&world.address(0), Some(1)).await.unwrap();
+    client.limit_compactions(&world.address(0), Some(1)).await.unwrap();
     let mut task = world.open(&client, JOB, 0, &["cards"]).await;
     for card in 0..30 {
         task.put(Store(0), &key(card), &[0; 1000], Timestamp::ZERO).unwrap();
         task.commit(card).await.unwrap();
         task.flush().await.unwrap();
     }
-    world.until_status("warning: merges of job fraud are behind: a tree has 12 runs").await;
-    client.limit_merges(&world.address(0), None).await.unwrap();
+    world.until_status("warning: compactions of job fraud are behind: a tree has 12 runs").await;
+    client.limit_compactions(&world.address(0), None).await.unwrap();
     world.until_status(WELL).await;
 }
 
@@ -148,7 +148,7 @@ async fn reads_that_no_cache_holds_are_told_of() {
         }
     }
     task.flush().await.unwrap();
-    let reader = client.reader(PartitionId::new(JOB, "cards", 0).unwrap(), Offset::ZERO, PATIENCE);
+    let reader = client.reader(PartitionId::new(JOB, "cards", 0).unwrap(), Offset::ZERO, TIMEOUT);
     let read = async {
         loop {
             reader.get(&key(fastrand::u64(..4000))).await.unwrap();
@@ -162,13 +162,13 @@ async fn reads_that_no_cache_holds_are_told_of() {
 }
 
 #[tokio::test]
-async fn a_damaged_placement_is_named_and_reset_under_load() {
+async fn a_corrupt_placement_is_named_and_reset_under_load() {
     let world = World::start(2, "--flush-age 1s").await;
     let load = Load::start(&world, 4, world.config()).await;
     world.run("reset-placement --yes").await.expect(0, "the placement is sound");
     world.cluster.storage().put("cluster/placement", "noise noise noise".into()).await.unwrap();
     let effect = "so no node can join or take over: run `tidemark reset-placement`";
-    world.until_status(&format!("critical: the placement is damaged or missing, {effect}")).await;
+    world.until_status(&format!("critical: the placement is corrupt or missing, {effect}")).await;
     world.answer("reset-placement", "no\n").await.expect(1, "nothing was changed");
     world.answer("reset-placement", "reset\n").await.expect(0, "the placement is reset");
     world.until_status("fraud * * * * 0 * * * * 4/4 *").await;

@@ -6,13 +6,13 @@ use std::time::{Duration, SystemTime};
 use tidemark_client::{Client, Config, Error, Range, Store, StoreSpec, Task, TaskId, Timestamp};
 use tidemark_log::LogClient;
 
-use crate::{PATIENCE, World, root};
+use crate::{TIMEOUT, World, root};
 
 const STORE: Store = Store(0);
 const MINUTE_MS: u64 = 60_000;
 
 async fn open(world: &World, config: Config) -> Task {
-    let log = LogClient::new([world.cluster.logs[0].address().to_string()]).with_patience(PATIENCE);
+    let log = LogClient::new([world.cluster.logs[0].address().to_string()]).with_timeout(TIMEOUT);
     let stores =
         [StoreSpec::new("seen").retention(Duration::from_secs(600)), StoreSpec::new("cards")];
     Client::new(config)

@@ -62,15 +62,15 @@ impl Import {
     pub async fn flush(&self) -> Result<(), Error> {
         let (client, partition) = (&self.owner.client, &self.owner.stores[0].id);
         let stuck = |_| Error::Retry(format!("{partition} is filled, but not durable yet"));
-        client.env.timeout(client.config.patience, self.owner.flush()).await.map_err(stuck)?
+        client.env.timeout(client.config.timeout, self.owner.flush()).await.map_err(stuck)?
     }
 
-    /// What the holder last reported as applied.
+    /// What the primary last reported as applied.
     pub fn applied(&self) -> Result<Offset, Error> {
         Ok(self.owner.lock()?.partitions[0].tail.offsets().applied)
     }
 
-    /// What the holder last reported as durable.
+    /// What the primary last reported as durable.
     pub fn durable(&self) -> Result<Offset, Error> {
         Ok(self.owner.lock()?.partitions[0].tail.durable())
     }

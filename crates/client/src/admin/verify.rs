@@ -21,7 +21,7 @@ use crate::owner::read_log;
 use crate::route::DOUBT_AFTER;
 use crate::{Changelog, Client, Error, Extent, KeyTime, Range};
 
-/// The holder reads every file before it answers.
+/// The primary reads every file before it answers.
 const FILES_LIMIT: Duration = Duration::from_secs(3600);
 /// What one key takes of a pass, with the table's spare room and its copy while it grows.
 const BYTES_PER_KEY: u64 = 128;
@@ -90,7 +90,7 @@ impl Client {
             return Err(Error::Invalid(format!("{partition} was never opened, or was dropped")));
         }
         let files = self.verify_on_nodes(partition).await?;
-        let reader = self.reader(partition.clone(), Offset::ZERO, self.0.config.patience);
+        let reader = self.reader(partition.clone(), Offset::ZERO, self.0.config.timeout);
         let scan = reader.scan(Range::all()).await?;
         let settings = description.settings.unwrap_or_default().into();
         let horizon = match log.key_time(partition).await? {
@@ -118,7 +118,7 @@ impl Client {
         Ok(Verified { files, stored_bytes, offset, rows: stored.rows, compared })
     }
 
-    /// The holder checks the files and its cache. The standby answers the owner too, so it checks
+    /// The primary checks the files and its cache. The standby answers the owner too, so it checks
     /// its cache, unless it is away.
     async fn verify_on_nodes(&self, partition: &PartitionId) -> Result<wire::Verified, Error> {
         let (router, partition) = (self.0.router(&partition.task), Some(partition.to_wire()));
@@ -138,7 +138,7 @@ impl Client {
         tokio::select! {
             biased;
             reply = check => match reply {
-                Err(error) if reason(&error) == Some(Reason::Damaged) => Err(error.into()),
+                Err(error) if reason(&error) == Some(Reason::Corrupt) => Err(error.into()),
                 _ => Ok(files),
             },
             () = is_away => Ok(files),

@@ -2,7 +2,7 @@
 //!
 //! A task becomes the owner in `open`, and `replay` brings its stores up to the log's end. From then
 //! on the `committer` takes its writes to the log. Once the log confirms them they join the tail,
-//! and a `sender` takes them to the holder.
+//! and a `sender` takes them to the primary.
 
 mod committer;
 mod open;
@@ -146,7 +146,7 @@ impl Owner {
         self.until(|state| state.partitions.iter().all(is_durable)).await
     }
 
-    /// What the holder should tell operators, if `store` has committed more than `sent` or the
+    /// What the primary should tell operators, if `store` has committed more than `sent` or the
     /// tails are full.
     pub(crate) fn backlog(&self, store: usize, sent: Offset) -> Option<wire::Backlog> {
         let state = self.state.lock();

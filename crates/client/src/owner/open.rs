@@ -91,7 +91,7 @@ async fn open_without_log_epoch(
     targets: &[Target],
     producer: &mut dyn Producer,
 ) -> Result<Vec<(Opened, Partition)>, Error> {
-    let (deadline, mut backoff) = (client.env.now() + client.config.patience, RETRIES);
+    let (deadline, mut backoff) = (client.env.now() + client.config.timeout, RETRIES);
     let mut stores: Vec<_> = targets.iter().map(|_| None).collect();
     loop {
         let closed: Vec<_> = (0..stores.len()).filter(|&store| stores[store].is_none()).collect();

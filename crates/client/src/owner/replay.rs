@@ -50,7 +50,7 @@ pub(crate) async fn replay(
     let checks_time = log.uses_stream_time(&opened.id, opened.settings).await?;
     while from < extent.end {
         let stuck = |_| Error::Retry(format!("{} takes no more of its replay", opened.id));
-        client.env.timeout(client.config.patience, owner.room()).await.map_err(stuck)??;
+        client.env.timeout(client.config.timeout, owner.room()).await.map_err(stuck)??;
         let segment = read_log(client, log, source, from, extent.end).await?;
         // A compacted log forgets without a trace in what it returns. Had it done so ahead of this
         // replay, a row that was read earlier could outlive its delete. With no rows yet, it is
@@ -94,7 +94,7 @@ pub(crate) async fn read_log(
 ) -> Result<Segment, Error> {
     let ceiling = ceiling.filter(|ceiling| from < ceiling.end);
     let until = ceiling.map_or(until, |ceiling| until.min(ceiling.end));
-    let (deadline, mut backoff) = (client.env.now() + client.config.patience, RETRIES);
+    let (deadline, mut backoff) = (client.env.now() + client.config.timeout, RETRIES);
     // The log may go a little over, and the segment should still fit one message.
     let max_bytes = client.config.tail_bytes.min(TARGET_MESSAGE_BYTES as u64 * 3 / 4).max(1);
     loop {

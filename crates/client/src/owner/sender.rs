@@ -22,7 +22,7 @@ const WATCH_WAIT: Duration = Duration::from_secs(3);
 /// A step of a trim takes under a millisecond, and the task reads and writes between them.
 const TRIM_STEP_RECORDS: usize = 1024;
 const TRIM_PAUSE: Duration = Duration::from_millis(2);
-/// A busy holder has room again once a flush has ended, which takes two requests to storage.
+/// A busy primary has room again once a flush has ended, which takes two requests to storage.
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const CALL_LIMIT: Duration = Duration::from_secs(15);
 
@@ -96,7 +96,7 @@ impl Sender {
                         tail.resume_from(Offset(refusal.applied))?;
                         backoff.reset();
                     }
-                    if let Some(Reason::Busy | Reason::NotHolder | Reason::Unavailable) =
+                    if let Some(Reason::Busy | Reason::NotPrimary | Reason::Unavailable) =
                         reason(&error)
                     {
                         self.owner.lock()?.partitions[self.store].tail.turned_away();
@@ -107,9 +107,9 @@ impl Sender {
                     }
                     tracing::debug!(partition = %self.opened().id, %error, "the tail will try again");
                     Box::pin(self.owner.router.recover(&error, &mut backoff)).await;
-                    let patience = self.owner.client.config.patience;
+                    let timeout = self.owner.client.config.timeout;
                     if let None | Some(Reason::WrongCluster) = reason(&error)
-                        && let Some(why) = self.owner.router.nodes.stranded_for(patience)
+                        && let Some(why) = self.owner.router.nodes.stranded_for(timeout)
                     {
                         return Err(Error::Reopen(why));
                     }
@@ -130,7 +130,7 @@ impl Sender {
 
     async fn call(&self, body: request::Body) -> Result<reply::Body, CallError> {
         let router = &self.owner.router;
-        router.call(&router.holder(CALL_LIMIT).await?, Lane::Bulk, body, CALL_LIMIT).await
+        router.call(&router.primary(CALL_LIMIT).await?, Lane::Bulk, body, CALL_LIMIT).await
     }
 
     async fn watch(

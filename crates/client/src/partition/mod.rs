@@ -1,7 +1,7 @@
 //! What the owner knows of one store. No I/O.
 //!
 //! A write is packed once, into the `overlay`, where the `index` finds it. Once the log confirms it,
-//! the `tail` has the same bytes for the holder. When they are below the floor they leave both, and
+//! the `tail` has the same bytes for the primary. When they are below the floor they leave both, and
 //! update the `cache` on their way out. A read lays the overlay over the cache, or a node's answer.
 
 mod admission;
@@ -63,7 +63,7 @@ impl Partition {
         Ok(())
     }
 
-    /// Takes in the holder's report, and says whether that leaves more to [`Partition::trim`].
+    /// Takes in the primary's report, and says whether that leaves more to [`Partition::trim`].
     pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<bool, Error> {
         let count = self.tail.progress(progress)?;
         self.overlay.release(count);

@@ -1,4 +1,4 @@
-//! What the owner has committed above its floor, and what to tell the holder next. It does no I/O.
+//! What the owner has committed above its floor, and what to tell the primary next. It does no I/O.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ const SEGMENT_BYTES: u64 = 192;
 pub struct Offsets {
     /// The end of what the log has confirmed.
     pub committed: Offset,
-    /// What the holder last reported as applied.
+    /// What the primary last reported as applied.
     pub applied: Offset,
     /// The tail starts here.
     pub floor: Offset,
@@ -27,7 +27,7 @@ pub(crate) enum Action {
     /// There is no tail.
     Rest,
     Append(Outgoing),
-    /// All is applied. Wait for the floor to rise, or for a new holder to lack something.
+    /// All is applied. Wait for the floor to rise, or for a new primary to lack something.
     Watch {
         applied: Offset,
         floor: Offset,
@@ -70,9 +70,9 @@ pub(crate) struct Tail {
     durable: Offset,
     /// Nothing at or above this has left yet.
     sent: Offset,
-    /// The holder is asked to flush until this is durable.
+    /// The primary is asked to flush until this is durable.
     flush_to: Offset,
-    /// The holder had no room for the last request.
+    /// The primary had no room for the last request.
     is_unwelcome: bool,
 }
 
@@ -134,7 +134,7 @@ impl Tail {
         due
     }
 
-    /// The holder is busy, or has no lease. Until it takes something, one segment at a time will do to ask.
+    /// The primary is busy, or has no lease. Until it takes something, one segment at a time will do to ask.
     pub(crate) fn turned_away(&mut self) {
         self.is_unwelcome = true;
     }
@@ -166,7 +166,7 @@ impl Tail {
         self.segments.partition_point(|held| held.end <= offset)
     }
 
-    /// Only this owner's segments move a store, so a holder can only be between two of them.
+    /// Only this owner's segments move a store, so a primary can only be between two of them.
     fn check_boundary(&self, offset: Offset) -> Result<(), Error> {
         let floor = self.offsets.floor;
         if offset < floor {
@@ -181,14 +181,14 @@ impl Tail {
         Ok(())
     }
 
-    /// The holder is at `applied`, which may be lower than before if it is a new one.
+    /// The primary is at `applied`, which may be lower than before if it is a new one.
     pub(crate) fn resume_from(&mut self, applied: Offset) -> Result<(), Error> {
         self.check_boundary(applied)?;
         self.offsets.applied = applied;
         Ok(())
     }
 
-    /// Takes in the holder's report, and gives the number of batches that have left the tail.
+    /// Takes in the primary's report, and gives the number of batches that have left the tail.
     pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<usize, Error> {
         if progress.floor > progress.durable || progress.durable > progress.applied {
             return Err(Error::malformed("its offsets are out of order"));
@@ -232,12 +232,12 @@ mod tests {
     type Prefix = (u64, Vec<u64>);
 
     #[derive(Default)]
-    struct Holder {
+    struct Primary {
         applied: Prefix,
         durable: Prefix,
     }
 
-    impl Holder {
+    impl Primary {
         /// Carries out the tail's next action, and says whether there was one.
         fn serve(&mut self, tail: &mut Tail, reply_is_lost: bool) -> bool {
             let flush = match tail.next() {
@@ -266,10 +266,10 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
         #[test]
-        fn the_holder_gets_each_record_once_through_lost_replies_and_takeovers(
+        fn the_primary_gets_each_record_once_through_lost_replies_and_takeovers(
             steps in prop::collection::vec(0..9u8, 0..200),
         ) {
-            let (mut tail, mut holder, mut log) = (Tail::new(Offset::ZERO), Holder::default(), Prefix::default());
+            let (mut tail, mut primary, mut log) = (Tail::new(Offset::ZERO), Primary::default(), Prefix::default());
             for step in steps {
                 match step {
                     0 | 1 => {
@@ -282,21 +282,21 @@ mod tests {
                         log.0 += 1;
                         tail.confirm(Offset(log.0), Vec::new()).unwrap();
                     }
-                    3 => holder.applied = holder.durable.clone(),
-                    4 => holder.durable = holder.applied.clone(),
+                    3 => primary.applied = primary.durable.clone(),
+                    4 => primary.durable = primary.applied.clone(),
                     5 => _ = tail.relieve(),
-                    _ => _ = holder.serve(&mut tail, step == 6),
+                    _ => _ = primary.serve(&mut tail, step == 6),
                 }
-                prop_assert!(log.1.starts_with(&holder.applied.1));
+                prop_assert!(log.1.starts_with(&primary.applied.1));
             }
             tail.flush();
-            prop_assert!((0..200).any(|_| !holder.serve(&mut tail, false)), "the tail never rests");
-            prop_assert_eq!((holder.durable, tail.size_bytes()), (log, 0));
+            prop_assert!((0..200).any(|_| !primary.serve(&mut tail, false)), "the tail never rests");
+            prop_assert_eq!((primary.durable, tail.size_bytes()), (log, 0));
         }
     }
 
     #[test]
-    fn a_holder_below_the_floor_was_restored_and_one_off_our_segments_has_another_writer() {
+    fn a_primary_below_the_floor_was_restored_and_one_off_our_segments_has_another_writer() {
         let mut tail = Tail::new(Offset(10));
         tail.confirm(Offset(15), vec![batch(0, 1)]).unwrap();
         tail.next();

@@ -47,7 +47,7 @@ impl Model {
     }
 }
 
-/// A partition, with the log and the holder that it would have.
+/// A partition, with the log and the primary that it would have.
 struct Rig {
     partition: Partition,
     settings: Settings,

@@ -56,7 +56,7 @@ pub(crate) async fn fetch<'a>(
         (&*owner.client, &owner.router, &|| request(owner, queries.clone()));
     let attempt =
         |left| Attempt { client, router, lane, request, limit: ATTEMPT_LIMIT.min(left) }.run();
-    let fetched = match router.persist(client.config.patience, attempt).await {
+    let fetched = match router.persist(client.config.timeout, attempt).await {
         Ok(reply::Body::Answers(answers)) => sort_out(owner, queries, answers),
         Ok(_) => Err(Error::malformed("it does not answer a read")),
         Err(error) => Err(Error::for_owner(error)),

@@ -1,5 +1,5 @@
 //! Which node an owner's read goes to. Any copy at or above the floor will do, so the standby
-//! stands in for a holder that is dead or stalled.
+//! stands in for a primary that is dead or stalled.
 //!
 //! A slow read alone proves little: it may be waiting for object storage, as the standby's would.
 //! So a late node is first probed, and is passed over only if it answers nothing at all.
@@ -60,14 +60,14 @@ pub(crate) struct Attempt<'a, R> {
 impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
     pub(crate) async fn run(self) -> Result<reply::Body, CallError> {
         let route = self.router.route();
-        let (first, second) = match (&route.holder, &route.standby) {
-            (Some(holder), Some(standby)) if holder.is_suspect() && !standby.is_suspect() => {
+        let (first, second) = match (&route.primary, &route.standby) {
+            (Some(primary), Some(standby)) if primary.is_suspect() && !standby.is_suspect() => {
                 self.client.metrics.standby_reads.add(1);
-                self.probe(holder);
+                self.probe(primary);
                 self.router.refresh_in_background();
-                (standby, Some(holder))
+                (standby, Some(primary))
             }
-            (Some(holder), standby) => (holder, standby.as_ref()),
+            (Some(primary), standby) => (primary, standby.as_ref()),
             (None, Some(standby)) => {
                 self.router.refresh_in_background();
                 (standby, None)
@@ -92,7 +92,7 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
             },
             reply = late => return reply,
         };
-        let curable = !is_final(&error) || reason(&error) == Some(Reason::Damaged);
+        let curable = !is_final(&error) || reason(&error) == Some(Reason::Corrupt);
         let Some(second) = second.filter(|second| curable && !second.is_suspect()) else {
             return Err(error);
         };
@@ -111,10 +111,10 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
     async fn ask(&self, route: &Route, node: &Arc<Node>) -> Result<reply::Body, CallError> {
         let body = request::Body::Read((self.request)());
         let reply = self.router.nodes.call(node, self.lane, body, self.limit).await;
-        let is_holder = route.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, node));
+        let is_primary = route.primary.as_ref().is_some_and(|primary| Arc::ptr_eq(primary, node));
         reply.map_err(|error| match reason(&error) {
-            // Only the holder's word on the store's fate, or the token's, is final.
-            Some(Reason::UnknownStore | Reason::Damaged | Reason::Denied) if !is_holder => {
+            // Only the primary's word on the store's fate, or the token's, is final.
+            Some(Reason::UnknownStore | Reason::Corrupt | Reason::Denied) if !is_primary => {
                 CallError::Refused(Refusal::new(Reason::Unavailable, error.to_string()).into())
             }
             _ => error,
@@ -143,7 +143,7 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
             let place = tokio::select! {
                 biased;
                 place = turn => place,
-                () = self.holder_is_back(route, second) => None,
+                () = self.primary_is_back(route, second) => None,
             };
             self.client.metrics.hedged_reads.add(1);
             let env = &self.client.env;
@@ -153,7 +153,7 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
         tokio::select! {
             biased;
             Some(reply) = hedge => Ok(reply),
-            () = self.router.moved(route.holder.as_ref(), DOUBT_AFTER) => Err(CallError::TimedOut),
+            () = self.router.moved(route.primary.as_ref(), DOUBT_AFTER) => Err(CallError::TimedOut),
         }
     }
 
@@ -161,10 +161,10 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
         node.trust.lock().factor(self.client.env.now())
     }
 
-    /// Completes if `second` is the holder, and is no longer suspect. The standby may be a new one
+    /// Completes if `second` is the primary, and is no longer suspect. The standby may be a new one
     /// that is still cold, so a read that it is late with does not wait for it.
-    async fn holder_is_back(&self, route: &Route, second: &Arc<Node>) {
-        if !route.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, second)) {
+    async fn primary_is_back(&self, route: &Route, second: &Arc<Node>) {
+        if !route.primary.as_ref().is_some_and(|primary| Arc::ptr_eq(primary, second)) {
             return std::future::pending().await;
         }
         while second.is_suspect() {

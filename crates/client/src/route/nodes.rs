@@ -89,11 +89,11 @@ impl Nodes {
         self.cluster.load(Relaxed)
     }
 
-    /// Says why, if for `patience` the only cluster in reach has been one that no seed vouches for.
-    pub(crate) fn stranded_for(&self, patience: Duration) -> Option<String> {
+    /// Says why, if for `timeout` the only cluster in reach has been one that no seed vouches for.
+    pub(crate) fn stranded_for(&self, timeout: Duration) -> Option<String> {
         let known = self.known.lock();
         let (since, address) = known.stranded.as_ref()?;
-        (self.env.now() - *since >= patience).then(|| stranded(address))
+        (self.env.now() - *since >= timeout).then(|| stranded(address))
     }
 
     pub(crate) fn node(&self, address: &str) -> Arc<Node> {

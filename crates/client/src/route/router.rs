@@ -1,4 +1,4 @@
-//! Finds one task's holder, and follows it when it moves.
+//! Finds one task's primary, and follows it when it moves.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,14 +13,14 @@ use tidemark_rpc::{CallError, Lane};
 use super::nodes::{Node, Nodes};
 use crate::error::is_final;
 
-/// While a holder leaves a request unanswered, others are asked this often whether it still is one.
+/// While a primary leaves a request unanswered, others are asked this often whether it still is one.
 pub(crate) const DOUBT_AFTER: Duration = Duration::from_millis(400);
 pub(crate) const RETRIES: Backoff =
     Backoff::new(Duration::from_millis(4), Duration::from_millis(500));
 
 #[derive(Clone, Default)]
 pub(crate) struct Route {
-    pub(crate) holder: Option<Arc<Node>>,
+    pub(crate) primary: Option<Arc<Node>>,
     pub(crate) standby: Option<Arc<Node>>,
     cluster: u64,
     version: u64,
@@ -66,9 +66,9 @@ impl Router {
             return false;
         }
         let newer = known.cluster != cluster || route.version > known.version;
-        if newer || (route.version == known.version && known.holder.is_none()) {
-            let (holder, standby) = (node(&route.holder), node(&route.standby));
-            *known = Route { holder, standby, cluster, version: route.version };
+        if newer || (route.version == known.version && known.primary.is_none()) {
+            let (primary, standby) = (node(&route.primary), node(&route.standby));
+            *known = Route { primary, standby, cluster, version: route.version };
         }
         newer
     }
@@ -77,8 +77,8 @@ impl Router {
         let times_before = self.times_located.load(Ordering::Relaxed);
         let mut outcome = self.locating.lock().await;
         if self.times_located.load(Ordering::Relaxed) == times_before {
-            let holder = self.route().holder;
-            let route = self.nodes.locate(&self.task, holder.as_deref()).await;
+            let primary = self.route().primary;
+            let route = self.nodes.locate(&self.task, primary.as_deref()).await;
             *outcome = route.map(|route| _ = self.learn(&route));
             self.times_located.fetch_add(1, Ordering::Relaxed);
         }
@@ -104,32 +104,32 @@ impl Router {
         }
     }
 
-    /// Completes once the task's holder is no longer `holder`, looking from `quiet` on.
-    pub(crate) async fn moved(&self, holder: Option<&Arc<Node>>, quiet: Duration) {
+    /// Completes once the task's primary is no longer `primary`, looking from `quiet` on.
+    pub(crate) async fn moved(&self, primary: Option<&Arc<Node>>, quiet: Duration) {
         self.env().sleep(quiet).await;
         loop {
             _ = self.refresh().await;
-            if self.route().holder.as_ref().map(Arc::as_ptr) != holder.map(Arc::as_ptr) {
+            if self.route().primary.as_ref().map(Arc::as_ptr) != primary.map(Arc::as_ptr) {
                 return;
             }
             self.env().sleep(self.env().jitter(DOUBT_AFTER)).await;
         }
     }
 
-    /// The holder, located first if none is known.
-    pub(crate) async fn holder(&self, limit: Duration) -> Result<Arc<Node>, CallError> {
-        if let Some(holder) = self.route().holder {
-            return Ok(holder);
+    /// The primary, located first if none is known.
+    pub(crate) async fn primary(&self, limit: Duration) -> Result<Arc<Node>, CallError> {
+        if let Some(primary) = self.route().primary {
+            return Ok(primary);
         }
         self.env().timeout(limit, self.refresh()).await.map_err(|_| CallError::TimedOut)??;
         let unplaced = || CallError::Unreachable(format!("no node holds task {} yet", self.task));
-        self.route().holder.ok_or_else(unplaced)
+        self.route().primary.ok_or_else(unplaced)
     }
 
-    /// Sends one request to `holder`, once. Gives up after `limit`, or sooner if the task moves.
+    /// Sends one request to `primary`, once. Gives up after `limit`, or sooner if the task moves.
     pub(crate) async fn call(
         &self,
-        holder: &Arc<Node>,
+        primary: &Arc<Node>,
         lane: Lane,
         body: request::Body,
         limit: Duration,
@@ -140,15 +140,15 @@ impl Router {
         };
         tokio::select! {
             biased;
-            reply = self.nodes.call(holder, lane, body, limit) => reply,
-            () = self.moved(Some(holder), expected_wait + DOUBT_AFTER) => Err(CallError::TimedOut),
+            reply = self.nodes.call(primary, lane, body, limit) => reply,
+            () = self.moved(Some(primary), expected_wait + DOUBT_AFTER) => Err(CallError::TimedOut),
         }
     }
 
-    /// Gets ready for another try after `error`: finds the holder if it may have moved, and waits.
+    /// Gets ready for another try after `error`: finds the primary if it may have moved, and waits.
     pub(crate) async fn recover(&self, error: &CallError, backoff: &mut Backoff) {
         let may_have_moved = match error {
-            CallError::Refused(refusal) if refusal.reason() == Reason::NotHolder => {
+            CallError::Refused(refusal) if refusal.reason() == Reason::NotPrimary => {
                 if refusal.route.as_ref().is_some_and(|route| self.learn(route)) {
                     return;
                 }
@@ -169,14 +169,14 @@ impl Router {
     }
 
     /// Repeats `attempt`, which is told the time left, until it succeeds, is refused for good, or
-    /// `patience` runs out.
+    /// `timeout` runs out.
     pub(crate) async fn persist<T, F: Future<Output = Result<T, CallError>>>(
         &self,
-        patience: Duration,
+        timeout: Duration,
         attempt: impl Fn(Duration) -> F,
     ) -> Result<T, CallError> {
-        let deadline = self.env().now() + patience;
-        let (mut backoff, mut left) = (RETRIES, patience);
+        let deadline = self.env().now() + timeout;
+        let (mut backoff, mut left) = (RETRIES, timeout);
         loop {
             let error = match attempt(left).await {
                 Err(error) if !is_final(&error) => error,
@@ -195,15 +195,15 @@ impl Router {
         }
     }
 
-    /// Sends a request to the holder until it is answered, is refused for good, or `patience` runs out.
+    /// Sends a request to the primary until it is answered, is refused for good, or `timeout` runs out.
     pub(crate) async fn request(
         &self,
         body: request::Body,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<reply::Body, CallError> {
-        self.persist(patience, |left| {
+        self.persist(timeout, |left| {
             let body = body.clone();
-            async move { self.call(&self.holder(left).await?, Lane::Bulk, body, left).await }
+            async move { self.call(&self.primary(left).await?, Lane::Bulk, body, left).await }
         })
         .await
     }

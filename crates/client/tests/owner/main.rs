@@ -96,7 +96,7 @@ async fn a_task_without_a_tail_makes_no_requests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_owner_sends_its_tail_again_when_its_holder_goes_silent_and_is_replaced() {
+async fn an_idle_owner_sends_its_tail_again_when_its_primary_goes_silent_and_is_replaced() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
     save(&mut task, "key", "value").await;
@@ -158,7 +158,7 @@ async fn a_slow_read_that_is_dropped_and_repeated_gets_its_answers() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reads_stay_with_the_standby_while_the_holder_is_silent_and_return_when_it_answers() {
+async fn reads_stay_with_the_standby_while_the_primary_is_silent_and_return_when_it_answers() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
     save(&mut task, "key", "value").await;
@@ -214,10 +214,10 @@ async fn nodes_that_are_alive_and_overloaded_get_few_reads_twice() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_holder_without_a_lease_is_asked_with_one_segment_and_not_with_the_whole_tail() {
+async fn a_primary_without_a_lease_is_asked_with_one_segment_and_not_with_the_whole_tail() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
-    let refusal = || reply::Body::Refusal(Refusal::new(Reason::NotHolder, "no lease"));
+    let refusal = || reply::Body::Refusal(Refusal::new(Reason::NotPrimary, "no lease"));
     world.nodes.script(move |_, body| match body {
         Body::Append(_) => Cue::Reply(refusal()),
         _ => Cue::Serve,
@@ -238,7 +238,7 @@ async fn a_holder_without_a_lease_is_asked_with_one_segment_and_not_with_the_who
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_at_a_cold_standby_returns_to_a_holder_that_answers_again() {
+async fn a_read_at_a_cold_standby_returns_to_a_primary_that_answers_again() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
     world.nodes.script(|node, _| match node {
@@ -299,7 +299,7 @@ async fn a_transaction_larger_than_the_tail_and_a_message_arrives_whole_despite_
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_abort_reaches_the_holder_as_an_empty_segment() {
+async fn an_abort_reaches_the_primary_as_an_empty_segment() {
     let world = World::new(|config| config.send_bytes = 1);
     let mut task = world.open().await.unwrap();
     put(&mut task, "key", "aborted");

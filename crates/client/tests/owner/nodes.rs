@@ -69,7 +69,7 @@ impl Nodes {
         self.state.lock().script = Some(Box::new(script));
     }
 
-    /// The holder and the standby change places, and what was not durable is gone.
+    /// The primary and the standby change places, and what was not durable is gone.
     pub fn take_over(&self) {
         let mut state = self.state.lock();
         state.takeovers += 1;
@@ -88,10 +88,10 @@ impl Nodes {
 
 impl State {
     fn route(&self) -> wire::Route {
-        let (holder, standby) = [(FIRST, SECOND), (SECOND, FIRST)][self.takeovers as usize % 2];
+        let (primary, standby) = [(FIRST, SECOND), (SECOND, FIRST)][self.takeovers as usize % 2];
         let members = vec![FIRST.into(), SECOND.into()];
         wire::Route {
-            holder: holder.into(),
+            primary: primary.into(),
             standby: standby.into(),
             version: self.takeovers + 1,
             members,
@@ -103,7 +103,7 @@ impl State {
         match body {
             request::Body::Locate(_) => Ok(reply::Body::Route(self.route())),
             request::Body::Read(read) => Ok(self.read(&read.stores[0])),
-            _ if node != self.route().holder => Err(Refusal::new(Reason::NotHolder, "")),
+            _ if node != self.route().primary => Err(Refusal::new(Reason::NotPrimary, "")),
             request::Body::Describe(_) => Ok(self.description()),
             request::Body::Open(open) => {
                 if matches!(open.claim, Some(Claim::AfterEpoch(epoch)) if epoch != self.epoch) {

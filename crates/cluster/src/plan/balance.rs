@@ -36,10 +36,10 @@ pub(super) struct Usage {
     pub new_standby: bool,
 }
 
-/// Holders and standbys are evened out alike, but apart.
+/// Primaries and standbys are evened out alike, but apart.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Side {
-    Holder,
+    Primary,
     Standby,
 }
 
@@ -48,7 +48,7 @@ impl Side {
     /// a move back. Standbys take less: one too many costs little, and a move warms another copy.
     fn max_step_percent(self) -> u64 {
         match self {
-            Self::Holder => 60,
+            Self::Primary => 60,
             Self::Standby => 40,
         }
     }
@@ -56,12 +56,12 @@ impl Side {
     /// Who will be on this side of `slot` once its move is over.
     pub fn seat(self, slot: &Slot) -> Option<u32> {
         let Some(moving) = slot.moving else {
-            return if self == Self::Holder { Some(slot.holder) } else { slot.standby };
+            return if self == Self::Primary { Some(slot.primary) } else { slot.standby };
         };
         match (self, moving.phase()) {
-            (Self::Holder, Phase::WarmingStandby) => Some(slot.holder),
-            (Self::Holder, _) | (Self::Standby, Phase::WarmingStandby) => Some(moving.to),
-            (Self::Standby, _) if slot.standby == Some(moving.to) => Some(slot.holder),
+            (Self::Primary, Phase::WarmingStandby) => Some(slot.primary),
+            (Self::Primary, _) | (Self::Standby, Phase::WarmingStandby) => Some(moving.to),
+            (Self::Standby, _) if slot.standby == Some(moving.to) => Some(slot.primary),
             (Self::Standby, _) => slot.standby,
         }
     }
@@ -153,9 +153,9 @@ impl Scales<'_> {
 
     /// Moves slots off the seats whose copies crowd their memory or disk, fullest first.
     fn make_room(&mut self, mean_load: u64) {
-        // A holder is never overloaded for the sake of room. To even that out again would take a
+        // A primary is never overloaded for the sake of room. To even that out again would take a
         // move to a crowded seat, where nothing gets warm.
-        let slack_percent = if self.side == Side::Holder { 0 } else { TOLERANCE_PERCENT };
+        let slack_percent = if self.side == Side::Primary { 0 } else { TOLERANCE_PERCENT };
         let most_load = mean_load + mean_load * slack_percent / 100;
         let open = self.step.stripe.open.iter();
         let mut by_size: BTreeSet<_> = open.map(|&seat| (self.room.size(seat), seat)).collect();
@@ -230,7 +230,7 @@ impl Scales<'_> {
         (steady && gain > 0.0 && self.may_go(number, to)).then_some(gain)
     }
 
-    /// A holder and its standby that change places keep their copies.
+    /// A primary and its standby that change places keep their copies.
     fn size_moved(&self, number: usize, to: u32) -> u64 {
         if self.slots[number].standby == Some(to) { 0 } else { self.usage[number].size }
     }
@@ -240,12 +240,12 @@ impl Scales<'_> {
     }
 
     fn may_go(&self, number: usize, to: u32) -> bool {
-        self.step.stripe.are_apart(self.slots[number].holder, to)
+        self.step.stripe.are_apart(self.slots[number].primary, to)
     }
 
     fn start(&mut self, number: usize, from: u32, to: u32) {
         let phase = match self.side {
-            Side::Holder => Phase::WarmingHolder,
+            Side::Primary => Phase::WarmingPrimary,
             Side::Standby => Phase::WarmingStandby,
         };
         self.slots[number].moving = Some(Move::new(to, phase, self.step.version));

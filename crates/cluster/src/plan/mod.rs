@@ -58,10 +58,10 @@ pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option
     let (mut next_slots, usage): (Vec<_>, Vec<_>) = match present.slots.is_empty() {
         true => (0..slots as usize).map(|number| (step.deal(number, 0), Usage::default())).unzip(),
         false => (present.slots.iter().enumerate())
-            .map(|(number, slot)| step.advance(number, slot, leases[slot.holder as usize]))
+            .map(|(number, slot)| step.advance(number, slot, leases[slot.primary as usize]))
             .unzip(),
     };
-    for side in [Side::Holder, Side::Standby] {
+    for side in [Side::Primary, Side::Standby] {
         balance(side, &step, &mut next_slots, &usage);
     }
     let departure = reports.iter().any(|(&id, report)| report.lease.revoked && !present.bars(id));
@@ -108,7 +108,7 @@ impl Step<'_> {
         self.seats[seat as usize].draining
     }
 
-    /// The slot's next state, and how it is used. `lease` is its holder's.
+    /// The slot's next state, and how it is used. `lease` is its primary's.
     fn advance(&self, number: usize, slot: &Slot, lease: Option<&Lease>) -> (Slot, Usage) {
         // A lease says nothing of a tenure or a move that its member had not heard of.
         let since = |version| lease.filter(|lease| lease.acted_on >= version);
@@ -124,16 +124,16 @@ impl Step<'_> {
 
         let mut next = self.survive(number, slot, load);
         self.carry_on(&mut next, load, warm);
-        if load == 0 && (self.calm || self.is_draining(next.holder)) {
+        if load == 0 && (self.calm || self.is_draining(next.primary)) {
             self.restripe(number, &mut next);
         }
         // Nothing is warm for an unused slot, so its standby can change at once.
-        let dealt = self.stripe.standby(number, next.holder);
+        let dealt = self.stripe.standby(number, next.primary);
         let is_kept = |&standby: &u32| {
             let draining = self.is_draining(standby);
             let replaced =
                 if load == 0 { self.calm || draining } else { draining && dealt.is_none() };
-            self.stripe.are_apart(standby, next.holder) && !replaced
+            self.stripe.are_apart(standby, next.primary) && !replaced
         };
         let kept = next.standby.filter(is_kept);
         next.standby = kept.or(dealt);
@@ -145,7 +145,7 @@ impl Step<'_> {
     }
 
     /// The slot without the members that have left. Only here does a slot change hands without
-    /// its holder's release.
+    /// its primary's release.
     fn survive(&self, number: usize, slot: &Slot, load: u64) -> Slot {
         let renumber = |seat: u32| self.renumbered[seat as usize];
         let standby = slot.standby.and_then(renumber);
@@ -153,37 +153,37 @@ impl Step<'_> {
             slot.moving.and_then(|moving| Some(Move { to: renumber(moving.to)?, ..moving }));
         let target = moving.map(|moving| moving.to);
         let releasing = slot.release().is_some();
-        let (heir, second) = match renumber(slot.holder) {
-            // The target is gone. The holder may have released, so its tenure starts over.
-            Some(holder) if releasing && moving.is_none() => (Some(holder), standby),
-            Some(holder) => {
+        let (move_target, second) = match renumber(slot.primary) {
+            // The target is gone. The primary may have released, so its tenure starts over.
+            Some(primary) if releasing && moving.is_none() => (Some(primary), standby),
+            Some(primary) => {
                 // A target is at least partly warm, so it is the best stand-in for a lost standby.
-                let standby = standby.or(target.filter(|&target| target != holder));
-                return Slot { holder, standby, moving, ..*slot };
+                let standby = standby.or(target.filter(|&target| target != primary));
+                return Slot { primary, standby, moving, ..*slot };
             }
             None if releasing => (target.or(standby), standby),
             None => (standby.or(target), target),
         };
-        match heir {
-            Some(heir) => self.tenure(heir, second, load),
+        match move_target {
+            Some(move_target) => self.tenure(move_target, second, load),
             None => self.deal(number, load),
         }
     }
 
-    /// Takes the slot's move one phase on, if the holder's lease shows that it has seen the present
+    /// Takes the slot's move one phase on, if the primary's lease shows that it has seen the present
     /// phase and that the target is `warm` as of that phase.
     fn carry_on(&self, slot: &mut Slot, load: u64, warm: bool) {
         let Some(moving @ Move { to, .. }) = slot.moving else { return };
         match moving.phase() {
             Phase::Releasing if warm => {
                 let standby =
-                    if slot.standby == Some(to) { Some(slot.holder) } else { slot.standby };
+                    if slot.standby == Some(to) { Some(slot.primary) } else { slot.standby };
                 *slot = self.tenure(to, standby, load);
             }
             Phase::Releasing => {}
             _ if self.is_draining(to) => slot.moving = None,
             _ if !warm => {}
-            Phase::WarmingHolder => {
+            Phase::WarmingPrimary => {
                 slot.moving = Some(Move::new(to, Phase::Releasing, self.version))
             }
             Phase::WarmingStandby => (slot.standby, slot.moving) = (Some(to), None),
@@ -193,21 +193,21 @@ impl Step<'_> {
     /// Sends an unused slot to its place in the stripe. A task may open in it at any moment, so
     /// this needs a release like any other move.
     fn restripe(&self, number: usize, slot: &mut Slot) {
-        let Some(home) = self.stripe.holder(number) else { return };
+        let Some(home) = self.stripe.primary(number) else { return };
         slot.moving = match slot.release() {
             Some(release) => Some(Move { to: home, ..release }),
-            None => (home != slot.holder).then(|| Move::new(home, Phase::Releasing, self.version)),
+            None => (home != slot.primary).then(|| Move::new(home, Phase::Releasing, self.version)),
         };
     }
 
     /// A slot that nobody holds or is warm for.
     fn deal(&self, number: usize, load: u64) -> Slot {
-        let holder = self.stripe.holder(number).unwrap_or((number % self.seats.len()) as u32);
-        self.tenure(holder, self.stripe.standby(number, holder), load)
+        let primary = self.stripe.primary(number).unwrap_or((number % self.seats.len()) as u32);
+        self.tenure(primary, self.stripe.standby(number, primary), load)
     }
 
-    fn tenure(&self, holder: u32, standby: Option<u32>, load: u64) -> Slot {
-        let standby = standby.filter(|&standby| standby != holder);
-        Slot { holder, since: self.version, standby, load, size: 0, moving: None }
+    fn tenure(&self, primary: u32, standby: Option<u32>, load: u64) -> Slot {
+        let standby = standby.filter(|&standby| standby != primary);
+        Slot { primary, since: self.version, standby, load, size: 0, moving: None }
     }
 }

@@ -1,4 +1,4 @@
-//! How much of each seat's memory and disk its copies need, as holder and as standby together.
+//! How much of each seat's memory and disk its copies need, as primary and as standby together.
 //!
 //! While every seat has room to spare, size counts for nothing, and load alone decides.
 
@@ -27,7 +27,7 @@ impl Room {
     pub fn new(seats: usize, open: &[u32], slots: &[Slot], usage: &[Usage]) -> Self {
         let mut sizes = vec![0; seats];
         for (slot, usage) in slots.iter().zip(usage) {
-            let copies = [Side::Holder, Side::Standby].map(|side| side.seat(slot));
+            let copies = [Side::Primary, Side::Standby].map(|side| side.seat(slot));
             copies.into_iter().flatten().for_each(|seat| sizes[seat as usize] += usage.size);
         }
         let mean = sizes.iter().sum::<u64>() / open.len().max(1) as u64;

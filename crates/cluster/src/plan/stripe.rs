@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::placement::Seat;
 
 /// Deals slots out in turn, so that a job's consecutive tasks spread evenly, and deals each
-/// holder's slots out to all the others as standbys, so that its death falls on all of them.
+/// primary's slots out to all the others as standbys, so that its death falls on all of them.
 pub(super) struct Stripe<'a> {
     seats: &'a [Seat],
     /// The seats that may be given more, in order.
@@ -21,18 +21,18 @@ impl<'a> Stripe<'a> {
         Self { seats, open: (0..seats.len()).filter(is_open).map(|at| at as u32).collect() }
     }
 
-    pub fn holder(&self, slot: usize) -> Option<u32> {
+    pub fn primary(&self, slot: usize) -> Option<u32> {
         slot.checked_rem(self.open.len()).map(|at| self.open[at])
     }
 
-    pub fn standby(&self, slot: usize, holder: u32) -> Option<u32> {
+    pub fn standby(&self, slot: usize, primary: u32) -> Option<u32> {
         let count = self.open.len();
-        let first = match self.open.binary_search(&holder) {
+        let first = match self.open.binary_search(&primary) {
             Ok(at) => at + 1 + (slot / count).checked_rem(count - 1)?,
             Err(_) => slot,
         };
         let mut in_turn = (0..count).map(|step| self.open[(first + step) % count]);
-        in_turn.find(|&seat| self.are_apart(seat, holder))
+        in_turn.find(|&seat| self.are_apart(seat, primary))
     }
 
     /// False for one seat, and for a node and the member that it was before it restarted.

@@ -11,7 +11,7 @@ struct Model {
     loads: Vec<u64>,
     sizes: Vec<u64>,
     random: fastrand::Rng,
-    /// Changes of holder among the slots in use.
+    /// Changes of primary among the slots in use.
     moves: usize,
 }
 
@@ -54,7 +54,7 @@ impl Model {
         for number in 0..self.placement.slots.len() {
             let (slot, load) = (self.placement.slots[number], self.loads[number]);
             let size = self.sizes[number];
-            let lease = self.lease(slot.holder as usize);
+            let lease = self.lease(slot.primary as usize);
             lease.sizes.insert(number as u32, size);
             lease.loads.insert(number as u32, load);
             lease.idle.extend((load == TASK_LOAD).then_some(number as u32));
@@ -104,18 +104,18 @@ impl Model {
     fn fullest_percent(&self) -> u64 {
         let mut totals = vec![0; self.placement.seats.len()];
         for (slot, size) in self.placement.slots.iter().zip(&self.sizes) {
-            totals[slot.holder as usize] += size;
+            totals[slot.primary as usize] += size;
             totals[slot.standby.unwrap() as usize] += size;
         }
         totals.iter().max().unwrap() * 100 / NODE_ROOM
     }
 
     fn assert_even(&self, percent: u64) {
-        let holders = self.heaviest_percent(|slot| slot.holder);
+        let primaries = self.heaviest_percent(|slot| slot.primary);
         let standbys = self.heaviest_percent(|slot| slot.standby.unwrap());
         assert!(
-            holders <= percent && standbys <= percent,
-            "{holders}% and {standbys}% of the mean"
+            primaries <= percent && standbys <= percent,
+            "{primaries}% and {standbys}% of the mean"
         );
     }
 }
@@ -165,7 +165,7 @@ fn noise_moves_little_even_among_many_nodes_with_few_tasks_each() {
 fn a_node_with_the_busy_tasks_ends_up_with_fewer() {
     let mut model = Model::new(4, 4096);
     (0..600).for_each(|task| model.loads[task] = if task % 4 == 0 { 8000 } else { 1000 });
-    assert!(model.heaviest_percent(|slot| slot.holder) > 250);
+    assert!(model.heaviest_percent(|slot| slot.primary) > 250);
     model.settle();
     model.assert_even(115);
     let held = model.placement.held_by(0).filter(|&(number, _)| number < 600).count();
@@ -246,14 +246,16 @@ fn as_trees_swell_and_shrink_room_is_not_made_by_moving_many_small_idle_tasks() 
     model.sizes = model.loads.iter().map(|load| (*load).max(80)).collect();
     model.loads[600..].fill(TASK_LOAD);
     model.fill(90);
-    let holders = |model: &Model| Vec::from_iter(model.placement.slots.iter().map(|it| it.holder));
-    let (usual, before) = (model.sizes.clone(), holders(&model));
+    let primaries =
+        |model: &Model| Vec::from_iter(model.placement.slots.iter().map(|it| it.primary));
+    let (usual, before) = (model.sizes.clone(), primaries(&model));
     for _ in 0..20 {
         model.sizes = usual.iter().map(|size| size * model.random.u64(80..=120) / 100).collect();
         model.settle();
     }
     model.assert_even(125);
-    let moved = before.iter().zip(holders(&model)).skip(600).filter(|(was, is)| *was != is).count();
+    let moved =
+        before.iter().zip(primaries(&model)).skip(600).filter(|(was, is)| *was != is).count();
     assert_eq!(moved, 0);
 }
 
@@ -261,7 +263,7 @@ fn as_trees_swell_and_shrink_room_is_not_made_by_moving_many_small_idle_tasks() 
 fn while_all_nodes_have_room_to_spare_size_moves_nothing() {
     let [mut sized, mut weightless] = [20, 0].map(|percent| with_large_idle_tasks(8, percent));
     assert_eq!(sized.settle(), weightless.settle());
-    let seats = |slot: &Slot| (slot.holder, slot.standby);
+    let seats = |slot: &Slot| (slot.primary, slot.standby);
     assert!(
         sized.placement.slots.iter().map(seats).eq(weightless.placement.slots.iter().map(seats))
     );
@@ -278,9 +280,9 @@ fn a_dead_nodes_slots_go_to_their_standbys_which_are_all_the_others() {
     let mut inherited = [0; 4];
     for (number, slot) in before.held_by(4).filter(|&(number, _)| number < 600) {
         let next = model.placement.slots[number as usize];
-        assert_eq!(Some(next.holder), slot.standby);
+        assert_eq!(Some(next.primary), slot.standby);
         assert!(next.standby.is_some() && next.since > slot.since);
-        inherited[next.holder as usize] += 1;
+        inherited[next.primary as usize] += 1;
     }
     assert_eq!(inherited, [30; 4]);
 }
@@ -290,18 +292,18 @@ fn a_slot_waits_for_its_target_to_be_warm_and_then_for_its_release() {
     let mut model = Model::new(2, 1);
     model.loads[0] = 1000;
     model.lease(0).draining = true;
-    for phase in [Phase::WarmingHolder, Phase::Releasing] {
+    for phase in [Phase::WarmingPrimary, Phase::Releasing] {
         model.report();
         assert!(model.plan());
-        assert!(!model.plan(), "it went on without the holder's word");
+        assert!(!model.plan(), "it went on without the primary's word");
         let slot = model.placement.slots[0];
-        assert_eq!((slot.holder, slot.moving.unwrap().phase()), (0, phase));
+        assert_eq!((slot.primary, slot.moving.unwrap().phase()), (0, phase));
         model.report();
         model.lease(0).warm.clear();
         assert!(!model.plan(), "it went on to a target that is behind");
     }
     model.settle();
-    assert_eq!(model.placement.slots[0].holder, 1);
+    assert_eq!(model.placement.slots[0].primary, 1);
 }
 
 #[test]

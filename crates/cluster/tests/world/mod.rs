@@ -187,9 +187,9 @@ impl World {
         let mut held = BTreeMap::<_, (Vec<_>, u64)>::new();
         for (index, rate) in (0..).zip(rates) {
             let task = TaskId::new("job", index).unwrap();
-            let (holder, warm_on) = (witness.route(&task).holder, witness.followers(&task));
-            let work = done.get(&(holder.clone(), index)).unwrap_or(&0) + rate;
-            let (reports, load) = held.entry(holder).or_default();
+            let (primary, warm_on) = (witness.route(&task).primary, witness.followers(&task));
+            let work = done.get(&(primary.clone(), index)).unwrap_or(&0) + rate;
+            let (reports, load) = held.entry(primary).or_default();
             reports.push(TaskReport { task, work, size: 0, gets_wait: false, warm_on });
             *load += rate;
         }
@@ -237,7 +237,7 @@ impl World {
 
 impl Task {
     fn tenure(&self, node: &Node) -> Option<Tenure> {
-        let Role::Holder(tenure) = node.member.role(&self.id) else { return None };
+        let Role::Primary(tenure) = node.member.role(&self.id) else { return None };
         node.member.may_write(&self.id, tenure).then_some(tenure)
     }
 

@@ -18,7 +18,7 @@ pub(crate) use self::blanks::Blanks;
 pub(crate) use self::dormancy::review_dormancy;
 pub(crate) use self::partitions::Partitions;
 use crate::context::Context;
-use crate::holding::Holding;
+use crate::primary::PrimaryPartition;
 use crate::read::ColdReads;
 use crate::report::{Counter, Vitals};
 
@@ -38,13 +38,13 @@ pub(crate) struct Partition {
     pub dormant: AtomicBool,
     pub cold_reads: Mutex<ColdReads>,
     /// A holding is kept alive by its own task.
-    holding: Mutex<Weak<Holding>>,
+    holding: Mutex<Weak<PrimaryPartition>>,
     claiming: tokio::sync::Mutex<()>,
 }
 
-/// What to do about a manifest that is damaged or missing.
+/// What to do about a manifest that is corrupt or missing.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum IfDamaged {
+pub(crate) enum IfCorrupt {
     Refuse,
     /// Replace it with a tombstone.
     Drop,
@@ -65,12 +65,12 @@ impl Partition {
         self.dormant.load(Relaxed) && !self.used.load(Relaxed)
     }
 
-    pub fn holding(&self) -> Option<Arc<Holding>> {
+    pub fn holding(&self) -> Option<Arc<PrimaryPartition>> {
         self.last_holding().filter(|holding| !holding.state().ended)
     }
 
     /// Even one that has ended, and may still be handing over.
-    pub fn last_holding(&self) -> Option<Arc<Holding>> {
+    pub fn last_holding(&self) -> Option<Arc<PrimaryPartition>> {
         self.holding.lock().upgrade()
     }
 
@@ -78,19 +78,22 @@ impl Partition {
     pub async fn hold(
         &self,
         context: &Arc<Context>,
-        if_damaged: IfDamaged,
-    ) -> Result<Arc<Holding>, Refusal> {
+        if_corrupt: IfCorrupt,
+    ) -> Result<Arc<PrimaryPartition>, Refusal> {
         let (_, holding) = self.tenure(context)?;
         match holding {
             Some(holding) => Ok(holding),
             // Boxed, to keep this rare path out of the future of every segment.
-            None => Box::pin(context.within(CLAIM_LIMIT, self.claim(context, if_damaged))).await,
+            None => Box::pin(context.within(CLAIM_LIMIT, self.claim(context, if_corrupt))).await,
         }
     }
 
-    fn tenure(&self, context: &Context) -> Result<(Tenure, Option<Arc<Holding>>), Refusal> {
-        let Role::Holder(tenure) = context.member.role(&self.id.task) else {
-            return Err(context.not_holder(&self.id.task));
+    fn tenure(
+        &self,
+        context: &Context,
+    ) -> Result<(Tenure, Option<Arc<PrimaryPartition>>), Refusal> {
+        let Role::Primary(tenure) = context.member.role(&self.id.task) else {
+            return Err(context.not_primary(&self.id.task));
         };
         Ok((tenure, self.holding().filter(|holding| holding.tenure() == tenure)))
     }
@@ -98,8 +101,8 @@ impl Partition {
     async fn claim(
         &self,
         context: &Arc<Context>,
-        if_damaged: IfDamaged,
-    ) -> Result<Arc<Holding>, Refusal> {
+        if_corrupt: IfCorrupt,
+    ) -> Result<Arc<PrimaryPartition>, Refusal> {
         let _alone = self.claiming.lock().await;
         let tenure = match self.tenure(context)? {
             (_, Some(holding)) => return Ok(holding),
@@ -109,17 +112,22 @@ impl Partition {
         let claimed =
             if permit() { self.tree.claim(&permit).await } else { Err(Error::Superseded) };
         let claimed = match claimed {
-            Err(Error::Damaged { .. }) if if_damaged == IfDamaged::Drop => {
+            Err(Error::Corrupt { .. }) if if_corrupt == IfCorrupt::Drop => {
                 self.tree.salvage(leap(context), &permit).await
             }
             other => other,
         };
         let writer = claimed.map_err(|error| match error {
-            Error::Superseded => context.not_holder(&self.id.task),
+            Error::Superseded => context.not_primary(&self.id.task),
             other => context.refuse(other),
         })?;
-        let holding =
-            Holding::start(context.clone(), self.id.clone(), tenure, writer, self.work.get());
+        let holding = PrimaryPartition::start(
+            context.clone(),
+            self.id.clone(),
+            tenure,
+            writer,
+            self.work.get(),
+        );
         *self.holding.lock() = Arc::downgrade(&holding);
         context.counters.claims.add(1);
         Ok(holding)
@@ -128,7 +136,8 @@ impl Partition {
 
 /// Where the epoch, the generation and the other counters start again after a manifest is lost. It
 /// must be above all that they can have been. They rise by ones, for which the low bits leave room, or
-/// by a leap: another holder's, under an older placement, or an earlier one of this node's.
+/// by a leap: another primary's, under an older placement, or an earlier one of this node's.
 fn leap(context: &Context) -> u64 {
-    (context.placement_version() << 38) + ((context.counters.salvages.add(1) + 1) << 24)
+    (context.placement_version() << 38)
+        + ((context.counters.corrupt_manifests_dropped.add(1) + 1) << 24)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidemark_cluster::{NODE_ROOM, TaskReport, Tenant};
 use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, wire};
-use tidemark_tree::{Forest, Snapshot};
+use tidemark_tree::{Forest, View};
 
 use super::Partition;
 use super::blanks::Blanks;
@@ -113,10 +113,10 @@ impl Partitions {
     }
 
     /// The parts of [`NODE_ROOM`] that a copy needs, of memory and of disk.
-    fn needs(&self, snapshot: &Snapshot) -> [u64; 2] {
+    fn needs(&self, view: &View) -> [u64; 2] {
         let part = |bytes: u64, room: u64| bytes.saturating_mul(NODE_ROOM) / room.max(1);
-        let of_disk = self.disk_bytes.map_or(0, |room| part(snapshot.stored_bytes(), room));
-        [part(snapshot.metadata_bytes(), self.memory_bytes), of_disk]
+        let of_disk = self.disk_bytes.map_or(0, |room| part(view.stored_bytes(), room));
+        [part(view.metadata_bytes(), self.memory_bytes), of_disk]
     }
 }
 
@@ -127,8 +127,8 @@ impl Tenant for Partitions {
         for partition in self.all() {
             let Some(holding) = partition.last_holding() else { continue };
             let Some(ready) = holding.ready_followers() else { continue };
-            let Some(snapshot) = holding.writer.snapshot() else { continue };
-            let needs = self.needs(&snapshot);
+            let Some(view) = holding.writer.view() else { continue };
+            let needs = self.needs(&view);
             let work = partition.work.get().saturating_sub(holding.work_before);
             match reports.last_mut().filter(|report| report.task == partition.id.task) {
                 Some(report) => {

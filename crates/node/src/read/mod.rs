@@ -1,7 +1,7 @@
 //! A read's way through a node: find each store's `source`, look up `round` after round, fill a reply.
 //!
 //! `waiting` bounds the rounds that wait for object storage, `views` keeps the source of a long scan,
-//! and `stand_in` decides when a standby answers for its holder.
+//! and `stand_in` decides when a standby answers for its primary.
 
 mod round;
 mod source;
@@ -22,11 +22,11 @@ use tidemark_tree::Error;
 pub(crate) use self::round::MAX_SPREAD_QUERIES;
 use self::round::{Found, Limits, Query, run_round};
 use self::source::{Source, source};
-pub(crate) use self::stand_in::{ColdReads, StandIn, watch_holders};
+pub(crate) use self::stand_in::{ColdReads, StandIn, watch_primaries};
 pub(crate) use self::views::{Pinned, Views};
 pub(crate) use self::waiting::WaitingRoom;
 use crate::context::Context;
-use crate::holding::LONGEST_WAIT;
+use crate::primary::LONGEST_WAIT;
 
 /// A read gets this long beyond what it asked to wait.
 const READ_LIMIT: Duration = Duration::from_secs(30);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
 use tidemark_protocol::{Direction, KeyRange, Page, wire};
-use tidemark_tree::{Error, ReadMemory, Row, Snapshot};
+use tidemark_tree::{Error, ReadMemory, Row, View};
 
 use super::source::Source;
 use crate::context::Context;
@@ -61,13 +61,13 @@ pub(super) async fn run_round(
     let count = round.len().min(MAX_SPREAD_QUERIES) as u32;
     match is_worth_it.then(|| context.spreading.try_acquire_many(count)) {
         Some(Ok(_room)) => Box::pin(spread(context, sources, round, limits)).await,
-        _ => find_all(|index| &sources[index].snapshot, round, limits).await,
+        _ => find_all(|index| &sources[index].view, round, limits).await,
     }
 }
 
 /// Runs `queries` side by side. A key that the filters rule out needs no future.
 async fn find_all<'a>(
-    snapshot: impl Fn(usize) -> &'a Snapshot,
+    view: impl Fn(usize) -> &'a View,
     queries: &[(usize, Query<'a>)],
     limits: Limits<'_>,
 ) -> Vec<Result<Found, Error>> {
@@ -78,8 +78,8 @@ async fn find_all<'a>(
         |findings: &Findings| memory.allowance(has_first && findings.results.is_empty());
     let (mut ranges, mut findings) = (ranges.iter(), Findings::with_capacity(queries.len()));
     for queries in queries.chunk_by(|left, right| left.0 == right.0) {
-        let snapshot = snapshot(queries[0].0);
-        for get in snapshot.gets(queries.iter().filter_map(|(_, query)| query.key())) {
+        let view = view(queries[0].0);
+        for get in view.gets(queries.iter().filter_map(|(_, query)| query.key())) {
             if get.is_absent() {
                 findings.results.push(Ok(Found::ABSENT));
             } else if !findings.start(get.row(allowance(&findings)).map_ok(Found::of_row)) {
@@ -87,8 +87,7 @@ async fn find_all<'a>(
             }
         }
         let asked = queries.iter().filter_map(|(_, query)| query.range());
-        for (walk, range) in snapshot.walks(ranges.by_ref().take(asked.clone().count())).zip(asked)
-        {
+        for (walk, range) in view.walks(ranges.by_ref().take(asked.clone().count())).zip(asked) {
             let direction = if range.reverse { Direction::Reverse } else { Direction::Forward };
             let max_rows = match range.limit {
                 0 => MAX_PAGE_ROWS,
@@ -149,8 +148,7 @@ async fn spread(
     let start = |(index, share): (usize, &[(usize, Query<'_>)])| {
         let (page_bytes, memory) = (limits.page_bytes, limits.memory.clone());
         let has_first = limits.has_first && index == 0;
-        let (snapshot, mut store) =
-            (sources[share[0].0].snapshot.clone(), wire::StoreRead::default());
+        let (view, mut store) = (sources[share[0].0].view.clone(), wire::StoreRead::default());
         for (_, query) in share {
             match *query {
                 Query::Key(key) => store.keys.push(key.clone()),
@@ -161,8 +159,7 @@ async fn spread(
             let queries =
                 store.keys.iter().map(Query::Key).chain(store.ranges.iter().map(Query::Range));
             let queries: Vec<_> = queries.map(|query| (0, query)).collect();
-            find_all(|_| &snapshot, &queries, Limits { page_bytes, memory: &memory, has_first })
-                .await
+            find_all(|_| &view, &queries, Limits { page_bytes, memory: &memory, has_first }).await
         })
     };
     let shares = round.chunk_by(|a, b| a.0 == b.0).flat_map(|store| store.chunks(SHARE_QUERIES));

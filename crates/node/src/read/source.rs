@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_protocol::{Epoch, Incarnation, Offset, Reason, Refusal, wire};
-use tidemark_tree::Snapshot;
+use tidemark_tree::View;
 
 use super::Views;
 use crate::context::{Context, refusal};
-use crate::holding::{Holding, State, unknown_store};
-use crate::partition::{IfDamaged, Partition};
+use crate::partition::{IfCorrupt, Partition};
+use crate::primary::{PrimaryPartition, State, unknown_store};
 
 /// A partition's state at one offset.
 #[derive(Clone)]
 pub(crate) struct Source {
-    pub snapshot: Snapshot,
+    pub view: View,
     pub offset: Offset,
     pub epoch: Epoch,
     /// Whether keeping it keeps segments in memory.
@@ -40,30 +40,30 @@ pub(super) async fn source(
         partition.durable_state(context, Incarnation(store.incarnation), at_least).await
     } else {
         Box::pin(async {
-            partition.hold(context, IfDamaged::Refuse).await?.applied_state(at_least, wait).await
+            partition.hold(context, IfCorrupt::Refuse).await?.applied_state(at_least, wait).await
         })
         .await
     }
 }
 
-impl Holding {
-    /// For an outside reader: the applied state, once it is at `at_least` or later.
+impl PrimaryPartition {
+    /// For an external reader: the applied state, once it is at `at_least` or later.
     async fn applied_state(&self, at_least: Offset, wait: Duration) -> Result<Source, Refusal> {
         let fresh = |state: &mut State, late| {
             let (durable, applied) = (state.ledger.durable(), state.ledger.applied());
             let created = applied.exists() && applied.incarnation == durable.incarnation;
-            let Some(snapshot) = self.writer.snapshot().filter(|_| created) else {
+            let Some(view) = self.writer.view().filter(|_| created) else {
                 return Err(unknown_store());
             };
             let needed = at_least.max(applied.ready_at);
             if applied.offset < needed {
                 return if late { Err(behind(applied.offset, needed)) } else { Ok(None) };
             }
-            // The snapshot may hold the oldest of these batches already, which changes no row.
+            // The view may hold the oldest of these batches already, which changes no row.
             let batches = state.ledger.unflushed().to_vec();
             Ok(Some(Source {
                 holds_batches: !batches.is_empty(),
-                snapshot: snapshot.with_unflushed(batches, applied.stream_time),
+                view: view.with_unflushed(batches, applied.stream_time),
                 offset: applied.offset,
                 epoch: durable.epoch,
             }))
@@ -80,29 +80,24 @@ impl Partition {
         incarnation: Incarnation,
         floor: Offset,
     ) -> Result<Source, Refusal> {
-        if let Ok(source) = judge(self.tree.snapshot(), incarnation, floor) {
+        if let Ok(source) = judge(self.tree.view(), incarnation, floor) {
             return Ok(source);
         }
         // Only the manifest in storage is a reason to refuse.
-        Box::pin(self.defer_to_holder(context)).await?;
+        Box::pin(self.defer_to_primary(context)).await?;
         context.counters.reads_behind.add(1);
         judge(Box::pin(self.tree.refresh()).await.map_err(refusal)?, incarnation, floor)
     }
 }
 
-fn judge(
-    snapshot: Option<Snapshot>,
-    incarnation: Incarnation,
-    floor: Offset,
-) -> Result<Source, Refusal> {
-    let Some(snapshot) = snapshot.filter(|snapshot| snapshot.head().incarnation >= incarnation)
-    else {
+fn judge(view: Option<View>, incarnation: Incarnation, floor: Offset) -> Result<Source, Refusal> {
+    let Some(view) = view.filter(|view| view.head().incarnation >= incarnation) else {
         return Err(Refusal::new(
             Reason::UnknownStore,
             format!("the partition has no incarnation {incarnation}"),
         ));
     };
-    let head = snapshot.head();
+    let head = view.head();
     if head.incarnation > incarnation || head.dropped {
         return Err(Refusal::new(Reason::Fenced, "the partition was dropped"));
     }
@@ -113,7 +108,7 @@ fn judge(
         );
         return Err(Refusal::new(Reason::Fenced, message));
     }
-    Ok(Source { offset: head.offset, epoch: head.epoch, holds_batches: false, snapshot })
+    Ok(Source { offset: head.offset, epoch: head.epoch, holds_batches: false, view })
 }
 
 fn behind(offset: Offset, needed: Offset) -> Refusal {

@@ -21,9 +21,9 @@ const IDLE_LIMIT: Duration = Duration::from_secs(60);
 const YIELD_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
-pub(crate) struct Views(Mutex<BTreeMap<u64, View>>);
+pub(crate) struct Views(Mutex<BTreeMap<u64, PinnedView>>);
 
-struct View {
+struct PinnedView {
     partition: PartitionId,
     source: Source,
     last_used: Instant,
@@ -76,7 +76,7 @@ impl Views {
             source.holds_batches,
         ));
         let last_used = context.env.now();
-        views.insert(id, View { partition, source, last_used, _expiry: expiry, _place });
+        views.insert(id, PinnedView { partition, source, last_used, _expiry: expiry, _place });
         Ok(id)
     }
 

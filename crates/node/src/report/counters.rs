@@ -36,7 +36,7 @@ pub(crate) struct Counters {
     pub reads_behind: Counter,
     pub opens: Counter,
     pub claims: Counter,
-    pub salvages: Counter,
+    pub corrupt_manifests_dropped: Counter,
     pub flushes: Counter,
     pub left_behind: Counter,
     pub late_probes: Counter,
@@ -56,7 +56,7 @@ impl Context {
         let cold = holdings.iter().filter(|holding| !holding.state().floor.standby_keeps_up());
         let own = [
             ("loaded_partitions", partitions.len() as u64),
-            ("held_partitions", holdings.len() as u64),
+            ("primary_partitions", holdings.len() as u64),
             ("cold_standby_partitions", cold.count() as u64),
             ("pinned_views", self.pinned.count() as u64),
             ("applied_segments", counters.applied_segments.get()),
@@ -68,10 +68,10 @@ impl Context {
             ("reads_behind", counters.reads_behind.get()),
             ("opens", counters.opens.get()),
             ("claims", counters.claims.get()),
-            ("salvages", counters.salvages.get()),
+            ("corrupt_manifests_dropped", counters.corrupt_manifests_dropped.get()),
             ("flushes", counters.flushes.get()),
             ("failed_deletes", self.meter.failed_deletes()),
-            ("copies_left_behind", counters.left_behind.get()),
+            ("idle_partitions_not_prewarmed", counters.left_behind.get()),
             ("late_probes", counters.late_probes.get()),
             ("overlapped_flushes", counters.overlapped_flushes.get()),
         ];

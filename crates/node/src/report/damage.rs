@@ -1,4 +1,4 @@
-//! Damaged objects that requests have met, kept for operators to see.
+//! Corrupt objects that requests have met, kept for operators to see.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,11 +10,11 @@ use tidemark_tree::Error;
 
 use crate::context::{Context, refusal};
 
-const MAX_DAMAGED: usize = 64;
+const MAX_CORRUPT: usize = 64;
 /// Damage that no request has met for this long may have been repaired by hand.
 const DAMAGE_KEPT: Duration = Duration::from_secs(900);
 
-/// The partitions in which requests have met damaged objects, with the last of these.
+/// The partitions in which requests have met corrupt objects, with the last of these.
 #[derive(Default)]
 pub(crate) struct Damage(Mutex<BTreeMap<PartitionId, (Instant, String)>>);
 
@@ -23,10 +23,10 @@ impl Damage {
         self.0.lock().remove(partition);
     }
 
-    /// The damaged objects that requests have lately met.
+    /// The corrupt objects that requests have lately met.
     pub fn objects(&self, now: Instant) -> Vec<String> {
-        let damaged = self.0.lock();
-        let recent = damaged.values().filter(|(met, _)| now - *met < DAMAGE_KEPT);
+        let corrupt = self.0.lock();
+        let recent = corrupt.values().filter(|(met, _)| now - *met < DAMAGE_KEPT);
         recent.map(|(_, object)| object.clone()).collect()
     }
 }
@@ -34,15 +34,15 @@ impl Damage {
 impl Context {
     /// As [`refusal`], and keeps any damage for the next reports.
     pub fn refuse(&self, error: Error) -> Refusal {
-        if let Error::Damaged { object, problem } = &error
+        if let Error::Corrupt { object, problem } = &error
             && let Some(partition) = tidemark_tree::partition_of(object)
         {
-            let (now, mut damaged) = (self.env.now(), self.damage.0.lock());
-            damaged.retain(|_, (met, _)| now - *met < DAMAGE_KEPT);
-            if (damaged.len() < MAX_DAMAGED || damaged.contains_key(&partition))
-                && damaged.insert(partition, (now, object.clone())).is_none()
+            let (now, mut corrupt) = (self.env.now(), self.damage.0.lock());
+            corrupt.retain(|_, (met, _)| now - *met < DAMAGE_KEPT);
+            if (corrupt.len() < MAX_CORRUPT || corrupt.contains_key(&partition))
+                && corrupt.insert(partition, (now, object.clone())).is_none()
             {
-                tracing::error!(object, problem, "an object is damaged");
+                tracing::error!(object, problem, "an object is corrupt");
             }
         }
         refusal(error)

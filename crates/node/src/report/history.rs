@@ -77,7 +77,7 @@ impl Series {
     pub fn seconds(&self, last: u64) -> Vec<Activity> {
         let mut samples = self.samples.iter().peekable();
         let mut at = |second| {
-            // A tree has the runs that it was left with until the next flush or merge.
+            // A tree has the runs that it was left with until the next flush or compaction.
             let max_runs = samples.peek().map_or(self.max_runs, |(_, next)| next.max_runs);
             let found = samples.next_if(|(at, _)| *at <= second);
             found.map_or(Activity { max_runs, ..Activity::default() }, |(_, it)| it.clone())
@@ -100,7 +100,7 @@ fn sample(context: &Context, second: u64) {
     let mut jobs = BTreeMap::<Name, (Activity, Hits)>::new();
     for partition in context.partitions.all() {
         // Anyone can make up a name. Only those that exist are worth a history.
-        if partition.tree.snapshot().is_none() {
+        if partition.tree.view().is_none() {
             continue;
         }
         let job = jobs.entry(partition.id.task.job.clone());

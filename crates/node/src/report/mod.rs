@@ -47,8 +47,8 @@ impl Context {
                 partitions.push(wire::PartitionReport { partition: Some(id.to_wire()), ..report });
             }
         }
-        let mut damaged = self.damage.objects(self.env.now());
-        damaged.retain(|object| job_of(object).is_some_and(is_asked));
+        let mut corrupt = self.damage.objects(self.env.now());
+        corrupt.retain(|object| job_of(object).is_some_and(is_asked));
         let status = if request.job.is_empty() {
             self.status(self.added_metrics())
         } else {
@@ -64,7 +64,7 @@ impl Context {
             storage_silence_ms: self.meter.silence().as_millis() as u64,
             deletes_failing_ms: self.forest.deletes_failing_for().as_millis() as u64,
             placement_is_lost: self.member.placement_is_lost(),
-            damaged,
+            corrupt,
             partitions,
             ..wire::NodeReport::default()
         };

@@ -58,7 +58,7 @@ impl Vitals {
     ) {
         let refused = match outcome.as_ref().map_err(Refusal::reason) {
             Ok(_) => false,
-            Err(Reason::Busy | Reason::NotHolder | Reason::Unavailable) => true,
+            Err(Reason::Busy | Reason::NotPrimary | Reason::Unavailable) => true,
             Err(_) => return,
         };
         let has_backlog = refused || said.is_some();
@@ -96,7 +96,7 @@ impl Partition {
     /// the first call that finds it.
     pub fn examine(&self, context: &Context) -> Option<wire::PartitionReport> {
         let holding = self.holding()?;
-        let snapshot = holding.writer.snapshot().filter(|snapshot| snapshot.head().exists())?;
+        let view = holding.writer.view().filter(|view| view.head().exists())?;
         let standby = context.member.followers(&self.id.task).into_iter().next();
         let (applied, durable, stream_time, is_flushing, is_cold) = {
             let state = holding.state();
@@ -120,12 +120,12 @@ impl Partition {
             applied: applied.0,
             durable: durable.0,
             lag,
-            max_runs: snapshot.runs() as u32,
-            stored_bytes: snapshot.stored_bytes(),
+            max_runs: view.runs() as u32,
+            stored_bytes: view.stored_bytes(),
             warm_standbys: (standby.is_some() && !is_cold).into(),
             cold_standbys: is_cold.into(),
             full_tails: backlog.blocked_since.is_some().into(),
-            held_back_ms: age_ms(backlog.refused_since.filter(|_| lag > 0)).unwrap_or(0),
+            write_stall_ms: age_ms(backlog.refused_since.filter(|_| lag > 0)).unwrap_or(0),
             blocked_ms: age_ms(backlog.blocked_since).unwrap_or(0),
             flushing_ms: age_ms(signs.flushing.map(|(_, since)| since)).unwrap_or(0),
             cold_ms: age_ms(signs.cold_since).unwrap_or(0),
@@ -133,7 +133,7 @@ impl Partition {
         };
         Some(wire::PartitionReport {
             partition: None,
-            epoch: snapshot.head().epoch.0,
+            epoch: view.head().epoch.0,
             standby: standby.unwrap_or_default(),
             health: Some(health),
         })

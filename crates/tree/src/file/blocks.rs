@@ -72,7 +72,7 @@ impl File {
             bytes if bytes <= loan.bytes() => loan,
             bytes => allowance.borrow(packed_bytes + bytes).await?,
         };
-        let block = packed.unpack().map_err(|problem| self.damaged(problem))?;
+        let block = packed.unpack().map_err(|problem| self.corrupt(problem))?;
         if keeps {
             self.keep_block(place.number, block.clone());
         }
@@ -91,7 +91,7 @@ impl File {
     /// The block at `place`, out of `bytes`, which begin at `start`.
     pub fn cut_block(&self, place: Place, bytes: &Bytes, start: u32) -> Result<Block, Error> {
         let block = Packed::cut(&self.info, place, bytes, start).and_then(|it| it.unpack());
-        block.map_err(|problem| self.damaged(problem))
+        block.map_err(|problem| self.corrupt(problem))
     }
 
     /// Holds the file's place in the line for GETs, for as long as reads want blocks of it.
@@ -132,7 +132,7 @@ impl File {
     pub(super) fn answer(&self, places: Vec<Place>, start: u32, bytes: &Result<Bytes, Error>) {
         for place in places {
             let cut = |bytes| Packed::cut(&self.info, place, &bytes, start);
-            let packed = bytes.clone().and_then(|it| cut(it).map_err(|why| self.damaged(why)));
+            let packed = bytes.clone().and_then(|it| cut(it).map_err(|why| self.corrupt(why)));
             let small = packed.iter().filter(|packed| packed.unpacked_bytes() <= SMALL_BYTES);
             small.flat_map(Packed::unpack).for_each(|block| self.keep_block(place.number, block));
             self.block_loads.lock().answer(place, &packed);

@@ -2,7 +2,7 @@
 //!
 //! Filters are nine tenths of it, and a read can do without them: it looks in a block for nothing.
 //! That costs far less than to load them again for each read. So filters go first, a standby's
-//! before a holder's, and they come back only into room that is free.
+//! before a primary's, and they come back only into room that is free.
 
 use std::cmp::Reverse;
 use std::ops::Deref;
@@ -169,7 +169,7 @@ impl File {
         excess_bytes(&self.home.forest.memory, self.is_needed(), size_bytes) == 0
     }
 
-    /// A standby's index, too, may take what only a holder's filters may.
+    /// A standby's index, too, may take what only a primary's filters may.
     pub fn has_room_for_index(&self) -> bool {
         excess_bytes(&self.home.forest.memory, true, 0) == 0
     }
@@ -224,12 +224,12 @@ impl File {
         if !self.is_needed() {
             return;
         }
-        if self.home.counters.total(Counter::MetadataEvictions) == 0 {
+        if self.home.counters.total(Counter::IndexFilterEvictions) == 0 {
             tracing::warn!(
                 "the filters of what this node holds do not fit in --memory, so reads will be slower"
             );
         }
-        self.home.count(Counter::MetadataEvictions, 1);
+        self.home.count(Counter::IndexFilterEvictions, 1);
     }
 }
 

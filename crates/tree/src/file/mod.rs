@@ -48,7 +48,7 @@ pub struct File {
     cached: OnceLock<Box<[AtomicU64]>>,
     misses: AtomicU64,
     disk_reads: AtomicU64,
-    /// A download found it damaged or missing, so warming passes it over.
+    /// A download found it corrupt or missing, so warming passes it over.
     pub unsound: AtomicBool,
     /// No copy on this node is going to read it again.
     dead: AtomicBool,
@@ -106,8 +106,8 @@ impl File {
         self.home.persist(put).await
     }
 
-    pub fn damaged(&self, problem: Problem) -> Error {
-        Error::damaged(&self.path, problem)
+    pub fn corrupt(&self, problem: Problem) -> Error {
+        Error::corrupt(&self.path, problem)
     }
 
     pub fn is_on_disk(&self) -> bool {
@@ -155,11 +155,11 @@ impl File {
             file.home.turn(urgency).await?;
             let bytes = file.get(0..info.size_bytes(), urgency).await?;
             if bytes.len() as u64 != info.size_bytes() {
-                return Err(file.damaged("it is cut short"));
+                return Err(file.corrupt("it is cut short"));
             }
             if !file.has_filters() {
                 let metadata = Metadata::of_file(info, &bytes);
-                let metadata = metadata.map_err(|problem| file.damaged(problem))?;
+                let metadata = metadata.map_err(|problem| file.corrupt(problem))?;
                 // It may come faster than the filters of standbys are swept out of its way.
                 match file.home.standing.is_served() {
                     true => file.keep_metadata(metadata),
@@ -181,7 +181,7 @@ impl File {
         self.home.turn(Urgency::Background).await?;
         // One byte more shows an object that is too long.
         let bytes = self.get(0..size_bytes + 1, Urgency::Background).await?;
-        Metadata::verify(&self.info, &bytes).map_err(|problem| self.damaged(problem))
+        Metadata::verify(&self.info, &bytes).map_err(|problem| self.corrupt(problem))
     }
 
     async fn read<T>(
@@ -208,7 +208,7 @@ impl File {
             tracing::warn!(file = self.path, problem, "dropping a file from the disk cache");
             disk.remove(&self.path);
         });
-        let outcome = if parsed.is_ok() { Counter::DiskHits } else { Counter::DamagedDiskReads };
+        let outcome = if parsed.is_ok() { Counter::DiskHits } else { Counter::CorruptDiskReads };
         self.home.count(outcome, 1);
         parsed.ok()
     }
@@ -222,7 +222,7 @@ impl File {
     ) -> Result<T, Error> {
         let bytes = self.get(range.clone(), urgency).await?;
         let parsed =
-            whole(bytes, &range).and_then(parse).map_err(|problem| self.damaged(problem))?;
+            whole(bytes, &range).and_then(parse).map_err(|problem| self.corrupt(problem))?;
         if urgency == Urgency::Read {
             self.note_miss();
         }

@@ -24,6 +24,6 @@ pub trait FileCache: Send + Sync + 'static {
     /// A hint. A file that no tree has open, or whose tree has no place, may be of use again, but
     /// its room is better spent on another. New files are wanted; those left by an earlier run are not.
     fn set_wanted(&self, _path: &str, _wanted: bool) {}
-    /// Forgets a file that is dead or damaged.
+    /// Forgets a file that is dead or corrupt.
     fn remove(&self, path: &str);
 }

@@ -1,6 +1,6 @@
 //! Takes the blocks of dropped files out of memory.
 //!
-//! The last to let go of the files that a merge has replaced is often a read. For a large run that is
+//! The last to let go of the files that a compaction has replaced is often a read. For a large run that is
 //! tens of milliseconds of work, which must not fall to a thread that serves.
 
 use std::sync::Arc;

@@ -10,22 +10,22 @@ use super::Memory;
 use super::metrics::Gauge;
 use crate::Config;
 
-/// The buffers of a merge or a flush come to at most this many files.
+/// The buffers of a compaction or a flush come to at most this many files.
 pub const BUFFERED_FILES: u64 = 6;
-/// The part of the memory budget that each lane of merges has, the smallest merges first.
+/// The part of the memory budget that each lane of compactions has, the smallest compactions first.
 const LANE_PARTS: [u64; 4] = [8, 16, 16, 16];
 /// Below this, more requests would cost more than the memory is worth.
 const SMALLEST_FILE_BYTES: u64 = 1 << 20;
 /// Even the smallest job counts as this large, which bounds their number.
 const UNIT_BYTES: u64 = 64 << 10;
-/// Each lane takes merges this many times as large as the one before.
+/// Each lane takes compactions this many times as large as the one before.
 const LANE_RATIO: u64 = 8;
 /// While memory is short, a job counts as this many times its size.
 const SCARCITY: u64 = 3;
 /// Makes up for timers that fire late.
 const PACE_SLACK: Duration = Duration::from_millis(20);
 
-/// The size of file at which any merge fits in its lane.
+/// The size of file at which any compaction fits in its lane.
 pub fn fitting_file_bytes(config: &Config) -> usize {
     let lane_bytes = config.memory_bytes / LANE_PARTS[LANE_PARTS.len() - 1];
     config.file_bytes.min((lane_bytes / BUFFERED_FILES).max(SMALLEST_FILE_BYTES) as usize)
@@ -50,7 +50,7 @@ impl Lane {
     }
 
     /// A lane that does not narrow while memory is short. That is for flushes, which free more than they
-    /// take, and for merges: to hold them back adds runs, whose filters take what was saved.
+    /// take, and for compactions: to hold them back adds runs, whose filters take what was saved.
     pub fn steady(memory: &Arc<Memory>, part: u64) -> Self {
         Self { memory: None, ..Self::new(memory, part) }
     }
@@ -69,20 +69,20 @@ impl Lane {
     }
 }
 
-/// A node's merges. Each size has a lane of its own, so a small merge never waits for a large one.
-pub struct MergeQueue {
+/// A node's compactions. Each size has a lane of its own, so a small compaction never waits for a large one.
+pub struct CompactionQueue {
     env: Env,
     lanes: [Lane; 4],
     file_bytes: u64,
     bytes_per_s: watch::Sender<Option<u64>>,
     /// When the bytes written so far are paid for, plus [`PACE_SLACK`].
     paid: Mutex<Instant>,
-    /// The input of the merges that are waiting or running.
+    /// The input of the compactions that are waiting or running.
     pub debt_bytes: Gauge,
     pub running: Gauge,
 }
 
-impl MergeQueue {
+impl CompactionQueue {
     pub fn new(env: Env, config: &Config, memory: &Arc<Memory>) -> Self {
         Self {
             env,

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use crate::format::Block;
 
 /// The least and the most eighths of the budget that unflushed batches get of what other purposes
-/// leave. With less, flushes are so small that they and their merges take more memory than was saved.
+/// leave. With less, flushes are so small that they and their compactions take more memory than was saved.
 const UNFLUSHED_EIGHTHS: (u64, u64) = (2, 2);
 const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 3);
 /// However much the process holds beside the budget, only this part is given up for it.

@@ -25,7 +25,7 @@ pub(crate) use self::gets::Urgency;
 use self::hedges::Hedges;
 pub(crate) use self::hedges::{MAX_HEDGED_BYTES, MAX_HEDGES};
 use self::janitor::Janitor;
-pub(crate) use self::lanes::{BUFFERED_FILES, Lane, MergeQueue};
+pub(crate) use self::lanes::{BUFFERED_FILES, CompactionQueue, Lane};
 pub(crate) use self::memory::{Charge, Memory, Purpose};
 pub use self::metrics::Hits;
 pub(crate) use self::metrics::{Counter, Counters, Part};
@@ -46,7 +46,7 @@ use crate::tree::Local;
 use crate::warmer::WarmingLanes;
 use crate::{Config, Tree};
 
-/// What all trees of a node share: storage, caches, budgets and the merge queue.
+/// What all trees of a node share: storage, caches, budgets and the compaction queue.
 #[derive(Clone)]
 pub struct Forest(pub(crate) Arc<Shared>);
 
@@ -64,9 +64,9 @@ pub(crate) struct Shared {
     /// What the GETs for missing blocks that are under way will bring.
     pub span_bytes: Gauge,
     pub reads: Arc<ReadPool>,
-    pub merges: MergeQueue,
+    pub compactions: CompactionQueue,
     pub flushes: Lane,
-    /// For what a flush has to merge, so that a tree at its cap holds up no other tree's flush.
+    /// For what a flush has to compact, so that a tree at its cap holds up no other tree's flush.
     pub overflows: Lane,
     pub warming: WarmingLanes,
     pub janitor: Janitor,
@@ -103,7 +103,7 @@ impl Forest {
             hedges: Hedges::new(config.gets_per_s),
             span_bytes: Gauge::default(),
             reads: ReadPool::new(&memory),
-            merges: MergeQueue::new(env.clone(), &config, &memory),
+            compactions: CompactionQueue::new(env.clone(), &config, &memory),
             flushes: Lane::steady(&memory, 8),
             overflows: Lane::new(&memory, 8),
             warming: WarmingLanes::new(&memory),
@@ -156,9 +156,9 @@ impl Forest {
         self.0.memory.fit(resident_bytes, aim_bytes);
     }
 
-    /// Holds merges, but not flushes, to this rate. `None` lifts the limit.
-    pub fn limit_merges(&self, bytes_per_s: Option<u64>) {
-        self.0.merges.limit(bytes_per_s);
+    /// Holds compactions, but not flushes, to this rate. `None` lifts the limit.
+    pub fn limit_compactions(&self, bytes_per_s: Option<u64>) {
+        self.0.compactions.limit(bytes_per_s);
     }
 
     /// For how long there have been dead files that object storage has failed to delete.

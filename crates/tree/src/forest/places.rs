@@ -2,7 +2,7 @@
 //!
 //! Those that reads come to always have. Standbys share the rest, each with all its files or with
 //! none: were all of them to lack a few, none would be warm, and they would evict each other's.
-//! Before it comes to that, merges shed dead rows sooner than they otherwise would.
+//! Before it comes to that, compactions shed dead rows sooner than they otherwise would.
 
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,14 +24,14 @@ const REVIEW_PAUSE: Duration = Duration::from_millis(250);
 const NEWCOMER_HANDICAP: u64 = 3;
 /// Heat is the count of reads over about this long.
 const HEAT_SPAN: Duration = Duration::from_secs(60);
-/// Merges start to reclaim room once the files would fill the first share of the disk, and are at
-/// their keenest from the second. Beyond the third, no merge would make them fit.
+/// Compactions start to reclaim room once the files would fill the first share of the disk, and are at
+/// their keenest from the second. Beyond the third, no compaction would make them fit.
 const FULL_PERCENTS: [u32; 3] = [85, 95, 125];
-/// At the first two of those, such a merge must free this share of what it reads.
+/// At the first two of those, such a compaction must free this share of what it reads.
 const FREED_SHARES: [f64; 2] = [0.5, 0.2];
 /// It must also free this part of the disk, or it is not worth its requests.
 const LEAST_FREED_PART: u64 = 1 << 16;
-/// None is started while merges have this part of the disk to read, since those may free enough.
+/// None is started while compactions have this part of the disk to read, since those may free enough.
 const MOST_DEBT_PART: u64 = 64;
 
 /// A tree's claim to the node's memory and disk.
@@ -65,7 +65,7 @@ impl Standing {
         self.new_reads.fetch_add(count, Relaxed);
     }
 
-    /// For the holder to tell its standbys.
+    /// For the primary to tell its standbys.
     pub fn measure_heat(&self, now: Instant) -> u64 {
         let (heat, measured) = &mut *self.heat.lock();
         let passed = (now - std::mem::replace(measured, now)).div_duration_f64(HEAT_SPAN);
@@ -73,7 +73,7 @@ impl Standing {
         *heat as u64
     }
 
-    /// As the holder has told it.
+    /// As the primary has told it.
     pub fn set_heat(&self, heat: u64, now: Instant) {
         self.new_reads.store(0, Relaxed);
         *self.heat.lock() = (heat as f64, now);
@@ -126,7 +126,7 @@ impl DiskRoom {
     }
 }
 
-/// What a merge must free to be worth starting for the sake of room alone.
+/// What a compaction must free to be worth starting for the sake of room alone.
 #[derive(Clone, Copy)]
 pub struct Bargain {
     /// The least share of the bytes that it reads.
@@ -140,7 +140,7 @@ pub fn disk_percent(forest: &Shared) -> u32 {
     percent.map_or(0, |percent| percent.try_into().unwrap_or(u32::MAX))
 }
 
-/// For a tree's holder. `None` unless its own disk is nearly full, or its follower's.
+/// For a tree's primary. `None` unless its own disk is nearly full, or its follower's.
 pub fn bargain(forest: &Shared, followers_percent: u32) -> Option<Bargain> {
     let capacity_bytes = forest.disk.as_ref()?.capacity_bytes();
     let ([start, keenest, hopeless], [most, least]) = (FULL_PERCENTS, FREED_SHARES);
@@ -148,7 +148,7 @@ pub fn bargain(forest: &Shared, followers_percent: u32) -> Option<Bargain> {
     let percent = percents.filter(|percent| (start..hopeless).contains(percent)).max()?;
     let keenness = f64::from(percent.min(keenest) - start) / f64::from(keenest - start);
     let share = most + (least - most) * keenness;
-    let is_calm = forest.merges.debt_bytes.value() <= capacity_bytes / MOST_DEBT_PART;
+    let is_calm = forest.compactions.debt_bytes.value() <= capacity_bytes / MOST_DEBT_PART;
     is_calm.then_some(Bargain { share, least_bytes: capacity_bytes / LEAST_FREED_PART + 1 })
 }
 
@@ -212,7 +212,7 @@ fn allot(bids: &[Bid], room_bytes: u64) -> Vec<bool> {
     let (mut places, mut left_bytes) = (vec![false; bids.len()], room_bytes);
     for index in order {
         let Bid { is_served, has_place, size_bytes, .. } = bids[index];
-        // One that only just fits would lose its place at the next merge.
+        // One that only just fits would lose its place at the next compaction.
         let margin_bytes = if has_place { 0 } else { room_bytes / SLACK_PART };
         places[index] = is_served || size_bytes + margin_bytes <= left_bytes;
         if places[index] {

@@ -162,7 +162,7 @@ async fn retry(env: Env, forest: Weak<Shared>, retries: Arc<Retries>) {
 /// Deletes those of `paths` that their manifests do not name. Gives those to try again, and why.
 ///
 /// No manifest that a node writes names a dead file, but one that an operator restores may. For the
-/// same reason a partition keeps all its files while its manifest is damaged.
+/// same reason a partition keeps all its files while its manifest is corrupt.
 async fn delete(forest: &Weak<Shared>, paths: &[String]) -> Result<(), (Vec<String>, String)> {
     let Some(forest) = forest.upgrade() else { return Ok(()) };
     let mut by_partition: BTreeMap<PartitionId, Vec<String>> = BTreeMap::new();

@@ -82,7 +82,7 @@ impl Fence {
         sealed(&stored, SEED)
     }
 
-    /// `None` if it is damaged.
+    /// `None` if it is corrupt.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let stored = StoredFence::decode(unseal(bytes, SEED).ok()?).ok()?;
         Some(Self {

@@ -17,11 +17,11 @@ use crate::error::Problem;
 pub const MAX_RUNS: usize = 12;
 const MANIFEST_FORMAT: u32 = 1;
 pub const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
-const BULLETIN_SEED: u32 = u32::from_le_bytes(*b"news");
+const UPDATE_SEED: u32 = u32::from_le_bytes(*b"news");
 const MALFORMED: Problem = "it is malformed";
 
 /// Stands for a state of the rows and the head: it is the version of the manifest that published
-/// them. Claims and merges keep it.
+/// them. Claims and compactions keep it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Edition(pub u64);
 
@@ -37,7 +37,7 @@ pub struct Manifest {
     /// Oldest first.
     pub runs: Vec<RunInfo>,
     pub edition: Edition,
-    /// The last edition whose tombstones a merge may have dropped, along with the rows they hid.
+    /// The last edition whose tombstones a compaction may have dropped, along with the rows they hid.
     pub purged: Edition,
     pub hot_set: Option<HotSetInfo>,
 }
@@ -48,7 +48,7 @@ pub struct RunInfo {
     /// In key order.
     #[prost(message, repeated, tag = 1)]
     pub files: Vec<FileInfo>,
-    /// How many rows the merge that made it dropped for newer ones.
+    /// How many rows the compaction that made it dropped for newer ones.
     #[prost(uint64, tag = 2)]
     pub replaced_rows: u64,
     /// The last edition of which it has changes.
@@ -232,14 +232,14 @@ impl StoredHead {
     }
 }
 
-/// What a holder tells its standbys.
+/// What a primary tells its standbys.
 #[derive(Message)]
 #[prost(skip_debug)]
-pub struct Bulletin {
+pub struct StoredManifestUpdate {
     /// The bytes that it last swapped in.
     #[prost(bytes = "bytes", tag = 1)]
     pub manifest: Bytes,
-    /// What its running merges have uploaded so far.
+    /// What its running compactions have uploaded so far.
     #[prost(message, repeated, tag = 2)]
     pub upcoming: Vec<FileInfo>,
     /// How many blocks its reads have lately needed that were not in memory, in a minute.
@@ -247,12 +247,12 @@ pub struct Bulletin {
     pub heat: u64,
 }
 
-impl Bulletin {
+impl StoredManifestUpdate {
     pub fn to_bytes(&self) -> Bytes {
-        sealed(self, BULLETIN_SEED)
+        sealed(self, UPDATE_SEED)
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self, Problem> {
-        Self::decode(unseal(bytes, BULLETIN_SEED)?).map_err(|_| MALFORMED)
+        Self::decode(unseal(bytes, UPDATE_SEED)?).map_err(|_| MALFORMED)
     }
 }

@@ -25,5 +25,7 @@ pub(crate) use self::hot_set::{HotPart, StoredAnswer};
 pub(crate) use self::index::Place;
 pub(crate) use self::info::{FileId, FileInfo};
 pub(crate) use self::lineage::Lineage;
-pub(crate) use self::manifest::{Bulletin, Edition, HotSetInfo, MAX_RUNS, Manifest, RunInfo};
+pub(crate) use self::manifest::{
+    Edition, HotSetInfo, MAX_RUNS, Manifest, RunInfo, StoredManifestUpdate,
+};
 pub(crate) use self::metadata::Metadata;

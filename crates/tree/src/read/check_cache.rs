@@ -5,14 +5,14 @@ use std::vec;
 
 use tidemark_protocol::{Direction, KeyRange, TARGET_MESSAGE_BYTES};
 
-use super::{Row, Snapshot};
+use super::{Row, View};
 use crate::Error;
 
 /// A range, and those of the rows that the cache has for it that the scan has yet to meet.
 type Expected = (KeyRange, Peekable<vec::IntoIter<Row>>);
 
-impl Snapshot {
-    /// Checks each cached row and page that a read of this snapshot could be given. If one is wrong,
+impl View {
+    /// Checks each cached row and page that a read of this view could be given. If one is wrong,
     /// the cache is emptied.
     pub async fn verify_cache(&self) -> Result<(), Error> {
         let version = &*self.version;
@@ -22,7 +22,7 @@ impl Snapshot {
         }
         version.rows.clear().await;
         let cache = format!("(a node's cache of {})", version.home.partition);
-        Err(Error::damaged(&cache, "its rows differed from the files, and have been dropped"))
+        Err(Error::corrupt(&cache, "its rows differed from the files, and have been dropped"))
     }
 
     /// One scan in key order serves all answers.
@@ -91,11 +91,11 @@ mod tests {
         }
         let head = Head { incarnation: Incarnation(1), ..Head::default() };
         writer.publish(vec![writer.batch(records.finish(), NOW)], head).await.unwrap();
-        let snapshot = writer.snapshot().unwrap();
-        let version = &snapshot.version;
+        let view = writer.view().unwrap();
+        let version = &view.version;
         version.rows.filled().await;
         version.rows.admit(Question::row(key::hash(b"any")), version.edition, || answer);
-        let passes = snapshot.verify_cache().await.is_ok();
+        let passes = view.verify_cache().await.is_ok();
         assert_eq!(version.rows.answers(version.edition).len(), usize::from(passes));
         passes
     }

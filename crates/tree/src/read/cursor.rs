@@ -387,7 +387,7 @@ impl<'a> Files<'a> {
         }
         let (_, packed) = self.ahead.pop().expect("the next block was read");
         let loan = query.allowance.borrow(packed.unpacked_bytes()).await?;
-        Ok((packed.unpack().map_err(|problem| file.damaged(problem))?, loan))
+        Ok((packed.unpack().map_err(|problem| file.corrupt(problem))?, loan))
     }
 
     async fn read_ahead(

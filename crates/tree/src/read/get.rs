@@ -9,7 +9,7 @@ use futures::future::join_all;
 
 use super::layers::{Layer, Layers};
 use super::sieve::{RunSet, Several, sift};
-use super::{Row, Snapshot};
+use super::{Row, View};
 use crate::file::{File, Resident};
 use crate::forest::{Allowance, ReadMemory, Urgency};
 use crate::format::{Entry, key};
@@ -18,13 +18,13 @@ use crate::{Batch, Error};
 
 /// A key of which it is known which runs may have it.
 pub struct Get<'a> {
-    snapshot: &'a Snapshot,
+    view: &'a View,
     key: &'a Bytes,
     hash: u64,
     runs: RunSet,
 }
 
-impl Snapshot {
+impl View {
     /// One row, unless it is absent, deleted or expired.
     pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
         let get = self.gets([key]).next().expect("there is one for each key");
@@ -46,12 +46,7 @@ impl Snapshot {
             |run, (key, _)| run.files_for(key),
             |_, metadata, &(_, hash)| metadata.may_hold_key(hash),
         );
-        keys.into_iter().zip(sets).map(|((key, hash), runs)| Get {
-            snapshot: self,
-            key,
-            hash,
-            runs,
-        })
+        keys.into_iter().zip(sets).map(|((key, hash), runs)| Get { view: self, key, hash, runs })
     }
 
     /// What `found` makes of the key's youngest row or tombstone, and of what that is a slice of.
@@ -114,27 +109,27 @@ impl Snapshot {
 impl Get<'_> {
     /// Whether it is certain to have no row.
     pub fn is_absent(&self) -> bool {
-        self.runs.is_empty() && self.snapshot.batches().is_empty()
+        self.runs.is_empty() && self.view.batches().is_empty()
     }
 
-    /// See [`Snapshot::get`].
+    /// See [`View::get`].
     pub async fn row(self, allowance: Allowance<'_>) -> Result<Option<Row>, Error> {
         match self.find(allowance).await {
-            Err(error) => Err(Box::pin(self.snapshot.explain(error)).await),
+            Err(error) => Err(Box::pin(self.view.explain(error)).await),
             found => found,
         }
     }
 
     async fn find(&self, allowance: Allowance<'_>) -> Result<Option<Row>, Error> {
-        let Self { snapshot, key, hash, runs } = *self;
-        let (settings, version, now) = (snapshot.head().settings, &*snapshot.version, snapshot.now);
+        let Self { view, key, hash, runs } = *self;
+        let (settings, version, now) = (view.head().settings, &*view.version, view.now);
         let row = |entry: Entry<'_>, bytes: &Bytes| {
             let value = entry.value.filter(|_| !settings.expired(entry.written, now))?;
             Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
         };
-        if let batches @ [_, ..] = snapshot.batches()
+        if let batches @ [_, ..] = view.batches()
             && let Some(found) =
-                snapshot.search(batches, RunSet::NONE, (key, hash), allowance, row).await?
+                view.search(batches, RunSet::NONE, (key, hash), allowance, row).await?
         {
             return Ok(found);
         }
@@ -152,7 +147,7 @@ impl Get<'_> {
             row(entry, bytes)
         };
         let read =
-            pin!(snapshot.search(&[], runs, (key, hash), allowance, keep).map_ok(Option::flatten));
-        snapshot.cached_or(question, cached, read).await
+            pin!(view.search(&[], runs, (key, hash), allowance, keep).map_ok(Option::flatten));
+        view.cached_or(question, cached, read).await
     }
 }

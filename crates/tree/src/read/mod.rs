@@ -1,7 +1,7 @@
-//! Gets and ranges, each of one `snapshot`.
+//! Gets and ranges, each of one `view`.
 //!
 //! The `sieve` first asks the filters which runs are worth a look. A `get` then goes through those
-//! `layers` until it finds its key. A `walk` has a `cursor` in each, which a `scan` merges.
+//! `layers` until it finds its key. A `walk` has a `cursor` in each, which a `scan` compactions.
 
 mod check_cache;
 mod cursor;
@@ -9,7 +9,7 @@ mod get;
 mod layers;
 mod scan;
 mod sieve;
-mod snapshot;
+mod view;
 mod walk;
 mod waste;
 
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use tidemark_protocol::{Page, Record, RecordsBuilder, Timestamp};
 
 pub use self::get::Get;
-pub use self::snapshot::Snapshot;
+pub use self::view::View;
 pub use self::walk::Walk;
 pub(crate) use self::waste::Waste;
 

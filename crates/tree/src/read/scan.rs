@@ -1,4 +1,4 @@
-//! Merges cursors into a page, lazily: a run is opened only once it may hold the next row.
+//! Compactions cursors into a page, lazily: a run is opened only once it may hold the next row.
 
 use futures::future::try_join_all;
 use smallvec::SmallVec;
@@ -12,7 +12,7 @@ use crate::forest::Loan;
 
 /// A long page lets other reads run after this many rows, live or not.
 const ROWS_PER_TURN: usize = 1024;
-/// This many dead rows in a row are worth telling the holder of.
+/// This many dead rows in a row are worth telling the primary of.
 const WASTEFUL_ROWS: u64 = 256;
 
 type Indexes = SmallVec<[usize; 16]>;

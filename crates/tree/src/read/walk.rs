@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use tidemark_protocol::{Direction, KeyRange, Page};
 
-use super::Snapshot;
+use super::View;
 use super::cursor::{Cursor, Query};
 use super::layers::{Layer, Layers};
 use super::scan::Scan;
@@ -16,14 +16,14 @@ use crate::rows::{Answer, Question};
 
 /// A range of which it is known which runs may have rows in it.
 pub struct Walk<'a> {
-    snapshot: &'a Snapshot,
+    view: &'a View,
     range: &'a KeyRange,
     /// Of the prefix that the whole range shares, if it does.
     prefix_hash: Option<u64>,
     runs: RunSet,
 }
 
-impl Snapshot {
+impl View {
     /// The first live rows of `range`. It stops at `max_rows`, or once it has `max_bytes`.
     pub async fn page(
         &self,
@@ -37,7 +37,7 @@ impl Snapshot {
         walk.page(direction, max_rows, max_bytes, memory.allowance(true)).await
     }
 
-    /// As [`Snapshot::gets`], for ranges.
+    /// As [`View::gets`], for ranges.
     pub fn walks<'a>(
         &'a self,
         ranges: impl IntoIterator<Item = &'a KeyRange>,
@@ -58,13 +58,13 @@ impl Snapshot {
         let mut sets = sets.into_iter();
         ranges.into_iter().map(move |(range, prefix_hash)| {
             let runs = prefix_hash.and_then(|_| sets.next()).unwrap_or(RunSet::ALL);
-            Walk { snapshot: self, range, prefix_hash, runs }
+            Walk { view: self, range, prefix_hash, runs }
         })
     }
 }
 
 impl Walk<'_> {
-    /// See [`Snapshot::page`].
+    /// See [`View::page`].
     pub async fn page(
         self,
         direction: Direction,
@@ -72,13 +72,13 @@ impl Walk<'_> {
         max_bytes: usize,
         allowance: Allowance<'_>,
     ) -> Result<Page, Error> {
-        let Self { snapshot, range, .. } = self;
-        let has_none = self.runs.is_empty() && snapshot.batches().is_empty();
+        let Self { view, range, .. } = self;
+        let has_none = self.runs.is_empty() && view.batches().is_empty();
         if has_none || range.is_empty() || max_rows == 0 {
             return Ok(Page::default());
         }
-        let (settings, version) = (snapshot.head().settings, &*snapshot.version);
-        let question = self.prefix_hash.filter(|_| snapshot.is_durable());
+        let (settings, version) = (view.head().settings, &*view.version);
+        let question = self.prefix_hash.filter(|_| view.is_durable());
         let question = question.map(|hash| Question::page(hash, direction));
         let read = pin!(async {
             let page = self.scan(direction, max_rows, max_bytes, allowance).await?;
@@ -89,10 +89,10 @@ impl Walk<'_> {
             Ok(page)
         });
         let cached = |answer: Answer| {
-            answer.page((range, direction), (max_rows, max_bytes), (settings, snapshot.now))
+            answer.page((range, direction), (max_rows, max_bytes), (settings, view.now))
         };
         let page = match question {
-            Some(question) => snapshot.cached_or(question, cached, read).await?,
+            Some(question) => view.cached_or(question, cached, read).await?,
             None => read.await?,
         };
         allowance.keep(allowance.borrow(page.rows.bytes().len() as u64).await?);
@@ -106,14 +106,13 @@ impl Walk<'_> {
         max_bytes: usize,
         allowance: Allowance<'_>,
     ) -> Result<Page, Error> {
-        let (snapshot, version) = (self.snapshot, &*self.snapshot.version);
-        let query =
-            Query::new(self.range, direction, snapshot.head().settings, snapshot.now, allowance);
+        let (view, version) = (self.view, &*self.view.version);
+        let query = Query::new(self.range, direction, view.head().settings, view.now, allowance);
         let query = query.limited(&version.runs, max_rows, max_bytes);
         let cursors = {
             let (runs, spacing) = (self.runs.of(&version.runs), self.runs.spacing(&version.runs));
-            let mut cursors = Vec::with_capacity(snapshot.batches().len() + runs.len());
-            let layers = Layers::new(snapshot.batches(), &runs);
+            let mut cursors = Vec::with_capacity(view.batches().len() + runs.len());
+            let layers = Layers::new(view.batches(), &runs);
             cursors.extend(layers.filter_map(|layer| match layer {
                 Layer::Held(held) => Cursor::in_memory(held, &query),
                 Layer::Run(run) => Cursor::in_files(run, &query, spacing),
@@ -121,7 +120,7 @@ impl Walk<'_> {
             cursors
         };
         match Scan::new(&query, cursors).page(max_rows, max_bytes, &version.home.waste).await {
-            Err(error) => Err(Box::pin(snapshot.explain(error)).await),
+            Err(error) => Err(Box::pin(view.explain(error)).await),
             page => page,
         }
     }

@@ -1,4 +1,4 @@
-//! How ranges tell the holder that dead rows slow them down.
+//! How ranges tell the primary that dead rows slow them down.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;

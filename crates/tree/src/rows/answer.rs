@@ -178,7 +178,7 @@ impl Answer {
 
     /// What can still be believed of it, before the runs of later editions are laid over it.
     ///
-    /// A merge of those runs may have dropped a cached row together with its tombstone, and then
+    /// A compaction of those runs may have dropped a cached row together with its tombstone, and then
     /// nothing would delete it here. A row of the older runs is safe, since its tombstone has to stay.
     /// `newest_older` is when the last of those was written, if there are any. A row that is newer is
     /// forgotten, and the later runs bring it back if it lives. `None` if there is no telling.

@@ -1,7 +1,7 @@
 //! A table's proven answers, saved in files that the manifest names.
 //!
 //! So a hot set is fenced, swept and dropped like any other file. It is only ever a cache: one that
-//! is damaged, missing or too far behind makes for a cold start, and nothing worse.
+//! is corrupt, missing or too far behind makes for a cold start, and nothing worse.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ const NEW_PART: u64 = 4;
 /// or once the runs that it lacks are this many times as large.
 const BEHIND_RATIO: u64 = 4;
 /// It is saved early once the proven answers have grown by this part. Each that it lacks costs the
-/// next holder a GET for every run.
+/// next primary a GET for every run.
 const GROWTH_PART: u64 = 64;
 const ANSWERS_PER_TURN: usize = 256;
 
@@ -123,7 +123,7 @@ impl HotSet {
             for some in stored.answers.chunks(ANSWERS_PER_TURN) {
                 let answers = some.iter().map(|stored| Answer::parse(stored, settings));
                 let answers = answers.collect::<Result<Vec<_>, _>>();
-                let answers = answers.map_err(|problem| part.damaged(problem))?;
+                let answers = answers.map_err(|problem| part.corrupt(problem))?;
                 if forest.rows.proven_room_bytes() == 0 {
                     return Ok(());
                 }

@@ -133,7 +133,7 @@ fn report(home: &Home, outcome: Result<(), Error>) {
     let partition = &home.partition;
     match outcome {
         Ok(()) => {}
-        // It has almost surely been merged away. If it is lost, a read that needs it will say so.
+        // It has almost surely been compacted away. If it is lost, a read that needs it will say so.
         Err(error) if error.is_missing() => {
             tracing::debug!(%partition, "a file was gone before it could warm the cache");
         }

@@ -1,7 +1,7 @@
 //! Rows and pages in memory, and the hot set that a copy of them makes in storage.
 //!
 //! Hot rows are scattered, so a cache of rows holds many times more of them than one of blocks, and
-//! no merge disturbs it. Each publish starts an *edition* of the tree. A `table` of `answer`s is
+//! no compaction disturbs it. Each publish starts an *edition* of the tree. A `table` of `answer`s is
 //! right for one edition, and each flush takes it to the next. A table that is behind, as a
 //! `hot_set` is, is brought up to date by the `keeper` from the runs of later editions.
 //!

@@ -1,4 +1,4 @@
-//! Becoming the holder.
+//! Becoming the primary.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use tidemark_protocol::{Epoch, Generation, Incarnation};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
 use super::fence_writer::FenceWriter;
-use super::holder::Holder;
+use super::primary::ManifestWriter;
 use crate::format::{Edition, Manifest};
 use crate::tree::Local;
 use crate::version::Version;
@@ -24,7 +24,7 @@ pub async fn claim(tree: &Arc<Local>, permit: Permit<'_>) -> Result<Writer, Erro
             return Err(Error::Superseded);
         }
         let blank = Version::load(tree, claimed(tree, Manifest::default(), &fence, 0));
-        return Ok(Writer::start(Holder::new(tree, blank, None, fence)));
+        return Ok(Writer::start(ManifestWriter::new(tree, blank, None, fence)));
     }
     // Keeps what is loaded for its files until the claim has them.
     let last = found.as_ref().map(|found| home.parse_manifest(&found.bytes)).transpose()?;
@@ -35,7 +35,7 @@ pub async fn claim(tree: &Arc<Local>, permit: Permit<'_>) -> Result<Writer, Erro
     take_over(tree, found, fence, permit, |found| match found {
         Some(found) => home.parse_manifest(&found.bytes),
         None if is_new => Ok(Manifest::default()),
-        None => Err(Error::damaged(&home.manifest_path, "it is missing")),
+        None => Err(Error::corrupt(&home.manifest_path, "it is missing")),
     })
     .await
 }
@@ -106,7 +106,7 @@ async fn take_over(
         let version = Version::load(tree, claimed(tree, old, &fence, number));
         // A file that is open already keeps its bounds, whatever a forged manifest says of it.
         let manifest = version.to_manifest();
-        manifest.check().map_err(|problem| Error::damaged(&home.manifest_path, problem))?;
+        manifest.check().map_err(|problem| Error::corrupt(&home.manifest_path, problem))?;
         let bytes = manifest.encode(&home.partition, forest.env.random());
         if !permit() {
             return Err(Error::Superseded);
@@ -120,7 +120,7 @@ async fn take_over(
                     fence.save(&version).await?;
                 }
                 let object = Some(Object { bytes, tag });
-                return Ok(Writer::start(Holder::new(tree, version, object, fence)));
+                return Ok(Writer::start(ManifestWriter::new(tree, version, object, fence)));
             }
             Swap::Lost(other) => found = other,
         }

@@ -8,7 +8,7 @@ use crate::format::Fence;
 use crate::home::Home;
 use crate::version::Version;
 
-/// What is known of the fence in storage. One that is damaged counts as the lowest, and is replaced.
+/// What is known of the fence in storage. One that is corrupt counts as the lowest, and is replaced.
 #[derive(Default)]
 pub struct FenceWriter {
     pub stored: Fence,
@@ -30,7 +30,7 @@ impl FenceWriter {
         Self { stored: Fence::parse(&object.bytes).unwrap_or_default(), tag: Some(object.tag) }
     }
 
-    /// Writes the fence of `version`, unless that or a later holder's is there. Outlasts any outage.
+    /// Writes the fence of `version`, unless that or a later primary's is there. Outlasts any outage.
     pub async fn save(&mut self, version: &Version) -> Result<(), Error> {
         let (home, fence) = (&version.home, version.fence());
         while self.stored < fence {

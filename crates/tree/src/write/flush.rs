@@ -7,9 +7,9 @@ use futures::future::try_join_all;
 use tidemark_env::Pool;
 use tidemark_protocol::{KeyRange, Timestamp};
 
-use super::holder::Holder;
-use super::merge::{input_bytes, merge};
+use super::compaction::{compaction, input_bytes};
 use super::output::{Cause, Output, Rules};
+use super::primary::ManifestWriter;
 use crate::batch::{Contents, Held, latest_by_key};
 use crate::forest::Urgency;
 use crate::format::Edition;
@@ -17,7 +17,7 @@ use crate::rows::absorb;
 use crate::version::{Run, Version};
 use crate::{Batch, Error, Head};
 
-/// How many spilled runs are merged at once.
+/// How many spilled runs are compacted at once.
 const FAN_IN: usize = 16;
 /// A part of a flush has this much at least, or enough to fill a file. Small filters take more
 /// bytes a row.
@@ -25,40 +25,48 @@ const PART_BYTES: u64 = 16 << 20;
 const MOST_PARTS: u64 = 8;
 const SAMPLES_PER_PART: usize = 64;
 
-pub async fn spill(holder: Arc<Holder>, batches: Vec<Batch>, keeps: bool) -> Result<Batch, Error> {
+pub async fn spill(
+    primary: Arc<ManifestWriter>,
+    batches: Vec<Batch>,
+    keeps: bool,
+) -> Result<Batch, Error> {
     // The head that it will be published under is not known, so no row can be dropped.
-    let mut head = holder.version().head.clone().unwrap_or_default();
+    let mut head = primary.version().head.clone().unwrap_or_default();
     head.stream_time = Timestamp::ZERO;
-    let runs = write_runs(&holder, &batches, &Rules::new(&head, None)).await?;
+    let runs = write_runs(&primary, &batches, &Rules::new(&head, None)).await?;
     let size_bytes = batches.iter().map(Batch::size_bytes).sum();
-    let (generation, kept) = (holder.generation, keeps.then_some(batches));
+    let (generation, kept) = (primary.generation, keeps.then_some(batches));
     Ok(Batch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept })))
 }
 
-pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> Result<(), Error> {
-    let (old, before) = (holder.version().head.clone(), holder.version().edition);
+pub async fn publish(
+    primary: &Arc<ManifestWriter>,
+    batches: Vec<Batch>,
+    head: Head,
+) -> Result<(), Error> {
+    let (old, before) = (primary.version().head.clone(), primary.version().edition);
     let afresh = head.dropped || old.is_none_or(|old| old.incarnation != head.incarnation);
     let (mut absorbed, mut run) = (None, None);
     if !head.dropped && batches.iter().any(|batch| batch.size_bytes() > 0) {
-        absorbed = if afresh { None } else { holder.take_run_at_cap() };
-        let mut older = if afresh { Vec::new() } else { holder.version().runs.clone() };
+        absorbed = if afresh { None } else { primary.take_run_at_cap() };
+        let mut older = if afresh { Vec::new() } else { primary.version().runs.clone() };
         older.retain(|run| !is_same(absorbed.as_ref(), run));
         let rules = Rules { older: Some(older), ..Rules::new(&head, None) };
-        let flush = flush(holder.clone(), absorbed.clone(), batches.clone(), rules);
-        run = match holder.home.forest.env.spawn_on(Pool::Flush, flush).await {
+        let flush = flush(primary.clone(), absorbed.clone(), batches.clone(), rules);
+        run = match primary.home.forest.env.spawn_on(Pool::Flush, flush).await {
             Ok(run) => run,
-            Err(error) => return Err(holder.explain(error).await),
+            Err(error) => return Err(primary.explain(error).await),
         };
         if let (Some(run), None) = (&run, &absorbed) {
-            holder.upkeep.lock().traffic.note_flush(run.shape.bytes);
+            primary.upkeep.lock().traffic.note_flush(run.shape.bytes);
         }
     }
     let change = |base: &Version| {
         let mut runs = Vec::new();
         if afresh {
-            holder.upkeep.lock().cancel_merges();
+            primary.upkeep.lock().cancel_compactions();
         } else {
-            runs = unexpired(holder, base, &head);
+            runs = unexpired(primary, base, &head);
             runs.retain(|run| !is_same(absorbed.as_ref(), run));
         }
         let mut next = base.next(Some(head), runs);
@@ -70,14 +78,14 @@ pub async fn publish(holder: &Arc<Holder>, batches: Vec<Batch>, head: Head) -> R
         next.hot_set.take_if(|_| afresh);
         Some(next)
     };
-    let swapped = holder.swap(change).await;
-    holder.upkeep.lock().end_flush();
+    let swapped = primary.swap(change).await;
+    primary.upkeep.lock().end_flush();
     swapped?;
     let batches = batches.iter().flat_map(Batch::nearest).cloned().collect();
-    if afresh || !absorb(holder.version(), before, batches).await {
-        holder.tree.keep_rows(Urgency::Warming);
+    if afresh || !absorb(primary.version(), before, batches).await {
+        primary.tree.keep_rows(Urgency::Warming);
     }
-    holder.version().rows.changed.notify_one();
+    primary.version().rows.changed.notify_one();
     Ok(())
 }
 
@@ -86,8 +94,8 @@ fn is_same(absorbed: Option<&Arc<Run>>, run: &Arc<Run>) -> bool {
 }
 
 /// The runs of `base` without the files that have wholly expired.
-fn unexpired(holder: &Holder, base: &Version, head: &Head) -> Vec<Arc<Run>> {
-    let mut upkeep = holder.upkeep.lock();
+fn unexpired(primary: &ManifestWriter, base: &Version, head: &Head) -> Vec<Arc<Run>> {
+    let mut upkeep = primary.upkeep.lock();
     let mut runs = Vec::with_capacity(base.runs.len() + 1);
     for run in &base.runs {
         let mut files = run.files.clone();
@@ -105,7 +113,7 @@ fn unexpired(holder: &Holder, base: &Version, head: &Head) -> Vec<Arc<Run>> {
 
 /// One run of `batches` on top of `under`, or none if no row is left.
 async fn flush(
-    holder: Arc<Holder>,
+    primary: Arc<ManifestWriter>,
     under: Option<Arc<Run>>,
     batches: Vec<Batch>,
     rules: Rules,
@@ -114,8 +122,8 @@ async fn flush(
     let (partial, rules) = (&Rules { older: None, ..rules }, &rules);
     let is_whole = under.is_none() && batches.iter().all(|batch| held(batch).is_some());
     let mut runs = Vec::from_iter(under);
-    runs.extend(write_runs(&holder, &batches, if is_whole { rules } else { partial }).await?);
-    let forest = &holder.home.forest;
+    runs.extend(write_runs(&primary, &batches, if is_whole { rules } else { partial }).await?);
+    let forest = &primary.home.forest;
     while runs.len() > 1 {
         let rules = if runs.len() <= FAN_IN { rules } else { partial };
         for group in std::mem::take(&mut runs).chunks(FAN_IN) {
@@ -126,7 +134,7 @@ async fn flush(
                         .overflows
                         .enter(Output::buffer_bytes(forest, Cause::Overflow, input_bytes(group)))
                         .await;
-                    merge(&holder, group.to_vec(), rules, Cause::Overflow).await?
+                    compaction(&primary, group.to_vec(), rules, Cause::Overflow).await?
                 }
             });
         }
@@ -143,45 +151,45 @@ fn held(batch: &Batch) -> Option<&Held> {
 
 /// A run for each stretch of batches in memory, between the runs that were spilled already.
 async fn write_runs(
-    holder: &Arc<Holder>,
+    primary: &Arc<ManifestWriter>,
     batches: &[Batch],
     rules: &Rules,
 ) -> Result<Vec<Arc<Run>>, Error> {
-    holder.prepare_for_uploads().await?;
+    primary.prepare_for_uploads().await?;
     let (mut written, mut stretch) = (Vec::new(), Vec::new());
     for batch in batches {
         match &*batch.0 {
             Contents::Held(_) => stretch.push(batch.clone()),
             Contents::Spilled { runs, generation, .. } => {
-                if *generation != holder.generation {
+                if *generation != primary.generation {
                     return Err(Error::Superseded);
                 }
-                written.extend(write_run(holder, std::mem::take(&mut stretch), rules).await?);
+                written.extend(write_run(primary, std::mem::take(&mut stretch), rules).await?);
                 written.extend_from_slice(runs);
             }
         }
     }
-    written.extend(write_run(holder, stretch, rules).await?);
+    written.extend(write_run(primary, stretch, rules).await?);
     Ok(written)
 }
 
 /// A large run is written in parts by key, side by side, since its writer is probably waiting.
 async fn write_run(
-    holder: &Arc<Holder>,
+    primary: &Arc<ManifestWriter>,
     batches: Vec<Batch>,
     rules: &Rules,
 ) -> Result<Option<Arc<Run>>, Error> {
     let size_bytes: u64 = batches.iter().map(Batch::size_bytes).sum();
-    let part_bytes = PART_BYTES.min(2 * holder.home.forest.config.file_bytes as u64);
+    let part_bytes = PART_BYTES.min(2 * primary.home.forest.config.file_bytes as u64);
     let parts = (size_bytes / part_bytes).min(MOST_PARTS);
     if parts < 2 {
-        return write_part(holder, &batches, KeyRange::all(), size_bytes, rules).await;
+        return write_part(primary, &batches, KeyRange::all(), size_bytes, rules).await;
     }
     let write = |keys| {
-        let (holder, batches, rules) = (holder.clone(), batches.clone(), rules.clone());
-        let env = holder.home.forest.env.clone();
+        let (primary, batches, rules) = (primary.clone(), batches.clone(), rules.clone());
+        let env = primary.home.forest.env.clone();
         env.spawn_on(Pool::Flush, async move {
-            write_part(&holder, &batches, keys, size_bytes / parts, &rules).await
+            write_part(&primary, &batches, keys, size_bytes / parts, &rules).await
         })
     };
     let runs = try_join_all(split(&batches, parts as usize).into_iter().map(write)).await?;
@@ -204,13 +212,13 @@ fn split(batches: &[Batch], parts: usize) -> Vec<KeyRange> {
 }
 
 async fn write_part(
-    holder: &Arc<Holder>,
+    primary: &Arc<ManifestWriter>,
     batches: &[Batch],
     keys: KeyRange,
     size_bytes: u64,
     rules: &Rules,
 ) -> Result<Option<Arc<Run>>, Error> {
-    let forest = &holder.home.forest;
+    let forest = &primary.home.forest;
     let _room = forest.flushes.enter(Output::buffer_bytes(forest, Cause::Flush, size_bytes)).await;
     let mut entries = Vec::new();
     for held in batches.iter().filter_map(held) {
@@ -218,7 +226,7 @@ async fn write_part(
     }
     // A flush in parts is a backfill's, whose blocks would push out those that other trees read.
     let is_hot = keys == KeyRange::all();
-    let mut output = Output::new(holder, rules, Cause::Flush, size_bytes);
+    let mut output = Output::new(primary, rules, Cause::Flush, size_bytes);
     for index in latest_by_key(&entries) {
         if output.push(entries[index], is_hot) {
             output.pause().await?;

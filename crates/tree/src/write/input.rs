@@ -9,7 +9,7 @@ use crate::forest::Urgency;
 use crate::format::{Block, Packed, Place, key};
 use crate::version::Run;
 
-/// How many chunks are on their way while one is merged, from the disk cache and from storage.
+/// How many chunks are on their way while one is compacted, from the disk cache and from storage.
 const CHUNKS_AHEAD: usize = 2;
 const FAR_CHUNKS_AHEAD: usize = 5;
 
@@ -59,8 +59,8 @@ impl Input {
             {
                 let file = &self.files[*position];
                 self.fresh = (number == 0).then_some(*position);
-                let block = packed.unpack().map_err(|problem| file.damaged(problem))?;
-                // Left to the output's assertion, this would bring down one holder after another.
+                let block = packed.unpack().map_err(|problem| file.corrupt(problem))?;
+                // Left to the output's assertion, this would bring down one primary after another.
                 let previous = self.previous.replace(block.clone());
                 let before = previous.as_ref().map(|previous| previous.key(previous.rows() - 1));
                 let keys = before.into_iter().chain((0..block.rows()).map(|row| block.key(row)));
@@ -68,7 +68,7 @@ impl Input {
                 let is_within = *file.info.first <= *ends[0] && *ends[1] <= *file.info.last;
                 let starts_well = number > 0 || *file.info.first == *ends[0];
                 if !(is_within && starts_well && keys.is_sorted_by(|low, high| low < high)) {
-                    return Err(file.damaged("its rows are out of order"));
+                    return Err(file.corrupt("its rows are out of order"));
                 }
                 return Ok(Some((block, file.home.forest.disk.is_none() && file.is_hot(number))));
             }

@@ -1,16 +1,16 @@
-//! How the holder changes a tree.
+//! How the primary changes a tree.
 //!
-//! `claim` makes a [`Writer`]. A `flush` sorts batches into an `output`; a `merge` reads `input`s
-//! into one, when the `policy` says so. Both end in a swap of the manifest, by the `holder`.
+//! `claim` makes a [`Writer`]. A `flush` sorts batches into an `output`; a `compaction` reads `input`s
+//! into one, when the `policy` says so. Both end in a swap of the manifest, by the `primary`.
 
 mod claim;
+mod compaction;
 mod fence_writer;
 mod flush;
-mod holder;
 mod input;
-mod merge;
 mod output;
 mod policy;
+mod primary;
 mod proposal;
 mod saver;
 mod sweep;
@@ -20,4 +20,4 @@ mod writer;
 
 pub(crate) use self::claim::{claim, salvage};
 pub(crate) use self::policy::Shape;
-pub use self::writer::{News, Writer};
+pub use self::writer::{ManifestUpdate, Writer};

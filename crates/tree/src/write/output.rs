@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidemark_env::{Pool, Spawned, yield_now};
 use tidemark_protocol::{Settings, Timestamp};
 
-use super::holder::Holder;
+use super::primary::ManifestWriter;
 use crate::file::File;
 use crate::forest::{BUFFERED_FILES, Charge, Counter, Purpose, Shared};
 use crate::format::{Built, Entry, FileBuilder, FileId, key};
@@ -51,18 +51,18 @@ pub enum Cause {
     Flush,
     /// A flush is more runs than there is a place for.
     Overflow,
-    /// The policy chose the merge that has this number.
-    Merge(u64),
+    /// The policy chose the compaction that has this number.
+    Compaction(u64),
 }
 
 impl Cause {
     pub fn pool(self) -> Pool {
-        if let Self::Merge(_) = self { Pool::Merge } else { Pool::Flush }
+        if let Self::Compaction(_) = self { Pool::Compaction } else { Pool::Flush }
     }
 }
 
 pub struct Output<'a> {
-    holder: &'a Holder,
+    primary: &'a ManifestWriter,
     rules: &'a Rules,
     cause: Cause,
     expected_bytes: u64,
@@ -70,7 +70,7 @@ pub struct Output<'a> {
     keeps_hot_blocks: bool,
     builder: Option<FileBuilder>,
     step_bytes: usize,
-    /// How much of the file at hand the limit on merges has allowed for.
+    /// How much of the file at hand the limit on compactions has allowed for.
     paced_bytes: usize,
     uploads: VecDeque<Spawned<Result<Arc<File>, Error>>>,
     files: Vec<Arc<File>>,
@@ -85,15 +85,20 @@ impl<'a> Output<'a> {
         (copies * input_bytes).min(BUFFERED_FILES * forest.config.file_bytes as u64)
     }
 
-    pub fn new(holder: &'a Holder, rules: &'a Rules, cause: Cause, input_bytes: u64) -> Self {
-        let forest = &holder.home.forest;
+    pub fn new(
+        primary: &'a ManifestWriter,
+        rules: &'a Rules,
+        cause: Cause,
+        input_bytes: u64,
+    ) -> Self {
+        let forest = &primary.home.forest;
         Self {
-            holder,
+            primary,
             rules,
             cause,
             expected_bytes: input_bytes,
             written_bytes: 0,
-            keeps_hot_blocks: keeps_hot_blocks(&holder.home),
+            keeps_hot_blocks: keeps_hot_blocks(&primary.home),
             builder: None,
             step_bytes: 0,
             paced_bytes: 0,
@@ -116,8 +121,8 @@ impl<'a> Output<'a> {
             return self.step_bytes >= STEP_BYTES;
         }
         let builder = self.builder.get_or_insert_with(|| {
-            let forest = &self.holder.home.forest;
-            let id = FileId { generation: self.holder.generation, nonce: forest.env.random() };
+            let forest = &self.primary.home.forest;
+            let id = FileId { generation: self.primary.generation, nonce: forest.env.random() };
             FileBuilder::new(
                 id,
                 settings.prefix,
@@ -144,7 +149,7 @@ impl<'a> Output<'a> {
     pub fn can_adopt(&self, file: &File) -> bool {
         file.info.tombstones == 0
             && !self.rules.settings.expired(Timestamp(file.info.oldest), self.rules.now)
-            && file.info.size_bytes() >= self.holder.home.forest.config.file_bytes as u64 / 4
+            && file.info.size_bytes() >= self.primary.home.forest.config.file_bytes as u64 / 4
     }
 
     /// Takes `files` as they are, for the next rows.
@@ -184,25 +189,25 @@ impl<'a> Output<'a> {
     /// Waits for the oldest upload. A standby hears of it, unless it is the run's only file.
     async fn end_upload(&mut self) -> Result<(), Error> {
         let file = self.uploads.pop_front().expect("there are uploads").await?;
-        if let Cause::Merge(number) = self.cause
+        if let Cause::Compaction(number) = self.cause
             && self.files.len() + self.uploads.len() > 0
         {
-            self.holder.upkeep.lock().note_upload(number, &file.info);
-            self.holder.announce();
+            self.primary.upkeep.lock().note_upload(number, &file.info);
+            self.primary.announce();
         }
         self.files.push(file);
         Ok(())
     }
 
     async fn pace(&mut self, size_bytes: usize) {
-        if let Cause::Merge(_) = self.cause {
-            self.holder.home.forest.merges.pace((size_bytes - self.paced_bytes) as u64).await;
+        if let Cause::Compaction(_) = self.cause {
+            self.primary.home.forest.compactions.pace((size_bytes - self.paced_bytes) as u64).await;
         }
         self.paced_bytes = size_bytes;
     }
 
     async fn upload(&mut self, builder: FileBuilder) -> Result<(), Error> {
-        let home = &self.holder.home;
+        let home = &self.primary.home;
         let Built { info, bytes, metadata, hot } = builder.finish();
         self.pace(bytes.len()).await;
         self.paced_bytes = 0;
@@ -216,7 +221,7 @@ impl<'a> Output<'a> {
         hot.into_iter().for_each(|(number, block)| file.keep_block(number, block));
         self.keeps_hot_blocks = keeps_hot_blocks(home);
         let is_flush = matches!(self.cause, Cause::Flush);
-        let counter = if is_flush { Counter::FlushedBytes } else { Counter::MergedBytes };
+        let counter = if is_flush { Counter::FlushedBytes } else { Counter::CompactedBytes };
         self.uploads.push_back(home.forest.env.spawn_on(self.cause.pool(), async move {
             let (put, cache) = (file.upload(bytes.clone()), file.keep_on_disk(bytes.clone()));
             futures::future::join(put, cache).await.0?;
@@ -228,7 +233,7 @@ impl<'a> Output<'a> {
 }
 
 /// With a disk cache, a new block is cheap to read when it is wanted. And a bulk load's blocks, which
-/// its merges would spread to all their output, must not push out those that other trees read.
+/// its compactions would spread to all their output, must not push out those that other trees read.
 fn keeps_hot_blocks(home: &Home) -> bool {
     let memory = &home.forest.memory;
     home.forest.disk.is_none()

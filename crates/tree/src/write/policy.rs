@@ -1,4 +1,4 @@
-//! Which runs to merge. Pure: it sees their shapes and returns a choice.
+//! Which runs to compact. Pure: it sees their shapes and returns a choice.
 //!
 //! The base is the binomial schedule, which rewrites least for a bounded number of runs. It is
 //! stated in sizes rather than in counts of flushes, so it fits any tree that it is given. Two
@@ -20,7 +20,7 @@ const TARGET_RUNS: usize = 8;
 /// rows more than 8 times.
 const DEEP_FLUSHES: [f64; 2] = [1000.0, 4500.0];
 const SMALLEST_FLUSH_BYTES: f64 = 4096.0;
-/// Everything is merged once younger runs could replace this share of the oldest.
+/// Everything is compacted once younger runs could replace this share of the oldest.
 const REPLACED_SHARE: f64 = 0.8;
 /// A run is rewritten once expired rows in it make up this share of the tree.
 const EXPIRED_SHARE: f64 = 0.45;
@@ -29,8 +29,8 @@ const SMALL_TREE_BYTES: u64 = 1 << 20;
 /// A run is left to expire once its oldest row has lived this share of its time.
 const RETIRING_SHARE: f64 = 0.45;
 const MAX_RETIRED_RUNS: usize = 4;
-/// A larger merge leaves out its small young runs, to keep places free while it lasts.
-const LONG_MERGE_BYTES: f64 = 256e6;
+/// A larger compaction leaves out its small young runs, to keep places free while it lasts.
+const LONG_COMPACTION_BYTES: f64 = 256e6;
 const MOST_LEFT_OUT_SHARE: f64 = 1.0 / 16.0;
 /// The writer of a tree at its cap is held to this rate at first.
 const FIRST_LIMIT_BYTES_PER_S: f64 = 512e6;
@@ -45,15 +45,15 @@ pub struct Shape {
     /// Tombstones included.
     pub rows: u64,
     pub tombstones: u64,
-    /// How many rows the merge that made it dropped for newer ones.
+    /// How many rows the compaction that made it dropped for newer ones.
     pub replaced_rows: u64,
     pub oldest: Timestamp,
     pub newest: Timestamp,
 }
 
-/// The adjacent runs to merge next, of `runs`, oldest first. The first `busy` cannot be had.
+/// The adjacent runs to compact next, of `runs`, oldest first. The first `busy` cannot be had.
 ///
-/// The run in the last place that a manifest has is never chosen, so a flush can always merge into
+/// The run in the last place that a manifest has is never chosen, so a flush can always compaction into
 /// it.
 pub fn choose(
     runs: &[Shape],
@@ -71,7 +71,7 @@ pub fn choose(
     let has_dead_rows = |run: &Shape| run.tombstones > 0 || settings.expired(run.oldest, now);
     if busy == 0 && traffic.pays_for_purge(total(|run| run.rows)) && runs.iter().any(has_dead_rows)
     {
-        // The young runs have the tombstones, so they cannot be left out. Merged first, they take
+        // The young runs have the tombstones, so they cannot be left out. Compacted first, they take
         // one place.
         let young = shorten(0).end..runs.len();
         return Some(if young.len() > 2 { young } else { 0..runs.len() });
@@ -93,7 +93,7 @@ pub fn choose(
     let first = runs.iter().take(MAX_RETIRED_RUNS).take_while(is_retired).count().max(busy);
     let smallest = runs.iter().map(|run| run.bytes.max(1) as f64).fold(f64::MAX, f64::min);
     let flush_bytes = traffic.flush_bytes().unwrap_or(smallest);
-    // A new holder guesses the size of a flush from the smallest run, which may be a single row.
+    // A new primary guesses the size of a flush from the smallest run, which may be a single row.
     let flushes = total(|run| run.bytes) as f64 / flush_bytes.max(SMALLEST_FLUSH_BYTES);
     let target = TARGET_RUNS + DEEP_FLUSHES.iter().filter(|&&deep| flushes > deep).count();
     let places = if busy == 0 { target } else { (target + 1).min(MAX_RUNS - 2).max(busy + 1) };
@@ -101,7 +101,7 @@ pub fn choose(
         .then(|| shorten(first + ripest(&runs[first..], places - first, flush_bytes)))
 }
 
-/// A merge into the oldest of `runs` that is likely to be as good a `bargain`, or better.
+/// A compaction into the oldest of `runs` that is likely to be as good a `bargain`, or better.
 pub fn reclaim(
     runs: &[Shape],
     settings: Settings,
@@ -122,7 +122,7 @@ pub fn reclaim(
     pays(expired, runs[0].bytes as f64).then_some(0..1)
 }
 
-/// Whether merges have been finding that newer rows replace older ones.
+/// Whether compactions have been finding that newer rows replace older ones.
 fn is_overwritten(runs: &[Shape]) -> bool {
     let total = |of: fn(&Shape) -> u64| runs.iter().map(of).fold(0, u64::saturating_add);
     total(|run| run.replaced_rows.saturating_add(run.tombstones)) > total(|run| run.rows) / 16
@@ -134,34 +134,35 @@ fn weights(runs: &[Shape]) -> Vec<f64> {
     runs.iter().map(|run| run.bytes as f64 + 2.0 * run.tombstones as f64 * row_bytes).collect()
 }
 
-/// Where a merge of the youngest runs should start, so that `runs` fit in `places`.
+/// Where a compaction of the youngest runs should start, so that `runs` fit in `places`.
 ///
 /// In the binomial schedule, a run that has `p` places for itself and younger ones, and has been
-/// merged `d` times, holds `C(p + d, d)` flushes. It is merged again when the younger ones add up
+/// compacted `d` times, holds `C(p + d, d)` flushes. It is compacted again when the younger ones add up
 /// to `p / (d + 1)` of it.
 fn ripest(runs: &[Shape], places: usize, flush_bytes: f64) -> usize {
     let size = |run: &Shape| run.bytes.max(1) as f64;
     let ripeness = |index: usize| {
         let (bytes, places) = (size(&runs[index]), (places - index) as f64);
-        let (mut merges, mut due_bytes) = (0.0, flush_bytes);
-        while merges < 64.0 && due_bytes * (1.0 + places / (merges + 1.0)).sqrt() < bytes {
-            merges += 1.0;
-            due_bytes *= 1.0 + places / merges;
+        let (mut compactions, mut due_bytes) = (0.0, flush_bytes);
+        while compactions < 64.0 && due_bytes * (1.0 + places / (compactions + 1.0)).sqrt() < bytes
+        {
+            compactions += 1.0;
+            due_bytes *= 1.0 + places / compactions;
         }
         let younger: f64 = runs[index + 1..].iter().map(size).sum();
-        (younger / bytes * (merges + 1.0) / places).min(0.9)
+        (younger / bytes * (compactions + 1.0) / places).min(0.9)
     };
     // The oldest wins a tie.
     (0..places).rev().max_by(|&a, &b| ripeness(a).total_cmp(&ripeness(b))).unwrap_or(0)
 }
 
 /// The runs from `start` on, less the youngest if they are smaller than what will be flushed
-/// during a long merge. That keeps places free for those flushes, but costs some rewriting.
+/// during a long compaction. That keeps places free for those flushes, but costs some rewriting.
 fn shorten(start: usize, weights: &[f64], intake: f64) -> Range<usize> {
     let weight_from = |index: usize| weights[index..].iter().sum::<f64>();
     let total = weight_from(start);
     let is_small = |&end: &usize| {
-        total > LONG_MERGE_BYTES && weight_from(end) < total * intake.min(MOST_LEFT_OUT_SHARE)
+        total > LONG_COMPACTION_BYTES && weight_from(end) < total * intake.min(MOST_LEFT_OUT_SHARE)
     };
     start..(start + 2..weights.len()).find(is_small).unwrap_or(weights.len())
 }

@@ -32,7 +32,7 @@ impl Proposal {
 }
 
 impl Drop for Proposal {
-    /// A holder that wakes after a takeover abandons its swap. The new holder has swept already,
+    /// A primary that wakes after a takeover abandons its swap. The new primary has swept already,
     /// and will not again while it is idle, so nobody else would find these files.
     fn drop(&mut self) {
         if self.added.is_empty() {

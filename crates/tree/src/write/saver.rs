@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_env::Pool;
 
-use super::holder::Holder;
+use super::primary::ManifestWriter;
 use crate::Error;
 use crate::file::File;
 use crate::forest::Purpose;
@@ -15,9 +15,9 @@ use crate::version::Version;
 /// How often in a wait the saver looks whether the hot set has been outgrown.
 const STEPS: u32 = 8;
 /// A move waits no longer for a new hot set.
-const HEIR_WAIT: Duration = Duration::from_secs(5);
+const MOVE_TARGET_WAIT: Duration = Duration::from_secs(5);
 
-impl Holder {
+impl ManifestWriter {
     /// An idle tree has no timer.
     pub async fn keep_hot_set(self: Arc<Self>) {
         let (home, forest) = (&self.home, &self.home.forest);
@@ -33,30 +33,30 @@ impl Holder {
                 }
                 false
             };
-            let (is_for_heir, is_urgent) = tokio::select! {
+            let (is_for_move_target, is_urgent) = tokio::select! {
                 biased;
-                () = self.heir_waits.notified() => (true, true),
+                () = self.move_target_waits.notified() => (true, true),
                 is_outgrown = is_time => (false, is_outgrown),
             };
-            // Not at the priority of merges, since it takes a lock that reads need.
+            // Not at the priority of compactions, since it takes a lock that reads need.
             let save = forest.env.spawn_on(Pool::Flush, self.clone().save_hot_set(is_urgent));
             if save.await.is_err() {
                 return;
             }
-            if is_for_heir {
-                self.saved_for_heir.notify_waiters();
+            if is_for_move_target {
+                self.saved_for_move_target.notify_waiters();
                 // The change that it may have been waiting on can be one that is still unsaved.
                 home.rows().changed.notify_one();
             }
         }
     }
 
-    /// The saver does it, since a swap that is given up with its caller would end the holder.
-    pub async fn save_for_heir(&self) {
-        let (forest, saved) = (&self.home.forest, self.saved_for_heir.notified());
+    /// The saver does it, since a swap that is given up with its caller would end the primary.
+    pub async fn save_for_move_target(&self) {
+        let (forest, saved) = (&self.home.forest, self.saved_for_move_target.notified());
         if forest.disk.is_none() {
-            self.heir_waits.notify_one();
-            let _ = forest.env.timeout(HEIR_WAIT, saved).await;
+            self.move_target_waits.notify_one();
+            let _ = forest.env.timeout(MOVE_TARGET_WAIT, saved).await;
         }
     }
 

@@ -1,11 +1,11 @@
-//! Finds the files that a crash or a fenced holder left behind.
+//! Finds the files that a crash or a fenced primary left behind.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_env::{Instant, Spawned};
 
-use super::holder::Holder;
+use super::primary::ManifestWriter;
 use crate::forest::LANDING;
 use crate::format::FileId;
 use crate::home::Home;
@@ -14,7 +14,7 @@ use crate::version::Version;
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(3600);
 
-/// An old holder may wake and upload at any time, though less likely as time passes. So a tree is
+/// An old primary may wake and upload at any time, though less likely as time passes. So a tree is
 /// swept again and again, ever more rarely: for [`LANDING`] after a claim, and then while it is
 /// being written.
 pub struct Sweeps {
@@ -40,16 +40,16 @@ fn first_interval(home: &Home) -> Duration {
     (2 * home.forest.config.delete_grace).max(SHORTEST_INTERVAL)
 }
 
-impl Holder {
+impl ManifestWriter {
     pub fn sweep_after_claim(self: &Arc<Self>) {
-        let holder = self.clone();
+        let primary = self.clone();
         self.upkeep.lock().sweeps.after_claim = Some(self.home.forest.env.spawn(async move {
-            let forest = &holder.home.forest;
+            let forest = &primary.home.forest;
             let mut wait = forest.config.delete_grace;
-            let (mut waited, mut interval) = (Duration::ZERO, first_interval(&holder.home));
+            let (mut waited, mut interval) = (Duration::ZERO, first_interval(&primary.home));
             while waited < LANDING {
                 forest.env.sleep(wait).await;
-                holder.sweep().await;
+                primary.sweep().await;
                 waited += wait;
                 (wait, interval) = (interval.min(LANDING.saturating_sub(waited)), 2 * interval);
             }
@@ -57,7 +57,7 @@ impl Holder {
     }
 
     pub fn sweep_if_due(self: &Arc<Self>) {
-        let (holder, env) = (self.clone(), &self.home.forest.env);
+        let (primary, env) = (self.clone(), &self.home.forest.env);
         let mut upkeep = self.upkeep.lock();
         if upkeep.is_stopped() || env.now() < upkeep.sweeps.due {
             return;
@@ -65,7 +65,7 @@ impl Holder {
         let sweeps = &mut upkeep.sweeps;
         sweeps.interval = (2 * sweeps.interval).min(LONGEST_INTERVAL);
         sweeps.due = env.now() + env.jitter(sweeps.interval);
-        sweeps.after_flush = Some(env.spawn(async move { _ = holder.sweep().await }));
+        sweeps.after_flush = Some(env.spawn(async move { _ = primary.sweep().await }));
     }
 
     /// Whether it took place.
@@ -81,7 +81,7 @@ impl Holder {
         is_swept
     }
 
-    /// Every later manifest is made of `version`'s files, of this holder's uploads, to which it
+    /// Every later manifest is made of `version`'s files, of this primary's uploads, to which it
     /// has handles, and of files of later generations. So this is safe even long after a takeover.
     fn doom_orphans(&self, version: &Version, listed: Vec<FileId>) {
         let (forest, named) = (&self.home.forest, version.file_ids());

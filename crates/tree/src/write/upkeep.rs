@@ -1,4 +1,4 @@
-//! A holder's background work. It starts when a swap or a slow range calls for it,
+//! A primary's background work. It starts when a swap or a slow range calls for it,
 //! so an idle tree has none.
 
 use std::collections::BTreeSet;
@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tidemark_env::{Instant, Pool, Spawned};
 
-use super::holder::Holder;
 use super::output::{Cause, Output, Rules};
+use super::primary::ManifestWriter;
 use super::sweep::Sweeps;
 use super::traffic::Traffic;
-use super::{merge, policy};
+use super::{compaction, policy};
 use crate::Error;
 use crate::file::File;
 use crate::forest::{Counter, Part, bargain};
@@ -19,27 +19,27 @@ use crate::format::{Edition, FileId, FileInfo, MAX_RUNS};
 use crate::home::Home;
 use crate::version::{Run, Version};
 
-/// How long merges keep away from a run in which one of them met damage.
+/// How long compactions keep away from a run in which one of them met damage.
 const QUARANTINE: Duration = Duration::from_secs(300);
 const WASTE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Upkeep {
     stopped: bool,
-    merges: Vec<Merge>,
-    merges_started: u64,
+    compactions: Vec<Compaction>,
+    compactions_started: u64,
     /// The runs that the flush at hand is going to replace.
     reserved: Vec<Arc<Run>>,
     pub traffic: Traffic,
     /// As the last one to answer said.
     pub followers_disk_percent: u32,
-    /// The paths of damaged files, and until when to avoid them.
+    /// The paths of corrupt files, and until when to avoid them.
     quarantined: Vec<(String, Instant)>,
     pub sweeps: Sweeps,
     pub waste_watch: Option<Spawned<()>>,
     pub saver: Option<Spawned<()>>,
 }
 
-struct Merge {
+struct Compaction {
     number: u64,
     inputs: Vec<Arc<Run>>,
     /// The input that a stage is replacing.
@@ -53,8 +53,8 @@ impl Upkeep {
     pub fn new(home: &Home) -> Self {
         Self {
             stopped: false,
-            merges: Vec::new(),
-            merges_started: 0,
+            compactions: Vec::new(),
+            compactions_started: 0,
             reserved: Vec::new(),
             traffic: Traffic::default(),
             followers_disk_percent: 0,
@@ -68,7 +68,7 @@ impl Upkeep {
     pub fn stop(&mut self) {
         self.stopped = true;
         self.waste_watch = None;
-        self.merges.clear();
+        self.compactions.clear();
         self.sweeps.stop();
         self.saver = None;
     }
@@ -77,26 +77,26 @@ impl Upkeep {
         self.stopped
     }
 
-    /// Ends the merges. Only a swap in the making may call this, since then none of them is in one.
-    pub fn cancel_merges(&mut self) {
-        self.merges.clear();
+    /// Ends the compactions. Only a swap in the making may call this, since then none of them is in one.
+    pub fn cancel_compactions(&mut self) {
+        self.compactions.clear();
     }
 
     pub fn upcoming(&self) -> Vec<FileInfo> {
-        self.merges.iter().flat_map(|merge| &merge.uploaded).cloned().collect()
+        self.compactions.iter().flat_map(|compaction| &compaction.uploaded).cloned().collect()
     }
 
-    fn merge(&mut self, number: u64) -> Option<&mut Merge> {
-        self.merges.iter_mut().find(|merge| merge.number == number)
+    fn compaction(&mut self, number: u64) -> Option<&mut Compaction> {
+        self.compactions.iter_mut().find(|compaction| compaction.number == number)
     }
 
     pub fn note_upload(&mut self, number: u64, info: &FileInfo) {
-        if let Some(merge) = self.merge(number) {
-            merge.uploaded.push(info.clone());
+        if let Some(compaction) = self.compaction(number) {
+            compaction.uploaded.push(info.clone());
         }
     }
 
-    /// Keeps merges away from `run` until the flush at hand has ended.
+    /// Keeps compactions away from `run` until the flush at hand has ended.
     pub fn reserve(&mut self, run: &Arc<Run>) {
         self.reserved.push(run.clone());
     }
@@ -105,9 +105,12 @@ impl Upkeep {
         self.reserved.clear();
     }
 
-    /// Whether a merge or a flush is going to replace `run`.
+    /// Whether a compaction or a flush is going to replace `run`.
     pub fn is_taken(&self, run: &Arc<Run>) -> bool {
-        let inputs = self.merges.iter().flat_map(|merge| merge.inputs.iter().chain(&merge.staged));
+        let inputs = self
+            .compactions
+            .iter()
+            .flat_map(|compaction| compaction.inputs.iter().chain(&compaction.staged));
         inputs.chain(&self.reserved).any(|taken| Arc::ptr_eq(taken, run))
     }
 
@@ -116,7 +119,7 @@ impl Upkeep {
     }
 }
 
-impl Holder {
+impl ManifestWriter {
     /// For a flush: takes the youngest run if there is no place for another.
     pub fn take_run_at_cap(&self) -> Option<Arc<Run>> {
         let mut upkeep = self.upkeep.lock();
@@ -126,8 +129,8 @@ impl Holder {
         youngest
     }
 
-    /// Starts the merges that the policy wants.
-    pub fn plan_merges(self: &Arc<Self>) {
+    /// Starts the compactions that the policy wants.
+    pub fn plan_compactions(self: &Arc<Self>) {
         let env = &self.home.forest.env;
         let mut upkeep = self.upkeep.lock();
         let version = self.version();
@@ -147,18 +150,20 @@ impl Holder {
                 let bargain = bargain(&self.home.forest, upkeep.followers_disk_percent)
                     .filter(|_| busy == 0)?;
                 let choice = policy::reclaim(&shapes, settings, now, traffic, bargain)?;
-                self.home.count(Counter::ReclaimingMerges, 1);
+                self.home.count(Counter::DiskPressureCompactions, 1);
                 Some(choice)
             };
             let choose = || policy::choose(&shapes, busy, settings, now, traffic);
             let Some(choice) = reclaim().or_else(choose) else { return };
             let rules = Rules::new(head, Some(&version.runs[..choice.start]));
             let inputs = version.runs[choice].to_vec();
-            upkeep.merges_started += 1;
-            let number = upkeep.merges_started;
-            let task = env.spawn_on(Pool::Merge, self.clone().merge(number, inputs.clone(), rules));
-            let debt = self.home.forest.merges.debt_bytes.add(merge::input_bytes(&inputs));
-            upkeep.merges.push(Merge {
+            upkeep.compactions_started += 1;
+            let number = upkeep.compactions_started;
+            let task = env
+                .spawn_on(Pool::Compaction, self.clone().compaction(number, inputs.clone(), rules));
+            let debt =
+                self.home.forest.compactions.debt_bytes.add(compaction::input_bytes(&inputs));
+            upkeep.compactions.push(Compaction {
                 number,
                 inputs,
                 staged: None,
@@ -173,51 +178,53 @@ impl Holder {
     pub async fn watch_waste(self: Arc<Self>) {
         loop {
             self.home.waste.has_grown.notified().await;
-            self.plan_merges();
+            self.plan_compactions();
             self.home.forest.env.sleep(WASTE_INTERVAL).await;
         }
     }
 
-    async fn merge(self: Arc<Self>, number: u64, inputs: Vec<Arc<Run>>, rules: Rules) {
-        if let Err(error) = self.try_merge(number, inputs, rules).await
-            && let Error::Damaged { object, problem } = self.explain(error).await
+    async fn compaction(self: Arc<Self>, number: u64, inputs: Vec<Arc<Run>>, rules: Rules) {
+        if let Err(error) = self.try_compaction(number, inputs, rules).await
+            && let Error::Corrupt { object, problem } = self.explain(error).await
         {
-            tracing::error!(object, problem, "a merge met a damaged file");
-            self.home.count(Counter::FailedMerges, 1);
+            tracing::error!(object, problem, "a compaction met a corrupt file");
+            self.home.count(Counter::FailedCompactions, 1);
             let until = self.home.forest.env.now() + QUARANTINE;
             self.upkeep.lock().quarantined.push((object, until));
         }
         // This drops the task's own handle, so nothing after it may wait.
-        self.upkeep.lock().merges.retain(|merge| merge.number != number);
-        self.plan_merges();
+        self.upkeep.lock().compactions.retain(|compaction| compaction.number != number);
+        self.plan_compactions();
     }
 
-    async fn try_merge(
+    async fn try_compaction(
         self: &Arc<Self>,
         number: u64,
         inputs: Vec<Arc<Run>>,
         rules: Rules,
     ) -> Result<(), Error> {
-        let (forest, input_bytes) = (&self.home.forest, merge::input_bytes(&inputs));
+        let (forest, input_bytes) = (&self.home.forest, compaction::input_bytes(&inputs));
         let flushed_bytes = self.upkeep.lock().traffic.flushed_bytes;
         if !inputs.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()) {
             forest.gets.lull().await;
         }
-        let buffer_bytes = Output::buffer_bytes(forest, Cause::Merge(number), input_bytes);
-        let room = forest.merges.enter(input_bytes, buffer_bytes).await;
+        let buffer_bytes = Output::buffer_bytes(forest, Cause::Compaction(number), input_bytes);
+        let room = forest.compactions.enter(input_bytes, buffer_bytes).await;
         let began = forest.env.now();
-        let _running = forest.merges.running.add(1);
+        let _running = forest.compactions.running.add(1);
         let files = inputs.iter().flat_map(|run| &run.files);
         let files: Vec<_> = files.map(|file| (file.info.id(), file.info.rows)).collect();
-        let merged = merge::merge(self, inputs, &rules, Cause::Merge(number)).await?;
+        let compacted =
+            compaction::compaction(self, inputs, &rules, Cause::Compaction(number)).await?;
         let is_purge = rules.older.as_ref().is_some_and(Vec::is_empty);
-        let read_rows = rewritten_rows(&files, merged.as_deref());
+        let read_rows = rewritten_rows(&files, compacted.as_deref());
         drop((room, rules));
-        self.swap(|base| replace(base, &self.upkeep.lock().merge(number)?.inputs, merged)).await?;
+        self.swap(|base| replace(base, &self.upkeep.lock().compaction(number)?.inputs, compacted))
+            .await?;
         let took = forest.env.now() - began;
-        tracing::debug!(partition = %self.home.partition, input_bytes, ?took, "merged");
+        tracing::debug!(partition = %self.home.partition, input_bytes, ?took, "compacted");
         let traffic = &mut self.upkeep.lock().traffic;
-        traffic.note_merge(input_bytes, flushed_bytes);
+        traffic.note_compaction(input_bytes, flushed_bytes);
         if is_purge {
             self.home.waste.take();
             (traffic.wasted_rows, traffic.purged_rows) = (0, Some(read_rows));
@@ -225,52 +232,53 @@ impl Holder {
         Ok(())
     }
 
-    /// Swaps in `files` for the oldest input of a merge that is under way.
+    /// Swaps in `files` for the oldest input of a compaction that is under way.
     pub async fn end_stage(&self, number: u64, files: Vec<Arc<File>>) -> Result<(), Error> {
         let change = |base: &Version| {
             let mut upkeep = self.upkeep.lock();
-            let merge = upkeep.merge(number)?;
-            // It has changes of all the inputs now, and the merge may never end.
-            let (old, edition) = (&merge.inputs[0], latest_edition(&merge.inputs));
+            let compaction = upkeep.compaction(number)?;
+            // It has changes of all the inputs now, and the compaction may never end.
+            let (old, edition) = (&compaction.inputs[0], latest_edition(&compaction.inputs));
             let new = Run::new(files, old.shape.replaced_rows)?.of_edition(edition);
             let mut next = base.next(base.head.clone(), base.runs.clone());
             *next.runs.iter_mut().find(|run| Arc::ptr_eq(run, old))? = new.clone();
-            if merge.inputs.iter().any(|run| run.shape.tombstones > 0) {
+            if compaction.inputs.iter().any(|run| run.shape.tombstones > 0) {
                 next.purged = next.purged.max(edition);
             }
             // Until the swap has ended, either may be the one in the tree.
-            merge.staged = Some(std::mem::replace(&mut merge.inputs[0], new));
+            compaction.staged = Some(std::mem::replace(&mut compaction.inputs[0], new));
             Some(next)
         };
         self.swap(change).await?;
-        self.home.count(Counter::MergeStages, 1);
-        let _old = self.upkeep.lock().merge(number).and_then(|merge| merge.staged.take());
+        self.home.count(Counter::CompactionStages, 1);
+        let _old =
+            self.upkeep.lock().compaction(number).and_then(|compaction| compaction.staged.take());
         Ok(())
     }
 }
 
-/// The rows in those of a merge's `files` that did not pass into `merged` as they were.
-fn rewritten_rows(files: &[(FileId, u32)], merged: Option<&Run>) -> u64 {
+/// The rows in those of a compaction's `files` that did not pass into `compacted` as they were.
+fn rewritten_rows(files: &[(FileId, u32)], compacted: Option<&Run>) -> u64 {
     let kept: BTreeSet<_> =
-        merged.iter().flat_map(|run| &run.files).map(|it| it.info.id()).collect();
+        compacted.iter().flat_map(|run| &run.files).map(|it| it.info.id()).collect();
     files.iter().filter(|(id, _)| !kept.contains(id)).map(|&(_, rows)| u64::from(rows)).sum()
 }
 
-/// Not always the youngest's, since one that a merge left half done has that merge's.
+/// Not always the youngest's, since one that a compaction left half done has that compaction's.
 fn latest_edition(runs: &[Arc<Run>]) -> Edition {
     runs.iter().map(|run| run.edition).max().unwrap_or_default()
 }
 
-/// `base` with `merged` in place of `inputs`, unless those are gone.
-fn replace(base: &Version, inputs: &[Arc<Run>], merged: Option<Arc<Run>>) -> Option<Version> {
+/// `base` with `compacted` in place of `inputs`, unless those are gone.
+fn replace(base: &Version, inputs: &[Arc<Run>], compacted: Option<Arc<Run>>) -> Option<Version> {
     let start = base.runs.iter().position(|run| Arc::ptr_eq(run, &inputs[0]))?;
     let mut runs = base.runs.clone();
     let edition = latest_edition(inputs);
-    let is_purge = merged.as_ref().map_or(0, |run| run.shape.tombstones)
+    let is_purge = compacted.as_ref().map_or(0, |run| run.shape.tombstones)
         < inputs.iter().map(|run| run.shape.tombstones).sum();
     let purged = if is_purge { base.purged.max(edition) } else { base.purged };
-    let merged = merged.map(|run| run.of_edition(edition));
-    let replaced = runs.splice(start..start + inputs.len(), merged);
+    let compacted = compacted.map(|run| run.of_edition(edition));
+    let replaced = runs.splice(start..start + inputs.len(), compacted);
     assert!(replaced.zip(inputs).all(|(run, input)| Arc::ptr_eq(&run, input)));
     Some(Version { purged, ..base.next(base.head.clone(), runs) })
 }

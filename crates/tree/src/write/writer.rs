@@ -6,16 +6,16 @@ use tidemark_env::{Pool, Spawned};
 use tidemark_protocol::{Generation, Incarnation, Offset, Records, Timestamp};
 use tokio::sync::watch;
 
-use super::holder::Holder;
+use super::primary::ManifestWriter;
 use super::{flush, policy};
 use crate::batch::{Contents, Held};
 use crate::forest::Purpose;
 use crate::format::MAX_RUNS;
-use crate::{Batch, Error, Head, Snapshot};
+use crate::{Batch, Error, Head, View};
 
 /// What a standby needs to keep up.
 #[derive(Clone, Debug, Default)]
-pub struct News {
+pub struct ManifestUpdate {
     /// The incarnation of the manifest in it.
     pub incarnation: Incarnation,
     /// The durable offset of that manifest.
@@ -24,25 +24,25 @@ pub struct News {
     pub bytes: Bytes,
 }
 
-/// The holder's right to change a tree. Merges and the deletion of dead files run while it lives.
-pub struct Writer(Arc<Holder>);
+/// The primary's right to change a tree. Compactions and the deletion of dead files run while it lives.
+pub struct Writer(Arc<ManifestWriter>);
 
 impl Writer {
-    pub(super) fn start(holder: Arc<Holder>) -> Self {
-        holder.plan_merges();
-        let watch = holder.home.forest.env.spawn(holder.clone().watch_waste());
-        holder.upkeep.lock().waste_watch = Some(watch);
-        Self(holder)
+    pub(super) fn start(primary: Arc<ManifestWriter>) -> Self {
+        primary.plan_compactions();
+        let watch = primary.home.forest.env.spawn(primary.clone().watch_waste());
+        primary.upkeep.lock().waste_watch = Some(watch);
+        Self(primary)
     }
 
-    /// This holder's generation.
+    /// This primary's generation.
     pub fn generation(&self) -> Generation {
         self.0.generation
     }
 
     /// The last manifest that this writer claimed or swapped in. `None` before the very first.
-    pub fn snapshot(&self) -> Option<Snapshot> {
-        Snapshot::of(self.0.version())
+    pub fn view(&self) -> Option<View> {
+        View::of(self.0.version())
     }
 
     /// Wraps records that follow stream time `before`, and charges them to the memory budget.
@@ -66,7 +66,7 @@ impl Writer {
         self.0.home.forest.env.spawn_on(Pool::Flush, flush::spill(self.0.clone(), batches, true))
     }
 
-    /// Whether two more runs would leave it short of its cap, where a flush is merged into the last.
+    /// Whether two more runs would leave it short of its cap, where a flush is compacted into the last.
     pub fn has_places_to_spare(&self) -> bool {
         self.0.version().runs.len() + 2 < MAX_RUNS
     }
@@ -76,7 +76,7 @@ impl Writer {
     /// never returns `Unavailable`. One at a time; if it fails or is dropped, drop the writer.
     pub async fn publish(&self, batches: Vec<Batch>, head: Head) -> Result<(), Error> {
         flush::publish(&self.0, batches, head).await?;
-        self.0.plan_merges();
+        self.0.plan_compactions();
         self.0.sweep_if_due();
         Ok(())
     }
@@ -87,14 +87,14 @@ impl Writer {
         (has_no_manifest || self.0.sweep().await).then_some(()).ok_or(Error::Superseded)
     }
 
-    /// Before a planned move. Without a disk cache, the heir will be only as warm as the hot set.
+    /// Before a planned move. Without a disk cache, the move target will be only as warm as the hot set.
     pub async fn save_hot_set(&self) {
-        self.0.save_for_heir().await;
+        self.0.save_for_move_target().await;
     }
 
-    /// Changes with each swap, and each file of a long merge.
-    pub fn news(&self) -> watch::Receiver<News> {
-        self.0.news.subscribe()
+    /// Changes with each swap, and each file of a long compaction.
+    pub fn manifest_update(&self) -> watch::Receiver<ManifestUpdate> {
+        self.0.manifest_update.subscribe()
     }
 
     /// Takes a follower's [`Forest::disk_percent`](crate::Forest::disk_percent). Dead rows fill its
@@ -110,12 +110,12 @@ impl Writer {
         at_cap.map_or(Duration::ZERO, |run| policy::delay(run.shape.bytes, size_bytes))
     }
 
-    /// Ends merges and sweeps, as dropping it does.
+    /// Ends compactions and sweeps, as dropping it does.
     pub fn stop(&self) {
         self.0.upkeep.lock().stop();
     }
 
-    /// Completes if a merge finds that another holder has claimed the tree, or if the copy meets a
+    /// Completes if a compaction finds that another primary has claimed the tree, or if the copy meets a
     /// manifest of another history.
     pub async fn superseded(&self) {
         let (mut lost, mut rows) = (self.0.superseded.subscribe(), self.0.home.rows.subscribe());

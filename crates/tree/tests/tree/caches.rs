@@ -18,10 +18,10 @@ async fn filled(rows: u64, config: &Config) -> World {
 async fn duplicate_misses_share_one_get_that_outlives_its_first_caller() {
     let world = filled(1000, &Config::default()).await;
     let node = world.node(&Config::default(), None);
-    let (snapshot, key) = (node.refresh().await, key(500));
+    let (view, key) = (node.refresh().await, key(500));
     world.settle().await;
-    assert!(world.env.timeout(LATENCY / 2, snapshot.get(&key)).await.is_err());
-    let rows = join_all((0..10).map(|_| snapshot.get(&key))).await;
+    assert!(world.env.timeout(LATENCY / 2, view.get(&key)).await.is_err());
+    let rows = join_all((0..10).map(|_| view.get(&key))).await;
     assert!(rows.into_iter().all(|row| row.unwrap().unwrap().value == value(500)));
     assert_eq!(node.metric("miss_gets"), 1);
 }
@@ -30,12 +30,12 @@ async fn duplicate_misses_share_one_get_that_outlives_its_first_caller() {
 async fn a_dropped_file_gives_up_its_blocks_but_not_at_the_cost_of_its_last_reader() {
     let world = filled(1000, &Config::default()).await;
     let node = world.node(&Config::default(), None);
-    let snapshot = node.forest.tree(partition()).refresh().await.unwrap().unwrap();
+    let view = node.forest.tree(partition()).refresh().await.unwrap().unwrap();
     for number in (0..2000).step_by(100) {
-        snapshot.get(&key(number)).await.unwrap().unwrap();
+        view.get(&key(number)).await.unwrap().unwrap();
     }
     world.settle().await;
-    drop(snapshot);
+    drop(view);
     assert!(node.metric("cache_bytes") > 0);
     world.settle().await;
     assert_eq!(node.metric("cache_bytes"), 0);
@@ -45,10 +45,10 @@ async fn a_dropped_file_gives_up_its_blocks_but_not_at_the_cost_of_its_last_read
 async fn absent_keys_seldom_reach_storage() {
     let world = filled(20_000, &Config::default()).await;
     let node = world.node(&Config::default(), None);
-    let snapshot = node.refresh().await;
+    let view = node.refresh().await;
     world.settle().await;
     for number in (1..40_000).step_by(2) {
-        assert_eq!(snapshot.get(&key(number)).await, Ok(None));
+        assert_eq!(view.get(&key(number)).await, Ok(None));
     }
     assert!(node.metric("miss_gets") <= 3);
 }
@@ -58,11 +58,11 @@ async fn gets_keep_to_the_budget_and_reads_pass_background_work() {
     let config = Config { gets_per_s: 20, file_bytes: 4000, ..Config::default() };
     let world = filled(10_000, &config).await;
     let node = world.node(&config, None);
-    let snapshot = node.refresh().await;
+    let view = node.refresh().await;
     world.env.sleep(Duration::from_secs(1)).await;
     let before = node.metric("background_gets");
     assert!((15..=23).contains(&before));
-    snapshot.get(&key(19_000)).await.unwrap().unwrap();
+    view.get(&key(19_000)).await.unwrap().unwrap();
     assert!(node.metric("background_gets") - before <= 18);
     world.settle().await;
     assert!(node.metric("background_gets") > 200);
@@ -73,8 +73,8 @@ async fn a_scan_reads_ahead_and_leaves_the_cache_alone() {
     let world = filled(20_000, &Config::default()).await;
     for direction in [Direction::Forward, Direction::Reverse] {
         let node = world.node(&Config::default(), None);
-        let (snapshot, all) = (node.refresh().await, KeyRange::all());
-        let page = snapshot.page(&all, direction, usize::MAX, usize::MAX).await.unwrap();
+        let (view, all) = (node.refresh().await, KeyRange::all());
+        let page = view.page(&all, direction, usize::MAX, usize::MAX).await.unwrap();
         assert_eq!(page.rows.len(), 20_000);
         assert!(node.metric("miss_gets") < 12 && node.metric("cache_bytes") < 10_000);
     }
@@ -84,19 +84,19 @@ async fn a_scan_reads_ahead_and_leaves_the_cache_alone() {
 async fn each_long_page_takes_one_get_for_each_run() {
     let (world, config) = (World::new(1), Config::default());
     let node = world.node(&config, None);
-    node.forest.limit_merges(Some(0));
+    node.forest.limit_compactions(Some(0));
     let writer = node.claim().await;
     for run in 0..4 {
         put(&writer, (run..40_000).step_by(4)).await.unwrap();
     }
     let node = world.node(&config, None);
-    let snapshot = node.refresh().await;
+    let view = node.refresh().await;
     world.settle().await;
     for first in (0..40_000).step_by(4000) {
         let range = KeyRange { start: key(first), end: None };
-        snapshot.page(&range, Direction::Forward, 4000, usize::MAX).await.unwrap();
+        view.page(&range, Direction::Forward, 4000, usize::MAX).await.unwrap();
     }
-    assert_eq!((snapshot.runs(), node.metric("miss_gets")), (4, 10 * 4));
+    assert_eq!((view.runs(), node.metric("miss_gets")), (4, 10 * 4));
 }
 
 #[tokio::test(start_paused = true)]
@@ -104,18 +104,18 @@ async fn a_get_that_hangs_is_hedged_and_a_storm_of_them_within_a_quarter_of_the_
     let config = Config { gets_per_s: 100, ..Config::default() };
     let world = filled(20_000, &config).await;
     let node = world.node(&config, None);
-    let snapshot = node.refresh().await;
+    let view = node.refresh().await;
     world.settle().await;
-    snapshot.get(&key(0)).await.unwrap();
+    view.get(&key(0)).await.unwrap();
     node.link.state.lock().hanging = 1;
-    assert!(world.env.timeout(LATENCY * 4, snapshot.get(&key(100))).await.is_ok());
+    assert!(world.env.timeout(LATENCY * 4, view.get(&key(100))).await.is_ok());
     assert_eq!(node.metric("hedged_gets"), 1);
 
     node.link.state.lock().hanging = u64::MAX;
     let before = node.requests();
     let get = async |number: u64| {
         world.env.sleep(Duration::from_millis(number * 20)).await;
-        snapshot.get(&key(200 + number * 100)).await
+        view.get(&key(200 + number * 100)).await
     };
     assert!(world.env.timeout(Duration::from_secs(2), join_all((0..100).map(get))).await.is_err());
     assert!((25..=2 * 25 + 50).contains(&node.metric("hedged_gets")));
@@ -135,17 +135,17 @@ async fn the_newest_rows_of_a_prefix_take_only_the_young_runs_or_one_wait() {
     }
     let range = KeyRange::prefix(&[1]);
     let node = world.node(&Config::default(), Some(disk));
-    let snapshot = node.refresh().await;
+    let view = node.refresh().await;
     world.settle().await;
     let before = node.metric("disk_hits");
-    let page = snapshot.page(&range, Direction::Reverse, 10, usize::MAX).await.unwrap();
+    let page = view.page(&range, Direction::Reverse, 10, usize::MAX).await.unwrap();
     assert_eq!(tidemark_tree::Row::all_of(&page)[9].key[..], [1, 6, 2]);
     assert_eq!(node.metric("disk_hits") - before, 2);
 
     let node = world.node(&Config::default(), None);
-    let snapshot = node.refresh().await;
+    let view = node.refresh().await;
     world.settle().await;
-    let page = snapshot.page(&range, Direction::Reverse, 100, usize::MAX);
+    let page = view.page(&range, Direction::Reverse, 100, usize::MAX);
     assert_eq!(world.env.timeout(LATENCY * 3 / 2, page).await.unwrap().unwrap().rows.len(), 48);
 }
 
@@ -162,33 +162,34 @@ async fn escaped_prefixes_survive_in_the_manifest_and_spare_the_runs_that_lack_t
         writer.publish(vec![batch], head(settings)).await.unwrap();
     }
     let node = world.node(&Config::default(), None);
-    let snapshot = node.refresh().await;
+    let view = node.refresh().await;
     world.settle().await;
-    assert_eq!((snapshot.head().settings, snapshot.runs()), (settings, 3));
+    assert_eq!((view.head().settings, view.runs()), (settings, 3));
     let range = KeyRange::prefix(&prefix(10));
-    let page = snapshot.page(&range, Direction::Forward, 10, usize::MAX).await.unwrap();
+    let page = view.page(&range, Direction::Forward, 10, usize::MAX).await.unwrap();
     assert_eq!((page.rows.len(), node.metric("miss_gets")), (1, 1));
 }
 
 #[tokio::test(start_paused = true)]
-async fn merges_cool_neither_the_holder_nor_its_standby() {
+async fn compactions_cool_neither_the_primary_nor_its_standby() {
     for has_disk in [false, true] {
         let (world, disks) = (World::new(1), [Disk::new(1 << 30), Disk::new(1 << 30)]);
         let config = Config { file_bytes: 8000, ..Config::default() };
-        let holder = world.node(&config, has_disk.then(|| disks[0].clone()));
-        let (standby, writer) = (world.node(&config, Some(disks[1].clone())), holder.claim().await);
+        let primary = world.node(&config, has_disk.then(|| disks[0].clone()));
+        let (standby, writer) =
+            (world.node(&config, Some(disks[1].clone())), primary.claim().await);
         for number in 0..30 {
             put(&writer, (number..3000).step_by(30)).await.unwrap();
             world.settle().await;
-            let news = writer.news().borrow().clone();
-            standby.tree.follow(news.bytes).await.unwrap();
-            for node in [&holder, &standby] {
-                all_rows(&node.tree.snapshot().unwrap()).await.unwrap();
+            let manifest_update = writer.manifest_update().borrow().clone();
+            standby.tree.follow(manifest_update.bytes).await.unwrap();
+            for node in [&primary, &standby] {
+                all_rows(&node.tree.view().unwrap()).await.unwrap();
                 assert_eq!(node.metric("miss_gets"), 0);
             }
         }
         world.settle().await;
-        assert!(holder.metric("merged_bytes") > 0);
+        assert!(primary.metric("compacted_bytes") > 0);
         for disk in &disks[usize::from(!has_disk)..] {
             let live = world.files().await;
             assert!(disk.files.lock().keys().eq(live.iter().map(|file| &file.path)));
@@ -207,7 +208,7 @@ async fn a_load_that_nobody_reads_leaves_the_blocks_of_other_trees_in_memory() {
         put(&load, (part..100_000).step_by(50)).await.unwrap();
     }
     world.settle().await;
-    assert_eq!(all_rows(&neighbour.snapshot().unwrap()).await.unwrap().len(), 2000);
+    assert_eq!(all_rows(&neighbour.view().unwrap()).await.unwrap().len(), 2000);
     assert_eq!(node.metric("miss_gets"), 0);
 }
 
@@ -216,9 +217,9 @@ async fn a_run_that_was_written_ahead_is_not_written_or_read_again_and_updates_c
     let world = filled(1000, &Config::default()).await;
     let node = world.node(&Config::default(), None);
     let writer = node.claim().await;
-    node.forest.limit_merges(Some(0));
+    node.forest.limit_compactions(Some(0));
     for number in [0, 2] {
-        writer.snapshot().unwrap().get(&key(number)).await.unwrap().unwrap();
+        writer.view().unwrap().get(&key(number)).await.unwrap().unwrap();
     }
     world.settle().await;
     let change = records([(key(2).to_vec(), Some(value(7)), 0)].into_iter());
@@ -226,82 +227,84 @@ async fn a_run_that_was_written_ahead_is_not_written_or_read_again_and_updates_c
     let before = node.requests();
     writer.publish(vec![ahead], head(Settings::default())).await.unwrap();
     for (number, expected) in [(0, 0), (2, 7)] {
-        let row = writer.snapshot().unwrap().get(&key(number)).await.unwrap();
+        let row = writer.view().unwrap().get(&key(number)).await.unwrap();
         assert_eq!(row.unwrap().value, value(expected));
     }
     assert_eq!((node.requests() - before, node.metric("row_hits")), (1, 2));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_downloads_a_long_merge_while_it_is_written() {
+async fn a_standby_downloads_a_long_compaction_while_it_is_written() {
     let (world, disk) = (World::new(1), Disk::new(1 << 30));
     let config = Config { file_bytes: 32 << 10, ..Config::default() };
-    let (holder, standby) = (world.node(&config, None), world.node(&config, Some(disk.clone())));
-    holder.forest.limit_merges(Some(10_000));
-    let writer = holder.claim().await;
+    let (primary, standby) = (world.node(&config, None), world.node(&config, Some(disk.clone())));
+    primary.forest.limit_compactions(Some(10_000));
+    let writer = primary.claim().await;
     put(&writer, (0..20_000).step_by(2)).await.unwrap();
     put(&writer, (1..20_000).step_by(2)).await.unwrap();
-    let (mut news, mut most_files) = (writer.news(), 0);
+    let (mut manifest_update, mut most_files) = (writer.manifest_update(), 0);
     loop {
-        let (bytes, before) = (news.borrow_and_update().bytes.clone(), standby.requests());
+        let (bytes, before) =
+            (manifest_update.borrow_and_update().bytes.clone(), standby.requests());
         standby.tree.follow(bytes).await.unwrap();
-        if standby.tree.snapshot().unwrap().runs() == 1 {
+        if standby.tree.view().unwrap().runs() == 1 {
             assert!(standby.requests() - before <= 3 && most_files > 100);
             break;
         }
-        news.changed().await.unwrap();
+        manifest_update.changed().await.unwrap();
         most_files = disk.files.lock().len();
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_keeps_the_files_that_a_merge_passes_through() {
+async fn a_standby_keeps_the_files_that_a_compaction_passes_through() {
     let world = World::new(1);
     let config = Config { file_bytes: 32 << 10, ..Config::default() };
-    let (holder, standby) =
+    let (primary, standby) =
         (world.node(&config, None), world.node(&config, Some(Disk::new(1 << 30))));
-    holder.forest.limit_merges(Some(0));
-    let writer = holder.claim().await;
+    primary.forest.limit_compactions(Some(0));
+    let writer = primary.claim().await;
     put(&writer, 0..10_000).await.unwrap();
     put(&writer, 10_000..20_000).await.unwrap();
-    let news = writer.news().borrow().clone();
-    standby.tree.follow(news.bytes).await.unwrap();
-    assert_eq!(standby.tree.snapshot().unwrap().runs(), 2);
+    let manifest_update = writer.manifest_update().borrow().clone();
+    standby.tree.follow(manifest_update.bytes).await.unwrap();
+    assert_eq!(standby.tree.view().unwrap().runs(), 2);
 
     let before = standby.requests();
-    holder.forest.limit_merges(None);
+    primary.forest.limit_compactions(None);
     world.settle().await;
-    let news = writer.news().borrow().clone();
-    standby.tree.follow(news.bytes).await.unwrap();
+    let manifest_update = writer.manifest_update().borrow().clone();
+    standby.tree.follow(manifest_update.bytes).await.unwrap();
     world.settle().await;
-    let snapshot = standby.tree.snapshot().unwrap();
-    assert_eq!((snapshot.runs(), all_rows(&snapshot).await.unwrap().len()), (1, 20_000));
+    let view = standby.tree.view().unwrap();
+    assert_eq!((view.runs(), all_rows(&view).await.unwrap().len()), (1, 20_000));
     assert!(standby.requests() - before <= 3);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_warms_the_files_that_it_was_never_told_of_before_it_switches_to_them() {
+async fn a_move_target_warms_the_files_that_it_was_never_told_of_before_it_switches_to_them() {
     let (world, config) = (World::new(1), Config::default());
     let writer = world.node(&config, None).claim().await;
-    let heir = world.node(&config, Some(Disk::new(1 << 30)));
+    let move_target = world.node(&config, Some(Disk::new(1 << 30)));
     put(&writer, 0..100).await.unwrap();
-    let news = writer.news().borrow().clone();
-    heir.tree.follow(news.bytes).await.unwrap();
+    let manifest_update = writer.manifest_update().borrow().clone();
+    move_target.tree.follow(manifest_update.bytes).await.unwrap();
     put(&writer, 100..200).await.unwrap();
-    let snapshot = heir.claim().await.snapshot().unwrap();
-    assert_eq!((all_rows(&snapshot).await.unwrap().len(), heir.metric("miss_gets")), (200, 0));
+    let view = move_target.claim().await.view().unwrap();
+    assert_eq!((all_rows(&view).await.unwrap().len(), move_target.metric("miss_gets")), (200, 0));
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_without_a_disk_loads_blocks_only_if_it_has_memory_to_spare() {
+async fn a_move_target_without_a_disk_loads_blocks_only_if_it_has_memory_to_spare() {
     let world = filled(5000, &Config::default()).await;
-    let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();
+    let manifest_update =
+        world.node(&Config::default(), None).claim().await.manifest_update().borrow().clone();
     for (memory_bytes, is_warm) in [(1 << 30, true), (2 << 20, false)] {
-        let heir = world.node(&Config { memory_bytes, ..Config::default() }, None);
-        heir.tree.follow(news.bytes.clone()).await.unwrap();
-        heir.tree.inherit(news.bytes.clone()).await.unwrap();
-        all_rows(&heir.tree.snapshot().unwrap()).await.unwrap();
-        assert_eq!(heir.metric("miss_gets") == 0, is_warm);
+        let move_target = world.node(&Config { memory_bytes, ..Config::default() }, None);
+        move_target.tree.follow(manifest_update.bytes.clone()).await.unwrap();
+        move_target.tree.inherit(manifest_update.bytes.clone()).await.unwrap();
+        all_rows(&move_target.tree.view().unwrap()).await.unwrap();
+        assert_eq!(move_target.metric("miss_gets") == 0, is_warm);
     }
 }
 
@@ -309,12 +312,14 @@ async fn an_heir_without_a_disk_loads_blocks_only_if_it_has_memory_to_spare() {
 async fn a_new_standby_takes_one_get_a_file_and_a_quarter_of_the_budget() {
     let config = Config { gets_per_s: 100, file_bytes: 4000, ..Config::default() };
     let world = filled(5000, &config).await;
-    let news = world.node(&config, None).claim().await.news().borrow().clone();
+    let manifest_update =
+        world.node(&config, None).claim().await.manifest_update().borrow().clone();
     let standby = world.node(&config, Some(Disk::new(1 << 30)));
-    let cut_short =
-        world.env.timeout(Duration::from_secs(1), standby.tree.follow(news.bytes.clone()));
+    let cut_short = world
+        .env
+        .timeout(Duration::from_secs(1), standby.tree.follow(manifest_update.bytes.clone()));
     assert!(cut_short.await.is_err() && (20..=25).contains(&standby.requests()));
-    standby.tree.follow(news.bytes).await.unwrap();
+    standby.tree.follow(manifest_update.bytes).await.unwrap();
     assert_eq!(standby.requests(), world.files().await.len() as u64);
 }
 
@@ -325,8 +330,8 @@ async fn a_standby_that_switched_before_its_downloads_ended_is_not_warm() {
     let standby = world.node(&Config { gets_per_s: 20, ..config }, Some(Disk::new(1 << 30)));
     for (rows, is_warm) in [(0..10, true), (10..5000, false)] {
         put(&writer, rows).await.unwrap();
-        let news = writer.news().borrow().clone();
-        standby.tree.follow(news.bytes).await.unwrap();
+        let manifest_update = writer.manifest_update().borrow().clone();
+        standby.tree.follow(manifest_update.bytes).await.unwrap();
         assert_eq!(standby.tree.is_warm(), is_warm);
     }
     drop(writer);
@@ -337,9 +342,10 @@ async fn a_standby_that_switched_before_its_downloads_ended_is_not_warm() {
 #[tokio::test(start_paused = true)]
 async fn a_standby_with_a_full_disk_counts_as_warm_only_once_no_room_has_come() {
     let world = filled(1000, &Config::default()).await;
-    let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();
+    let manifest_update =
+        world.node(&Config::default(), None).claim().await.manifest_update().borrow().clone();
     let standby = world.node(&Config::default(), Some(Disk::new(1)));
-    standby.tree.follow(news.bytes).await.unwrap();
+    standby.tree.follow(manifest_update.bytes).await.unwrap();
     assert!(!standby.tree.is_warm());
     world.settle().await;
     assert!(standby.tree.is_warm());
@@ -348,13 +354,14 @@ async fn a_standby_with_a_full_disk_counts_as_warm_only_once_no_room_has_come() 
 #[tokio::test(start_paused = true)]
 async fn a_standby_loads_as_much_as_it_is_told() {
     let world = filled(100, &Config::default()).await;
-    let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();
+    let manifest_update =
+        world.node(&Config::default(), None).claim().await.manifest_update().borrow().clone();
     let levels =
         [(Warmth::None, false, 0), (Warmth::HotSet, true, 0), (Warmth::Everything, true, 1)];
     for (warmth, has_metadata, files) in levels {
         let disk = Disk::new(1 << 30);
         let node = world.node(&Config { warmth, ..Config::default() }, Some(disk.clone()));
-        node.tree.follow(news.bytes.clone()).await.unwrap();
+        node.tree.follow(manifest_update.bytes.clone()).await.unwrap();
         assert_eq!(
             (node.metric("metadata_bytes") > 0, disk.files.lock().len()),
             (has_metadata, files)
@@ -370,14 +377,14 @@ async fn the_disk_cache_fills_by_itself_and_serves_after_a_restart() {
     world.settle().await;
     drop(node);
     let node = world.node(&Config::default(), Some(disk.clone()));
-    let snapshot = node.refresh().await;
-    assert_eq!(all_rows(&snapshot).await.unwrap().len(), 1000);
+    let view = node.refresh().await;
+    assert_eq!(all_rows(&view).await.unwrap().len(), 1000);
     assert_eq!(node.requests(), 1);
 
     world.settle().await;
     disk.files.lock().clear();
     for number in (200..2000).step_by(100) {
-        snapshot.get(&key(number)).await.unwrap().unwrap();
+        view.get(&key(number)).await.unwrap().unwrap();
     }
     assert!(node.metric("miss_gets") <= 6 && disk.files.lock().len() == 1);
 }
@@ -387,8 +394,8 @@ async fn an_empty_disk_is_refilled_with_one_get_a_file_ahead_of_the_misses_that_
     let config = Config { gets_per_s: 100, file_bytes: 16 << 10, ..Config::default() };
     let world = filled(10_000, &config).await;
     let node = world.node(&config, Some(Disk::new(1 << 30)));
-    let snapshot = node.claim().await.snapshot().unwrap();
-    let get = async |number| snapshot.get(&key(number)).await.unwrap().unwrap().value;
+    let view = node.claim().await.view().unwrap();
+    let get = async |number| view.get(&key(number)).await.unwrap().unwrap().value;
     let numbers = || (0..20_000).step_by(20);
     assert!(join_all(numbers().map(get)).await.into_iter().eq(numbers().map(value)));
     world.settle().await;
@@ -402,10 +409,10 @@ async fn metadata_that_does_not_fit_is_evicted_and_loaded_again() {
     let config = Config { memory_bytes: 30_000, file_bytes: 40_000, ..Config::default() };
     let world = filled(20_000, &config).await;
     let node = world.node(&config, None);
-    let snapshot = node.refresh().await;
+    let view = node.refresh().await;
     for number in (0..80_000).step_by(314).map(|number| number % 40_000) {
-        assert_eq!(snapshot.get(&key(number)).await.unwrap().unwrap().value, value(number));
+        assert_eq!(view.get(&key(number)).await.unwrap().unwrap().value, value(number));
         assert!(node.metric("metadata_bytes") + node.metric("cache_bytes") <= config.memory_bytes);
     }
-    assert!(node.metric("metadata_evictions") > 0);
+    assert!(node.metric("index_filter_evictions") > 0);
 }

@@ -1,4 +1,4 @@
-//! A damaged or missing object is an error that names it, and never reads as "absent".
+//! A corrupt or missing object is an error that names it, and never reads as "absent".
 
 use bytes::Bytes;
 use tidemark_protocol::{Generation, Incarnation, PartitionId, Settings};
@@ -8,7 +8,7 @@ use tidemark_tree::{Config, Error, Head};
 use crate::world::{Disk, MANIFEST, World, all_rows, head, key, put, value};
 
 fn names<T>(result: &Result<T, Error>, path: &str) -> bool {
-    matches!(result, Err(Error::Damaged { object, .. }) if object == path)
+    matches!(result, Err(Error::Corrupt { object, .. }) if object == path)
 }
 
 async fn one_file(rows: u64) -> (World, String) {
@@ -34,11 +34,11 @@ async fn no_damage_to_a_file_goes_unnoticed() {
     let sound = world.read(&path).await;
     for bytes in spoilt(&sound) {
         world.write(&path, bytes).await;
-        let snapshot = world.node(&Config::default(), Some(Disk::new(1 << 20))).refresh().await;
-        assert!(names(&all_rows(&snapshot).await, &path));
-        assert!(names(&snapshot.verify().await, &path));
+        let view = world.node(&Config::default(), Some(Disk::new(1 << 20))).refresh().await;
+        assert!(names(&all_rows(&view).await, &path));
+        assert!(names(&view.verify().await, &path));
         for number in 0..6 {
-            let row = snapshot.get(&key(number)).await;
+            let row = view.get(&key(number)).await;
             assert!(names(&row, &path) || row.unwrap().unwrap().value == value(number));
         }
     }
@@ -47,25 +47,26 @@ async fn no_damage_to_a_file_goes_unnoticed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_damage_to_a_manifest_or_to_news_goes_unnoticed() {
+async fn no_damage_to_a_manifest_or_to_manifest_update_goes_unnoticed() {
     let (world, _) = one_file(6).await;
-    let news = world.node(&Config::default(), None).claim().await.news().borrow().clone();
+    let manifest_update =
+        world.node(&Config::default(), None).claim().await.manifest_update().borrow().clone();
     let node = world.node(&Config::default(), None);
-    for bytes in spoilt(&news.bytes).filter(|bytes| !bytes.is_empty()) {
-        assert!(matches!(node.tree.follow(bytes.into()).await, Err(Error::Damaged { .. })));
+    for bytes in spoilt(&manifest_update.bytes).filter(|bytes| !bytes.is_empty()) {
+        assert!(matches!(node.tree.follow(bytes.into()).await, Err(Error::Corrupt { .. })));
     }
     let other = node.forest.tree(PartitionId::new("job", "store", 2).unwrap());
-    assert!(matches!(other.follow(news.bytes).await, Err(Error::Damaged { .. })));
+    assert!(matches!(other.follow(manifest_update.bytes).await, Err(Error::Corrupt { .. })));
     for bytes in spoilt(&world.read(MANIFEST).await) {
         world.write(MANIFEST, bytes).await;
         assert!(names(&node.tree.refresh().await, MANIFEST));
         assert!(names(&node.tree.claim(&|| true).await, MANIFEST));
     }
-    assert!(node.tree.snapshot().is_none());
+    assert!(node.tree.view().is_none());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tree_that_lost_its_manifest_is_damaged_until_it_is_salvaged() {
+async fn a_tree_that_lost_its_manifest_is_corrupt_until_it_is_salvaged() {
     let (world, _) = one_file(6).await;
     world.cloud.delete(&[MANIFEST.into()]).await.unwrap();
     let node = world.node(&Config::default(), None);
@@ -73,7 +74,7 @@ async fn a_tree_that_lost_its_manifest_is_damaged_until_it_is_salvaged() {
     assert!(names(&node.tree.claim(&|| true).await, MANIFEST));
 
     let writer = node.tree.salvage(1000, &|| true).await.unwrap();
-    let head = writer.snapshot().unwrap().head().clone();
+    let head = writer.view().unwrap().head().clone();
     assert_eq!((writer.generation(), head.incarnation), (Generation(1000), Incarnation(1000)));
     assert!(head.dropped);
     world.settle().await;
@@ -85,13 +86,13 @@ async fn a_tree_that_lost_a_file_says_so_and_can_be_dropped() {
     let (world, path) = one_file(6).await;
     world.cloud.delete(std::slice::from_ref(&path)).await.unwrap();
     let writer = world.node(&Config::default(), None).claim().await;
-    assert!(names(&writer.snapshot().unwrap().get(&key(3)).await, &path));
+    assert!(names(&writer.view().unwrap().get(&key(3)).await, &path));
     writer.publish(Vec::new(), Head { dropped: true, ..head(Settings::default()) }).await.unwrap();
-    assert_eq!(all_rows(&writer.snapshot().unwrap()).await, Ok(Vec::new()));
+    assert_eq!(all_rows(&writer.view().unwrap()).await, Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_file_that_a_merge_replaced_is_outdated_and_not_damaged() {
+async fn a_file_that_a_compaction_replaced_is_outdated_and_not_corrupt() {
     let (world, _) = one_file(6).await;
     let reader = world.node(&Config::default(), None);
     let old = reader.refresh().await;
@@ -101,7 +102,7 @@ async fn a_file_that_a_merge_replaced_is_outdated_and_not_damaged() {
     }
     world.settle().await;
     assert_eq!(old.get(&key(3)).await, Err(Error::Outdated));
-    assert_eq!(all_rows(&reader.tree.snapshot().unwrap()).await.unwrap().len(), 14);
+    assert_eq!(all_rows(&reader.tree.view().unwrap()).await.unwrap().len(), 14);
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,12 +114,12 @@ async fn damage_in_the_disk_cache_is_fetched_again() {
         let node = world.node(&Config::default(), Some(disk));
         let rows = all_rows(&node.refresh().await).await.unwrap();
         assert!(rows.iter().map(|row| row.value.to_vec()).eq((0..6).map(value)));
-        assert_eq!(node.metric("damaged_disk_reads"), 1);
+        assert_eq!(node.metric("corrupt_disk_reads"), 1);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn merges_go_around_a_damaged_file() {
+async fn compactions_go_around_a_corrupt_file() {
     let (world, path) = one_file(6).await;
     let mut bytes = world.read(&path).await.to_vec();
     bytes[0] ^= 1;
@@ -129,9 +130,9 @@ async fn merges_go_around_a_damaged_file() {
         put(&writer, 6 * number..6 * number + 6).await.unwrap();
     }
     world.settle().await;
-    let snapshot = writer.snapshot().unwrap();
-    assert!(snapshot.runs() <= 9);
-    assert_eq!(node.metric("failed_merges"), 1);
-    assert!(names(&snapshot.get(&key(0)).await, &path));
-    assert_eq!(snapshot.get(&key(100)).await.unwrap().unwrap().value, value(100));
+    let view = writer.view().unwrap();
+    assert!(view.runs() <= 9);
+    assert_eq!(node.metric("failed_compactions"), 1);
+    assert!(names(&view.get(&key(0)).await, &path));
+    assert_eq!(view.get(&key(100)).await.unwrap().unwrap().value, value(100));
 }

@@ -47,16 +47,16 @@ async fn objects_of_format_1_can_be_read() {
         };
         world.write(&path, std::fs::read(entry.path()).unwrap()).await;
     }
-    let snapshot = world.node(&Config::default(), None).refresh().await;
-    assert_eq!((snapshot.head(), snapshot.runs()), (&head(), 2));
-    assert_eq!(snapshot.verify().await, Ok(world.files().await.len() as u64));
+    let view = world.node(&Config::default(), None).refresh().await;
+    assert_eq!((view.head(), view.runs()), (&head(), 2));
+    assert_eq!(view.verify().await, Ok(world.files().await.len() as u64));
 
-    let rows = all_rows(&snapshot).await.unwrap();
+    let rows = all_rows(&view).await.unwrap();
     let read = rows.iter().map(|row| (row.written.0, (row.key.to_vec(), row.value.to_vec())));
     assert!(
         read.eq((21..300).filter(|number| number % 10 > 0).map(|number| (number, row(number))))
     );
-    assert_eq!(snapshot.get(&rows[99].key).await.unwrap().as_ref(), Some(&rows[99]));
+    assert_eq!(view.get(&rows[99].key).await.unwrap().as_ref(), Some(&rows[99]));
     let range = KeyRange::prefix(&rows[99].key[..7]);
-    assert_eq!(snapshot.page(&range, Direction::Reverse, 99, 9999).await.unwrap().rows.len(), 14);
+    assert_eq!(view.page(&range, Direction::Reverse, 99, 9999).await.unwrap().rows.len(), 14);
 }

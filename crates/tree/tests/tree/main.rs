@@ -1,11 +1,11 @@
 //! Trees on a bucket in memory, under a paused clock.
 
 mod caches;
+mod compactions;
 mod damage;
 mod fixture;
-mod holders;
-mod merges;
 mod model;
+mod primaries;
 mod restore;
 mod room;
 mod rows;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
-use tidemark_tree::{Batch, Config, Error, Head, Row, Snapshot, Warmth, Writer};
+use tidemark_tree::{Batch, Config, Error, Head, Row, View, Warmth, Writer};
 
 use crate::world::{Disk, Node, Update, World, head, records};
 
@@ -94,18 +94,18 @@ impl Dice {
         options[self.rng.usize(..options.len())]
     }
 
-    async fn check(&mut self, snapshot: &Snapshot, model: &Model) -> Result<(), Error> {
+    async fn check(&mut self, view: &View, model: &Model) -> Result<(), Error> {
         let now = model.head.stream_time.0;
         for _ in 0..6 {
             let key = Bytes::from(self.key(now));
             let expected = model.rows.get(&key).filter(|row| model.is_live(row));
-            assert_eq!(snapshot.get(&key).await?.as_ref(), expected);
+            assert_eq!(view.get(&key).await?.as_ref(), expected);
         }
         for _ in 0..3 {
             let direction = self.pick(&[Direction::Forward, Direction::Reverse]);
             let (max_rows, max_bytes) = (self.pick(&[1, 3, 10, 5000]), self.pick(&[100, 1 << 30]));
             let range = self.range(now);
-            let page = snapshot.page(&range, direction, max_rows, max_bytes).await?;
+            let page = view.page(&range, direction, max_rows, max_bytes).await?;
             let (mut expected, mut size_bytes) = (model.range(&range, direction), 0);
             let limit = expected.iter().enumerate().position(|(index, row)| {
                 size_bytes += row.key.len() + row.value.len();
@@ -129,9 +129,9 @@ struct History {
     batches: Vec<Batch>,
     applied: Model,
     durable: Model,
-    /// A snapshot from some time ago, and what it held.
-    old: Option<(Snapshot, Model)>,
-    /// Earlier holders, whose merges and sweeps go on.
+    /// A view from some time ago, and what it held.
+    old: Option<(View, Model)>,
+    /// Earlier primaries, whose compactions and sweeps go on.
     zombies: Vec<(Node, Writer)>,
 }
 
@@ -186,9 +186,11 @@ impl History {
                 self.batches.push(self.writer.spill(tail).await.unwrap());
             }
             74..76 => self.take_over().await,
-            76..79 => self.node.forest.limit_merges(self.dice.pick(&[None, Some(1), Some(9000)])),
+            76..79 => {
+                self.node.forest.limit_compactions(self.dice.pick(&[None, Some(1), Some(9000)]))
+            }
             79..82 => self.node.link.state.lock().lost_answers_percent = self.dice.pick(&[0, 40]),
-            82..85 => self.old = Some((self.writer.snapshot().unwrap(), self.durable.clone())),
+            82..85 => self.old = Some((self.writer.view().unwrap(), self.durable.clone())),
             85..92 => self.follow().await,
             92 if self.dice.rng.u8(..4) == 0 => self.make_anew().await,
             _ => self.world.env.sleep(Duration::from_millis(self.dice.rng.u64(..3000))).await,
@@ -242,25 +244,25 @@ impl History {
     }
 
     async fn follow(&mut self) {
-        let news = self.writer.news().borrow().clone();
-        assert_eq!(news.offset, self.durable.head.offset);
-        self.standby.tree.follow(news.bytes).await.unwrap();
+        let manifest_update = self.writer.manifest_update().borrow().clone();
+        assert_eq!(manifest_update.offset, self.durable.head.offset);
+        self.standby.tree.follow(manifest_update.bytes).await.unwrap();
         while let Err(error) =
-            self.dice.check(&self.standby.tree.snapshot().unwrap(), &self.durable).await
+            self.dice.check(&self.standby.tree.view().unwrap(), &self.durable).await
         {
             assert_eq!(error, Error::Outdated);
         }
     }
 
     async fn read(&mut self) {
-        let snapshot = self.node.tree.snapshot().unwrap();
-        assert_eq!(snapshot.head(), &self.durable.head);
-        assert!(snapshot.runs() <= 12);
-        self.dice.check(&snapshot, &self.durable).await.unwrap();
-        let applied = snapshot.with_unflushed(self.batches.clone(), self.applied.head.stream_time);
+        let view = self.node.tree.view().unwrap();
+        assert_eq!(view.head(), &self.durable.head);
+        assert!(view.runs() <= 12);
+        self.dice.check(&view, &self.durable).await.unwrap();
+        let applied = view.with_unflushed(self.batches.clone(), self.applied.head.stream_time);
         self.dice.check(&applied, &self.applied).await.unwrap();
-        if let Some((snapshot, model)) = &self.old {
-            self.dice.check(snapshot, model).await.unwrap();
+        if let Some((view, model)) = &self.old {
+            self.dice.check(view, model).await.unwrap();
         }
     }
 
@@ -271,11 +273,11 @@ impl History {
         // It may have a new hot set written.
         self.read().await;
         self.world.settle().await;
-        let snapshot = self.writer.snapshot().unwrap();
-        assert!(snapshot.runs() <= 8);
-        assert_eq!(snapshot.verify().await, Ok(self.world.files().await.len() as u64));
-        assert_eq!(snapshot.stored_bytes(), self.world.stored_bytes().await);
-        assert_eq!(self.node.metric("merge_debt_bytes"), 0);
+        let view = self.writer.view().unwrap();
+        assert!(view.runs() <= 8);
+        assert_eq!(view.verify().await, Ok(self.world.files().await.len() as u64));
+        assert_eq!(view.stored_bytes(), self.world.stored_bytes().await);
+        assert_eq!(self.node.metric("compaction_debt_bytes"), 0);
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_protocol::{Direction, Epoch, KeyRange, LogEpoch, Prefix, Settings, Timestamp};
 use tidemark_storage::Bucket;
-use tidemark_tree::{Config, Error, Head, Snapshot, Writer};
+use tidemark_tree::{Config, Error, Head, View, Writer};
 
 use crate::world::{MANIFEST, Node, World, all_rows, head, put, records};
 
@@ -19,23 +19,23 @@ async fn write(writer: &Writer, value: &str) {
 }
 
 /// By a get and by a range, both of which are cached.
-async fn expect(snapshot: &Snapshot, value: &str) {
-    let row = snapshot.get(&Bytes::from("key")).await.unwrap().unwrap();
-    let page = snapshot.page(&KeyRange::prefix(b"k"), Direction::Forward, 9, 999).await.unwrap();
+async fn expect(view: &View, value: &str) {
+    let row = view.get(&Bytes::from("key")).await.unwrap().unwrap();
+    let page = view.page(&KeyRange::prefix(b"k"), Direction::Forward, 9, 999).await.unwrap();
     assert_eq!((&row.value[..], page.rows.at(0).value), (value.as_bytes(), Some(value.as_bytes())));
 }
 
-/// No file is merged away.
+/// No file is compacted away.
 fn node(world: &World) -> Node {
     let node = world.node(&Config::default(), None);
-    node.forest.limit_merges(Some(0));
+    node.forest.limit_compactions(Some(0));
     node
 }
 
-async fn follow(standby: &Node, writer: &Writer) -> Snapshot {
-    let news = writer.news().borrow().bytes.clone();
-    standby.tree.follow(news).await.unwrap();
-    standby.tree.snapshot().unwrap()
+async fn follow(standby: &Node, writer: &Writer) -> View {
+    let manifest_update = writer.manifest_update().borrow().bytes.clone();
+    standby.tree.follow(manifest_update).await.unwrap();
+    standby.tree.view().unwrap()
 }
 
 /// The standby may miss any number of the new history's versions, so that no counter gives it away.
@@ -51,7 +51,7 @@ async fn a_standby_drops_its_cached_rows_for_a_manifest_of_another_history() {
             write(&old, "old").await;
             expect(&follow(&standby, &old).await, "old").await;
         }
-        let pinned = standby.tree.snapshot().unwrap();
+        let pinned = standby.tree.view().unwrap();
         world.write(MANIFEST, saved).await;
         if fence_is_restored {
             world.cloud.delete(&[FENCE.into()]).await.unwrap();
@@ -71,7 +71,7 @@ async fn a_standby_drops_its_cached_rows_for_a_manifest_of_another_history() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_holder_ends_once_its_copy_meets_the_restored_manifest() {
+async fn a_primary_ends_once_its_copy_meets_the_restored_manifest() {
     let world = World::new(1);
     let node = node(&world);
     let writer = node.claim().await;
@@ -92,7 +92,7 @@ async fn claims_in_the_usual_way_keep_the_cached_rows() {
     expect(&follow(&standby, &writer).await, "value").await;
     let _unused = node(&world).claim().await;
     let (writer, hits) = (standby.claim().await, standby.metric("row_hits"));
-    expect(&writer.snapshot().unwrap(), "value").await;
+    expect(&writer.view().unwrap(), "value").await;
     assert_eq!(standby.metric("row_hits"), hits + 2);
 }
 
@@ -116,10 +116,10 @@ async fn no_generation_or_epoch_comes_again_if_the_fence_or_a_copy_remembers_it(
             false => world.cloud.delete(&[MANIFEST.into()]).await.unwrap(),
         }
         if !keeps_fence {
-            world.write(FENCE, "damaged").await;
+            world.write(FENCE, "corrupt").await;
         }
         let new = if keeps_fence { node(&world).claim().await } else { last.claim().await };
-        let head = new.snapshot().unwrap().head().clone();
+        let head = new.view().unwrap().head().clone();
         assert!(new.generation() > old.generation() && head.epoch > Epoch(3), "{head:?}");
         assert_eq!(head.exists(), keeps_manifest);
         assert_eq!(head.log_epoch, Some(LogEpoch(if keeps_manifest { 30 } else { 29 })));
@@ -139,7 +139,7 @@ async fn the_files_that_a_restored_manifest_names_are_not_deleted() {
             put(&writer, 5 * number..5 * number + 5).await.unwrap();
         }
         world.env.sleep(Config::default().delete_grace / 2).await;
-        assert!(writer.snapshot().unwrap().files().all(|path| path != first));
+        assert!(writer.view().unwrap().files().all(|path| path != first));
         world.write(MANIFEST, saved).await;
         if is_met {
             node.refresh().await;

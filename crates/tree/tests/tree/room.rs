@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_tree::{Config, Snapshot, Tree, Writer};
+use tidemark_tree::{Config, Tree, View, Writer};
 
 use crate::world::{Disk, Node, World, all_rows, key, put, value};
 
@@ -16,8 +16,8 @@ fn config(memory_bytes: u64) -> Config {
     Config { memory_bytes, file_bytes: 256 << 10, ..Config::default() }
 }
 
-/// Holders, on a node with room, of trees that have the even keys.
-async fn holders<const N: usize>(world: &World) -> [Writer; N] {
+/// Primaries, on a node with room, of trees that have the even keys.
+async fn primaries<const N: usize>(world: &World) -> [Writer; N] {
     let (node, mut writers) = (world.node(&config(1 << 30), Some(Disk::new(1 << 30))), Vec::new());
     for task in 0..N as u32 {
         let writer = node.tree_of(task).claim(&|| true).await.unwrap();
@@ -27,72 +27,71 @@ async fn holders<const N: usize>(world: &World) -> [Writer; N] {
     writers.try_into().ok().unwrap()
 }
 
-fn news(writer: &Writer) -> Bytes {
-    writer.news().borrow().bytes.clone()
+fn manifest_update(writer: &Writer) -> Bytes {
+    writer.manifest_update().borrow().bytes.clone()
 }
 
-async fn standby(node: &Node, task: u32, holder: &Writer) -> Tree {
+async fn standby(node: &Node, task: u32, primary: &Writer) -> Tree {
     let tree = node.tree_of(task);
-    tree.follow(news(holder)).await.unwrap();
+    tree.follow(manifest_update(primary)).await.unwrap();
     tree
 }
 
 /// Reads 1,000 absent keys, and says how many blocks that took.
-async fn blocks_in_vain(node: &Node, snapshot: &Snapshot) -> u64 {
-    let blocks = || node.metric("cache_hits") + node.metric("cache_misses");
+async fn blocks_in_vain(node: &Node, view: &View) -> u64 {
+    let blocks = || node.metric("block_cache_hits") + node.metric("block_cache_misses");
     let before = blocks();
     for number in (1..2 * ROWS).step_by(40) {
-        assert_eq!(snapshot.get(&key(number)).await, Ok(None));
+        assert_eq!(view.get(&key(number)).await, Ok(None));
     }
     blocks() - before
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standbys_filters_yield_to_a_holders_and_come_back_from_disk_when_it_stands_in() {
+async fn a_standbys_filters_yield_to_a_primaries_and_come_back_from_disk_when_it_stands_in() {
     let world = World::new(1);
-    let [first, second, _third] = holders(&world).await;
+    let [first, second, _third] = primaries(&world).await;
     let node = world.node(&config(METADATA_BYTES * 7 / 2), Some(Disk::new(1 << 30)));
     let standbys = [standby(&node, 0, &first).await, standby(&node, 1, &second).await];
     let held = node.tree_of(2).claim(&|| true).await.unwrap();
     world.settle().await;
-    assert!(blocks_in_vain(&node, &held.snapshot().unwrap()).await <= 1);
+    assert!(blocks_in_vain(&node, &held.view().unwrap()).await <= 1);
 
-    let (snapshot, requests) = (standbys[1].snapshot().unwrap(), node.requests());
-    assert!(blocks_in_vain(&node, &snapshot).await > 0);
+    let (view, requests) = (standbys[1].view().unwrap(), node.requests());
+    assert!(blocks_in_vain(&node, &view).await > 0);
     standbys[1].wake();
     world.settle().await;
-    assert!(blocks_in_vain(&node, &snapshot).await <= 1);
-    assert_eq!((node.requests(), node.metric("metadata_evictions")), (requests, 0));
+    assert!(blocks_in_vain(&node, &view).await <= 1);
+    assert_eq!((node.requests(), node.metric("index_filter_evictions")), (requests, 0));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_holder_without_room_for_its_filters_says_so_and_reads_blocks_instead() {
+async fn a_primary_without_room_for_its_filters_says_so_and_reads_blocks_instead() {
     let world = World::new(1);
-    let _old = holders::<1>(&world).await;
+    let _old = primaries::<1>(&world).await;
     let node = world.node(&config(METADATA_BYTES * 3 / 4), Some(Disk::new(1 << 30)));
     let held = node.tree_of(0).claim(&|| true).await.unwrap();
     world.settle().await;
-    let (snapshot, requests) = (held.snapshot().unwrap(), node.requests());
-    blocks_in_vain(&node, &snapshot).await;
+    let (view, requests) = (held.view().unwrap(), node.requests());
+    blocks_in_vain(&node, &view).await;
     world.settle().await;
     for _ in 0..20 {
-        let (disk_hits, blocks) =
-            (node.metric("disk_hits"), blocks_in_vain(&node, &snapshot).await);
+        let (disk_hits, blocks) = (node.metric("disk_hits"), blocks_in_vain(&node, &view).await);
         world.env.sleep(Duration::from_secs(1)).await;
         // Nothing but those blocks is read: no filter takes another's place.
         assert!((300..700).contains(&blocks) && node.metric("disk_hits") - disk_hits <= blocks);
     }
-    assert!(node.metric("evicted_filter_bytes") > 0 && node.metric("metadata_evictions") > 0);
+    assert!(node.metric("evicted_filter_bytes") > 0 && node.metric("index_filter_evictions") > 0);
     assert_eq!(node.requests(), requests);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_full_disk_keeps_what_is_held_and_the_standby_that_is_read_most() {
     let world = World::new(1);
-    let [cool, hot, _third] = holders(&world).await;
+    let [cool, hot, _third] = primaries(&world).await;
     for number in (0..2 * ROWS).step_by(40) {
         assert_eq!(
-            hot.snapshot().unwrap().get(&key(number)).await.unwrap().unwrap().value,
+            hot.view().unwrap().get(&key(number)).await.unwrap().unwrap().value,
             value(number)
         );
     }
@@ -102,22 +101,22 @@ async fn a_full_disk_keeps_what_is_held_and_the_standby_that_is_read_most() {
     let held = node.tree_of(2).claim(&|| true).await.unwrap();
     world.settle().await;
     let requests = node.requests();
-    standbys[0].follow(news(&cool)).await.unwrap();
+    standbys[0].follow(manifest_update(&cool)).await.unwrap();
     world.settle().await;
-    for snapshot in [held.snapshot(), standbys[1].snapshot()] {
-        all_rows(&snapshot.unwrap()).await.unwrap();
+    for view in [held.view(), standbys[1].view()] {
+        all_rows(&view.unwrap()).await.unwrap();
     }
-    assert_eq!((node.requests(), node.metric("unplaced_standbys")), (requests, 1));
+    assert_eq!((node.requests(), node.metric("standbys_without_disk_cache")), (requests, 1));
 
     // Once it has to stand in, it is its turn.
     standbys[0].wake();
     world.settle().await;
-    all_rows(&standbys[0].snapshot().unwrap()).await.unwrap();
+    all_rows(&standbys[0].view().unwrap()).await.unwrap();
     assert_eq!(node.metric("miss_gets"), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_nearly_full_disk_has_merges_shed_dead_rows_unless_that_is_hopeless() {
+async fn a_nearly_full_disk_has_compactions_shed_dead_rows_unless_that_is_hopeless() {
     let most_stored = async |disk_bytes: u64| {
         let world = World::new(1);
         let node = world.node(&config(1 << 30), Some(Disk::new(disk_bytes)));
@@ -127,13 +126,13 @@ async fn a_nearly_full_disk_has_merges_shed_dead_rows_unless_that_is_hopeless() 
             world.env.sleep(Duration::from_secs(5)).await;
             most_bytes = most_bytes.max(node.metric("stored_bytes"));
         }
-        assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len() as u64, ROWS);
-        (most_bytes, node.metric("reclaiming_merges"))
+        assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len() as u64, ROWS);
+        (most_bytes, node.metric("disk_pressure_compactions"))
     };
-    let (most_bytes, merges) = most_stored(TREE_BYTES * 7 / 5).await;
-    assert!(most_bytes < TREE_BYTES * 7 / 5 && merges > 0);
+    let (most_bytes, compactions) = most_stored(TREE_BYTES * 7 / 5).await;
+    assert!(most_bytes < TREE_BYTES * 7 / 5 && compactions > 0);
     for disk_bytes in [TREE_BYTES * 3, TREE_BYTES / 2] {
-        let (most_bytes, merges) = most_stored(disk_bytes).await;
-        assert!(most_bytes > TREE_BYTES * 3 / 2 && merges == 0);
+        let (most_bytes, compactions) = most_stored(disk_bytes).await;
+        assert!(most_bytes > TREE_BYTES * 3 / 2 && compactions == 0);
     }
 }

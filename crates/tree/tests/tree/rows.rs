@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use tidemark_protocol::{Direction, Incarnation, KeyRange, Prefix, Settings, Timestamp};
-use tidemark_tree::{Config, Head, Row, Snapshot, Warmth, Writer};
+use tidemark_tree::{Config, Head, Row, View, Warmth, Writer};
 
 use crate::world::{Node, World, head, key, put, records, value};
 
@@ -26,15 +26,15 @@ fn hot_rows() -> impl Iterator<Item = u64> {
 
 /// Reads the rows side by side, and says how many GETs that took.
 async fn read(node: &Node, numbers: impl Iterator<Item = u64>) -> u64 {
-    let (snapshot, before) = (&node.tree.snapshot().unwrap(), node.metric("miss_gets"));
+    let (view, before) = (&node.tree.view().unwrap(), node.metric("miss_gets"));
     let get = async |number| {
-        assert_eq!(snapshot.get(&key(number)).await.unwrap().unwrap().value, value(number));
+        assert_eq!(view.get(&key(number)).await.unwrap().unwrap().value, value(number));
     };
     join_all(numbers.map(get)).await;
     node.metric("miss_gets") - before
 }
 
-/// A holder that has the hot rows in memory, and has saved them.
+/// A primary that has the hot rows in memory, and has saved them.
 async fn warm() -> (World, Node, Writer) {
     let world = World::new(1);
     put(&world.node(&small(), None).claim().await, 0..ROWS).await.unwrap();
@@ -49,7 +49,7 @@ async fn warm() -> (World, Node, Writer) {
 }
 
 fn hot_set_part(writer: &Writer) -> String {
-    writer.snapshot().unwrap().hot_set_files().next().unwrap().into()
+    writer.view().unwrap().hot_set_files().next().unwrap().into()
 }
 
 #[tokio::test(start_paused = true)]
@@ -64,13 +64,13 @@ async fn misses_that_wait_together_share_a_get() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn scattered_hot_rows_outlast_merges_and_a_scan_by_key() {
+async fn scattered_hot_rows_outlast_compactions_and_a_scan_by_key() {
     let (world, node, writer) = warm().await;
     for first in 0..50 {
         put(&writer, (first..ROWS).step_by(50).filter(|number| number % 100 != 0)).await.unwrap();
         world.settle().await;
     }
-    assert!(node.metric("merged_bytes") > 100 * ROWS);
+    assert!(node.metric("compacted_bytes") > 100 * ROWS);
     for first in (0..ROWS).step_by(100) {
         read(&node, first..first + 100).await;
         assert!(node.metric("cache_bytes") + node.metric("metadata_bytes") <= small().memory_bytes);
@@ -79,28 +79,29 @@ async fn scattered_hot_rows_outlast_merges_and_a_scan_by_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_holder_loads_the_hot_set_and_catches_it_up() {
+async fn a_new_primary_loads_the_hot_set_and_catches_it_up() {
     let (world, _node, writer) = warm().await;
     let changes = [(key(1).into(), None, 0), (key(50).into(), None, 0)];
     let batch = writer.batch(records(changes), Timestamp::ZERO);
     writer.publish(vec![batch], head(Settings::default())).await.unwrap();
-    let files = writer.snapshot().unwrap().files().count() as u64;
+    let files = writer.view().unwrap().files().count() as u64;
     drop(writer);
 
     let node = world.node(&small(), None);
     let writer = node.claim().await;
     world.settle().await;
     assert_eq!(node.metric("background_gets"), files);
-    assert_eq!(writer.snapshot().unwrap().get(&key(50)).await, Ok(None));
+    assert_eq!(writer.view().unwrap().get(&key(50)).await, Ok(None));
     assert_eq!(read(&node, hot_rows().filter(|&number| number != 50)).await, 0);
     assert_eq!(node.metric("miss_gets"), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_row_that_a_merge_removed_before_it_was_cut_short_does_not_come_back_with_the_hot_set() {
+async fn a_row_that_a_compaction_removed_before_it_was_cut_short_does_not_come_back_with_the_hot_set()
+ {
     let (world, node, writer) = warm().await;
     let hot_set = hot_set_part(&writer);
-    node.forest.limit_merges(Some(100_000));
+    node.forest.limit_compactions(Some(100_000));
     let deletes = (0..300).chain((300..ROWS).step_by(100));
     let deletes = deletes.map(|number| (key(number).into(), None, 0));
     let changes = records(deletes.chain([(key(301).into(), Some(value(301)), 1)]));
@@ -108,15 +109,15 @@ async fn a_row_that_a_merge_removed_before_it_was_cut_short_does_not_come_back_w
     writer.publish(vec![batch], head(Settings::default())).await.unwrap();
     let rows_before = node.metric("rows");
     while node.metric("rows") == rows_before {
-        // Ranges over dead rows bring on a merge of the whole tree.
-        let snapshot = writer.snapshot().unwrap();
-        snapshot.page(&KeyRange::all(), Direction::Forward, 1, usize::MAX).await.unwrap();
+        // Ranges over dead rows bring on a compaction of the whole tree.
+        let view = writer.view().unwrap();
+        view.page(&KeyRange::all(), Direction::Forward, 1, usize::MAX).await.unwrap();
         world.env.sleep(Duration::from_millis(10)).await;
     }
     assert_eq!(node.metric("runs"), 2);
     drop((writer, node));
 
-    // The next holder merges the young runs alone, and drops the tombstones that hide nothing now.
+    // The next primary compactions the young runs alone, and drops the tombstones that hide nothing now.
     let node = world.node(&Config { hot_set_age: HOT_SET_AGE * 10_000, ..small() }, None);
     let writer = node.claim().await;
     for first in 0..20 {
@@ -128,21 +129,21 @@ async fn a_row_that_a_merge_removed_before_it_was_cut_short_does_not_come_back_w
 
     let writer = world.node(&small(), None).claim().await;
     world.settle().await;
-    assert_eq!(writer.snapshot().unwrap().get(&key(0)).await, Ok(None));
+    assert_eq!(writer.view().unwrap().get(&key(0)).await, Ok(None));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_standby_loads_it_if_it_is_told_to_or_is_woken_or_inherits() {
     let (world, _node, writer) = warm().await;
-    let news = writer.news().borrow().bytes.clone();
+    let manifest_update = writer.manifest_update().borrow().bytes.clone();
     let standby = |warmth| world.node(&Config { warmth, ..small() }, None);
     let nodes = [Warmth::HotSet, Warmth::None, Warmth::None, Warmth::None].map(standby);
     for node in &nodes {
-        node.tree.follow(news.clone()).await.unwrap();
+        node.tree.follow(manifest_update.clone()).await.unwrap();
     }
     nodes[1].tree.wake();
     world.settle().await;
-    nodes[2].tree.inherit(news).await.unwrap();
+    nodes[2].tree.inherit(manifest_update).await.unwrap();
     let gets = join_all(nodes.iter().map(|node| read(node, hot_rows()))).await;
     assert!(gets[..3] == [0; 3] && gets[3] > 100, "{gets:?}");
 }
@@ -152,7 +153,7 @@ async fn reads_that_wait_in_line_are_answered_by_the_hot_set() {
     let (world, _node, writer) = warm().await;
     drop(writer);
     let node = world.node(&Config { gets_per_s: 100, ..Config::default() }, None);
-    let files = node.claim().await.snapshot().unwrap().files().count() as u64;
+    let files = node.claim().await.view().unwrap().files().count() as u64;
     read(&node, hot_rows()).await;
     world.settle().await;
     // On their own they would take a second GET of each file.
@@ -170,16 +171,17 @@ async fn reads_leave_storage_alone_while_the_hot_set_is_about_to_answer_them() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_gets_the_rows_that_became_hot_since_the_last_save() {
+async fn a_move_target_gets_the_rows_that_became_hot_since_the_last_save() {
     let (world, node, writer) = warm().await;
     let late_rows = || (25..ROWS).step_by(500);
     for _ in 0..2 {
         read(&node, late_rows()).await;
     }
     writer.save_hot_set().await;
-    let (heir, news) = (world.node(&small(), None), writer.news().borrow().bytes.clone());
-    heir.tree.inherit(news).await.unwrap();
-    assert_eq!(read(&heir, hot_rows().chain(late_rows())).await, 0);
+    let (move_target, manifest_update) =
+        (world.node(&small(), None), writer.manifest_update().borrow().bytes.clone());
+    move_target.tree.inherit(manifest_update).await.unwrap();
+    assert_eq!(read(&move_target, hot_rows().chain(late_rows())).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -193,21 +195,21 @@ async fn a_hot_set_that_has_been_outgrown_is_saved_early() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_hot_set_is_only_a_cold_start() {
+async fn a_corrupt_hot_set_is_only_a_cold_start() {
     let (world, _node, writer) = warm().await;
-    let (path, files) = (hot_set_part(&writer), writer.snapshot().unwrap().files().count());
+    let (path, files) = (hot_set_part(&writer), writer.view().unwrap().files().count());
     let mut bytes = world.read(&path).await.to_vec();
     bytes[50] ^= 1;
     world.write(&path, bytes).await;
     let node = world.node(&small(), None);
-    let snapshot = node.claim().await.snapshot().unwrap();
+    let view = node.claim().await.view().unwrap();
     world.settle().await;
     assert!(read(&node, hot_rows()).await > 0);
-    assert_eq!(snapshot.verify().await, Ok(files as u64));
+    assert_eq!(view.verify().await, Ok(files as u64));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cold_holder_leaves_a_good_hot_set_alone_and_an_idle_one_saves_nothing() {
+async fn a_cold_primary_leaves_a_good_hot_set_alone_and_an_idle_one_saves_nothing() {
     let (world, old, writer) = warm().await;
     let (path, requests) = (hot_set_part(&writer), old.requests());
     world.settle().await;
@@ -234,8 +236,8 @@ async fn a_hot_set_goes_with_its_store() {
 type Model = BTreeMap<Vec<u8>, (Vec<u8>, Timestamp)>;
 
 /// Few keys, so that the same questions come again and again.
-async fn check(random: &mut Rng, snapshot: &Snapshot, model: &Model) {
-    let head = snapshot.head();
+async fn check(random: &mut Rng, view: &View, model: &Model) {
+    let head = view.head();
     let live = |(key, (value, written)): (&Vec<u8>, &(Vec<u8>, Timestamp))| {
         let row = Row { key: key.clone().into(), value: value.clone().into(), written: *written };
         Some(row).filter(|row| !head.settings.expired(row.written, head.stream_time))
@@ -243,7 +245,7 @@ async fn check(random: &mut Rng, snapshot: &Snapshot, model: &Model) {
     for _ in 0..20 {
         let key = vec![random.u8(..4), random.u8(..8)];
         let expected = model.get_key_value(&key).and_then(live);
-        assert_eq!(snapshot.get(&key.clone().into()).await, Ok(expected));
+        assert_eq!(view.get(&key.clone().into()).await, Ok(expected));
         let range = match random.u8(..4) {
             0 => KeyRange::between(&key, &[key[0], random.u8(..9)]),
             _ => KeyRange::prefix(&key[..1]),
@@ -256,7 +258,7 @@ async fn check(random: &mut Rng, snapshot: &Snapshot, model: &Model) {
             rows.reverse();
         }
         rows.truncate(limit);
-        let page = snapshot.page(&range, direction, limit, usize::MAX).await.unwrap();
+        let page = view.page(&range, direction, limit, usize::MAX).await.unwrap();
         assert_eq!((page.more, Row::all_of(&page)), (rows.len() == limit, rows));
     }
 }
@@ -282,14 +284,14 @@ async fn change(random: &mut Rng, writer: &Writer, head: &mut Head, model: &mut 
 }
 
 #[tokio::test(start_paused = true)]
-async fn cached_answers_are_right_for_every_snapshot_of_every_copy() {
+async fn cached_answers_are_right_for_every_view_of_every_copy() {
     let (hits, loads) = run_histories(0..60, Config::default().file_bytes).await;
     assert!(hits > 100_000 && loads > 100, "{hits} hits, {loads} loads");
 }
 
-/// With a file for each block, every merge goes in stages, and takeovers cut many of them short.
+/// With a file for each block, every compaction goes in stages, and takeovers cut many of them short.
 #[tokio::test(start_paused = true)]
-async fn cached_answers_are_right_after_merges_that_were_cut_short() {
+async fn cached_answers_are_right_after_compactions_that_were_cut_short() {
     let (hits, loads) = run_histories(0..150, 1).await;
     assert!(hits > 10_000 && loads > 10, "{hits} hits, {loads} loads");
 }
@@ -302,32 +304,32 @@ async fn run_histories(seeds: std::ops::Range<u64>, file_bytes: usize) -> (u64, 
         let (hot_set_age, delete_grace) = (Duration::from_millis(300), Duration::from_secs(3600));
         let config = Config { block_bytes: 64, hot_set_age, delete_grace, ..Config::default() };
         let config = Config { file_bytes, ..config };
-        let (mut holder, mut standby) = (world.node(&config, None), world.node(&config, None));
+        let (mut primary, mut standby) = (world.node(&config, None), world.node(&config, None));
         let mut head =
             head(Settings { retention_ms: [0, 60][seed as usize % 2], prefix: Prefix::Bytes(1) });
-        let (mut writer, mut model) = (holder.claim().await, Model::new());
-        // Rows that nobody changes, so that the oldest run is seldom merged.
+        let (mut writer, mut model) = (primary.claim().await, Model::new());
+        // Rows that nobody changes, so that the oldest run is seldom compacted.
         let ballast = (0..seed % 3 * 100).map(|number| (vec![9, number as u8], Some(value(1)), 0));
         let ballast = writer.batch(records(ballast), Timestamp::ZERO);
         writer.publish(vec![ballast], head.clone()).await.unwrap();
-        let mut pinned = (writer.snapshot().unwrap(), model.clone());
+        let mut pinned = (writer.view().unwrap(), model.clone());
         for _ in 0..100 {
             change(random, &writer, &mut head, &mut model).await;
-            check(random, &writer.snapshot().unwrap(), &model).await;
+            check(random, &writer.view().unwrap(), &model).await;
             check(random, &pinned.0, &pinned.1).await;
             match random.u8(..16) {
-                0..3 => pinned = (writer.snapshot().unwrap(), model.clone()),
+                0..3 => pinned = (writer.view().unwrap(), model.clone()),
                 3..5 => {
-                    let news = writer.news().borrow().bytes.clone();
-                    standby.tree.follow(news).await.unwrap();
-                    check(random, &standby.tree.snapshot().unwrap(), &model).await;
+                    let manifest_update = writer.manifest_update().borrow().bytes.clone();
+                    standby.tree.follow(manifest_update).await.unwrap();
+                    check(random, &standby.tree.view().unwrap(), &model).await;
                 }
                 5 => {
-                    hits += holder.metric("row_hits");
-                    loads += holder.metric("hot_sets_loaded");
+                    hits += primary.metric("row_hits");
+                    loads += primary.metric("hot_sets_loaded");
                     drop(writer);
-                    holder = std::mem::replace(&mut standby, world.node(&config, None));
-                    writer = holder.claim().await;
+                    primary = std::mem::replace(&mut standby, world.node(&config, None));
+                    writer = primary.claim().await;
                 }
                 _ => {}
             }

@@ -7,7 +7,7 @@ use tidemark_tree::Config;
 use crate::world::{Disk, MANIFEST, World, all_rows, head, key, put, records};
 
 #[tokio::test(start_paused = true)]
-async fn the_largest_rows_pass_through_merges_and_keep_the_manifest_small() {
+async fn the_largest_rows_pass_through_compactions_and_keep_the_manifest_small() {
     let world = World::new(1);
     let config = Config { file_bytes: 1, ..Config::default() };
     let writer = world.node(&config, None).claim().await;
@@ -21,9 +21,9 @@ async fn the_largest_rows_pass_through_merges_and_keep_the_manifest_small() {
     world.settle().await;
     assert_eq!(world.files().await.len(), 100);
     assert!(world.read(MANIFEST).await.len() < 100 * 200);
-    let snapshot = world.node(&config, None).refresh().await;
-    assert!(snapshot.get(&key(3).into()).await.unwrap().unwrap().value == value(3));
-    let rows = all_rows(&snapshot).await.unwrap();
+    let view = world.node(&config, None).refresh().await;
+    assert!(view.get(&key(3).into()).await.unwrap().unwrap().value == value(3));
+    let rows = all_rows(&view).await.unwrap();
     assert!(rows.iter().map(|row| row.key.to_vec()).eq((0..100).map(key)));
 }
 
@@ -65,7 +65,7 @@ async fn the_caches_give_way_to_what_the_process_holds_beside_them() {
     }
     world.settle().await;
     for number in (0..80_000).step_by(10) {
-        writer.snapshot().unwrap().get(&key(number)).await.unwrap();
+        writer.view().unwrap().get(&key(number)).await.unwrap();
     }
     let counted_bytes = || node.metric("cache_bytes") + node.metric("metadata_bytes");
     let uncounted_bytes = BUDGET / 4;
@@ -88,7 +88,7 @@ async fn beside_a_disk_blocks_alone_make_way_for_it_well_below_the_limit() {
     }
     world.settle().await;
     for number in (0..40_000).map(|number| number * 7919 % 40_000) {
-        writer.snapshot().unwrap().get(&key(number)).await.unwrap();
+        writer.view().unwrap().get(&key(number)).await.unwrap();
     }
     let counted_bytes = || node.metric("cache_bytes") + node.metric("metadata_bytes");
     let room_bytes = node.forest.unflushed_room_bytes();

@@ -14,7 +14,7 @@ use tidemark_protocol::{
     Timestamp,
 };
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
-use tidemark_tree::{Config, FileCache, Forest, Head, Row, Snapshot, Tree, Writer};
+use tidemark_tree::{Config, FileCache, Forest, Head, Row, Tree, View, Writer};
 
 pub const MANIFEST: &str = "manifests/job/store/1";
 pub const LATENCY: Duration = Duration::from_millis(20);
@@ -56,7 +56,7 @@ impl World {
         self.cloud.put(path, bytes.into(), Condition::None).await.unwrap();
     }
 
-    /// Lets merges, sweeps and deletions end.
+    /// Lets compactions, sweeps and deletions end.
     pub async fn settle(&self) {
         self.env.sleep(Duration::from_secs(200)).await;
     }
@@ -73,7 +73,7 @@ impl Node {
         self.tree.claim(&|| true).await.unwrap()
     }
 
-    pub async fn refresh(&self) -> Snapshot {
+    pub async fn refresh(&self) -> View {
         self.tree.refresh().await.unwrap().unwrap()
     }
 
@@ -264,7 +264,7 @@ pub async fn put(
     writer.publish(vec![batch], head(Settings::default())).await
 }
 
-pub async fn all_rows(snapshot: &Snapshot) -> Result<Vec<Row>, tidemark_tree::Error> {
-    let page = snapshot.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?;
+pub async fn all_rows(view: &View) -> Result<Vec<Row>, tidemark_tree::Error> {
+    let page = view.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?;
     Ok(Row::all_of(&page))
 }

@@ -12,7 +12,7 @@ const GET_USD: f64 = 0.40 / 1e6;
 const PUT_USD: f64 = 5.0 / 1e6;
 const MONTH_S: f64 = 30.0 * 86_400.0;
 pub(super) const READS_PER_PAYMENT: f64 = 3.0;
-/// Merges come in bursts, so debt is compared between stretches of this many seconds.
+/// Compactions come in bursts, so debt is compared between stretches of this many seconds.
 const DEBT_STRETCH_S: usize = 30;
 
 /// By name. What was not measured is left out.
@@ -198,9 +198,9 @@ impl Fields {
         self.set("metadata_bytes_per_row", gauge("metadata_bytes") / gauge("rows"));
         self.set("max_runs", span.peak(|second| second.end.gauges.get("max_runs")));
         let flushed = span.rise("flushed_bytes");
-        self.set("write_amplification", (flushed + span.rise("merged_bytes")) / flushed);
+        self.set("write_amplification", (flushed + span.rise("compacted_bytes")) / flushed);
         let least_debt = |stretch: &[Second]| {
-            stretch.iter().map(|second| second.end.gauges.get("merge_debt_bytes")).min()
+            stretch.iter().map(|second| second.end.gauges.get("compaction_debt_bytes")).min()
         };
         let stretch_s = DEBT_STRETCH_S.min(span.seconds.len().div_ceil(2));
         let first = least_debt(&span.seconds[..stretch_s]);
@@ -230,7 +230,7 @@ impl Fields {
     fn peer_writes(&mut self, span: &Span<'_>) {
         let [first, last] = [0, span.seconds.len() - 1].map(|at| &span.seconds[at].work.client);
         let rise = |name| last.get(name).saturating_sub(first.get(name)) as f64;
-        self.set("write_amplification", 1.0 + rise("merged_bytes") / rise("flushed_bytes"));
+        self.set("write_amplification", 1.0 + rise("compacted_bytes") / rise("flushed_bytes"));
     }
 
     fn storage(&mut self, span: &Span<'_>) {

@@ -69,13 +69,13 @@ pub(super) fn is_steady(stretch: &[Second], offered_payments_per_s: f64) -> bool
         && miss_gets as f64 <= MISS_GETS_PER_READ * READS_PER_PAYMENT * work.reads.count() as f64
 }
 
-/// The seconds from the release of merges until debt and runs are no higher than before the limit.
+/// The seconds from the release of compactions until debt and runs are no higher than before the limit.
 pub(super) fn backlog_gone_s(timeline: &Timeline) -> Option<f64> {
-    let is_limit = |event: &&Episode| matches!(event.action, Action::LimitMerges { .. });
+    let is_limit = |event: &&Episode| matches!(event.action, Action::LimitCompactions { .. });
     let limit = timeline.events.iter().find(is_limit)?;
     let (before, released) = (&timeline.seconds[..limit.began.as_secs() as usize], limit.ended?);
     let is_usual = |second: &Second| {
-        ["merge_debt_bytes", "max_runs"].iter().all(|name| {
+        ["compaction_debt_bytes", "max_runs"].iter().all(|name| {
             before.iter().any(|usual| second.end.gauges.get(name) <= usual.end.gauges.get(name))
         })
     };

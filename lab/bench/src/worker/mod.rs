@@ -97,7 +97,7 @@ impl Worker {
         }
     }
 
-    /// Ends only if the task is lost. Then gives how far the holder said that it had applied.
+    /// Ends only if the task is lost. Then gives how far the primary said that it had applied.
     async fn own(self: Rc<Self>, task: u32) -> Option<Applied> {
         let mut state = None;
         let result = self.open_and_run(task, &mut state).await;

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use tidemark_payments::{Input, Job, Payment, Receipt, State};
 use tokio::task::{JoinHandle, spawn_local, yield_now};
-use tokio::time::timeout;
 
 use super::desk::Desk;
 use crate::message::News;
@@ -118,7 +117,7 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
     /// slower than the last one is dropped, and each try gets twice the time.
     async fn read(&mut self) -> Result<(S::Answers, bool), S::Error> {
         let mut waited = self.open.end < self.prefetched;
-        let (began, mut patience) = (Instant::now(), STALL.max(4 * self.last_read));
+        let (began, mut timeout) = (Instant::now(), STALL.max(4 * self.last_read));
         loop {
             {
                 let mut read = pin!(self.state.read(&self.batch));
@@ -127,7 +126,7 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
                     waited |= poll.is_pending();
                     poll
                 });
-                if let Ok(answers) = timeout(patience, watched).await {
+                if let Ok(answers) = tokio::time::timeout(timeout, watched).await {
                     self.last_read = began.elapsed();
                     return Ok((answers?, waited));
                 }
@@ -138,7 +137,7 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
             let payments: Vec<_> = ahead.map(|position| self.input.payment(position)).collect();
             self.state.prefetch(&payments);
             self.prefetched = self.prefetched.max(end);
-            patience *= 2;
+            timeout *= 2;
         }
     }
 

@@ -65,7 +65,7 @@ async fn change_copy(
     node.server = false;
     let node = Process::start(node).await?;
     let mut config = Config::new([port.address.to_string()]);
-    (config.patience, config.credentials) = (WAIT, spec.credentials());
+    (config.timeout, config.credentials) = (WAIT, spec.credentials());
     let client = Client::new(config);
     let change = async {
         client.drop_store(partition).await?;
@@ -91,7 +91,7 @@ pub(super) async fn recreate_cluster(strike: Strike<'_>) -> Result<()> {
     strike.remark("now").await;
     join_all(site.nodes.iter().map(|node| stage.kill(&node.server.process))).await;
     sleep(REQUESTS_LAND).await;
-    let deleted = eventually(stage.options.patience, || delete(&storage, "cluster")).await;
+    let deleted = eventually(stage.options.timeout, || delete(&storage, "cluster")).await;
     join_all(site.nodes.iter().map(|node| stage.restart(&node.server.process))).await;
     deleted
 }

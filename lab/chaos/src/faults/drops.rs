@@ -36,7 +36,7 @@ pub(super) async fn drop_before_restart(mut strike: Strike<'_>) -> Result<()> {
         if !is_orderly {
             return stage.kill(process).await;
         }
-        let status = process.terminate(stage.options.patience).await;
+        let status = process.terminate(stage.options.timeout).await;
         if !status.success() {
             let what = format!("{}'s drain ended with {status}", process.spec().name);
             stage.broken(Promise::Recovers, what).await;
@@ -68,7 +68,7 @@ async fn fill(stage: &Stage, partition: &PartitionId) -> Result<()> {
 /// Waits until the stores that were dropped have no files. It asks only object storage.
 pub(crate) async fn dropped_files_go(stage: &Stage, storage: &Control) -> Result<()> {
     let dropped = stage.dropped.lock().clone();
-    eventually(stage.options.patience, || async {
+    eventually(stage.options.timeout, || async {
         for partition in &dropped {
             let files = files_of(storage, partition).await?;
             ensure!(files.is_empty(), "{partition} was dropped, and storage holds {files:?}");

@@ -34,13 +34,13 @@ pub(super) async fn forge(mut strike: Strike<'_>) -> Result<()> {
 
 async fn send_each(Strike { stage, .. }: &Strike<'_>, task: u32, store: usize) -> Result<()> {
     for forgery in FORGERIES {
-        let (before, holder) = (stage.describe(task, store).await?, stage.holder(task).await?);
+        let (before, primary) = (stage.describe(task, store).await?, stage.primary(task).await?);
         ensure!(before.durable > 0, "nothing is durable yet");
         let body = request(forgery, stage.partition(task, store).to_wire(), &before);
         let sent = stage.clock.now();
-        let reply = reply_of(&stage.call(&holder, body).await);
-        let Some(reply) = reply.filter(|&reply| reply != Reply::NotHolder) else {
-            anyhow::bail!("the holder did not answer");
+        let reply = reply_of(&stage.call(&primary, body).await);
+        let Some(reply) = reply.filter(|&reply| reply != Reply::NotPrimary) else {
+            anyhow::bail!("the primary did not answer");
         };
         stage.sight(task, store, sent, Sighting::Forged(forgery, reply)).await;
         if forgery == Forgery::OldEpoch

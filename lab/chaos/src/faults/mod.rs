@@ -85,9 +85,9 @@ pub(crate) static FAULTS: &[Fault] = &[
     anywhere("forged_requests", |s| Box::pin(forgeries::forge(s))),
     anywhere("dormant_tasks_wake", |s| Box::pin(sleepers::wait_for_a_move(s))),
     on_site("dormant_tasks_stay_behind", |s| Box::pin(sleepers::stay_behind(s))),
-    on_site("dormant_tasks_lose_their_holder", |s| Box::pin(sleepers::lose_holder(s))),
-    on_site("old_owner_and_holder_wake", |s| Box::pin(owners::wake_with_holder(s))),
-    on_site("idle_owner_loses_its_holder", |s| Box::pin(nodes::kill_under_idle_owner(s))),
+    on_site("dormant_tasks_lose_their_primary", |s| Box::pin(sleepers::lose_primary(s))),
+    on_site("old_owner_and_primary_wake", |s| Box::pin(owners::wake_with_primary(s))),
+    on_site("idle_owner_loses_its_primary", |s| Box::pin(nodes::kill_under_idle_owner(s))),
     on_site("node_kill", |s| Box::pin(nodes::kill(s, nodes::Target::Any))),
     on_site("node_stop", |s| Box::pin(nodes::stop(s, nodes::Target::Any))),
     on_site("planner_kill", |s| Box::pin(nodes::kill(s, nodes::Target::Planner))),
@@ -96,16 +96,16 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_site("store_drop_before_a_restart", |s| Box::pin(drops::drop_before_restart(s))),
     on_site("node_drain_and_join", |s| Box::pin(nodes::drain_and_join(s))),
     on_site("node_kill_in_a_drain", |s| Box::pin(nodes::kill_in_drain(s))),
-    on_site("heir_fails_in_a_move", |s| Box::pin(nodes::fail_heir(s))),
+    on_site("move_target_fails_in_a_move", |s| Box::pin(nodes::fail_move_target(s))),
     on_site("node_kill_then_stop", |s| Box::pin(nodes::kill_then_stop(s))),
     on_site("bucket_copied", |s| Box::pin(clusters::copy_bucket(s))),
     on_site("cluster_recreated", |s| Box::pin(clusters::recreate_cluster(s))),
     on_site("disk_old", |s| Box::pin(nodes::bring_back_old_disk(s))),
-    on_site("disk_damaged", |s| Box::pin(nodes::damage_disk(s))),
+    on_site("disk_corrupt", |s| Box::pin(nodes::damage_disk(s))),
     on_site("disk_full", |s| Box::pin(nodes::fill_disk(s))),
-    on_site("old_holder_wakes_in_a_merge", |s| Box::pin(nodes::wake_in_merge(s))),
-    on_site("old_holder_wakes_deleting", |s| Box::pin(nodes::wake_deleting(s))),
-    on_site("old_holder_wakes_after_a_drop", |s| Box::pin(nodes::wake_after_drop(s))),
+    on_site("old_primary_wakes_in_a_compaction", |s| Box::pin(nodes::wake_in_compaction(s))),
+    on_site("old_primary_wakes_deleting", |s| Box::pin(nodes::wake_deleting(s))),
+    on_site("old_primary_wakes_after_a_drop", |s| Box::pin(nodes::wake_after_drop(s))),
     on_site("cut_worker_node", |s| Box::pin(links::worker_node(s, false))),
     on_site("cut_worker_node_one_way", |s| Box::pin(links::worker_node(s, true))),
     on_site("cut_node_storage", |s| Box::pin(links::node_storage(s, false))),
@@ -192,10 +192,10 @@ impl<'a> Strike<'a> {
         Ok((&self.stage.site()?.nodes[index], claim))
     }
 
-    async fn holder(&self, task: u32) -> Result<(&'a Node, Claim<'a>)> {
-        let (address, nodes) = (self.stage.holder(task).await?, &self.stage.site()?.nodes);
+    async fn primary(&self, task: u32) -> Result<(&'a Node, Claim<'a>)> {
+        let (address, nodes) = (self.stage.primary(task).await?, &self.stage.site()?.nodes);
         let index = nodes.iter().position(|node| node.advertised() == address);
-        let index = index.context("the task has no holder")?;
+        let index = index.context("the task has no primary")?;
         Ok((&nodes[index], self.stage.claims.take([Thing::Node(index)])?))
     }
 

@@ -70,11 +70,12 @@ impl<'a> Strike<'a> {
                 }
                 stage.reach("slow_drain");
                 let metrics = stage.status(&node.direct()).await.unwrap_or_default().metrics;
-                let [held, views] = ["held_partitions", "pinned_views"].map(|it| metrics.get(it));
+                let [held, views] =
+                    ["primary_partitions", "pinned_views"].map(|it| metrics.get(it));
                 self.remark(format_args!("{name} has {held:?} partitions, {views:?} views")).await;
             }
         };
-        match timeout(stage.options.patience, ended).await {
+        match timeout(stage.options.timeout, ended).await {
             Ok(status) if status.success() => {}
             Ok(_) => stage.expect_alive(process).await,
             Err(_) => stage.broken(Promise::Recovers, format!("{name}'s drain never ended")).await,
@@ -91,7 +92,7 @@ impl<'a> Strike<'a> {
         sleep(LEASE).await;
         let taken_over = eventually(WAIT, || async {
             for task in 0..stage.options.tasks {
-                ensure!(stage.holder(task).await? != node.advertised(), "nobody has taken over");
+                ensure!(stage.primary(task).await? != node.advertised(), "nobody has taken over");
             }
             Ok(())
         });
@@ -171,17 +172,18 @@ pub(super) async fn kill_in_drain(mut strike: Strike<'_>) -> Result<()> {
 }
 
 /// One node drains, and another is killed or stopped while it warms up for the moves.
-pub(super) async fn fail_heir(mut strike: Strike<'_>) -> Result<()> {
-    let ((giver, _giver), (heir, _heir)) = (strike.node()?, strike.node()?);
-    let (stage, giving, inheriting) = (strike.stage, &giver.server.process, &heir.server.process);
-    let held = stage.status(&giver.direct()).await?.metrics.get("held_partitions").copied();
+pub(super) async fn fail_move_target(mut strike: Strike<'_>) -> Result<()> {
+    let ((giver, _giver), (move_target, _move_target)) = (strike.node()?, strike.node()?);
+    let (stage, giving, inheriting) =
+        (strike.stage, &giver.server.process, &move_target.server.process);
+    let held = stage.status(&giver.direct()).await?.metrics.get("primary_partitions").copied();
     ensure!(held > Some(0), "the node holds nothing");
     strike.remark(format_args!("{} drains", giving.spec().name)).await;
     stage.call(&giver.direct(), request::Body::Drain(wire::Drain {})).await?;
     sleep(LEASE.mul_f64(strike.rng.f64() / 2.0)).await;
     let was_in_time = giving.exit_status().is_none();
     if strike.rng.bool() {
-        strike.kill_node(heir).await;
+        strike.kill_node(move_target).await;
         stage.restart(inheriting).await;
     } else {
         strike.stop_for_a_while(inheriting, 8).await;
@@ -204,7 +206,7 @@ pub(super) async fn kill_then_stop(mut strike: Strike<'_>) -> Result<()> {
 
 pub(super) async fn kill_under_idle_owner(mut strike: Strike<'_>) -> Result<()> {
     let (stage, (task, _claim)) = (strike.stage, strike.task()?);
-    let (crew, (node, _node)) = (&stage.crew, strike.holder(task).await?);
+    let (crew, (node, _node)) = (&stage.crew, strike.primary(task).await?);
     crew.set_idle(task, true);
     let struck = async {
         let idle = || crew.seat(task, crew.post(task).worker).presence == Presence::Idle;
@@ -254,14 +256,14 @@ pub(super) async fn bring_back_old_disk(mut strike: Strike<'_>) -> Result<()> {
 pub(super) async fn damage_disk(mut strike: Strike<'_>) -> Result<()> {
     let (node, _claim) = strike.node_with_disk()?;
     strike.remark(&node.server.process.spec().name).await;
-    let mut damaged_files = 0;
+    let mut corrupt_files = 0;
     for path in files_in(&node.cache_dir)? {
         let Ok(file) = fs::File::options().write(true).open(path) else { continue };
         let len = file.metadata()?.len();
         if len == 0 {
             continue;
         }
-        damaged_files += 1;
+        corrupt_files += 1;
         if strike.rng.u8(..8) == 0 {
             file.set_len(strike.rng.u64(..len))?;
             continue;
@@ -270,15 +272,15 @@ pub(super) async fn damage_disk(mut strike: Strike<'_>) -> Result<()> {
             file.write_all_at(&[strike.rng.u8(..)], strike.rng.u64(..len))?;
         }
     }
-    ensure!(damaged_files > 0, "the disk is empty");
+    ensure!(corrupt_files > 0, "the disk is empty");
     for restarts in [false, true] {
         if restarts {
             strike.kill_node(node).await;
             strike.stage.restart(&node.server.process).await;
         }
         strike.linger(6).await;
-        if reports(strike.stage, node, "damaged_disk_reads").await {
-            strike.stage.reach("damaged_disk_read");
+        if reports(strike.stage, node, "corrupt_disk_reads").await {
+            strike.stage.reach("corrupt_disk_read");
         }
     }
     Ok(())
@@ -298,23 +300,23 @@ pub(super) async fn fill_disk(mut strike: Strike<'_>) -> Result<()> {
     Ok(())
 }
 
-pub(super) async fn wake_in_merge(mut strike: Strike<'_>) -> Result<()> {
+pub(super) async fn wake_in_compaction(mut strike: Strike<'_>) -> Result<()> {
     let (stage, (node, _claims)) = (strike.stage, strike.node_with_links()?);
-    let merging = || reports(stage, node, "running_merges");
+    let compacting = || reports(stage, node, "running_compactions");
     let deadline = Instant::now() + WAIT;
     while Instant::now() < deadline {
-        if merging().await {
-            // A merge that has not ended by now cannot end.
+        if compacting().await {
+            // A compaction that has not ended by now cannot end.
             node.to_storage.cut(Cut::Requests);
             sleep(Duration::from_millis(20)).await;
-            if merging().await {
+            if compacting().await {
                 return strike.sleep_through_takeover(node).await;
             }
             node.to_storage.heal(false);
         }
         sleep(Duration::from_millis(2)).await;
     }
-    bail!("no merge was caught")
+    bail!("no compaction was caught")
 }
 
 pub(super) async fn wake_deleting(mut strike: Strike<'_>) -> Result<()> {
@@ -330,7 +332,7 @@ pub(super) async fn wake_deleting(mut strike: Strike<'_>) -> Result<()> {
 pub(super) async fn wake_after_drop(mut strike: Strike<'_>) -> Result<()> {
     let (task, _claim) = strike.task()?;
     ensure!(!rows::is_trimmed(task), "the log no longer covers task {task}");
-    let (node, _node) = strike.holder(task).await?;
+    let (node, _node) = strike.primary(task).await?;
     let process = &node.server.process;
     process.pause();
     strike.remark(format_args!("{} stops", process.spec().name)).await;

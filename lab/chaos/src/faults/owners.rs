@@ -187,23 +187,23 @@ pub(super) async fn wake_old_owner(mut strike: Strike<'_>) -> Result<()> {
     delivered.await
 }
 
-pub(super) async fn wake_with_holder(mut strike: Strike<'_>) -> Result<()> {
+pub(super) async fn wake_with_primary(mut strike: Strike<'_>) -> Result<()> {
     let (crew, (task, _claim)) = (&strike.stage.crew, strike.task()?);
     let old = crew.post(task).worker;
     let _worker = strike.stage.claims.take([Thing::Worker(old)])?;
-    let (node, _node) = strike.holder(task).await?;
+    let (node, _node) = strike.primary(task).await?;
     let segment = Armed::new(crew, old, task, Trap::Segment);
     segment.sprung().await?;
-    let (owner, holder) = (&crew.members[old].process, &node.server.process);
-    strike.remark(format_args!("worker-{old} and {} stop", holder.spec().name)).await;
+    let (owner, primary) = (&crew.members[old].process, &node.server.process);
+    strike.remark(format_args!("worker-{old} and {} stop", primary.spec().name)).await;
     owner.pause();
-    holder.pause();
+    primary.pause();
     strike.evacuate(old);
     let delivered = strike.hand_over(task, Duty::Linger).await.map(|()| segment.deliver());
-    // The segment waits in the holder's socket, to be the first thing that it sees.
+    // The segment waits in the primary's socket, to be the first thing that it sees.
     owner.resume();
     sleep(MOMENT).await;
-    holder.resume();
+    primary.resume();
     delivered?.await
 }
 

@@ -30,7 +30,7 @@ impl<'a> Strike<'a> {
         self.remark("now").await;
         let set = control.set_faults(&faults).await;
         self.linger(8).await;
-        eventually(self.stage.options.patience, || control.set_faults(&healthy)).await?;
+        eventually(self.stage.options.timeout, || control.set_faults(&healthy)).await?;
         set?;
         ensure!(victims(control.counts().await?.since(&before)) > 0, "no request felt it");
         Ok(())

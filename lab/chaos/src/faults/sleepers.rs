@@ -52,7 +52,7 @@ impl<'a> Strike<'a> {
         Ok(sleepers)
     }
 
-    /// Wakes each by an outside read, by a move, or by its own owner.
+    /// Wakes each by an external read, by a move, or by its own owner.
     async fn wake(&mut self, sleepers: Vec<Sleeper<'a>>) {
         let stage = self.stage;
         self.remark("they wake").await;
@@ -89,7 +89,7 @@ pub(super) async fn wait_for_a_move(mut strike: Strike<'_>) -> Result<()> {
     left.map(drop)
 }
 
-/// A node joins, so that slots move by plan. Then the holder that has left one behind may die too.
+/// A node joins, so that slots move by plan. Then the primary that has left one behind may die too.
 pub(super) async fn stay_behind(mut strike: Strike<'_>) -> Result<()> {
     let (stage, (node, claim)) = (strike.stage, strike.node()?);
     let sleepers = strike.lull().await?;
@@ -100,21 +100,21 @@ pub(super) async fn stay_behind(mut strike: Strike<'_>) -> Result<()> {
     let left = left_behind(stage, &sleepers).await;
     if let Ok(task) = left
         && strike.rng.bool()
-        && let Ok((holder, _claim)) = strike.holder(task).await
+        && let Ok((primary, _claim)) = strike.primary(task).await
     {
-        strike.kill_node(holder).await;
-        stage.restart(&holder.server.process).await;
-        stage.reach("sleeper_left_behind_lost_its_holder");
+        strike.kill_node(primary).await;
+        stage.restart(&primary.server.process).await;
+        stage.reach("sleeper_left_behind_lost_its_primary");
     }
     strike.wake(sleepers).await;
     left.map(drop)
 }
 
-/// The holder dies, or is stopped and wakes along with the tasks.
-pub(super) async fn lose_holder(mut strike: Strike<'_>) -> Result<()> {
+/// The primary dies, or is stopped and wakes along with the tasks.
+pub(super) async fn lose_primary(mut strike: Strike<'_>) -> Result<()> {
     let (stage, sleepers) = (strike.stage, strike.lull().await?);
     dormancy(&sleepers).await;
-    let (node, _claim) = eventually(WAIT, || strike.holder(sleepers[0].task)).await?;
+    let (node, _claim) = eventually(WAIT, || strike.primary(sleepers[0].task)).await?;
     let (process, dies) = (&node.server.process, strike.rng.bool());
     match dies {
         true => strike.kill_node(node).await,
@@ -141,13 +141,13 @@ async fn dormancy(sleepers: &[Sleeper<'_>]) {
     sleep(DORMANT_AFTER).await;
 }
 
-/// Waits for a sleeper whose holder has loaded the other task of its slot, and not it.
+/// Waits for a sleeper whose primary has loaded the other task of its slot, and not it.
 async fn left_behind(stage: &Stage, sleepers: &[Sleeper<'_>]) -> Result<u32> {
     let find = || async {
         for &Sleeper { task, .. } in sleepers {
-            let (job, holder) = (stage.options.job.clone(), stage.holder(task).await?);
+            let (job, primary) = (stage.options.job.clone(), stage.primary(task).await?);
             let ask = request::Body::Report(wire::Report { job, partitions: true, history: false });
-            let Ok(reply::Body::Report(report)) = stage.glance(&holder, ask).await else {
+            let Ok(reply::Body::Report(report)) = stage.glance(&primary, ask).await else {
                 continue;
             };
             let has = |task| {

@@ -47,7 +47,7 @@ pub(super) async fn replace(mut strike: Strike<'_>) -> Result<()> {
     strike.token(secrets, &format!("revoke {old_name}")).await?;
     for node in &site.nodes {
         // A node that is down has denied nothing, so it is asked until it is back.
-        let refused = eventually(stage.options.patience, || async {
+        let refused = eventually(stage.options.timeout, || async {
             match present(secrets, &old, node).await {
                 Err(CallError::Refused(refusal)) if refusal.reason() == Reason::Denied => Ok(()),
                 Err(error) => bail!("a revoked token was not denied: {error}"),

@@ -64,7 +64,7 @@ pub async fn work() -> anyhow::Result<()> {
     let briefing: Briefing = message::next(&mut orders).await.context("no briefing came")?;
     let config = config(&briefing);
     tracing::info!(process = briefing.process, ?config, "a worker starts");
-    let log = LogClient::new(&briefing.logs).with_patience(Duration::from_secs(5));
+    let log = LogClient::new(&briefing.logs).with_timeout(Duration::from_secs(5));
     let log = log.with_buffer_bytes(0);
     let worker = Arc::new(Worker {
         desks: (0..briefing.tasks).map(|_| Mutex::default()).collect(),
@@ -105,7 +105,7 @@ fn config(briefing: &Briefing) -> Config {
     config.cache_bytes = [16 << 10, 1 << 20, 32 << 20][rng.usize(..3)];
     config.tail_bytes = [256 << 10, 2 << 20, 16 << 20][rng.usize(..3)];
     config.send_bytes = [512, 4 << 10, 64 << 10][rng.usize(..3)];
-    config.patience = Duration::from_secs(10);
+    config.timeout = Duration::from_secs(10);
     config
 }
 

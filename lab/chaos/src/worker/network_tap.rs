@@ -228,7 +228,7 @@ fn refused(refusal: &wire::Refusal) -> Reply {
     match refusal.reason() {
         Reason::Fenced => Reply::Fenced,
         Reason::WrongOffset => Reply::WrongOffset,
-        Reason::NotHolder => Reply::NotHolder,
+        Reason::NotPrimary => Reply::NotPrimary,
         _ => Reply::Refused,
     }
 }

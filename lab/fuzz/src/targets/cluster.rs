@@ -37,12 +37,12 @@ fn tasks() -> impl Iterator<Item = TaskId> {
     (0..TASKS).map(|index| TaskId::new("job", index).unwrap())
 }
 
-/// No member ever believes a damaged object.
+/// No member ever believes a corrupt object.
 pub async fn run(round: &mut Round) {
     let check = |members: &[Member]| {
         for task in tasks() {
-            let writes = |member: &&Member| matches!(member.role(&task), Role::Holder(tenure) if member.may_write(&task, tenure));
-            assert!(members.iter().filter(writes).count() <= 1, "a task has two holders");
+            let writes = |member: &&Member| matches!(member.role(&task), Role::Primary(tenure) if member.may_write(&task, tenure));
+            assert!(members.iter().filter(writes).count() <= 1, "a task has two primaries");
             for route in members.iter().map(|member| member.route(&task)) {
                 assert!(route.members.iter().all(|address| ADDRESSES.contains(&&address[..])));
             }

@@ -27,7 +27,7 @@ pub static TARGETS: &[Target] = targets! {
     "tree-object": tree::objects, 3000 x 500, 16 MiB;
     "tree-cache": tree::cache, 1000 x 500, 16 MiB;
     "tree-resealed": tree::resealed, 6000 x 500, 64 MiB;
-    "tree-news": tree::news, 2000 x 500, 64 MiB;
+    "tree-update": tree::manifest_update, 2000 x 500, 64 MiB;
     "log-request": log::requests, 4000 x 500, 20 MiB;
     "log-answer": log::answers, 2000 x 500, 40 MiB;
     "log-file": log::files, 2000 x 500, 2 MiB;

@@ -65,9 +65,9 @@ pub fn manifest(random: &mut Rng, manifest: &mut Vec<u8>) {
     });
 }
 
-pub fn news(random: &mut Rng, news: &mut Vec<u8>) {
+pub fn manifest_update(random: &mut Rng, manifest_update: &mut Vec<u8>) {
     const UPCOMING: u8 = 2 << 3 | 2;
-    behind_seal(news, |message| {
+    behind_seal(manifest_update, |message| {
         let (mut upcoming, in_manifest) = (Vec::new(), random.bool());
         protobuf::visit(message, MANIFEST_IN_NEWS, &mut |sealed| match in_manifest {
             true => manifest(random, sealed),

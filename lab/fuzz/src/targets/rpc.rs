@@ -26,7 +26,7 @@ const TARGET: &str = "target";
 const BYSTANDER: &str = "bystander";
 const BYSTANDER_ROWS: u8 = 40;
 /// Longer than any request may take.
-const PATIENCE: Duration = Duration::from_secs(7200);
+const TIMEOUT: Duration = Duration::from_secs(7200);
 
 struct Victim {
     env: Env,
@@ -67,7 +67,7 @@ impl Victim {
     }
 
     async fn call(&self, body: Body) -> Result<reply::Body, wire::Refusal> {
-        self.env.timeout(PATIENCE, self.session.clone().answer(body)).await.expect("no answer")
+        self.env.timeout(TIMEOUT, self.session.clone().answer(body)).await.expect("no answer")
     }
 
     async fn describe(&self, store: &str) -> wire::Description {
@@ -120,12 +120,19 @@ impl Victim {
             33 => Body::Locate(wire::Locate { job: "job".into(), task: 1 }),
             34 => Body::Unpin(wire::Unpin { view: self.view }),
             35 => Body::Status(wire::Status {}),
-            36 => Body::LimitMerges(wire::LimitMerges { bytes_per_s: random.choice([1, 1 << 20]) }),
+            36 => Body::LimitCompactions(wire::LimitCompactions {
+                bytes_per_s: random.choice([1, 1 << 20]),
+            }),
             37..39 => {
                 let objects = self.bucket.0.lock();
-                let news = random.choice(objects.values()).cloned().unwrap_or_default();
-                let last = news.len().is_multiple_of(2);
-                Body::Follow(wire::Follow { partition, news, inherits: random.bool(), last })
+                let manifest_update = random.choice(objects.values()).cloned().unwrap_or_default();
+                let last = manifest_update.len().is_multiple_of(2);
+                Body::Follow(wire::Follow {
+                    partition,
+                    manifest_update,
+                    is_move_target: random.bool(),
+                    last,
+                })
             }
             39 => Body::Report(wire::Report { job: "job".into(), partitions: true, history: true }),
             40 => Body::List(wire::List { job: "job".into() }),
@@ -232,7 +239,7 @@ pub async fn requests(round: &mut Round) {
         let replies = exchange(env.clone(), victim.session.clone(), stream::iter([batch]).boxed());
         let replies = replies.flat_map(|batch| stream::iter(batch.replies));
         let refusals = replies.map(|reply| matches!(reply.body, Some(reply::Body::Refusal(_))));
-        let refusals: Vec<_> = env.timeout(PATIENCE, refusals.collect()).await.expect("no answer");
+        let refusals: Vec<_> = env.timeout(TIMEOUT, refusals.collect()).await.expect("no answer");
         assert_eq!(refusals.len(), asked);
         round.note(refusals.contains(&false));
         env.sleep(Duration::from_millis(round.random.u64(..100))).await;
@@ -266,7 +273,7 @@ pub async fn socket(round: &mut Round) {
     if !matches!(status, Ok(reply::Body::Status(status)) if status.draining) {
         let (peers, address) = (Peers::new(env, Arc::new(Grpc::default())), address.to_string());
         check_bystander(
-            peers.call(&address, Lane::Quick, read_bystander(), PATIENCE).await.unwrap(),
+            peers.call(&address, Lane::Quick, read_bystander(), TIMEOUT).await.unwrap(),
         );
     }
 }

@@ -13,7 +13,7 @@ use tidemark_env::Env;
 use tidemark_protocol::{
     Direction, Incarnation, KeyRange, Offset, PartitionId, Prefix, Record, RecordsBuilder, Settings,
 };
-use tidemark_tree::{Config, Error, FileCache, Forest, Head, Snapshot, Tree, Writer};
+use tidemark_tree::{Config, Error, FileCache, Forest, Head, Tree, View, Writer};
 
 use super::reseal;
 use crate::bucket::{Memory, Objects};
@@ -21,7 +21,7 @@ use crate::{Round, mutation};
 
 const MANIFEST: &str = "manifests/job/store/0";
 /// Longer than anything may take while storage answers.
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 
 type Rows = BTreeMap<Bytes, Bytes>;
 
@@ -31,7 +31,7 @@ struct Sample {
     objects: Objects,
     /// The files that the manifest names.
     files: Vec<String>,
-    news: Bytes,
+    manifest_update: Bytes,
     rows: Rows,
 }
 
@@ -47,11 +47,11 @@ impl Sample {
         for count in [40, 12, 6, 3].into_iter().take(random.usize(1..=4)) {
             head = write(random, &writer, head, count, &mut rows).await.unwrap();
         }
-        let news = writer.news().borrow().bytes.clone();
+        let manifest_update = writer.manifest_update().borrow().bytes.clone();
         let objects = bucket.0.lock().clone();
         let is_named = |path: &&String| reseal::names(&objects[MANIFEST], path);
         let files = objects.keys().filter(is_named).cloned().collect();
-        Self { env, objects, files, news, rows }
+        Self { env, objects, files, manifest_update, rows }
     }
 
     fn bucket(&self) -> Memory {
@@ -63,7 +63,7 @@ impl Sample {
     }
 
     async fn in_time<T>(&self, work: impl Future<Output = T>) -> T {
-        self.env.timeout(PATIENCE, work).await.expect("it never ends")
+        self.env.timeout(TIMEOUT, work).await.expect("it never ends")
     }
 }
 
@@ -110,11 +110,11 @@ async fn write(
 }
 
 /// Gets and ranges. Gives their errors, and checks their answers if the right ones are known.
-async fn read(random: &mut Rng, snapshot: &Snapshot, rows: Option<&Rows>) -> Vec<Error> {
+async fn read(random: &mut Rng, view: &View, rows: Option<&Rows>) -> Vec<Error> {
     let mut errors = Vec::new();
     for _ in 0..12 {
         let key = key(random);
-        match snapshot.get(&key).await.map(|row| row.map(|row| row.value)) {
+        match view.get(&key).await.map(|row| row.map(|row| row.value)) {
             Ok(value) => {
                 assert!(rows.is_none_or(|rows| rows.get(&key) == value.as_ref()), "a wrong get")
             }
@@ -125,7 +125,7 @@ async fn read(random: &mut Rng, snapshot: &Snapshot, rows: Option<&Rows>) -> Vec
     for range in [KeyRange::prefix(&key(random)), between, KeyRange::all()] {
         let direction = random.choice([Direction::Forward, Direction::Reverse]).unwrap();
         let max_rows = random.choice([3, 1000]).unwrap();
-        match (snapshot.page(&range, direction, max_rows, 1 << 20).await, rows) {
+        match (view.page(&range, direction, max_rows, 1 << 20).await, rows) {
             (Ok(page), Some(rows)) => {
                 let mut right: Vec<_> =
                     rows.iter().filter(|(key, _)| range.contains(key)).collect();
@@ -148,10 +148,10 @@ async fn read(random: &mut Rng, snapshot: &Snapshot, rows: Option<&Rows>) -> Vec
     errors
 }
 
-/// As the holder: flushes until merges have to read the sample's files.
+/// As the primary: flushes until compactions have to read the sample's files.
 async fn hold(random: &mut Rng, env: &Env, tree: &Tree, rows: &mut Rows) -> Result<(), Error> {
     let writer = tree.claim(&|| true).await?;
-    let mut head = writer.snapshot().map(|snapshot| snapshot.head().clone()).unwrap_or_default();
+    let mut head = writer.view().map(|view| view.head().clone()).unwrap_or_default();
     for _ in 0..10 {
         head = write(random, &writer, head, 20, rows).await?;
         env.sleep(Duration::from_secs(2)).await;
@@ -160,7 +160,7 @@ async fn hold(random: &mut Rng, env: &Env, tree: &Tree, rows: &mut Rows) -> Resu
 }
 
 /// With one object spoiled, replaced or missing, every answer is right or else names that object,
-/// also after merges, and a verification always notices. Accepted: no read needed the bad bytes.
+/// also after compactions, and a verification always notices. Accepted: no read needed the bad bytes.
 pub async fn objects(round: &mut Round) {
     let sample = Sample::new(&mut round.random).await;
     while round.wants_input() {
@@ -186,14 +186,14 @@ pub async fn objects(round: &mut Round) {
             if random.u32(..32) == 0 {
                 errors.extend(hold(random, &sample.env, &tree, &mut rows).await.err());
             }
-            if let Some(snapshot) = tree.snapshot() {
-                errors.extend(read(random, &snapshot, Some(&rows)).await);
+            if let Some(view) = tree.view() {
+                errors.extend(read(random, &view, Some(&rows)).await);
             }
             errors
         };
         let errors = sample.in_time(attempt).await;
         for error in &errors {
-            assert!(matches!(error, Error::Damaged { object, .. } if object == path), "{error}");
+            assert!(matches!(error, Error::Corrupt { object, .. } if object == path), "{error}");
         }
         round.note(path != MANIFEST && errors.len() <= 1);
     }
@@ -226,7 +226,7 @@ impl FileCache for Rotten {
     fn remove(&self, _: &str) {}
 }
 
-/// A damaged disk cache causes neither a wrong answer nor an error.
+/// A corrupt disk cache causes neither a wrong answer nor an error.
 pub async fn cache(round: &mut Round) {
     let sample = Sample::new(&mut round.random).await;
     while round.wants_input() {
@@ -240,8 +240,8 @@ pub async fn cache(round: &mut Round) {
         if random.u32(..32) == 0 {
             sample.in_time(hold(random, &sample.env, &tree, &mut rows)).await.unwrap();
         }
-        let snapshot = tree.refresh().await.unwrap().unwrap();
-        assert_eq!(sample.in_time(read(random, &snapshot, Some(&rows))).await, []);
+        let view = tree.refresh().await.unwrap().unwrap();
+        assert_eq!(sample.in_time(read(random, &view, Some(&rows))).await, []);
         round.note(true);
     }
 }
@@ -262,9 +262,9 @@ pub async fn resealed(round: &mut Round) {
         bucket.0.lock().extend([(MANIFEST.into(), manifest.into()), (path.into(), file.into())]);
         let tree = open(&sample.env, &bucket, None);
         let attempt = async {
-            let snapshot = tree.refresh().await.ok()??;
-            let errors = read(random, &snapshot, None).await;
-            let _ = snapshot.verify().await;
+            let view = tree.refresh().await.ok()??;
+            let errors = read(random, &view, None).await;
+            let _ = view.verify().await;
             if random.u32(..8) == 0 {
                 let _ = hold(random, &sample.env, &tree, &mut Rows::new()).await;
             }
@@ -276,23 +276,23 @@ pub async fn resealed(round: &mut Round) {
 }
 
 /// A standby that takes news with a bad checksum has the right rows still; with a good one, it lives.
-pub async fn news(round: &mut Round) {
+pub async fn manifest_update(round: &mut Round) {
     let sample = Sample::new(&mut round.random).await;
     while round.wants_input() {
-        let (random, mut news) = (&mut round.random, sample.news.to_vec());
+        let (random, mut manifest_update) = (&mut round.random, sample.manifest_update.to_vec());
         let is_resealed = random.u32(..4) > 0;
         match is_resealed {
-            true => reseal::news(random, &mut news),
-            false => mutation::spoil(random, &mut news),
+            true => reseal::manifest_update(random, &mut manifest_update),
+            false => mutation::spoil(random, &mut manifest_update),
         }
         let tree = open(&sample.env, &sample.bucket(), None);
         if random.bool() {
             tree.refresh().await.unwrap();
         }
-        let followed = sample.in_time(tree.follow(news.into())).await;
-        if let Some(snapshot) = tree.snapshot() {
+        let followed = sample.in_time(tree.follow(manifest_update.into())).await;
+        if let Some(view) = tree.view() {
             let rows = Some(&sample.rows).filter(|_| !is_resealed);
-            assert!(sample.in_time(read(random, &snapshot, rows)).await.is_empty() || is_resealed);
+            assert!(sample.in_time(read(random, &view, rows)).await.is_empty() || is_resealed);
         }
         round.note(followed.is_ok());
     }

@@ -52,7 +52,7 @@ pub(crate) struct RocksHost {
 #[derive(Clone, Default)]
 struct Written {
     flushed_bytes: Arc<AtomicU64>,
-    merged_bytes: Arc<AtomicU64>,
+    compacted_bytes: Arc<AtomicU64>,
 }
 
 impl RocksHost {
@@ -125,7 +125,7 @@ impl Host for RocksHost {
             ("cache_bytes", self.cache.get_usage().saturating_sub(charged) as u64),
             ("unflushed_bytes", self.write_buffers.get_usage() as u64),
             ("flushed_bytes", self.written.flushed_bytes.load(Ordering::Relaxed)),
-            ("merged_bytes", self.written.merged_bytes.load(Ordering::Relaxed)),
+            ("compacted_bytes", self.written.compacted_bytes.load(Ordering::Relaxed)),
         ]
     }
 }
@@ -138,6 +138,6 @@ impl EventListener for Written {
     }
 
     fn on_compaction_completed(&self, compaction: &CompactionJobInfo) {
-        self.merged_bytes.fetch_add(compaction.total_output_bytes(), Ordering::Relaxed);
+        self.compacted_bytes.fetch_add(compaction.total_output_bytes(), Ordering::Relaxed);
     }
 }

@@ -47,7 +47,7 @@ struct Settings {
     compression: Option<CompressionCodec>,
     filter_bits: u32,
     most_l0_files: usize,
-    least_merged: usize,
+    least_compacted: usize,
     most_runs: usize,
     poll_ms: u64,
     reads: Reads,
@@ -129,7 +129,7 @@ impl Settings {
     fn compactor(&self) -> CompactorOptions {
         let poll = Duration::from_millis(self.poll_ms);
         let scheduler = SizeTieredCompactionSchedulerOptions {
-            min_compaction_sources: self.least_merged,
+            min_compaction_sources: self.least_compacted,
             sorted_run_consolidation_threshold: self.most_runs,
             ..SizeTieredCompactionSchedulerOptions::default()
         };
@@ -201,7 +201,7 @@ impl Host for SlateHost {
             ("cache_bytes", self.cache.usage() as u64),
             ("unflushed_bytes", sum(TOTAL_MEM_SIZE_BYTES)),
             ("flushed_bytes", sum(L0_FLUSH_BYTES)),
-            ("merged_bytes", sum(BYTES_COMPACTED)),
+            ("compacted_bytes", sum(BYTES_COMPACTED)),
         ]
     }
 }

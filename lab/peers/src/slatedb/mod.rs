@@ -47,7 +47,7 @@ impl Slate {
     }
 
     /// Events are written once and in order. So it can go through the runs from the newest, with no
-    /// merging, and never open the older ones.
+    /// compacting, and never open the older ones.
     async fn newest_events(&self, lookup: &Lookup, oldest_ms: u64, found: &mut Rows) -> Result<()> {
         let prefix = keys::join(Table::History, &lookup.card);
         let options = ScanOptions::new().with_cache_blocks(true);

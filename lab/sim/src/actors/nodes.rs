@@ -18,11 +18,11 @@ const CACHE_METRICS: [(&str, &str); 8] = [
     ("overlapped_flushes", "flush beside another"),
     ("hedged_gets", "GET hedged"),
     ("hot_sets_loaded", "hot set loaded"),
-    ("evicted_filter_bytes", "holder without its filters"),
-    ("unplaced_standbys", "standby without a place on disk"),
-    ("reclaiming_merges", "merge for the sake of room"),
-    ("copies_left_behind", "dormant task left behind"),
-    ("late_probes", "holder slow but alive"),
+    ("evicted_filter_bytes", "primary without its filters"),
+    ("standbys_without_disk_cache", "standby without a place on disk"),
+    ("disk_pressure_compactions", "compaction for the sake of room"),
+    ("idle_partitions_not_prewarmed", "dormant task left behind"),
+    ("late_probes", "primary slow but alive"),
 ];
 
 /// The machines that nodes may run on.

@@ -1,4 +1,4 @@
-//! Outside readers, and the operator who verifies, drops and rebuilds stores.
+//! External readers, and the operator who verifies, drops and rebuilds stores.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,14 +140,14 @@ async fn read(
         let queries = keys.into_iter().map(|key| Query::Get(store, key));
         (values.offset, queries.zip(values.value.into_iter().map(Answer::Get)).collect())
     };
-    world.trace.count("outside read");
+    world.trace.count("external read");
     let (id, retention_ms) = (partition.id(), world.plan.stores[store.0].retention_ms);
     if offset < at_least || offset > world.log.end(partition) {
-        world.violate("outside read at a wrong offset", format!("{id}: {offset} for {at_least}"));
+        world.violate("external read at a wrong offset", format!("{id}: {offset} for {at_least}"));
     }
     let state = world.log.task(partition.task).stores[store.0].history.state(offset, retention_ms);
     if let Some(dispute) = results.iter().find_map(|(query, answer)| state.dispute(query, answer)) {
-        world.violate("wrong outside read", format!("{id} at {offset}: {dispute}"));
+        world.violate("wrong external read", format!("{id} at {offset}: {dispute}"));
     }
     Ok(())
 }

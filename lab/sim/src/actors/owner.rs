@@ -46,8 +46,8 @@ pub(super) async fn own(world: &Arc<World>, worker: &Process, client: &Client, i
     let spell = async {
         let specs = world.plan.specs();
         let open = client.open(task_id(index), Arc::new(log.clone()), &specs);
-        let patience = if world.dice.one_in(8) { world.plan.bucket_latency * 8 } else { DAY };
-        let Ok(task) = worker.env().timeout(world.dice.up_to(patience), open).await else {
+        let timeout = if world.dice.one_in(8) { world.plan.bucket_latency * 8 } else { DAY };
+        let Ok(task) = worker.env().timeout(world.dice.up_to(timeout), open).await else {
             world.trace.count("open cancelled");
             return Ok(());
         };

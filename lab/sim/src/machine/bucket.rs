@@ -157,8 +157,8 @@ impl Bucket for BucketClient {
         };
         if expected.is_some() {
             self.reach(Moment::Swapping, path).await;
-        } else if self.world.executor.running_on() == Some(Pool::Merge) {
-            self.reach(Moment::Merging, path).await;
+        } else if self.world.executor.running_on() == Some(Pool::Compaction) {
+            self.reach(Moment::Compacting, path).await;
         }
         let node = self.node.clone();
         let write = move |world: &World, path: &str| {

@@ -29,12 +29,12 @@ impl Disk {
     pub(crate) fn damage(&mut self, dice: &Dice) {
         let mut previous = Bytes::new();
         for file in self.files.values_mut() {
-            let damaged = match dice.below(6) {
+            let corrupt = match dice.below(6) {
                 0 => previous,
                 1..4 => dice.damage(file),
                 _ => file.clone(),
             };
-            previous = std::mem::replace(file, damaged);
+            previous = std::mem::replace(file, corrupt);
         }
     }
 

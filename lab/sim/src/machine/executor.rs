@@ -20,7 +20,7 @@ const MAIN: u64 = 0;
 
 pub(crate) struct Executor {
     pub(super) dice: Dice,
-    /// The longest that a flush or a merge is kept off its thread at a time.
+    /// The longest that a flush or a compaction is kept off its thread at a time.
     stall: Duration,
     woken: Arc<Mutex<Vec<u64>>>,
     pub(super) state: Mutex<State>,

@@ -20,7 +20,7 @@ pub(crate) enum Host {
     Nature,
     Node(usize),
     Worker(usize),
-    /// Outside readers and the operator.
+    /// External readers and the operator.
     Office,
     /// A node on a copy of the bucket, with its client.
     Copy,

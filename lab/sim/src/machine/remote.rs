@@ -9,7 +9,7 @@ use crate::machine::{Host, Process, Trouble};
 use crate::world::World;
 
 /// How long a caller waits in silence.
-const PATIENCE: Duration = Duration::from_secs(8);
+const TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Has `service` carry out `request`. `None` says nothing of whether it did, or yet will. Once sent,
 /// a request goes its way whatever becomes of the caller.
@@ -24,7 +24,7 @@ pub(super) async fn call<T: Send + 'static>(
     world
         .nature
         .detach(async move { drop(sender.send(travel(&shared, from, service, request).await)) });
-    caller.env().timeout(PATIENCE, answer).await.ok()?.ok()?
+    caller.env().timeout(TIMEOUT, answer).await.ok()?.ok()?
 }
 
 async fn travel<T>(
@@ -36,7 +36,7 @@ async fn travel<T>(
     let strikes = |trouble, times| world.troubles.has(trouble) && world.dice.one_in(times);
     world.sleep(latency(world, service)).await;
     if world.troubles.has(Trouble::Cut(from, service)) {
-        world.sleep(PATIENCE).await;
+        world.sleep(TIMEOUT).await;
         return None;
     }
     let throttled = world.troubles.has(Trouble::Throttling(service)) && !world.dice.one_in(4);
@@ -54,7 +54,7 @@ async fn travel<T>(
     let answer = request(world);
     world.sleep(latency(world, service)).await;
     if world.troubles.has(Trouble::Cut(service, from)) {
-        world.sleep(PATIENCE).await;
+        world.sleep(TIMEOUT).await;
         return None;
     }
     if strikes(Trouble::LosingAnswers(service), 3) {

@@ -9,9 +9,9 @@ use crate::plan::Partition;
 use crate::world::World;
 
 /// How long each step may take.
-const PATIENCE: Duration = Duration::from_secs(150);
-/// Sweeps for orphans come ever more rarely as a holder ages, and only while its tree is written.
-const SWEEP_PATIENCE: Duration = Duration::from_secs(450);
+const TIMEOUT: Duration = Duration::from_secs(150);
+/// Sweeps for orphans come ever more rarely as a primary ages, and only while its tree is written.
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(450);
 /// How long an idle cluster must stay silent.
 const SILENCE: Duration = Duration::from_secs(30);
 
@@ -36,21 +36,21 @@ pub(crate) async fn check(world: &Arc<World>) {
             .iter()
             .find(|path| world.objects.object(path).is_some() && manifests::is_orphan(world, path))
     };
-    world.until(SWEEP_PATIENCE, || stays().is_none()).await;
+    world.until(SWEEP_TIMEOUT, || stays().is_none()).await;
     expect(world, "an orphan stays", stays).await;
 
     world.note(format_args!("owners go idle"));
     world.workers.idle();
     expect(world, "an owner does not come to rest", || world.workers.busy_task()).await;
     if world.dice.one_in(3) {
-        restart_a_holder(world).await;
+        restart_a_primary(world).await;
     }
     let is_behind = |it: &Partition| world.ledgers.of(*it).durable() != world.log.end(*it);
     expect(world, "the durable offset stays behind", || world.plan.partitions().find(is_behind))
         .await;
     for partition in world.plan.partitions() {
         manifests::audit(world, partition);
-        if !world.office.reads_at_the_end(world, partition, PATIENCE).await {
+        if !world.office.reads_at_the_end(world, partition, TIMEOUT).await {
             world.violate("a reader at the log's end gets no answer", partition.id().to_string());
         }
     }
@@ -67,33 +67,33 @@ pub(super) async fn expect<T: std::fmt::Debug>(
     kind: &'static str,
     culprit: impl Fn() -> Option<T>,
 ) {
-    world.until(PATIENCE, || culprit().is_none()).await;
+    world.until(TIMEOUT, || culprit().is_none()).await;
     if let Some(culprit) = culprit() {
         world.violate(kind, format!("{culprit:?}"));
     }
 }
 
 /// Nobody calls the idle owner, so it must notice by itself that its tail is needed.
-async fn restart_a_holder(world: &Arc<World>) {
+async fn restart_a_primary(world: &Arc<World>) {
     let partition = world.plan.any_partition(&world.dice);
-    let Some(holder) = world.ledgers.of(partition).holder.clone() else { return };
-    if holder.is_alive() && world.ledgers.of(partition).durable() < world.log.end(partition) {
-        world.trace.count("idle owner lost its holder");
-        world.note(format_args!("{holder:?} is killed"));
-        holder.kill();
+    let Some(primary) = world.ledgers.of(partition).primary.clone() else { return };
+    if primary.is_alive() && world.ledgers.of(partition).durable() < world.log.end(partition) {
+        world.trace.count("idle owner lost its primary");
+        world.note(format_args!("{primary:?} is killed"));
+        primary.kill();
         world.sleep(world.dice.millis(1..8_000)).await;
-        revive(world, holder.host);
+        revive(world, primary.host);
     }
 }
 
 pub(super) async fn falls_silent(world: &World) {
     let requests = || (world.trace.count_of("call"), world.trace.count_of("partition request"));
-    for _ in 0..PATIENCE.as_secs() / SILENCE.as_secs() {
+    for _ in 0..TIMEOUT.as_secs() / SILENCE.as_secs() {
         let before = requests();
         world.sleep(SILENCE).await;
         if requests() == before {
             return;
         }
     }
-    world.violate("idle partitions make requests", format!("still after {PATIENCE:?}"));
+    world.violate("idle partitions make requests", format!("still after {TIMEOUT:?}"));
 }

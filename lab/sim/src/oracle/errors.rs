@@ -17,10 +17,10 @@ pub(crate) fn check(world: &World, partitions: impl IntoIterator<Item = Partitio
         }
         Error::Corrupt(message) => {
             let named = |partition| {
-                world.ledgers.of(partition).damaged.iter().any(|object| message.contains(object))
+                world.ledgers.of(partition).corrupt.iter().any(|object| message.contains(object))
             };
             if partitions.any(named) {
-                world.trace.count("damaged object named");
+                world.trace.count("corrupt object named");
             } else {
                 world.violate("false alarm", message.clone());
             }

@@ -15,15 +15,15 @@ pub(crate) struct Ledger {
     /// The one in the bucket.
     pub(crate) manifest: Option<Manifest>,
     /// The node that wrote it.
-    pub(crate) holder: Option<Process>,
+    pub(crate) primary: Option<Process>,
     /// Every offset that a manifest has had.
     pub(super) durable_offsets: BTreeSet<Offset>,
     /// What each node process has been asked.
     pub(super) visits: BTreeMap<usize, Visit>,
     /// The epoch that the store gave to each of the log's owners.
     pub(crate) epochs: BTreeMap<LogEpoch, Epoch>,
-    /// The objects that faults have damaged.
-    pub(crate) damaged: Vec<String>,
+    /// The objects that faults have corrupt.
+    pub(crate) corrupt: Vec<String>,
     /// The highest epoch that an open has been answered with. No restore takes it back.
     pub(crate) answered_epoch: Epoch,
     /// The highest epoch that a manifest has had.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_client::{Answer, Query, Range, Row, Store};
 use tidemark_protocol::{Direction, Generation, KeyRange};
 use tidemark_storage::{Object, Storage};
-use tidemark_tree::{Config, Error, Forest, Head, Snapshot};
+use tidemark_tree::{Config, Error, Forest, Head, View};
 
 use crate::ambush::Moment;
 use crate::machine::{Clock, Executor, Host, Process};
@@ -24,7 +24,7 @@ pub(crate) struct Manifest {
     path: String,
     files: Vec<String>,
     hot_set: Vec<String>,
-    is_half_merged: bool,
+    is_half_compacted: bool,
 }
 
 /// The partition that an object or a folder belongs to.
@@ -39,12 +39,12 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
     else {
         return;
     };
-    let read = inspect(world, partition, async |snapshot| {
-        let (head, generation) = (snapshot.head().clone(), snapshot.generation());
-        let files = snapshot.files().map(str::to_owned).collect();
-        let hot_set = snapshot.hot_set_files().map(str::to_owned).collect();
-        let (path, is_half_merged) = (path.to_owned(), snapshot.is_half_merged());
-        Ok((Manifest { head, generation, path, files, hot_set, is_half_merged }, snapshot.runs()))
+    let read = inspect(world, partition, async |view| {
+        let (head, generation) = (view.head().clone(), view.generation());
+        let files = view.files().map(str::to_owned).collect();
+        let hot_set = view.hot_set_files().map(str::to_owned).collect();
+        let (path, is_half_compacted) = (path.to_owned(), view.is_half_compacted());
+        Ok((Manifest { head, generation, path, files, hot_set, is_half_compacted }, view.runs()))
     });
     let mut ledger = world.ledgers.of(partition);
     let (new, runs) = match read {
@@ -63,7 +63,7 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
         ledger.revived.extend(new.files.iter().cloned());
     }
     let is_missing =
-        |file: &&String| world.objects.object(file).is_none() && !ledger.damaged.contains(file);
+        |file: &&String| world.objects.object(file).is_none() && !ledger.corrupt.contains(file);
     if let Some(file) = new.files.iter().find(is_missing) {
         world.violate("live file deleted", format!("{node:?} named {file}, which is gone"));
     }
@@ -83,13 +83,13 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
         world.trace.count(new.change_from(old));
     }
     let is_stage =
-        new.is_half_merged && ledger.manifest.as_ref().is_some_and(|it| !it.is_half_merged);
+        new.is_half_compacted && ledger.manifest.as_ref().is_some_and(|it| !it.is_half_compacted);
     ledger.durable_offsets.insert(new.head.offset);
     ledger.highest_epoch = ledger.highest_epoch.max(new.head.epoch);
-    (ledger.manifest, ledger.holder) = (Some(new), Some(node.clone()));
+    (ledger.manifest, ledger.primary) = (Some(new), Some(node.clone()));
     drop(ledger);
     if is_stage {
-        world.trace.count("merge half done");
+        world.trace.count("compaction half done");
         world.ambushes.spring(Moment::Staged, node, partition.task);
     }
     if world.dice.one_in(AUDIT_ONE_IN) || is_stage {
@@ -120,7 +120,7 @@ impl Manifest {
         } else if self.head == old.head && self.hot_set != old.hot_set {
             "hot set saved"
         } else if self.head == old.head {
-            "merge"
+            "compaction"
         } else {
             "flush"
         }
@@ -133,8 +133,8 @@ pub(crate) fn reading(world: &World, path: &str) {
     let ledger = world.ledgers.of(partition);
     let is_among = |paths: &[String]| paths.iter().any(|other| other == path);
     if ledger.manifest.as_ref().is_some_and(|manifest| is_among(&manifest.hot_set)) {
-        let is_damaged = is_among(&ledger.damaged);
-        world.trace.count(if is_damaged { "damaged hot set read" } else { "hot set read" });
+        let is_corrupt = is_among(&ledger.corrupt);
+        world.trace.count(if is_corrupt { "corrupt hot set read" } else { "hot set read" });
     }
 }
 
@@ -187,16 +187,15 @@ pub(crate) fn is_orphan(world: &World, path: &str) -> bool {
 
 /// Compares what is durable with the log at the durable offset.
 pub(crate) fn audit(world: &World, partition: Partition) {
-    let read = inspect(world, partition, async |snapshot| {
-        let page =
-            snapshot.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?;
-        Ok((snapshot.head().clone(), tidemark_tree::Row::all_of(&page)))
+    let read = inspect(world, partition, async |view| {
+        let page = view.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?;
+        Ok((view.head().clone(), tidemark_tree::Row::all_of(&page)))
     });
     let (head, rows) = match read {
         Ok(Some((head, rows))) if head.offset >= head.ready_at => (head, rows),
         Ok(_) => return,
-        Err(Error::Damaged { object, .. })
-            if world.ledgers.of(partition).damaged.contains(&object) =>
+        Err(Error::Corrupt { object, .. })
+            if world.ledgers.of(partition).corrupt.contains(&object) =>
         {
             return;
         }
@@ -218,7 +217,7 @@ pub(crate) fn audit(world: &World, partition: Partition) {
 fn inspect<T>(
     world: &World,
     partition: Partition,
-    look: impl AsyncFnOnce(Snapshot) -> Result<T, Error>,
+    look: impl AsyncFnOnce(View) -> Result<T, Error>,
 ) -> Result<Option<T>, Error> {
     let executor = Executor::new(0, Duration::ZERO);
     let env = Process::start(&executor, Host::Nature, Clock::TRUE).env();
@@ -226,8 +225,8 @@ fn inspect<T>(
     let config = Config { memory_bytes: 1 << 20, gets_per_s: 1_000_000, ..Config::default() };
     let tree = Forest::new(env, storage, None, config).tree(partition.id());
     let seen = executor.run(async {
-        let Some(snapshot) = tree.refresh().await? else { return Ok(None) };
-        look(snapshot).await.map(Some)
+        let Some(view) = tree.refresh().await? else { return Ok(None) };
+        look(view).await.map(Some)
     });
     executor.shut_down();
     seen.expect("a bucket that answers at once holds nobody up")

@@ -126,10 +126,11 @@ impl Tap {
                 world.trace.count("read from a pinned view");
             }
             Ok(reply::Body::Followed(followed)) => {
-                let is_heir = matches!(request, request::Body::Follow(follow) if follow.inherits);
-                world.trace.count(match (is_heir, followed.warm) {
-                    (true, true) => "heir warm",
-                    (true, false) => "move waits for its heir",
+                let is_move_target =
+                    matches!(request, request::Body::Follow(follow) if follow.is_move_target);
+                world.trace.count(match (is_move_target, followed.warm) {
+                    (true, true) => "move target warm",
+                    (true, false) => "move waits for its move target",
                     (false, true) => "standby warm",
                     (false, false) => "standby still downloading",
                 });
@@ -205,7 +206,7 @@ impl Tap {
     fn count_stale(&self, refusal: &Refusal, at_the_right_offset: bool) {
         self.world.trace.count(match refusal.reason() {
             Reason::Fenced if at_the_right_offset => "stale segment at the right offset",
-            Reason::NotHolder => "stale segment at an old holder",
+            Reason::NotPrimary => "stale segment at an old primary",
             _ => "stale segment",
         });
     }
@@ -268,7 +269,7 @@ fn check_progress(
 ) -> Result<(), &'static str> {
     let current = ledger.manifest.as_ref().filter(|it| it.head.epoch == epoch && !it.head.dropped);
     let reported = Offset(progress.durable.max(progress.floor));
-    // A holder learns of a restore only when it next looks at the manifest.
+    // A primary learns of a restore only when it next looks at the manifest.
     let was_durable = !ledger.revived.is_empty() && ledger.durable_offsets.contains(&reported);
     if current.is_some_and(|it| reported > it.head.offset) && !was_durable {
         return Err("offset reported durable too early");

@@ -31,7 +31,7 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
         if world.nodes.alive().is_empty() && corrupt.is_none() && dice.one_in(3) {
             corrupt = corrupt_manifest(world, world.plan.any_partition(dice));
         }
-        // One by one, so that slots move on while their first holder has yet to sweep them.
+        // One by one, so that slots move on while their first primary has yet to sweep them.
         for node in stopped {
             revive(world, node.host);
             world.sleep(dice.millis(0..8_000)).await;
@@ -49,7 +49,7 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
     world.plan.partitions().for_each(|partition| manifests::audit(world, partition));
 }
 
-/// Leaves files that merges have just replaced, and uploads that no manifest names yet. Only one
+/// Leaves files that compactions have just replaced, and uploads that no manifest names yet. Only one
 /// task runs. If its standby is replaced meanwhile, the others in its slot stay behind as dormant.
 async fn work_and_stop(world: &Arc<World>, replaces_standby: bool) {
     let (dice, busy) = (&world.dice, world.plan.any_partition(&world.dice));
@@ -59,8 +59,8 @@ async fn work_and_stop(world: &Arc<World>, replaces_standby: bool) {
     revive(world, Host::Worker(0));
     world.sleep(dice.millis(1_000..8_000)).await;
     if replaces_standby {
-        let holder = world.ledgers.of(busy).holder.as_ref().map(|holder| holder.host);
-        world.nodes.alive().iter().filter(|it| Some(it.host) != holder).for_each(Process::kill);
+        let primary = world.ledgers.of(busy).primary.as_ref().map(|primary| primary.host);
+        world.nodes.alive().iter().filter(|it| Some(it.host) != primary).for_each(Process::kill);
         (0..MAX_NODES).for_each(|node| revive(world, Host::Node(node)));
         world.sleep(dice.millis(5_000..10_000)).await;
     }
@@ -108,7 +108,7 @@ fn corrupt_manifest(world: &World, partition: Partition) -> Option<Corrupt> {
     let whole = world.objects.object(&path)?;
     let mut corrupt = world.dice.one_in(2).then(|| whole.clone());
     corrupt.iter_mut().for_each(|object| object.bytes = world.dice.damage(&object.bytes));
-    world.note(format_args!("{path} is {}", if corrupt.is_some() { "damaged" } else { "removed" }));
+    world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));
     world.trace.count("manifest corrupt through a restart");
     world.objects.tamper(&path, corrupt);
     Some(Corrupt { partition, path, whole })

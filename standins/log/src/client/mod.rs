@@ -23,7 +23,7 @@ use crate::message::{Change, Query, Reply, Request};
 pub struct LogClient {
     shards: Arc<Shards>,
     shows_epochs: bool,
-    patience: Duration,
+    timeout: Duration,
     buffer_bytes: usize,
 }
 
@@ -34,7 +34,7 @@ impl LogClient {
         Self {
             shards: Arc::new(Shards::new(addresses.into_iter().map(Into::into))),
             shows_epochs: true,
-            patience: Duration::from_secs(10),
+            timeout: Duration::from_secs(10),
             buffer_bytes: TARGET_MESSAGE_BYTES,
         }
     }
@@ -47,8 +47,8 @@ impl LogClient {
 
     /// Each round trip gives up after this long, its retries included. The default is 10 s.
     #[must_use]
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// An open transaction goes to the log whenever this much of it is unsent. The default, 1 MiB,
@@ -112,11 +112,11 @@ impl LogClient {
         request: Request,
         payload: &[Bytes],
     ) -> Result<(Reply, Bytes), LogError> {
-        self.shards.call(self.shards.of(task), &request, payload, self.patience).await
+        self.shards.call(self.shards.of(task), &request, payload, self.timeout).await
     }
 
     async fn call_all(&self, request: Request) -> Result<Vec<(Reply, Bytes)>, LogError> {
-        let call = |index| self.shards.call(index, &request, &[], self.patience);
+        let call = |index| self.shards.call(index, &request, &[], self.timeout);
         try_join_all(self.shards.all().map(call)).await
     }
 }

@@ -44,23 +44,23 @@ impl Shards {
         task.index as usize % self.all().end
     }
 
-    /// Sends the request, over new connections if need be, until it is answered or `patience` ends.
+    /// Sends the request, over new connections if need be, until it is answered or `timeout` ends.
     pub async fn call(
         &self,
         index: usize,
         request: &Request,
         payload: &[Bytes],
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<(Reply, Bytes), LogError> {
         let no_address = || LogError::Invalid("no address was given for the log".into());
         let address = &self.shards.get(index).ok_or_else(no_address)?.address;
-        let (deadline, mut pause, mut sends) = (Instant::now() + patience, FIRST_PAUSE, 0);
+        let (deadline, mut pause, mut sends) = (Instant::now() + timeout, FIRST_PAUSE, 0);
         loop {
             // A connection can die without a word, so leave time to try another.
-            let limit = deadline.min(Instant::now() + patience / 2);
+            let limit = deadline.min(Instant::now() + timeout / 2);
             let mut used = None;
             let attempt = async {
-                let connection = used.insert(self.connect(index, patience / 4).await?);
+                let connection = used.insert(self.connect(index, timeout / 4).await?);
                 sends += 1;
                 connection.call(request, payload).await
             };

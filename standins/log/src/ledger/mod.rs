@@ -162,11 +162,12 @@ impl Ledger {
         self.pins = earlier.pins;
         for (id, task) in earlier.tasks {
             let same_log = earlier.deletions.get(&id.job) == self.deletions.get(&id.job);
-            let mut heir = self.tasks.get_mut(&id).filter(|_| same_log);
+            let mut move_target = self.tasks.get_mut(&id).filter(|_| same_log);
             for mut partition in task.partitions {
-                if let Some(heir) = heir.as_mut().and_then(|it| it.partition_mut(&partition.store))
+                if let Some(move_target) =
+                    move_target.as_mut().and_then(|it| it.partition_mut(&partition.store))
                 {
-                    heir.inherit(&mut partition, &mut self.pins);
+                    move_target.inherit(&mut partition, &mut self.pins);
                 }
                 partition.release(&mut self.pins);
             }

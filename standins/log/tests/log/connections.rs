@@ -102,7 +102,7 @@ async fn a_deletion_whose_answer_is_lost_is_not_repeated() {
 async fn a_call_to_a_silent_or_absent_log_ends() {
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     for address in [silent.local_addr().unwrap().to_string(), "127.0.0.1:1".into()] {
-        let client = LogClient::new([address]).with_patience(Duration::from_millis(100));
+        let client = LogClient::new([address]).with_timeout(Duration::from_millis(100));
         assert!(matches!(client.extent(&partition(0, 0)).await, Err(LogError::Unavailable(_))));
     }
 }

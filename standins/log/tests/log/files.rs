@@ -1,4 +1,4 @@
-//! Torn, damaged, missing and trimmed files.
+//! Torn, corrupt, missing and trimmed files.
 
 use std::fs;
 
@@ -70,12 +70,12 @@ async fn damage_to_any_byte_before_the_last_group_is_an_error_that_names_the_fil
     for file in &files {
         let whole = fs::read(file).unwrap();
         for byte in 0..if Some(file) == files.last() { sizes[5] } else { whole.len() } {
-            let mut damaged = whole.clone();
-            damaged[byte] ^= 1 << (byte % 8);
-            fs::write(file, &damaged).unwrap();
+            let mut corrupt = whole.clone();
+            corrupt[byte] ^= 1 << (byte % 8);
+            fs::write(file, &corrupt).unwrap();
             let error = log.restart().await.unwrap_err().to_string();
             assert!(error.contains(file.to_str().unwrap()), "{error}");
-            assert_eq!(fs::read(file).unwrap(), damaged);
+            assert_eq!(fs::read(file).unwrap(), corrupt);
         }
         fs::write(file, whole).unwrap();
     }
@@ -97,7 +97,7 @@ async fn a_missing_file_is_an_error() {
 }
 
 #[tokio::test]
-async fn records_damaged_while_the_log_runs_are_never_served() {
+async fn records_corrupt_while_the_log_runs_are_never_served() {
     let log = Log::start(|_| ()).await;
     let end = fill(&log, 1, 100).await[1];
     let file = log.files().remove(0);

@@ -45,9 +45,9 @@ async fn only_what_left_the_buffer_takes_offsets_when_an_owner_vanishes() {
     let mut producer = own(&client, 0).await.producer;
     producer.send(0, records(0..2, 1 << 20)).await.unwrap();
     producer.send(1, records(0..2, 1)).await.unwrap();
-    let heir = own(&client.without_epochs(), 0).await;
-    assert_eq!(heir.epoch, None);
-    assert_eq!([heir.extents[0].end, heir.extents[1].end], [Offset(3), Offset(0)]);
+    let move_target = own(&client.without_epochs(), 0).await;
+    assert_eq!(move_target.epoch, None);
+    assert_eq!([move_target.extents[0].end, move_target.extents[1].end], [Offset(3), Offset(0)]);
     assert_eq!(producer.confirm().await, Err(LogError::Fenced));
 }
 

@@ -17,9 +17,9 @@ struct Load {
     retention: u64,
     /// Flushes differ in size by up to this factor, around the same mean.
     unevenness: f64,
-    /// Merges write this many flushes' worth between two flushes. 0: they take no time.
+    /// Compactions write this many flushes' worth between two flushes. 0: they take no time.
     speed: f64,
-    /// The disk is so full that a merge is worth it if it frees this share. 0: there is room.
+    /// The disk is so full that a compaction is worth it if it frees this share. 0: there is room.
     bargain: f64,
 }
 
@@ -31,7 +31,7 @@ struct Outcome {
     most_space: f64,
 }
 
-/// A run is the flushes of some span, and a merge the runs that it takes, the bytes left to write
+/// A run is the flushes of some span, and a compaction the runs that it takes, the bytes left to write
 /// and the flush at which it was chosen.
 #[derive(Default)]
 struct Simulation {
@@ -39,8 +39,8 @@ struct Simulation {
     /// The bytes of all flushes before each one.
     written: Vec<f64>,
     runs: Vec<(Range<u64>, u64)>,
-    merges: Vec<(Range<u64>, f64, u64)>,
-    merged_bytes: f64,
+    compactions: Vec<(Range<u64>, f64, u64)>,
+    compacted_bytes: f64,
     traffic: Traffic,
 }
 
@@ -74,7 +74,7 @@ impl Simulation {
     }
 
     fn busy(&self) -> usize {
-        let end = self.merges.iter().map(|(span, ..)| span.end).max().unwrap_or(0);
+        let end = self.compactions.iter().map(|(span, ..)| span.end).max().unwrap_or(0);
         self.runs.partition_point(|(span, _)| span.end <= end)
     }
 
@@ -83,7 +83,7 @@ impl Simulation {
         let inputs: Vec<_> = inputs.map(|(run, _)| run).collect();
         let input_bytes: f64 = inputs.into_iter().map(|run| self.bytes(&self.live(run))).sum();
         let span = self.live(span);
-        self.merged_bytes += self.bytes(&span);
+        self.compacted_bytes += self.bytes(&span);
         let replaced_rows = ((input_bytes - self.bytes(&span)) / ROW_BYTES) as u64;
         self.runs.extend((!span.is_empty()).then_some((span, replaced_rows)));
         self.runs.sort_by_key(|(span, _)| span.start);
@@ -114,21 +114,21 @@ impl Simulation {
         for_room.or_else(|| choose(&shapes, self.busy(), settings, now, &self.traffic))
     }
 
-    /// Spends `budget` bytes on merges, the smallest first.
-    fn merge(&mut self, mut budget: f64) {
+    /// Spends `budget` bytes on compactions, the smallest first.
+    fn compaction(&mut self, mut budget: f64) {
         loop {
             while let Some(runs) = self.choice() {
                 let span = self.runs[runs.start].0.start..self.runs[runs.end - 1].0.end;
-                self.merges.push((span.clone(), self.bytes(&self.live(span)), self.now()));
+                self.compactions.push((span.clone(), self.bytes(&self.live(span)), self.now()));
             }
-            self.merges.sort_by(|a, b| b.1.total_cmp(&a.1));
-            let Some((span, left, chosen)) = self.merges.pop() else { return };
+            self.compactions.sort_by(|a, b| b.1.total_cmp(&a.1));
+            let Some((span, left, chosen)) = self.compactions.pop() else { return };
             if left > budget {
-                return self.merges.push((span, left - budget, chosen));
+                return self.compactions.push((span, left - budget, chosen));
             }
             budget -= left;
             let chosen_at = self.written[chosen as usize + 1] as u64;
-            self.traffic.note_merge(self.bytes(&span) as u64, chosen_at);
+            self.traffic.note_compaction(self.bytes(&span) as u64, chosen_at);
             self.replace(span);
         }
     }
@@ -142,7 +142,7 @@ fn simulate(load: Load) -> Outcome {
     let mean = sizes.iter().sum::<f64>() / sizes.len() as f64;
     for (flush, size) in (0..).zip(sizes) {
         tree.flush((load.flush_bytes * size / mean).round());
-        tree.merge(if load.speed == 0.0 { f64::MAX } else { load.speed * load.flush_bytes });
+        tree.compaction(if load.speed == 0.0 { f64::MAX } else { load.speed * load.flush_bytes });
         let stored: f64 = tree.runs.iter().map(|(span, _)| tree.bytes(span)).sum();
         outcome.most_runs = outcome.most_runs.max(tree.runs.len());
         outcome.mean_runs += tree.runs.len() as f64 / load.flushes as f64;
@@ -151,7 +151,7 @@ fn simulate(load: Load) -> Outcome {
                 outcome.most_space.max(stored / tree.bytes(&tree.live(0..flush + 1)));
         }
     }
-    outcome.amplification = 1.0 + tree.merged_bytes / tree.written[tree.written.len() - 1];
+    outcome.amplification = 1.0 + tree.compacted_bytes / tree.written[tree.written.len() - 1];
     println!("{load:?}: {outcome:.2?}");
     outcome
 }
@@ -193,7 +193,7 @@ fn uneven_flushes_of_4_mb_into_32_gb_are_rewritten_at_most_8_times() {
 }
 
 #[test]
-fn merges_that_take_time_cost_little_more() {
+fn compactions_that_take_time_cost_little_more() {
     for load in loads() {
         let outcome = simulate(Load { speed: 20.0, ..load });
         assert!(outcome.amplification <= 8.0 && outcome.most_space < 2.0);
@@ -221,7 +221,7 @@ fn for_the_sake_of_room_dead_rows_go_sooner_and_a_tree_without_any_is_left_alone
 }
 
 #[test]
-fn tombstones_bring_on_a_merge_of_everything() {
+fn tombstones_bring_on_a_compaction_of_everything() {
     let rows = Shape { bytes: 200_000_000, rows: 1_000_000, ..Shape::default() };
     let young = Shape { bytes: 9_000_000, rows: 450_000, ..Shape::default() };
     let choice = |young| {

@@ -2,7 +2,7 @@ package dev.tidemark.example;
 
 import dev.tidemark.example.Call.Store;
 import dev.tidemark.example.Nemesis.Fault;
-import dev.tidemark.example.Outsider.Read;
+import dev.tidemark.example.ExternalReader.Read;
 import dev.tidemark.example.Verdict.Promise;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,14 +36,14 @@ final class Audit implements AutoCloseable {
       "transaction.abort.timed.out.transaction.cleanup.interval.ms=500"
           + " group.min.session.timeout.ms=1000 log.cleaner.min.compaction.lag.ms=864000000";
 
-  /** Small enough that flushes, merges, evictions and deletions happen all the time. */
+  /** Small enough that flushes, compactions, evictions and deletions happen all the time. */
   private static final String NODE =
       "--memory 4MiB --cache-dir {dir} --cache-size 16MiB --flush-size 256KiB --flush-age 2s"
           + " --file-size 16KiB --delete-grace 2s --lease 2s --threads 2";
 
   /** Tails fill within seconds, and caches evict. */
   private static final String INSTANCE =
-      "tidemark.memory.bytes=3000000 tidemark.patience.ms=4000"
+      "tidemark.memory.bytes=3000000 tidemark.request.timeout.ms=4000"
           + " session.timeout.ms=3000 transaction.timeout.ms=6000";
 
   /** What Streams' thread dies of when two commits in a row time out. */
@@ -56,7 +56,7 @@ final class Audit implements AutoCloseable {
   private final Site site;
   private final Path lives;
   private final Inputs inputs;
-  private final Outsider outsider;
+  private final ExternalReader reader;
   private final SplittableRandom random;
   private final List<Child> instances = new ArrayList<>();
   private final Map<Child, Integer> deaths = new HashMap<>();
@@ -82,7 +82,7 @@ final class Audit implements AutoCloseable {
     lives = Files.createDirectory(site.dir.resolve("lives"));
     site.create(Instance.INPUT, tasks, Map.of());
     inputs = new Inputs(site, tasks, options.number("value-bytes", 150), random.nextLong());
-    outsider = new Outsider(site.nodeAddresses());
+    reader = new ExternalReader(site.nodeAddresses());
   }
 
   static void run(List<String> words) throws Exception {
@@ -119,7 +119,7 @@ final class Audit implements AutoCloseable {
       }
       catchUp();
       importer.result();
-      verdict.count("outside reads during the import", reads.size());
+      verdict.count("external reads during the import", reads.size());
     }
     strike(options.number("seconds", 300));
   }
@@ -134,7 +134,7 @@ final class Audit implements AutoCloseable {
     return site.instance("instance-" + index, Probe.JOB, inTidemark, words);
   }
 
-  /** Keeps input, outside reads and faults going side by side. */
+  /** Keeps input, external reads and faults going side by side. */
   private void strike(int seconds) throws Exception {
     long until = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     var names = options.find("faults").map(all -> Stream.of(all.toUpperCase().split(",")));
@@ -209,12 +209,12 @@ final class Audit implements AutoCloseable {
       atLeast = Math.max(0, ends.partitionResult(partition).get().offset() - 1);
     }
     String start = Call.key(random);
-    outsider
+    reader
         .read(store, task, atLeast, start, random.nextBoolean(), 1 + random.nextInt(40))
-        .ifPresentOrElse(reads::add, () -> verdict.count("outside reads refused", 1));
+        .ifPresentOrElse(reads::add, () -> verdict.count("external reads refused", 1));
     durable(store, task);
     if (random.nextInt(20) == 0) {
-      outsider.watch(verdict);
+      reader.watch(verdict);
     }
     Wait.pause(Duration.ofMillis(10));
   }
@@ -222,7 +222,7 @@ final class Audit implements AutoCloseable {
   private long durable(Store store, int task) {
     var partition = new TopicPartition(store.changelog(), task);
     long before = durables.getOrDefault(partition, 0L);
-    long now = outsider.durable(store, task).orElse(before);
+    long now = reader.durable(store, task).orElse(before);
     if (now < before) {
       String how = "%s was durable to %d, and then to %d".formatted(partition, before, now);
       verdict.violate(Promise.SAVED, how);
@@ -276,7 +276,7 @@ final class Audit implements AutoCloseable {
       String start = next;
       Wait.until(
           "a page of " + store + "/" + task,
-          () -> outsider.read(store, task, end, start, false, 2000).map(reads::add).isPresent());
+          () -> reader.read(store, task, end, start, false, 2000).map(reads::add).isPresent());
       Read page = reads.get(reads.size() - 1);
       var last = page.rows().keySet().stream().reduce((earlier, later) -> later);
       next = last.map(key -> key + "00").orElse(null);
@@ -301,7 +301,7 @@ final class Audit implements AutoCloseable {
   @Override
   public void close() {
     try (site;
-        outsider) {
+        reader) {
       inputs.close();
     }
   }

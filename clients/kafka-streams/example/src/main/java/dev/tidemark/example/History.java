@@ -2,7 +2,7 @@ package dev.tidemark.example;
 
 import dev.tidemark.example.Call.Store;
 import dev.tidemark.example.Changelog.Entry;
-import dev.tidemark.example.Outsider.Read;
+import dev.tidemark.example.ExternalReader.Read;
 import dev.tidemark.example.Verdict.Promise;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -153,8 +153,8 @@ record History(List<Long> inputs, Map<Store, Changelog> logs, List<Life> lives, 
 
   /** Tidemark keeps a row somewhat longer than Kafka shows it, so only live ones must be there. */
   private void checkRead(Read read, Model state, Verdict verdict) {
-    verdict.count("outside reads", 1);
-    verdict.count("rows in outside reads", read.rows().size());
+    verdict.count("external reads", 1);
+    verdict.count("rows in external reads", read.rows().size());
     String what =
         "%s/%d from %s at %d".formatted(read.store(), read.task(), read.start(), read.offset());
     if (read.offset() < read.atLeast()) {

@@ -12,7 +12,7 @@ final class Verdict {
   enum Promise {
     /** The changelog holds each input's writes exactly once, and durable offsets never fall. */
     SAVED,
-    /** An outside read is the changelog's state at its offset. */
+    /** An external read is the changelog's state at its offset. */
     EXACT_PREFIX,
     /** A task reads what was committed before it, and its own writes. Offsets are heeded. */
     FRESH,

@@ -7,13 +7,13 @@ import java.util.concurrent.TimeoutException;
 /** Waiting for other processes. */
 final class Wait {
   /** Long enough for a busy machine. */
-  static final Duration PATIENCE = Duration.ofMinutes(5);
+  static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private Wait() {}
 
   static void until(String what, Callable<Boolean> holds) throws Exception {
     for (long start = System.nanoTime(); !holds.call(); pause(Duration.ofMillis(50))) {
-      if (System.nanoTime() - start > PATIENCE.toNanos()) {
+      if (System.nanoTime() - start > TIMEOUT.toNanos()) {
         throw new TimeoutException("waited in vain for " + what);
       }
     }

@@ -7,7 +7,7 @@ import dev.tidemark.example.Call.Store;
 import dev.tidemark.example.Changelog.Entry;
 import dev.tidemark.example.History.Life;
 import dev.tidemark.example.History.Step;
-import dev.tidemark.example.Outsider.Read;
+import dev.tidemark.example.ExternalReader.Read;
 import dev.tidemark.example.Verdict.Promise;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -88,19 +88,19 @@ class AuditTest {
   }
 
   @Test
-  void anOutsideReadThatLacksARowIsCaught() {
+  void anExternalReadThatLacksARowIsCaught() {
     page.remove("01");
     assertBroken(Promise.EXACT_PREFIX);
   }
 
   @Test
-  void anOutsideReadOfAnAbortedWriteIsCaught() {
+  void anExternalReadOfAnAbortedWriteIsCaught() {
     page.put("01", "a.4:");
     assertBroken(Promise.EXACT_PREFIX);
   }
 
   @Test
-  void anOutsideReadBelowItsOffsetIsCaught() {
+  void anExternalReadBelowItsOffsetIsCaught() {
     pageOffset = 2;
     assertBroken(Promise.FRESH);
   }

@@ -74,7 +74,7 @@ final class CallError extends Exception {
       case INVALID, DENIED -> Kind.INVALID;
       // A store that this owner opened is unknown only if it has been dropped.
       case FENCED, UNKNOWN_STORE -> Kind.FENCED;
-      case DAMAGED, MISMATCH -> Kind.CORRUPT;
+      case CORRUPT, MISMATCH -> Kind.CORRUPT;
       default -> Kind.RETRY;
     };
   }

@@ -75,7 +75,7 @@ public final class Client implements AutoCloseable {
 
   private Reply request(Wire.Partition id, Request.Builder request) {
     var router = router(id);
-    return router.persist(config.patience(), left -> router.call(request, left));
+    return router.persist(config.timeout(), left -> router.call(request, left));
   }
 
   @Override

@@ -8,12 +8,12 @@ import java.util.List;
  *
  * @param seeds the addresses of any nodes
  * @param memoryBytes for the caches and tails of all partitions. Tails may take half of it.
- * @param hedgeAfter a read goes to the standby too once the holder has been silent for this long
- * @param patience a read or an open gives up after this long
+ * @param hedgeAfter a read goes to the standby too once the primary has been silent for this long
+ * @param timeout a read or an open gives up after this long
  */
 public record Config(
     List<String> seeds,
     long memoryBytes,
     Duration hedgeAfter,
-    Duration patience,
+    Duration timeout,
     Credentials credentials) {}

@@ -14,7 +14,7 @@ public final class Failure extends RuntimeException {
     RETRY,
     /** Nothing changed. Fix the input or the credentials. */
     INVALID,
-    /** The store or the log is damaged, or they do not belong together. Call an operator. */
+    /** The store or the log is corrupt, or they do not belong together. Call an operator. */
     CORRUPT
   }
 

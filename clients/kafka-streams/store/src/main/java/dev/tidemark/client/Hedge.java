@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * One try at one read. Any copy at or above the floor will do, so the standby stands in for a
- * holder that is dead or stalled.
+ * primary that is dead or stalled.
  *
  * <p>A slow read alone proves little: it may be waiting for object storage, as the standby's would.
  * So a late node is first probed, and is passed over only if it answers nothing at all.
@@ -20,9 +20,9 @@ final class Hedge {
   /** A read that a live node has left unanswered for this many waits is hedged after all. */
   private static final int SLOW_WAITS = 40;
 
-  /** Only the holder's word on the store's fate, or the token's, is final. */
+  /** Only the primary's word on the store's fate, or the token's, is final. */
   private static final Set<Reason> FATES =
-      Set.of(Reason.UNKNOWN_STORE, Reason.DAMAGED, Reason.DENIED);
+      Set.of(Reason.UNKNOWN_STORE, Reason.CORRUPT, Reason.DENIED);
 
   private final Router router;
   private final Counters counters;
@@ -49,18 +49,18 @@ final class Hedge {
     this.request = request;
     this.limitNanos = limitNanos;
     route = router.route();
-    var holder = route.holder();
+    var primary = route.primary();
     var standby = route.standby();
-    if (standby != null && (holder == null || (holder.suspect && !standby.suspect))) {
+    if (standby != null && (primary == null || (primary.suspect && !standby.suspect))) {
       first = standby;
-      second = holder;
+      second = primary;
       counters.standbyReads.increment();
       router.refreshInBackground();
-      if (holder != null) {
-        router.probe(holder);
+      if (primary != null) {
+        router.probe(primary);
       }
-    } else if (holder != null) {
-      first = holder;
+    } else if (primary != null) {
+      first = primary;
       second = standby;
     } else {
       throw new CallError("no node holds the task");
@@ -78,7 +78,7 @@ final class Hedge {
         try {
           return outcome(first, reply);
         } catch (CallError error) {
-          boolean curable = !error.isFinal() || error.reason() == Reason.DAMAGED;
+          boolean curable = !error.isFinal() || error.reason() == Reason.CORRUPT;
           if (second == null || second.suspect || !curable) {
             throw error;
           }
@@ -112,7 +112,7 @@ final class Hedge {
           return true;
         }
       }
-      if (holderIsBack() || System.nanoTime() - started > SLOW_WAITS * afterNanos) {
+      if (primaryIsBack() || System.nanoTime() - started > SLOW_WAITS * afterNanos) {
         return true;
       }
       seen = first.replies();
@@ -122,12 +122,12 @@ final class Hedge {
 
   /** Whether new requests would no longer go to the first node. */
   boolean isAstray() {
-    return first.suspect || holderIsBack();
+    return first.suspect || primaryIsBack();
   }
 
-  /** The standby may be a new one that is still cold, so the holder is not kept waiting. */
-  private boolean holderIsBack() {
-    return second != null && second == route.holder() && !second.suspect;
+  /** The standby may be a new one that is still cold, so the primary is not kept waiting. */
+  private boolean primaryIsBack() {
+    return second != null && second == route.primary() && !second.suspect;
   }
 
   private Reply race(CompletableFuture<Reply> other, int trust) throws CallError {
@@ -136,7 +136,7 @@ final class Hedge {
     other.thenAccept(good::complete);
     var decided = CompletableFuture.anyOf(good, CompletableFuture.allOf(reply, other));
     while (!CallError.await(decided, Router.DOUBT_AFTER_NANOS)) {
-      if (router.route().holder() != route.holder() || (reply.isDone() && second != null)) {
+      if (router.route().primary() != route.primary() || (reply.isDone() && second != null)) {
         break;
       }
       router.refreshInBackground();
@@ -167,7 +167,7 @@ final class Hedge {
       return CallError.outcome(done);
     } catch (CallError error) {
       boolean fate = FATES.contains(error.reason());
-      throw fate && node != route.holder() ? new CallError(error.getMessage()) : error;
+      throw fate && node != route.primary() ? new CallError(error.getMessage()) : error;
     }
   }
 }

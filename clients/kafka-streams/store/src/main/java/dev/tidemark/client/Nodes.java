@@ -68,9 +68,9 @@ final class Nodes {
   }
 
   /** Says why, if for so long the only cluster in reach has been one that no seed vouches for. */
-  Optional<String> strandedFor(Duration patience) {
+  Optional<String> strandedFor(Duration timeout) {
     return Optional.ofNullable(stranded)
-        .filter(it -> System.nanoTime() - it.sinceNanos >= patience.toNanos())
+        .filter(it -> System.nanoTime() - it.sinceNanos >= timeout.toNanos())
         .map(
             it ->
                 "none of the configured nodes answers, and the node at "

@@ -180,7 +180,7 @@ public final class Partition implements AutoCloseable {
     return await(() -> tailBytes == 0, limit);
   }
 
-  /** Waits until the holder has all that may be sent, and says whether it has. */
+  /** Waits until the primary has all that may be sent, and says whether it has. */
   public synchronized boolean drain(Duration limit) {
     return await(() -> !tail.hasUnsent(), limit);
   }
@@ -311,7 +311,7 @@ public final class Partition implements AutoCloseable {
     return failure;
   }
 
-  /** Sends nothing more. What the holder lacks, the next owner replays. */
+  /** Sends nothing more. What the primary lacks, the next owner replays. */
   @Override
   public void close() {
     fail(new Failure(Failure.Kind.REOPEN, this + " is closed"));

@@ -243,7 +243,7 @@ final class Reader {
       while (true) {
         var reply =
             owner.router.persist(
-                owner.client.config.patience(),
+                owner.client.config.timeout(),
                 left -> hedge(lane, read, Math.min(left, ATTEMPT_LIMIT_NANOS)).answer());
         synchronized (owner) {
           var answer = current(reply);

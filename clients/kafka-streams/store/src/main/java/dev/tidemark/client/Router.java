@@ -9,16 +9,16 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Finds one task's holder, and follows it when it moves. */
+/** Finds one task's primary, and follows it when it moves. */
 final class Router {
-  /** While a holder leaves a request unanswered, others are asked this often if it still is one. */
+  /** While a primary leaves a request unanswered, others are asked this often if it still is one. */
   static final long DOUBT_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** How long a node that failed a probe is left alone. */
   private static final long PROBE_PAUSE_MS = 200;
 
   /** Either node may be null. */
-  record Route(Node holder, Node standby, long cluster, long version) {}
+  record Route(Node primary, Node standby, long cluster, long version) {}
 
   /** One try at a call, which may take the time given. */
   interface Attempt {
@@ -50,9 +50,9 @@ final class Router {
       return false;
     }
     boolean newer = route.cluster != cluster || told.getVersion() > route.version;
-    if (newer || (told.getVersion() == route.version && route.holder == null)) {
+    if (newer || (told.getVersion() == route.version && route.primary == null)) {
       route =
-          new Route(node(told.getHolder()), node(told.getStandby()), cluster, told.getVersion());
+          new Route(node(told.getPrimary()), node(told.getStandby()), cluster, told.getVersion());
     }
     return newer;
   }
@@ -63,7 +63,7 @@ final class Router {
 
   private synchronized CompletableFuture<?> refresh() {
     if (locating.isDone()) {
-      locating = nodes.locate(task, route.holder).thenAccept(this::learn);
+      locating = nodes.locate(task, route.primary).thenAccept(this::learn);
     }
     return locating;
   }
@@ -77,14 +77,14 @@ final class Router {
   }
 
   /**
-   * The holder has answered under placement {@code version}. If that is newer, waits for the
-   * holder's route: other nodes may lag, and an owner that goes idle gets no second notice.
+   * The primary has answered under placement {@code version}. If that is newer, waits for the
+   * primary's route: other nodes may lag, and an owner that goes idle gets no second notice.
    */
   void noteVersion(long version) {
     nodes.noteAnswer();
     var known = route;
-    if (known.holder != null && (known.cluster != nodes.cluster() || version > known.version)) {
-      var learned = nodes.ask(known.holder, task).thenAccept(this::learn);
+    if (known.primary != null && (known.cluster != nodes.cluster() || version > known.version)) {
+      var learned = nodes.ask(known.primary, task).thenAccept(this::learn);
       CallError.await(learned, Nodes.LOCATE_LIMIT_NANOS);
     }
   }
@@ -100,46 +100,46 @@ final class Router {
     }
   }
 
-  /** The holder, located first if none is known. */
-  Node holder(long limitNanos) throws CallError {
-    if (route.holder == null) {
+  /** The primary, located first if none is known. */
+  Node primary(long limitNanos) throws CallError {
+    if (route.primary == null) {
       var located = refresh();
       if (CallError.await(located, limitNanos)) {
         CallError.outcome(located);
       }
     }
-    var holder = route.holder;
-    if (holder == null) {
+    var primary = route.primary;
+    if (primary == null) {
       throw new CallError("no node holds task " + task.getJob() + "/" + task.getTask() + " yet");
     }
-    return holder;
+    return primary;
   }
 
-  /** Sends a request to the holder, once. Gives up after the limit, or sooner if the task moves. */
+  /** Sends a request to the primary, once. Gives up after the limit, or sooner if the task moves. */
   Reply call(Request.Builder request, long limitNanos) throws CallError {
-    var holder = holder(limitNanos);
-    var reply = holder.call(Lane.BULK, request, limitNanos);
+    var primary = primary(limitNanos);
+    var reply = primary.call(Lane.BULK, request, limitNanos);
     try {
-      await(reply, holder, 0);
+      await(reply, primary, 0);
     } finally {
       reply.cancel(false);
     }
     return CallError.outcome(reply);
   }
 
-  /** Waits until {@code done}, or the task has left a holder that may take {@code dueNanos}. */
-  void await(CompletableFuture<?> done, Node holder, long dueNanos) {
+  /** Waits until {@code done}, or the task has left a primary that may take {@code dueNanos}. */
+  void await(CompletableFuture<?> done, Node primary, long dueNanos) {
     long quietNanos = dueNanos + DOUBT_AFTER_NANOS;
-    while (!CallError.await(done, quietNanos) && route.holder == holder) {
+    while (!CallError.await(done, quietNanos) && route.primary == primary) {
       refreshInBackground();
       quietNanos = DOUBT_AFTER_NANOS;
     }
   }
 
-  /** Gets ready for another try after {@code error}: finds the holder if it may have moved. */
+  /** Gets ready for another try after {@code error}: finds the primary if it may have moved. */
   void recover(CallError error, Backoff backoff) {
     var reason = error.reason();
-    if (reason == Reason.NOT_HOLDER
+    if (reason == Reason.NOT_PRIMARY
         && error.refusal.hasRoute()
         && learn(error.refusal.getRoute())) {
       return;
@@ -150,9 +150,9 @@ final class Router {
     }
   }
 
-  /** Repeats {@code attempt} until it succeeds, is refused for good, or patience runs out. */
-  Reply persist(Duration patience, Attempt attempt) {
-    long deadline = System.nanoTime() + patience.toNanos();
+  /** Repeats {@code attempt} until it succeeds, is refused for good, or timeout runs out. */
+  Reply persist(Duration timeout, Attempt attempt) {
+    long deadline = System.nanoTime() + timeout.toNanos();
     var backoff = new Backoff();
     while (true) {
       try {
@@ -171,9 +171,9 @@ final class Router {
     }
   }
 
-  /** Fails an owner that has been left with only another cluster for all its patience. */
-  void checkNotStranded(Duration patience) {
-    var why = nodes.strandedFor(patience);
+  /** Fails an owner that has been left with only another cluster for all its timeout. */
+  void checkNotStranded(Duration timeout) {
+    var why = nodes.strandedFor(timeout);
     if (why.isPresent()) {
       throw new Failure(Failure.Kind.REOPEN, why.get());
     }

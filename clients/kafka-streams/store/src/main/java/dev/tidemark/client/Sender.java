@@ -24,7 +24,7 @@ final class Sender implements Runnable {
   /** A task that keeps committing hears of the floor in the replies to its segments. */
   private static final long WATCH_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** A busy holder has room again once a flush has ended, which takes two requests to storage. */
+  /** A busy primary has room again once a flush has ended, which takes two requests to storage. */
   private static final long BUSY_PAUSE_MS = 100;
 
   private static final int WATCH_WAIT_MS = 3000;
@@ -104,7 +104,7 @@ final class Sender implements Runnable {
           tail.resumeFrom(error.refusal.getApplied());
           backoff.reset();
         }
-        case BUSY, NOT_HOLDER, UNAVAILABLE -> tail.turnedAway();
+        case BUSY, NOT_PRIMARY, UNAVAILABLE -> tail.turnedAway();
         default -> {}
       }
     }
@@ -114,7 +114,7 @@ final class Sender implements Runnable {
     LOG.debug("The tail of {} will try again: {}", owner, error.getMessage());
     router.recover(error, backoff);
     if (error.refusal == null || error.isWrongCluster()) {
-      router.checkNotStranded(owner.client.config.patience());
+      router.checkNotStranded(owner.client.config.timeout());
     }
   }
 
@@ -125,10 +125,10 @@ final class Sender implements Runnable {
     }
     watch.setPartition(owner.id).setEpoch(owner.epoch).setWaitMs(WATCH_WAIT_MS);
     backlog(watch.getApplied()).ifPresent(watch::setBacklog);
-    var holder = router.holder(CALL_LIMIT_NANOS);
-    var reply = holder.call(Lane.BULK, Request.newBuilder().setWatch(watch), CALL_LIMIT_NANOS);
+    var primary = router.primary(CALL_LIMIT_NANOS);
+    var reply = primary.call(Lane.BULK, Request.newBuilder().setWatch(watch), CALL_LIMIT_NANOS);
     var either = CompletableFuture.anyOf(reply, work);
-    router.await(either, holder, TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS));
+    router.await(either, primary, TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS));
     return reply.cancel(false) ? null : CallError.outcome(reply);
   }
 

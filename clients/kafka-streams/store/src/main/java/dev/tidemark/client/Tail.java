@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 
-/** What the owner has committed above its floor, and what to tell the holder next. No I/O. */
+/** What the owner has committed above its floor, and what to tell the primary next. No I/O. */
 final class Tail {
   /** What a segment takes beside its records. It makes even empty ones fill a tail in the end. */
   private static final long SEGMENT_BYTES = 192;
@@ -37,10 +37,10 @@ final class Tail {
   /** Nothing at or above this has left yet. */
   private long sent;
 
-  /** The holder is asked to flush until this is durable. */
+  /** The primary is asked to flush until this is durable. */
   private long flushTo;
 
-  /** The holder did not take the last request. */
+  /** The primary did not take the last request. */
   private boolean unwelcome;
 
   /** For a store that was opened at {@code offset}. */
@@ -76,7 +76,7 @@ final class Tail {
     return due;
   }
 
-  /** The holder is busy, or has no lease. Until it takes something, one segment will do to ask. */
+  /** The primary is busy, or has no lease. Until it takes something, one segment will do to ask. */
   void turnedAway() {
     unwelcome = true;
   }
@@ -118,13 +118,13 @@ final class Tail {
     return Watch.newBuilder().setApplied(applied).setFloor(floor).setFlush(flush);
   }
 
-  /** The holder is at {@code offset}, which may be lower than before if it is a new one. */
+  /** The primary is at {@code offset}, which may be lower than before if it is a new one. */
   void resumeFrom(long offset) {
     checkBoundary(offset);
     applied = offset;
   }
 
-  /** Takes in the holder's report, and gives the segments that have left the tail. */
+  /** Takes in the primary's report, and gives the segments that have left the tail. */
   List<Held> progress(Progress progress) {
     if (progress.getFloor() > progress.getDurable()
         || progress.getDurable() > progress.getApplied()) {
@@ -142,7 +142,7 @@ final class Tail {
     return left;
   }
 
-  /** Only this owner's segments move a store, so a holder can only be between two of them. */
+  /** Only this owner's segments move a store, so a primary can only be between two of them. */
   private void checkBoundary(long offset) {
     if (offset < floor) {
       throw new Failure(

@@ -28,7 +28,7 @@ final class Binding {
   /** After this the thread goes on polling, and Streams asks again. */
   private static final Duration OPEN_WAIT = Duration.ofSeconds(5);
 
-  /** What the holder has by then, the next owner need not replay. */
+  /** What the primary has by then, the next owner need not replay. */
   private static final Duration DRAIN_WAIT = Duration.ofMillis(200);
 
   final Seat seat;
@@ -140,7 +140,7 @@ final class Binding {
       return;
     }
     try {
-      await(seat.worker.client.config().patience()).replay(records, spec.timestamped());
+      await(seat.worker.client.config().timeout()).replay(records, spec.timestamped());
     } catch (Failure failure) {
       fail(failure);
     }
@@ -216,7 +216,7 @@ final class Binding {
     if (!isActive() || !seat.isCurrent()) {
       throw new InvalidStateStoreException(this + " can be read only where its task is running");
     }
-    return await(seat.worker.client.config().patience());
+    return await(seat.worker.client.config().timeout());
   }
 
   /** What to throw for a read that failed. On the task's own thread that gives the task up. */

@@ -141,7 +141,7 @@ final class Feed {
   /** Takes in committed records, in order. {@code stamped} says that their values are rows'. */
   void replay(Collection<ConsumerRecord<byte[], byte[]>> batch, boolean stamped) {
     var client = partition.client();
-    if (!client.memory().awaitRoomToReplay(partition, client.config().patience())) {
+    if (!client.memory().awaitRoomToReplay(partition, client.config().timeout())) {
       throw new Failure(Kind.REOPEN, "Tidemark takes no more of its replay");
     }
     synchronized (this) {
@@ -247,7 +247,7 @@ final class Feed {
     }
   }
 
-  /** Lets an outside reader who names the log's end have an answer. */
+  /** Lets an external reader who names the log's end have an answer. */
   private void passMarkers() {
     long start = partition.offsets().committed();
     long decided = log.decidedEnd(changelog);

@@ -38,7 +38,7 @@ record Gauges(StreamsMetricsImpl metrics, TaskId task, String store, Binding bin
     gauges.addOwned("cache-bytes", "Rows in memory", Partition::cacheBytes);
     gauges.addOwned("tail-bytes", "Memory that waits for a flush", Partition::tailBytes);
     gauges.addOwned("committed-offset", "In the changelog", owned -> owned.offsets().committed());
-    gauges.addOwned("applied-offset", "At the holder", owned -> owned.offsets().applied());
+    gauges.addOwned("applied-offset", "At the primary", owned -> owned.offsets().applied());
     gauges.addOwned("durable-offset", "In object storage", owned -> owned.offsets().durable());
   }
 

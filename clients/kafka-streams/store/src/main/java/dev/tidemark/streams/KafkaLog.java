@@ -41,7 +41,7 @@ final class KafkaLog implements Log {
 
   private final KafkaClientSupplier clients;
   private final Map<String, Object> consumerConfig;
-  private final Duration patience;
+  private final Duration timeout;
   private final Admin admin;
   private Consumer<byte[], byte[]> consumer;
   private boolean closed;
@@ -51,10 +51,10 @@ final class KafkaLog implements Log {
       KafkaClientSupplier clients,
       Map<String, Object> adminConfig,
       Map<String, Object> restoreConfig,
-      Duration patience) {
+      Duration timeout) {
     this.job = job;
     this.clients = clients;
-    this.patience = patience;
+    this.timeout = timeout;
     marks = job + "-tidemark-import";
     admin = clients.getAdmin(renamed(adminConfig));
     consumerConfig = renamed(restoreConfig);
@@ -115,7 +115,7 @@ final class KafkaLog implements Log {
       }
       consumer.assign(List.of(changelog));
       consumer.seek(changelog, from);
-      for (long end = System.nanoTime() + patience.toNanos(); System.nanoTime() - end < 0; ) {
+      for (long end = System.nanoTime() + timeout.toNanos(); System.nanoTime() - end < 0; ) {
         var records = consumer.poll(POLL).records(changelog);
         long position = Math.min(consumer.position(changelog), until);
         if (position > from) {
@@ -170,7 +170,7 @@ final class KafkaLog implements Log {
 
   private <T> T await(KafkaFuture<T> future) {
     try {
-      return future.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       throw failure(e.getCause());
     } catch (TimeoutException e) {

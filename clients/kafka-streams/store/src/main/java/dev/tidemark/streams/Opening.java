@@ -25,7 +25,7 @@ record Opening(
   private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
   Feed run() {
-    long deadline = System.nanoTime() + worker.client.config().patience().toNanos();
+    long deadline = System.nanoTime() + worker.client.config().timeout().toNanos();
     for (var backoff = new Backoff(); ; backoff.pause()) {
       var extent = worker.log.extent(changelog);
       var found = worker.client.describe(id);

@@ -126,7 +126,7 @@ final class Seat {
 
   /** Punctuators write without input. Only giving up the tasks bounds that, and loses nothing. */
   private void awaitRoom() {
-    long deadline = System.nanoTime() + worker.client.config().patience().toNanos();
+    long deadline = System.nanoTime() + worker.client.config().timeout().toNanos();
     for (var backoff = new Backoff(); worker.client.memory().isExhausted(); backoff.pause()) {
       if (System.nanoTime() - deadline >= 0) {
         var why = "the tails have outgrown " + TidemarkConfig.MEMORY_BYTES;

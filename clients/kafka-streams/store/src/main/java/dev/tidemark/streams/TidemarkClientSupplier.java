@@ -45,8 +45,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     var consumer = clients.getConsumer(props);
     if (threads++ == 0) {
       var job = (String) props.get(ConsumerConfig.GROUP_ID_CONFIG);
-      var patience = config.client.patience();
-      worker = new Worker(config, new KafkaLog(job, clients, adminConfig, restoreConfig, patience));
+      var timeout = config.client.timeout();
+      worker = new Worker(config, new KafkaLog(job, clients, adminConfig, restoreConfig, timeout));
     }
     return Intake.around(consumer, new Seat(worker), this::leave);
   }

@@ -24,7 +24,7 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String PREFETCH = "tidemark.prefetch";
   public static final String PREFETCH_KEYS = "tidemark.prefetch.keys";
   public static final String HEDGE_AFTER_MS = "tidemark.hedge.after.ms";
-  public static final String PATIENCE_MS = "tidemark.patience.ms";
+  public static final String REQUEST_TIMEOUT_MS = "tidemark.request.timeout.ms";
   public static final String MAX_TIMESTAMP_AHEAD_MS = "tidemark.max.timestamp.ahead.ms";
   public static final String CLIENT_SUPPLIER = "tidemark.client.supplier";
   public static final String TLS_CA_FILE = "tidemark.tls.ca.file";
@@ -49,7 +49,7 @@ public final class TidemarkConfig extends AbstractConfig {
           .define(PREFETCH_KEYS, Type.CLASS, null, LOW, "Names keys that cannot be learnt.")
           .define(
               HEDGE_AFTER_MS, Type.INT, 10, atLeast(1), LOW, "When a silent node is passed over.")
-          .define(PATIENCE_MS, Type.INT, 30_000, atLeast(1), LOW, "When a read gives its task up.")
+          .define(REQUEST_TIMEOUT_MS, Type.INT, 30_000, atLeast(1), LOW, "When a read gives its task up.")
           .define(
               MAX_TIMESTAMP_AHEAD_MS,
               Type.LONG,
@@ -83,8 +83,8 @@ public final class TidemarkConfig extends AbstractConfig {
       throw new ConfigException(NODES, nodes, "write one address or more as host:port");
     }
     var hedgeAfter = Duration.ofMillis(getInt(HEDGE_AFTER_MS));
-    var patience = Duration.ofMillis(getInt(PATIENCE_MS));
-    client = new Config(nodes, getLong(MEMORY_BYTES), hedgeAfter, patience, credentials());
+    var timeout = Duration.ofMillis(getInt(REQUEST_TIMEOUT_MS));
+    client = new Config(nodes, getLong(MEMORY_BYTES), hedgeAfter, timeout, credentials());
   }
 
   private Credentials credentials() {

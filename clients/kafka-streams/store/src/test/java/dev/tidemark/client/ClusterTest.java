@@ -19,35 +19,35 @@ class ClusterTest {
   private static final long SECOND = 2;
   private static final long VERSION = 10;
 
-  private final ScriptedNode holder = new ScriptedNode();
+  private final ScriptedNode primary = new ScriptedNode();
   private final ScriptedNode other = new ScriptedNode();
 
   ClusterTest() {
-    holder.route = route(FIRST, VERSION, holder);
-    other.route = holder.route;
+    primary.route = route(FIRST, VERSION, primary);
+    other.route = primary.route;
   }
 
   @AfterEach
   void stop() {
-    holder.close();
+    primary.close();
     other.close();
   }
 
   private Route route(long cluster, long version, ScriptedNode at) {
-    var route = Route.newBuilder().setCluster(cluster).setVersion(version).setHolder(at.address);
-    return route.addMembers(holder.address).addMembers(other.address).build();
+    var route = Route.newBuilder().setCluster(cluster).setVersion(version).setPrimary(at.address);
+    return route.addMembers(primary.address).addMembers(other.address).build();
   }
 
-  private static Owner owner(Duration patience, ScriptedNode... seeds) {
+  private static Owner owner(Duration timeout, ScriptedNode... seeds) {
     var addresses = Stream.of(seeds).map(seed -> seed.address).toList();
-    return new Owner(new Config(addresses, 64 << 20, Dev.LIMIT, patience, Dev.NO_CREDENTIALS), "j");
+    return new Owner(new Config(addresses, 64 << 20, Dev.LIMIT, timeout, Dev.NO_CREDENTIALS), "j");
   }
 
   @ParameterizedTest
   @ValueSource(longs = {VERSION - 1, VERSION, VERSION + 1})
   void anOwnerFollowsItsSeedIntoARecreatedCluster(long version) {
     try (var owner = owner(Dev.LIMIT, other)) {
-      holder.close();
+      primary.close();
       other.route = route(SECOND, version, other);
       assertTrue(owner.put("a", "1").commit().partition.drain(Dev.LIMIT));
     }
@@ -55,10 +55,10 @@ class ClusterTest {
 
   /** It may go idle then, and hear of nothing more. */
   @Test
-  void anOwnerHasTheRouteOfItsHoldersPlacementOnceASegmentIsApplied() {
+  void anOwnerHasTheRouteOfItsPrimariesPlacementOnceASegmentIsApplied() {
     try (var owner = owner(Dev.LIMIT, other)) {
-      holder.route = route(FIRST, VERSION + 1, holder);
-      holder.script =
+      primary.route = route(FIRST, VERSION + 1, primary);
+      primary.script =
           request -> {
             var reply = ScriptedNode.serve(request);
             reply.join().getProgressBuilder().setPlacementVersion(VERSION + 1);
@@ -71,21 +71,21 @@ class ClusterTest {
 
   @Test
   void aSeedOfAnotherClusterIsNotFollowedWhileAMemberAnswers() {
-    try (var owner = owner(Dev.LIMIT, holder)) {
-      holder.route = route(SECOND, VERSION + 5, holder);
+    try (var owner = owner(Dev.LIMIT, primary)) {
+      primary.route = route(SECOND, VERSION + 5, primary);
       owner.put("a", "1").commit();
-      Dev.await("several tries", () -> holder.refused.get() > 10 || !holder.heard.isEmpty());
+      Dev.await("several tries", () -> primary.refused.get() > 10 || !primary.heard.isEmpty());
       other.route = route(FIRST, VERSION + 1, other);
       assertTrue(owner.partition.drain(Dev.LIMIT));
-      assertEquals(List.of(), holder.heard);
+      assertEquals(List.of(), primary.heard);
     }
   }
 
   @Test
   void aSeedIsFollowedIfTheOnlyMemberThatAnswersHasLostItsLease() {
     try (var owner = owner(Dev.LIMIT, other)) {
-      holder.script = request -> ScriptedNode.refuse(Wire.Refusal.Reason.NOT_HOLDER);
-      holder.route = holder.route.toBuilder().setLapsed(true).build();
+      primary.script = request -> ScriptedNode.refuse(Wire.Refusal.Reason.NOT_PRIMARY);
+      primary.route = primary.route.toBuilder().setLapsed(true).build();
       other.route = route(SECOND, 1, other);
       assertTrue(owner.put("a", "1").commit().partition.drain(Dev.LIMIT));
     }
@@ -93,8 +93,8 @@ class ClusterTest {
 
   @Test
   void anOwnerFailsIfOnlyAnotherClusterAnswersAndAtNoSeed() {
-    try (var owner = owner(Duration.ofSeconds(10), holder)) {
-      holder.close();
+    try (var owner = owner(Duration.ofSeconds(10), primary)) {
+      primary.close();
       other.route = route(SECOND, 1, other);
       assertFalse(owner.put("a", "1").commit().partition.drain(Dev.LIMIT));
       var failure = owner.partition.failure();

@@ -23,8 +23,8 @@ class CredentialsTest {
     DEV.close();
   }
 
-  private static Config config(Duration patience, Credentials credentials) {
-    return new Config(DEV.nodes(), 1 << 20, Duration.ofMillis(10), patience, credentials);
+  private static Config config(Duration timeout, Credentials credentials) {
+    return new Config(DEV.nodes(), 1 << 20, Duration.ofMillis(10), timeout, credentials);
   }
 
   private static Credentials credentials(String serverName, Path token) {

@@ -21,12 +21,12 @@ class FailoverTest {
   }
 
   @Test
-  void theStandbyAnswersForAHolderThatIsPaused() {
+  void theStandbyAnswersForAPrimaryThatIsPaused() {
     // No takeover comes within such a lease.
     try (var dev = new Dev("--nodes=2", "--", "--threads=2", "--lease=40s");
         var owner = withStandby(dev, Dev.newJob())) {
       Dev.chill(owner.put("a", "1").put("b", "2").commit().partition);
-      dev.signalNode("STOP", owner.partition.router.route().holder().address);
+      dev.signalNode("STOP", owner.partition.router.route().primary().address);
       owner.put("c", "3").commit();
       assertEquals("1", owner.get("a"));
       assertEquals(3, owner.keys(Range.ALL).size());
@@ -36,7 +36,7 @@ class FailoverTest {
   }
 
   @Test
-  void theHolderHearsThatTheTailsAreFullWhileStorageIsAway() {
+  void thePrimaryHearsThatTheTailsAreFullWhileStorageIsAway() {
     var job = Dev.newJob();
     try (var dev = new Dev("--nodes=1", "--", "--threads=2");
         var owner = new Owner(dev.config(1 << 16), job)) {
@@ -56,15 +56,15 @@ class FailoverTest {
   }
 
   @Test
-  void anIdleOwnerSendsItsTailAgainWhenItsHolderDies() {
+  void anIdleOwnerSendsItsTailAgainWhenItsPrimaryDies() {
     var job = Dev.newJob();
     try (var dev = new Dev("--nodes=2", "--", "--threads=2", "--flush-age=600s");
         var owner = withStandby(dev, job)) {
       var partition = owner.put("a", "1").commit().partition;
       assertTrue(partition.drain(Dev.LIMIT));
       assertEquals(0, partition.offsets().durable());
-      dev.signalNode("KILL", partition.router.route().holder().address);
-      Dev.await("the next holder", () -> owner.client.describe(partition.id).getApplied() == 1);
+      dev.signalNode("KILL", partition.router.route().primary().address);
+      Dev.await("the next primary", () -> owner.client.describe(partition.id).getApplied() == 1);
       assertTrue(partition.counters().resentSegments.sum() > 0);
       try (var next = new Owner(dev.config(64 << 20), job)) {
         assertEquals("1", next.get("a"));
@@ -84,7 +84,7 @@ class FailoverTest {
       Dev.await("a busy spell", () -> saves(busy) && System.nanoTime() - until > 0);
       dev.signalNode("KILL", stale.standby().address);
       Dev.await("a standby that lacks it", () -> saves(busy) && copiesLeftBehind(busy) > 0);
-      dev.signalNode("KILL", stale.holder().address);
+      dev.signalNode("KILL", stale.primary().address);
       assertTrue(saves(busy));
       assertEquals(stale, idle.partition.router.route());
       assertEquals("1", idle.get("a"));
@@ -100,6 +100,6 @@ class FailoverTest {
   private static long copiesLeftBehind(Owner owner) throws CallError {
     var status = Wire.Request.newBuilder().setStatus(Wire.Status.getDefaultInstance());
     var reply = owner.partition.router.call(status, Dev.LIMIT.toNanos());
-    return reply.getStatus().getMetricsOrThrow("copies_left_behind");
+    return reply.getStatus().getMetricsOrThrow("idle_partitions_not_prewarmed");
   }
 }

@@ -20,34 +20,34 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** An owner whose nodes are alive, but say no or are slow. */
 class OverloadTest {
-  private final ScriptedNode holder = new ScriptedNode();
+  private final ScriptedNode primary = new ScriptedNode();
 
   @AfterEach
   void stop() {
-    holder.close();
+    primary.close();
   }
 
   private Owner owner(Duration hedgeAfter) {
-    var seeds = List.of(holder.address);
+    var seeds = List.of(primary.address);
     return new Owner(new Config(seeds, 64 << 20, hedgeAfter, Dev.LIMIT, Dev.NO_CREDENTIALS), "job");
   }
 
   private List<Long> ends() {
-    return holder.heard.stream().map(request -> request.getAppend().getEnd()).distinct().toList();
+    return primary.heard.stream().map(request -> request.getAppend().getEnd()).distinct().toList();
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"BUSY", "NOT_HOLDER", "UNAVAILABLE"})
-  void aHolderThatTakesNothingIsAskedWithOneSegmentAndThenGetsTheRestTogether(Reason reason) {
-    holder.script = request -> ScriptedNode.refuse(reason);
+  @EnumSource(names = {"BUSY", "NOT_PRIMARY", "UNAVAILABLE"})
+  void aPrimaryThatTakesNothingIsAskedWithOneSegmentAndThenGetsTheRestTogether(Reason reason) {
+    primary.script = request -> ScriptedNode.refuse(reason);
     try (var owner = owner(Dev.LIMIT)) {
       owner.put("first", "v").commit();
-      Dev.await("a refusal", () -> !holder.heard.isEmpty());
+      Dev.await("a refusal", () -> !primary.heard.isEmpty());
       IntStream.range(0, 9).forEach(at -> owner.put("k" + at, "v").commit());
-      int tries = holder.heard.size();
-      Dev.await("more tries", () -> holder.heard.size() > tries + 2);
+      int tries = primary.heard.size();
+      Dev.await("more tries", () -> primary.heard.size() > tries + 2);
       assertEquals(List.of(1L), ends());
-      holder.script = ScriptedNode::serve;
+      primary.script = ScriptedNode::serve;
       assertTrue(owner.partition.drain(Dev.LIMIT));
       assertEquals(List.of(1L, 10L), ends());
     }
@@ -55,9 +55,9 @@ class OverloadTest {
 
   @Test
   void requestsThatWereGivenUpDoNotPileUpForANodeThatTakesNone() throws IOException {
-    holder.reading = new CompletableFuture<>();
+    primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection = new Connection(holder.address, Dev.NO_CREDENTIALS);
+    var connection = new Connection(primary.address, Dev.NO_CREDENTIALS);
     try {
       for (int tries = 0; tries < 50; tries++) {
         var reply = connection.call(Request.newBuilder().setAppend(megabyte));
@@ -65,9 +65,9 @@ class OverloadTest {
         reply.cancel(false);
       }
       var last = connection.call(Request.newBuilder().setAppend(megabyte.setEnd(7)));
-      holder.reading.complete(null);
+      primary.reading.complete(null);
       assertEquals(7, last.join().getProgress().getApplied());
-      assertTrue(holder.heard.size() <= 4, "" + holder.heard.size());
+      assertTrue(primary.heard.size() <= 4, "" + primary.heard.size());
     } finally {
       connection.close();
     }
@@ -91,7 +91,7 @@ class OverloadTest {
   @Test
   void aPrefetchThatIsLateStillCounts() {
     var late = new CompletableFuture<Void>();
-    holder.script =
+    primary.script =
         request ->
             request.getRead().getStores(0).getKeysCount() > 1
                 ? late.thenCompose(none -> ScriptedNode.serve(request))
@@ -111,9 +111,9 @@ class OverloadTest {
   @Test
   void aStandbyThatDoesNotKnowTheTokenYetFailsNoRead() {
     try (var standby = new ScriptedNode()) {
-      holder.route = standby.route = holder.route.toBuilder().setStandby(standby.address).build();
+      primary.route = standby.route = primary.route.toBuilder().setStandby(standby.address).build();
       standby.script = request -> ScriptedNode.refuse(Reason.DENIED);
-      holder.script =
+      primary.script =
           request ->
               standby.heard.isEmpty()
                   ? ScriptedNode.refuse(Reason.BUSY)

@@ -46,7 +46,7 @@ final class ScriptedNode implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     address = "127.0.0.1:" + server.getPort();
-    route = Wire.Route.newBuilder().setHolder(address).setVersion(1).build();
+    route = Wire.Route.newBuilder().setPrimary(address).setVersion(1).build();
   }
 
   /** Applies any segment, and finds any key, with itself as its value. */

@@ -79,7 +79,7 @@ class JobTest {
     try (var first = new Instance(counts(), Instance.onTidemark(job, Map.of()))) {
       awaitCount(first, "k9", 10);
       first.await(
-          "the holder",
+          "the primary",
           () ->
               first.total("applied-offset") > 0
                   && first.total("applied-offset") == first.total("committed-offset"));

@@ -51,7 +51,7 @@ public final class Rig implements AutoCloseable {
     this.log = log;
     var props = new HashMap<String, Object>(settings);
     props.putIfAbsent(TidemarkConfig.NODES, Dev.shared().nodes());
-    props.putIfAbsent(TidemarkConfig.PATIENCE_MS, (int) Dev.LIMIT.toMillis());
+    props.putIfAbsent(TidemarkConfig.REQUEST_TIMEOUT_MS, (int) Dev.LIMIT.toMillis());
     seat = new Seat(new Worker(new TidemarkConfig(props), log));
     seat.polled(ConsumerRecords.empty(), UUID.randomUUID().toString());
     synchronized (log) {

@@ -1,7 +1,7 @@
 //! How much of its tail the owner may forget. No I/O.
 //!
 //! Any durable offset would be safe. Waiting for the standby keeps it able to serve the owner at
-//! once, should the holder die.
+//! once, should the primary die.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use tidemark_protocol::Offset;
 pub(crate) struct Floor {
     offset: Offset,
     durable: Offset,
-    patience: Duration,
+    timeout: Duration,
     standby: Standby,
 }
 
@@ -27,8 +27,8 @@ enum Standby {
 }
 
 impl Floor {
-    pub fn new(durable: Offset, patience: Duration) -> Self {
-        Self { offset: durable, durable, patience, standby: Standby::Lost }
+    pub fn new(durable: Offset, timeout: Duration) -> Self {
+        Self { offset: durable, durable, timeout, standby: Standby::Lost }
     }
 
     pub fn offset(&self) -> Offset {
@@ -53,7 +53,7 @@ impl Floor {
         if self.standby == Standby::Lost || durable < self.offset {
             self.offset = durable;
         } else if self.standby == Standby::Level && durable > self.offset {
-            self.standby = Standby::Loading(now + self.patience);
+            self.standby = Standby::Loading(now + self.timeout);
         }
     }
 
@@ -61,7 +61,7 @@ impl Floor {
         if loaded >= self.durable {
             (self.offset, self.standby) = (self.durable, Standby::Level);
         } else if loaded > self.offset {
-            (self.offset, self.standby) = (loaded, Standby::Loading(now + self.patience));
+            (self.offset, self.standby) = (loaded, Standby::Loading(now + self.timeout));
         }
     }
 
@@ -104,7 +104,7 @@ mod tests {
     }
 
     #[test]
-    fn news_from_before_a_drop_cannot_lift_it_above_the_durable_offset() {
+    fn manifest_update_from_before_a_drop_cannot_lift_it_above_the_durable_offset() {
         let mut floor = level();
         floor.flushed(Offset(0), NOW);
         floor.standby_loaded(Offset(10), NOW);

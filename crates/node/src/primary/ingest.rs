@@ -7,7 +7,7 @@ use tidemark_env::Instant;
 use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Records, Refusal, Timestamp, wire};
 use tidemark_tree::Batch;
 
-use super::{Holding, State};
+use super::{PrimaryPartition, State};
 use crate::context::refusal;
 
 /// A segment is held back this long at most. If debt asks for more, it is refused as busy.
@@ -71,7 +71,7 @@ impl Upload {
     }
 }
 
-impl Holding {
+impl PrimaryPartition {
     /// Applies a segment whole, or not at all.
     pub async fn append(&self, delivery: Delivery) -> Result<wire::Progress, Refusal> {
         if delivery.part.index == 0 && !delivery.records.is_empty() {
@@ -104,7 +104,7 @@ impl Holding {
         Ok(state)
     }
 
-    /// Back-pressure: for the node's memory, and for this partition's merge debt.
+    /// Back-pressure: for the node's memory, and for this partition's compaction debt.
     async fn admit(&self, delivery: &Delivery) -> Result<(), Refusal> {
         let context = &self.context;
         let (delay, own_bytes) = {
@@ -127,7 +127,7 @@ impl Holding {
             ));
         }
         if delay > LONGEST_DELAY {
-            return Err(Refusal::new(Reason::Busy, "the partition's merges are behind"));
+            return Err(Refusal::new(Reason::Busy, "the partition's compactions are behind"));
         }
         Ok(())
     }

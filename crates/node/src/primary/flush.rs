@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_tree::{Batch, Error, Head};
 
-use super::{Holding, LONGEST_WAIT, State};
+use super::{LONGEST_WAIT, PrimaryPartition, State};
 
 /// A flush starts beside another once it is this many times the usual size.
 const OVERLAP_RATIO: u64 = 2;
@@ -52,7 +52,7 @@ impl Schedule {
     }
 }
 
-impl Holding {
+impl PrimaryPartition {
     /// Notes a segment, which must be flushed before it is too old or there is too much.
     pub fn flush_in_time(&self, state: &mut State, size_bytes: u64) {
         let (env, config) = (&self.context.env, &self.context.config);

@@ -17,15 +17,15 @@ use tokio::sync::{Notify, watch};
 use super::fence_writer::FenceWriter;
 use super::proposal::Proposal;
 use super::upkeep::Upkeep;
-use crate::format::Bulletin;
+use crate::format::StoredManifestUpdate;
 use crate::home::Home;
 use crate::tree::Local;
 use crate::version::Version;
 use crate::warmer::Pace;
-use crate::{Error, News};
+use crate::{Error, ManifestUpdate};
 
 /// What a [`Writer`](crate::Writer) shares with its tasks.
-pub struct Holder {
+pub struct ManifestWriter {
     pub home: Arc<Home>,
     pub generation: Generation,
     pub tree: Arc<Local>,
@@ -37,24 +37,24 @@ pub struct Holder {
     pub upkeep: Mutex<Upkeep>,
     /// Where the last manifest stands, and its bytes. Locked before `upkeep`.
     announced: Mutex<(Incarnation, Offset, Bytes)>,
-    pub news: watch::Sender<News>,
+    pub manifest_update: watch::Sender<ManifestUpdate>,
     pub superseded: watch::Sender<bool>,
     /// Asks the saver for a new hot set, and tells that it is done.
-    pub heir_waits: Notify,
-    pub saved_for_heir: Notify,
+    pub move_target_waits: Notify,
+    pub saved_for_move_target: Notify,
 }
 
 /// What is known of the manifest in storage.
 enum Seat {
     /// There was none at the claim.
     Empty,
-    /// Unless another holder has claimed it, it is the current version.
+    /// Unless another primary has claimed it, it is the current version.
     Ours(Tag),
     /// A swap was lost, or was abandoned and may yet land.
     InDoubt,
 }
 
-impl Holder {
+impl ManifestWriter {
     pub fn new(
         tree: &Arc<Local>,
         version: Version,
@@ -62,7 +62,7 @@ impl Holder {
         fence: FenceWriter,
     ) -> Arc<Self> {
         let seat = object.as_ref().map_or(Seat::Empty, |object| Seat::Ours(object.tag.clone()));
-        let holder = Arc::new(Self {
+        let primary = Arc::new(Self {
             home: tree.home.clone(),
             generation: version.generation,
             tree: tree.clone(),
@@ -71,20 +71,20 @@ impl Holder {
             fence: fence.into(),
             upkeep: Upkeep::new(&tree.home).into(),
             announced: Mutex::default(),
-            news: watch::Sender::default(),
+            manifest_update: watch::Sender::default(),
             superseded: watch::Sender::default(),
-            heir_waits: Notify::new(),
-            saved_for_heir: Notify::new(),
+            move_target_waits: Notify::new(),
+            saved_for_move_target: Notify::new(),
         });
         if let Some(object) = object {
-            holder.adopt(version, object.bytes);
+            primary.adopt(version, object.bytes);
             tree.expect(Vec::new());
-            holder.sweep_after_claim();
+            primary.sweep_after_claim();
         }
-        tree.wake(&holder.version());
-        holder.upkeep.lock().saver =
-            Some(tree.home.forest.env.spawn(holder.clone().keep_hot_set()));
-        holder
+        tree.wake(&primary.version());
+        primary.upkeep.lock().saver =
+            Some(tree.home.forest.env.spawn(primary.clone().keep_hot_set()));
+        primary
     }
 
     pub fn version(&self) -> Arc<Version> {
@@ -145,7 +145,7 @@ impl Holder {
     }
 
     /// Calls `look` between swaps, unless the last one left a doubt about what the manifest names. By
-    /// then the fence has this generation, so every later holder's is higher.
+    /// then the fence has this generation, so every later primary's is higher.
     pub async fn when_settled(&self, look: impl FnOnce(&Version)) {
         let (seat, version) = (self.seat.lock().await, self.version());
         if matches!(*seat, Seat::Ours(_)) && self.fence.lock().await.save(&version).await.is_ok() {
@@ -153,9 +153,9 @@ impl Holder {
         }
     }
 
-    /// A later holder deletes files as it likes, so a bad file is damage only if there is none.
+    /// A later primary deletes files as it likes, so a bad file is damage only if there is none.
     pub async fn explain(&self, error: Error) -> Error {
-        let Error::Damaged { .. } = error else { return error };
+        let Error::Corrupt { .. } = error else { return error };
         let found = self.home.persist(|| self.home.fetch_manifest()).await.ok().flatten();
         let found = found.and_then(|object| self.home.parse_manifest(&object.bytes).ok());
         if found.is_some_and(|found| found.generation > self.generation) {
@@ -181,13 +181,13 @@ impl Holder {
         version
     }
 
-    /// Tells standbys of the manifest, and of the files that merges have written so far.
+    /// Tells standbys of the manifest, and of the files that compactions have written so far.
     pub fn announce(&self) {
         let announced = self.announced.lock();
         let (incarnation, offset, manifest) = announced.clone();
         let upcoming = self.upkeep.lock().upcoming();
         let heat = self.home.standing.measure_heat(self.home.forest.env.now());
-        let bytes = Bulletin { manifest, upcoming, heat }.to_bytes();
-        self.news.send_replace(News { incarnation, offset, bytes });
+        let bytes = StoredManifestUpdate { manifest, upcoming, heat }.to_bytes();
+        self.manifest_update.send_replace(ManifestUpdate { incarnation, offset, bytes });
     }
 }

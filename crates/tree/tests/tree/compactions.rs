@@ -1,4 +1,4 @@
-//! Debt, and the order of merges.
+//! Debt, and the order of compactions.
 
 use std::time::Duration;
 
@@ -8,10 +8,10 @@ use tidemark_tree::{Config, Head, Writer};
 use crate::world::{Disk, World, all_rows, head, key, put, records, value};
 
 #[tokio::test(start_paused = true)]
-async fn with_merges_stopped_flushes_go_on_at_twelve_runs_and_a_rising_delay() {
+async fn with_compactions_stopped_flushes_go_on_at_twelve_runs_and_a_rising_delay() {
     let world = World::new(1);
     let node = world.node(&Config::default(), None);
-    node.forest.limit_merges(Some(0));
+    node.forest.limit_compactions(Some(0));
     let (writer, mut delays) = (node.claim().await, Vec::new());
     for number in 0..30 {
         put(&writer, 10 * number..10 * number + 10).await.unwrap();
@@ -19,21 +19,21 @@ async fn with_merges_stopped_flushes_go_on_at_twelve_runs_and_a_rising_delay() {
         delays.push(writer.delay(100_000));
     }
     assert!(delays.is_sorted() && delays[9].is_zero() && delays[12] < delays[20]);
-    assert!(node.metric("merge_debt_bytes") > 0);
+    assert!(node.metric("compaction_debt_bytes") > 0);
 
-    node.forest.limit_merges(None);
+    node.forest.limit_compactions(None);
     world.settle().await;
     assert!(node.metric("max_runs") <= 8);
-    assert_eq!((writer.delay(100_000), node.metric("merge_debt_bytes")), (Duration::ZERO, 0));
-    assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len(), 300);
+    assert_eq!((writer.delay(100_000), node.metric("compaction_debt_bytes")), (Duration::ZERO, 0));
+    assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 300);
 }
 
 #[tokio::test(start_paused = true)]
-async fn small_merges_pass_a_large_one_in_the_same_tree_and_in_others() {
+async fn small_compactions_pass_a_large_one_in_the_same_tree_and_in_others() {
     let world = World::new(1);
     let config = Config { memory_bytes: 1 << 20, file_bytes: 32 << 10, ..Config::default() };
     let node = world.node(&config, None);
-    node.forest.limit_merges(Some(10_000));
+    node.forest.limit_compactions(Some(10_000));
     let large = node.claim().await;
     put(&large, (0..20_000).step_by(2)).await.unwrap();
     put(&large, (1..20_000).step_by(2)).await.unwrap();
@@ -43,9 +43,9 @@ async fn small_merges_pass_a_large_one_in_the_same_tree_and_in_others() {
             put(writer, number..number + 1).await.unwrap();
         }
         world.env.sleep(Duration::from_secs(20)).await;
-        assert!(writer.snapshot().unwrap().runs() <= 9);
+        assert!(writer.view().unwrap().runs() <= 9);
     }
-    assert!(node.metric("merge_debt_bytes") > 2_000_000);
+    assert!(node.metric("compaction_debt_bytes") > 2_000_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,7 +61,7 @@ async fn expired_files_are_dropped_unread() {
     }
     world.settle().await;
     assert_eq!(world.files().await.len(), 5);
-    assert_eq!((node.metric("merged_bytes"), node.metric("background_gets")), (0, 0));
+    assert_eq!((node.metric("compacted_bytes"), node.metric("background_gets")), (0, 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -76,7 +76,7 @@ async fn overwritten_and_deleted_rows_give_their_space_back() {
         world.settle().await;
         assert!(world.stored_bytes().await < 2 * live_bytes);
     }
-    assert!(node.metric("merged_bytes") < 3 * node.metric("flushed_bytes"));
+    assert!(node.metric("compacted_bytes") < 3 * node.metric("flushed_bytes"));
 
     delete(&writer, 0..12_000).await;
     world.settle().await;
@@ -84,7 +84,8 @@ async fn overwritten_and_deleted_rows_give_their_space_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn while_a_whole_tree_is_merged_it_takes_under_twice_its_space_and_every_stage_reads_right() {
+async fn while_a_whole_tree_is_compacted_it_takes_under_twice_its_space_and_every_stage_reads_right()
+ {
     let world = World::new(1);
     let config = Config { file_bytes: 16 << 10, delete_grace: Duration::ZERO, ..Config::default() };
     let node = world.node(&config, None);
@@ -93,13 +94,13 @@ async fn while_a_whole_tree_is_merged_it_takes_under_twice_its_space_and_every_s
     let live_bytes = world.stored_bytes().await;
     let is_deleted = |number: &u64| number.is_multiple_of(100);
     delete(&writer, (0..40_000).filter(is_deleted)).await;
-    node.forest.limit_merges(Some(100_000));
+    node.forest.limit_compactions(Some(100_000));
     put(&writer, (0..40_000).filter(|number| number % 5 != 0)).await.unwrap();
-    assert!(node.metric("merge_debt_bytes") > live_bytes);
+    assert!(node.metric("compaction_debt_bytes") > live_bytes);
     for look in 0.. {
         assert!(world.stored_bytes().await < 2 * live_bytes);
         if look % 10 == 0 {
-            let rows = all_rows(&writer.snapshot().unwrap()).await.unwrap();
+            let rows = all_rows(&writer.view().unwrap()).await.unwrap();
             let expected = (0..40_000).filter(|number| !is_deleted(number)).map(key);
             assert!(rows.into_iter().map(|row| row.key).eq(expected));
         }
@@ -118,8 +119,8 @@ async fn delete(writer: &Writer, numbers: impl Iterator<Item = u64>) {
 
 async fn read_the_first_row(writer: &Writer, times: usize) {
     for _ in 0..times {
-        let snapshot = writer.snapshot().unwrap();
-        let page = snapshot.page(&KeyRange::all(), Direction::Forward, 1, usize::MAX).await;
+        let view = writer.view().unwrap();
+        let page = view.page(&KeyRange::all(), Direction::Forward, 1, usize::MAX).await;
         assert_eq!(page.unwrap().rows.len(), 1);
     }
 }
@@ -133,8 +134,8 @@ async fn files_that_no_other_row_falls_into_are_not_rewritten() {
         put(&writer, 1000 * number..1000 * number + 1000).await.unwrap();
         world.settle().await;
     }
-    assert!(node.metric("merged_bytes") < node.metric("flushed_bytes") / 4);
-    assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len(), 40_000);
+    assert!(node.metric("compacted_bytes") < node.metric("flushed_bytes") / 4);
+    assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 40_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -145,7 +146,7 @@ async fn a_tombstone_that_hides_nothing_is_dropped_at_once() {
     put(&writer, (0..2000).step_by(2)).await.unwrap();
     delete(&writer, (1..2000).step_by(2).chain([0])).await;
     assert_eq!(node.metric("rows"), 1001);
-    assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len(), 999);
+    assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 999);
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,7 +161,7 @@ async fn ranges_over_the_deleted_head_of_an_idle_queue_bring_on_a_small_purge() 
         world.settle().await;
         assert_eq!(node.metric("rows"), rows);
     }
-    assert!(node.metric("merged_bytes") < 100 << 10);
+    assert!(node.metric("compacted_bytes") < 100 << 10);
 }
 
 #[tokio::test(start_paused = true)]
@@ -182,31 +183,31 @@ async fn ranges_over_expired_rows_bring_on_a_purge() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_has_all_of_a_long_merge_on_disk_when_it_switches() {
+async fn a_standby_has_all_of_a_long_compaction_on_disk_when_it_switches() {
     let world = World::new(1);
     let config = Config { file_bytes: 4 << 10, ..Config::default() };
     let standby = world.node(&config, Some(Disk::new(u64::MAX)));
     let writer = world.node(&config, None).claim().await;
-    let mut news = writer.news();
+    let mut manifest_update = writer.manifest_update();
     for first in 0..2 {
         put(&writer, (first..40_000).step_by(2)).await.unwrap();
     }
     let mut runs = 0;
     while runs != 1 {
-        news.changed().await.unwrap();
-        let bytes = news.borrow_and_update().bytes.clone();
+        manifest_update.changed().await.unwrap();
+        let bytes = manifest_update.borrow_and_update().bytes.clone();
         standby.tree.follow(bytes).await.unwrap();
-        runs = standby.tree.snapshot().unwrap().runs();
+        runs = standby.tree.view().unwrap().runs();
     }
     // More files than it could fetch while the owner's floor waits.
-    let snapshot = standby.tree.snapshot().unwrap();
-    assert!(snapshot.files().count() > 900);
-    assert_eq!(all_rows(&snapshot).await.unwrap().len(), 40_000);
+    let view = standby.tree.view().unwrap();
+    assert!(view.files().count() > 900);
+    assert_eq!(all_rows(&view).await.unwrap().len(), 40_000);
     assert_eq!(standby.metric("miss_gets"), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_buffers_of_many_flushes_and_merges_fit_in_the_budget() {
+async fn the_buffers_of_many_flushes_and_compactions_fit_in_the_budget() {
     let world = World::new(1);
     let config = Config { memory_bytes: 4 << 20, file_bytes: 32 << 10, ..Config::default() };
     let node = world.node(&config, None);

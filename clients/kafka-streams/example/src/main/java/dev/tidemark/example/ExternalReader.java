@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Reads the probe's stores from outside the job, with nothing but the schema. */
-final class Outsider implements AutoCloseable {
+final class ExternalReader implements AutoCloseable {
   /** A page from {@code start} on, or from just before it backwards, and what came back. */
   record Read(
       Store store,
@@ -50,16 +50,16 @@ final class Outsider implements AutoCloseable {
           "disk_hits",
           "miss_gets",
           "hedged_gets",
-          "metadata_evictions",
+          "index_filter_evictions",
           "flushes",
-          "merged_bytes",
+          "compacted_bytes",
           "fenced_segments",
           "busy_segments");
 
   private final Map<String, Long> seen = new HashMap<>();
   private final List<ManagedChannel> nodes = new ArrayList<>();
 
-  Outsider(String addresses) {
+  ExternalReader(String addresses) {
     for (String address : addresses.split(",")) {
       var channel = Grpc.newChannelBuilder(address, InsecureChannelCredentials.create());
       nodes.add(channel.maxInboundMessageSize(16 << 20).build());
@@ -115,7 +115,7 @@ final class Outsider implements AutoCloseable {
     }
   }
 
-  /** Asks every node in turn, so that one which only thinks that it is the holder may answer. */
+  /** Asks every node in turn, so that one which only thinks that it is the primary may answer. */
   private Optional<Wire.Reply> ask(Wire.Request.Builder request) {
     Collections.shuffle(nodes);
     return nodes.stream().flatMap(node -> ask(node, request).stream()).findFirst();
@@ -125,7 +125,7 @@ final class Outsider implements AutoCloseable {
     try {
       var options = CallOptions.DEFAULT.withDeadlineAfter(3, TimeUnit.SECONDS);
       var reply = ClientCalls.blockingUnaryCall(node, CALL, options, request.build());
-      if (reply.getRefusal().getReason() == Wire.Refusal.Reason.DAMAGED) {
+      if (reply.getRefusal().getReason() == Wire.Refusal.Reason.CORRUPT) {
         throw new IllegalStateException(reply.getRefusal().getMessage());
       }
       return Optional.of(reply).filter(it -> !it.hasRefusal());

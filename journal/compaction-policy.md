@@ -1,37 +1,37 @@
-# The merge policy
+# The compaction policy
 
 ## The problem
 
-Merging more makes reads cheaper and writes dearer. We want at most 12 runs whatever the debt, about 8 at
+Compacting more makes reads cheaper and writes dearer. We want at most 12 runs whatever the debt, about 8 at
 rest, write amplification of 8 or less at 33 GB, and space under twice the live data. Some trees are
 overwritten, and in others every row dies of age.
 
 There are three sources of figures. Amplification always includes the flush.
 
 - **The model**, `crates/tree/src/write/policy/tests.rs`, runs the policy on sizes alone.
-- **Real trees**, `crates/tree/examples/merging.rs`: one thread, a bucket in memory, rows of 200 bytes.
+- **Real trees**, `crates/tree/examples/compacting.rs`: one thread, a bucket in memory, rows of 200 bytes.
   Flushes differ in size by up to 30 times. One run of each. Its times wander by a fifth or more.
 - **`peak`** at scale 0.03 for 120 s, four variants at once on the same 8 cores, caches on tmpfs.
 
 ## What we built
 
 The binomial schedule (Mathieu et al.) is defined by a count of flushes. A count is wrong after an import,
-after expiry, and when flushes differ in size. So it is restated in sizes: a run with `p` places, merged `d`
+after expiry, and when flushes differ in size. So it is restated in sizes: a run with `p` places, compacted `d`
 times, is due when the younger runs add up to `p / (d + 1)` of it. `d` is read off its size and the mean size
 of recent flushes. A tree has 8 places for runs, 9 once it holds 1,000 flushes, and 10 from 4,500. These rules
 go on top:
 
-- Everything is merged when the younger runs reach 0.8 of the oldest. A tombstone counts as two rows.
-- If merges find few overwrites in a tree with retention, that rule is off, and a run whose oldest row
+- Everything is compacted when the younger runs reach 0.8 of the oldest. A tombstone counts as two rows.
+- If compactions find few overwrites in a tree with retention, that rule is off, and a run whose oldest row
   has lived 45% of its time is left to expire. Its files are dropped unread.
 - A run is rewritten alone if its expired rows are 45% of the tree.
-- A long merge leaves out young runs that are smaller than what will be flushed while it lasts. That
-  keeps places free. The holder measures how much that is.
-- A merge keeps, unread, each file that no other row falls into. This is levelling's partial merge.
+- A long compaction leaves out young runs that are smaller than what will be flushed while it lasts. That
+  keeps places free. The primary measures how much that is.
+- A compaction keeps, unread, each file that no other row falls into. This is levelling's partial compaction.
 
 ## The other side: tiering over a levelled last run
 
-[alternatives/tiering.patch](alternatives/tiering.patch) merges four runs of about one size, or the two
+[alternatives/tiering.patch](alternatives/tiering.patch) compactions four runs of about one size, or the two
 most alike if there are over ten. It shares the rules above, so only the schedule differs.
 
 Real trees. Each cell is bounded, then tiering. Small trees hold 50 flushes (125,000 rows) and large
@@ -81,16 +81,16 @@ The test was then given flushes of 16 MB and a ninth run. But flushes by age are
 task's real rate, so the load is back, as `uneven_flushes_of_4_mb_into_32_gb_are_rewritten_at_most_8_times`.
 
 It now comes to 7.88, **with 10 runs at rest and 8.1 on average, not with 8**. Both limits cannot hold:
-11,400 flushes come between two full merges, and with 7 places for them the binomial schedule, which is
-optimal, writes each 7.9 times before the full merge is counted. Smaller flushes or a larger tree will
-pass 8 again. The model was also run with merges at 500 times the rate of flushes, which is about right
+11,400 flushes come between two full compactions, and with 7 places for them the binomial schedule, which is
+optimal, writes each 7.9 times before the full compaction is counted. Smaller flushes or a larger tree will
+pass 8 again. The model was also run with compactions at 500 times the rate of flushes, which is about right
 for flushes a minute apart (7.81). At 20 times, an earlier draft came to 8.9.
 
 ## Dead rows
 
 A tombstone is dropped as soon as the older runs' filters show that it hides nothing. For the rest, ranges
 count the stretches of 256 or more dead rows that they step over. Once that has cost about as much as the
-last merge into the oldest run, the holder starts another, in an idle tree too. For a queue it rewrites
+last compaction into the oldest run, the primary starts another, in an idle tree too. For a queue it rewrites
 little more than the head and the young runs. Where dead rows are spread over all files it rewrites
 the tree, and so takes long to be earned.
 
@@ -99,34 +99,34 @@ blocks. Reads of a standby are not counted.
 
 ## Space
 
-At rest the model stays at 1.80 times the live data, and at 1.87 when merges take time. That leaves out files
-in their grace period and a running merge's output. While one overwritten tree was merged whole, it took up to
-2.8 times. **Later** a nearly full disk cache came to [start merges sooner](reclaiming.md).
+At rest the model stays at 1.80 times the live data, and at 1.87 when compactions take time. That leaves out files
+in their grace period and a running compaction's output. While one overwritten tree was compacted whole, it took up to
+2.8 times. **Later** a nearly full disk cache came to [start compactions sooner](reclaiming.md).
 
-So a long merge now swaps in its output in up to 32 stages, each in place of the files of the oldest input
+So a long compaction now swaps in its output in up to 32 stages, each in place of the files of the oldest input
 that it has passed. The younger inputs stay whole until the end, and only repeat what the output has, so
-the format is unchanged and no place is needed. A test holds such a merge to under twice the live data.
+the format is unchanged and no place is needed. A test holds such a compaction to under twice the live data.
 Giving the output a run of its own would have freed the younger inputs too. But a file that straddles the
 cut would then bring back a row whose tombstone had gone.
 
 **The first version could give a wrong answer.** A stage kept the oldest run's
-[edition](cold-cache.md#how-an-answer-stays-right). If the merge was cut short, a later one dropped the
+[edition](cold-cache.md#how-an-answer-stays-right). If the compaction was cut short, a later one dropped the
 tombstones, which hid nothing by then. A cache or a hot set that was behind then had nothing to tell it of the
 delete, and the row came back. It was found by reading, after the random tests and the simulation had passed:
 their files were too large for many stages. A stage now takes the latest edition of its inputs.
-`cached_answers_are_right_after_merges_that_were_cut_short` has a file for each block, and without the fix
+`cached_answers_are_right_after_compactions_that_were_cut_short` has a file for each block, and without the fix
 fails at its 126th seed. With it, 1,200 seeds pass. The simulation still reaches only about 35 stages in 200
-seeds. **Later** it was made to [cut merges short](simulation.md#what-a-seed-does).
+seeds. **Later** it was made to [cut compactions short](simulation.md#what-a-seed-does).
 
 ## Debt
 
-The policy never takes the twelfth run, so a flush at the cap can always merge into it and waits for
+The policy never takes the twelfth run, so a flush at the cap can always compaction into it and waits for
 nobody. The partition's segments are then held back as if by a limit of 512 MB/s, which halves for each
 16 MB in that run. So pressure follows the work that a partition causes. An earlier rule halved it with
 each flush, and would in the end have stopped a tree that flushes a kilobyte.
 
-Merges queue in four lanes by size. Those have 5/16 of the memory budget, flushes an eighth and merges at
-the cap another. Files shrink with the budget, down to 1 MiB, so that the largest merge fits its lane.
+Compactions queue in four lanes by size. Those have 5/16 of the memory budget, flushes an eighth and compactions at
+the cap another. Files shrink with the budget, down to 1 MiB, so that the largest compaction fits its lane.
 [compaction-debt](compaction-debt.md) has the scenario.
 
 ## Wrong guesses
@@ -134,12 +134,12 @@ the cap another. Files shrink with the budget, down to 1 MiB, so that the larges
 - "Tiering explodes at depth", with amplification in the hundreds. That was a version with no rule for
   too many runs. With one it is a close second.
 - Fewer runs would save CPU in `peak`. Half the places save 15% of the disk reads and cost 27% more writing.
-- More runs were what small flushes needed. Ten alone gave 8.5. The larger loss was that every long merge
+- More runs were what small flushes needed. Ten alone gave 8.5. The larger loss was that every long compaction
   left out a sixteenth, even when hardly a flush would come meanwhile.
 - The smallest run is no guess at the size of a flush, when flushes are uneven.
 - The age at which a run retires matters little. From 40% to 75% the sum over 30 loads moved by under 1%.
 - The first space rule weighed younger runs against all of the oldest. With retention and overwrites
   together, space reached 2.14. It now counts only what has not expired.
-- A standby did not keep up with a fast merge: its warming started over with each file announced, and 111
+- A standby did not keep up with a fast compaction: its warming started over with each file announced, and 111
   reads missed after the switch in the test that is now there. Each file now gets a download of its own.
   A standby that is behind still switches after 2 s, since the owner's floor waits for it.

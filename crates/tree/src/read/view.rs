@@ -18,20 +18,20 @@ const FILES_VERIFIED_AT_ONCE: usize = 4;
 
 /// A partition's state at one offset. While it lives, this node deletes none of its files.
 #[derive(Clone)]
-pub struct Snapshot {
+pub struct View {
     pub(super) version: Arc<Version>,
     unflushed: Option<Arc<[Batch]>>,
     pub(super) now: Timestamp,
 }
 
-impl Snapshot {
+impl View {
     pub(crate) fn of(version: Arc<Version>) -> Option<Self> {
         Some(Self { now: version.head.as_ref()?.stream_time, version, unflushed: None })
     }
 
     /// What its manifest says.
     pub fn head(&self) -> &Head {
-        self.version.head.as_ref().expect("a snapshot is of a published version")
+        self.version.head.as_ref().expect("a view is of a published version")
     }
 
     /// The generation that wrote its manifest.
@@ -44,8 +44,8 @@ impl Snapshot {
         self.version.runs.len()
     }
 
-    /// Whether a merge has swapped in a part of its output, so that younger runs repeat some rows.
-    pub fn is_half_merged(&self) -> bool {
+    /// Whether a compaction has swapped in a part of its output, so that younger runs repeat some rows.
+    pub fn is_half_compacted(&self) -> bool {
         !self.version.runs.is_sorted_by(|older, younger| older.edition < younger.edition)
     }
 
@@ -83,7 +83,11 @@ impl Snapshot {
         let files: Vec<_> = self.version.files().cloned().collect();
         let start = |file: &Arc<File>| {
             let file = file.clone();
-            self.version.home.forest.env.spawn_on(Pool::Merge, async move { file.verify().await })
+            self.version
+                .home
+                .forest
+                .env
+                .spawn_on(Pool::Compaction, async move { file.verify().await })
         };
         for some in files.chunks(FILES_VERIFIED_AT_ONCE) {
             let checks: Vec<_> = some.iter().map(start).collect();
@@ -129,9 +133,9 @@ impl Snapshot {
 
     /// A bad file is damage only if the newest manifest still needs it.
     pub(super) async fn explain(&self, error: Error) -> Error {
-        let Error::Damaged { object, .. } = &error else { return error };
+        let Error::Corrupt { object, .. } = &error else { return error };
         let needs = |newest: &Self| newest.version.files().any(|file| file.path == *object);
-        let position = |snapshot: &Self| (snapshot.version.generation, snapshot.version.number);
+        let position = |view: &Self| (view.version.generation, view.version.number);
         match Tree::of(&self.version).refresh().await {
             Ok(Some(newest)) if position(&newest) != position(self) && !needs(&newest) => {
                 Error::Outdated

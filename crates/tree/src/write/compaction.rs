@@ -1,15 +1,15 @@
-//! Merges runs into one, a few blocks at a time. A file that no other row falls into stays as it is.
+//! Compactions runs into one, a few blocks at a time. A file that no other row falls into stays as it is.
 //!
-//! A long merge swaps in its output in stages, each in place of the files of the oldest input that
+//! A long compaction swaps in its output in stages, each in place of the files of the oldest input that
 //! it has passed. The younger inputs stay whole until the end, and only repeat what the output has.
 //! So a tree never needs room for two copies of its oldest run.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use super::holder::Holder;
 use super::input::Input;
 use super::output::{Cause, Output, Rules};
+use super::primary::ManifestWriter;
 use crate::Error;
 use crate::file::File;
 use crate::format::{Block, key};
@@ -68,15 +68,15 @@ fn settle(fronts: &mut [Front]) {
 }
 
 /// One run with the youngest row of each key of `runs`, which are oldest first.
-pub async fn merge(
-    holder: &Arc<Holder>,
+pub async fn compaction(
+    primary: &Arc<ManifestWriter>,
     runs: Vec<Arc<Run>>,
     rules: &Rules,
     cause: Cause,
 ) -> Result<Option<Arc<Run>>, Error> {
-    let config = &holder.home.forest.config;
+    let config = &primary.home.forest.config;
     let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
-    let mut output = Output::new(holder, rules, cause, total_bytes);
+    let mut output = Output::new(primary, rules, cause, total_bytes);
     let mut inputs = open(runs, rules, file_bytes, cause).await?;
     let mut fronts = Vec::with_capacity(inputs.len());
     for (rank, input) in inputs.iter_mut().enumerate() {
@@ -113,11 +113,11 @@ pub async fn merge(
                 continue;
             };
             *front = Front::new(front.rank, block);
-            if let (0, Cause::Merge(number)) = (front.rank, cause)
+            if let (0, Cause::Compaction(number)) = (front.rank, cause)
                 && let Some(rest) = inputs[0].rest()
                 && output.written_bytes() >= stage_end_bytes
             {
-                holder.end_stage(number, [output.cut().await?, rest].concat()).await?;
+                primary.end_stage(number, [output.cut().await?, rest].concat()).await?;
                 stage_end_bytes = output.written_bytes() + stage_bytes;
             }
         }

@@ -1,12 +1,12 @@
 # How long a drain waits
 
-**The problem.** A drain waited for each slot's next holder to warm up: 300 s at most for one move, but with
+**The problem.** A drain waited for each slot's next primary to warm up: 300 s at most for one move, but with
 16 moves to a node at a time, and as long again for each standby that it had to be relieved of. Chaos found a
-drain that had moved nothing after 70 s, with no fault in any node or in storage. The heir's reads took its whole
-GET budget, so it warmed up more slowly than the holder's merges replaced the files, and would never have caught up.
+drain that had moved nothing after 70 s, with no fault in any node or in storage. The move target's reads took its whole
+GET budget, so it warmed up more slowly than the primary's compactions replaced the files, and would never have caught up.
 
 ```
-tidemark chaos --seed 910006 --seconds 200 --rate 60000 --patience 90s --tasks 40 \
+tidemark chaos --seed 910006 --seconds 200 --rate 60000 --timeout 90s --tasks 40 \
   --faults node_drain_and_join,old_owner_wakes,worker_stop
 ```
 
@@ -16,10 +16,10 @@ tidemark chaos --seed 910006 --seconds 200 --rate 60000 --patience 90s --tasks 4
 | --- | --- |
 | A shorter wait for each move | The drain still takes that for every 16 slots. Moves for the sake of balance, which are in no hurry, would go cold too. |
 | Give up once no slot has moved for a while | One slot now and then keeps it going: in that run another drain had moved 18 of 24 partitions after 70 s. One large slot looks like a stall. |
-| Do not wait for an heir that is at its GET budget | It bounds one cause and no other. |
+| Do not wait for a move target that is at its GET budget | It bounds one cause and no other. |
 | One limit for the whole drain | It has to be raised for nodes that hold much. |
 
-**Chosen: one limit, `--drain-patience`.** Whoever stops a node has a deadline anyway, and a node that is killed
+**Chosen: one limit, `--drain-timeout`.** Whoever stops a node has a deadline anyway, and a node that is killed
 at that deadline hands over just as cold, and costs its tasks a lease as well. The default of 45 s, with the 20 s
 for open scans, fits in the 90 s that systemd allows. The Kubernetes manifest sets 12 minutes of its 15.
 

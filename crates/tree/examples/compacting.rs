@@ -1,7 +1,7 @@
-//! What the merge policy costs under uneven traffic, in real trees with a bucket
+//! What the compaction policy costs under uneven traffic, in real trees with a bucket
 //! in memory.
 //!
-//! `cargo run --release -p tidemark-tree --example merging -- FLUSHES_HELD ROWS_PER_FLUSH`
+//! `cargo run --release -p tidemark-tree --example compacting -- FLUSHES_HELD ROWS_PER_FLUSH`
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tidemark_protocol::{
     Timestamp,
 };
 use tidemark_storage::{Cloud, Storage};
-use tidemark_tree::{Config, Forest, Head, Snapshot};
+use tidemark_tree::{Config, Forest, Head, View};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -61,13 +61,13 @@ impl Load {
         ([lead.to_be_bytes(), number.to_be_bytes()].concat(), is_put)
     }
 
-    async fn read(self, snapshot: &Snapshot, key: Bytes) {
+    async fn read(self, view: &View, key: Bytes) {
         let (range, direction) = match self {
             Self::Retention => (KeyRange::prefix(&key[..8]), Direction::Reverse),
             Self::Queue => (KeyRange::all(), Direction::Forward),
-            _ => return drop(snapshot.get(&key).await.unwrap()),
+            _ => return drop(view.get(&key).await.unwrap()),
         };
-        snapshot.page(&range, direction, 10, usize::MAX).await.unwrap();
+        view.page(&range, direction, 10, usize::MAX).await.unwrap();
     }
 }
 
@@ -112,22 +112,22 @@ async fn run(load: Load, size: u64, flush_rows: u64) {
         let head = Head { incarnation, settings, stream_time, ..Head::default() };
         writer.publish(vec![writer.batch(records.finish(), Timestamp::ZERO)], head).await.unwrap();
         env.sleep(Duration::from_secs(60)).await;
-        let (snapshot, written) = (tree.snapshot().unwrap(), cpu());
+        let (view, written) = (tree.view().unwrap(), cpu());
         for _ in 0..READS_PER_FLUSH {
             let (key, _) = load.update(rng.u64(n.saturating_sub(size)..n), size, &mut rng);
-            load.read(&snapshot, key.into()).await;
+            load.read(&view, key.into()).await;
         }
         (writing, reading) = (writing + (written - start), reading + (cpu() - written));
-        runs.push(snapshot.runs() as f64);
+        runs.push(view.runs() as f64);
         most_rows = most_rows.max(metric("rows"));
     }
     let reads = runs.len() as f64 * READS_PER_FLUSH as f64;
     println!(
         "{load:?}, {:.2}, {:.1} and {}, {:.2}, {:.2}, {:.0}, {:.0}",
-        1.0 + metric("merged_bytes") / metric("flushed_bytes"),
+        1.0 + metric("compacted_bytes") / metric("flushed_bytes"),
         runs.iter().sum::<f64>() / runs.len() as f64,
         runs.iter().copied().fold(0.0, f64::max),
-        (metric("cache_hits") + metric("cache_misses")) / reads,
+        (metric("block_cache_hits") + metric("block_cache_misses")) / reads,
         most_rows / size as f64,
         writing.as_nanos() as f64 / n as f64,
         reading.as_nanos() as f64 / reads,

@@ -2,7 +2,7 @@
 //!
 //! A segment comes in through `ingest`, is judged by the `ledger`, and leaves for the tree through
 //! `flush`. Then `followers` tells the standby, and the `floor` rises. `opening` judges new owners.
-//! After a release, `handover` brings the next holder up to date.
+//! After a release, `handover` brings the next primary up to date.
 
 mod floor;
 mod flush;
@@ -20,7 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_cluster::{Role, Tenure};
 use tidemark_env::Instant;
 use tidemark_protocol::{Ceiling, Epoch, Incarnation, Offset, PartitionId, Reason, Refusal, wire};
-use tidemark_tree::{Batch, Head, Snapshot, Writer};
+use tidemark_tree::{Batch, Head, View, Writer};
 use tokio::sync::Notify;
 
 use self::floor::Floor;
@@ -40,7 +40,7 @@ pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// An open or a drop that is not durable by then is answered as unavailable, and goes on.
 const SETTLE_LIMIT: Duration = Duration::from_secs(30);
 
-pub(crate) struct Holding {
+pub(crate) struct PrimaryPartition {
     pub context: Arc<Context>,
     pub id: PartitionId,
     pub writer: Writer,
@@ -67,17 +67,17 @@ pub(crate) struct State {
     pub replay_end: Offset,
     /// The parts of a large segment that have come so far.
     pub upload: Option<Upload>,
-    /// Merge debt holds the next segment back until then.
+    /// Compaction debt holds the next segment back until then.
     pub not_before: Instant,
     /// By their addresses.
     pub followers: BTreeMap<String, Follower>,
     pub ended: bool,
-    /// It has ended with a release, and waits for the heir to load its last manifest.
+    /// It has ended with a release, and waits for the move target to load its last manifest.
     pub hands_over: bool,
 }
 
-impl Holding {
-    /// Runs until the tenure ends, another holder claims the tree, or [`Holding::end`].
+impl PrimaryPartition {
+    /// Runs until the tenure ends, another primary claims the tree, or [`PrimaryPartition::end`].
     pub fn start(
         context: Arc<Context>,
         id: PartitionId,
@@ -85,9 +85,9 @@ impl Holding {
         writer: Writer,
         work_before: u64,
     ) -> Arc<Self> {
-        let head = writer.snapshot().map(|snapshot| snapshot.head().clone()).unwrap_or_default();
+        let head = writer.view().map(|view| view.head().clone()).unwrap_or_default();
         let state = Mutex::new(State {
-            floor: Floor::new(head.offset, context.config.standby_patience),
+            floor: Floor::new(head.offset, context.config.standby_timeout),
             schedule: Schedule::new(&context.env),
             floor_told: head.offset,
             ledger: Ledger::new(head),
@@ -125,17 +125,17 @@ impl Holding {
             error = self.keep_flushing() => tracing::warn!(partition = %self.id, "stopped holding: {error}"),
             never = self.keep_followers() => match never {},
         }
-        let heir = self.context.member.released_to(&self.id.task);
+        let move_target = self.context.member.released_to(&self.id.task);
         {
             let mut state = self.state();
-            (state.ended, state.hands_over) = (true, heir.is_some());
+            (state.ended, state.hands_over) = (true, move_target.is_some());
         }
         self.changed.notify_waiters();
-        if let Some(heir) = heir {
+        if let Some(move_target) = move_target {
             tokio::select! {
                 biased;
                 () = self.context.reached(Life::Stopped) => {}
-                () = self.hand_over(&heir) => {}
+                () = self.hand_over(&move_target) => {}
             }
         }
     }
@@ -143,7 +143,7 @@ impl Holding {
     async fn tenure_ended(&self) {
         let member = &self.context.member;
         let mut placement = member.placement_version();
-        while member.role(&self.id.task) == Role::Holder(self.tenure)
+        while member.role(&self.id.task) == Role::Primary(self.tenure)
             && placement.changed().await.is_ok()
         {}
     }
@@ -164,7 +164,7 @@ impl Holding {
     pub fn leased_state(&self) -> Result<MutexGuard<'_, State>, Refusal> {
         let state = self.state();
         if state.ended || !self.context.member.may_write(&self.id.task, self.tenure) {
-            return Err(self.context.not_holder(&self.id.task));
+            return Err(self.context.not_primary(&self.id.task));
         }
         Ok(state)
     }
@@ -259,7 +259,7 @@ impl Holding {
         } else {
             durable
         };
-        let snapshot = self.writer.snapshot();
+        let view = self.writer.view();
         wire::Description {
             exists: durable.exists(),
             epoch: durable.epoch.0,
@@ -270,15 +270,15 @@ impl Holding {
             settings: Some(durable.settings.into()),
             changelog_id: durable.changelog.bytes().clone(),
             generation: self.writer.generation().0,
-            runs: snapshot.as_ref().map_or(0, |snapshot| snapshot.runs() as u32),
-            stored_bytes: snapshot.as_ref().map_or(0, Snapshot::stored_bytes),
+            runs: view.as_ref().map_or(0, |view| view.runs() as u32),
+            stored_bytes: view.as_ref().map_or(0, View::stored_bytes),
             owned: durable.exists() && durable.owned,
             ceiling: durable.ceiling.map(Ceiling::into),
         }
     }
 
     pub async fn watch(&self, watch: &wire::Watch) -> Result<wire::Progress, Refusal> {
-        let news = |state: &mut State, late| {
+        let manifest_update = |state: &mut State, late| {
             state.ledger.check_epoch(Epoch(watch.epoch))?;
             if late
                 || state.floor.offset().0 > watch.floor
@@ -291,7 +291,7 @@ impl Holding {
             }
             Ok(None)
         };
-        self.wait_for(Duration::from_millis(watch.wait_ms.into()), news).await
+        self.wait_for(Duration::from_millis(watch.wait_ms.into()), manifest_update).await
     }
 
     pub fn progress(&self, state: &mut State) -> wire::Progress {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidemark_protocol::{Epoch, Offset, Reason, Refusal, Timestamp};
 use tidemark_tree::Head;
 
-/// A partition as its holder knows it. `B` is a batch of records.
+/// A partition as its primary knows it. `B` is a batch of records.
 pub(crate) struct Ledger<B> {
     /// What the last manifest says.
     durable: Head,

@@ -12,7 +12,7 @@ async fn a_claim_without_a_permit_or_without_a_manifest_writes_nothing() {
     let world = World::new(1);
     let (a, b) = (world.node(&Config::default(), None), world.node(&Config::default(), None));
     let (first, second) = (a.claim().await, b.claim().await);
-    assert!(first.snapshot().is_none() && a.tree.refresh().await.unwrap().is_none());
+    assert!(first.view().is_none() && a.tree.refresh().await.unwrap().is_none());
     put(&first, 0..5).await.unwrap();
     assert_eq!(put(&second, 5..9).await, Err(Error::Superseded));
 
@@ -29,16 +29,16 @@ async fn a_crash_in_the_very_first_flush_leaves_no_damage() {
         let _ = world.env.timeout(LATENCY * steps / 2, put(&writer, 0..5)).await;
         drop(writer);
         let writer = world.node(&Config::default(), None).claim().await;
-        let published = usize::from(writer.snapshot().is_some());
+        let published = usize::from(writer.view().is_some());
         world.settle().await;
         assert_eq!(world.files().await.len(), published);
     }
 }
 
-/// The old holder is cut off at each moment of a flush and of the merge and the deletions after it.
-/// Answers to its writes get lost. It wakes once the new holder has written, merged and swept.
+/// The old primary is cut off at each moment of a flush and of the compaction and the deletions after it.
+/// Answers to its writes get lost. It wakes once the new primary has written, compacted and swept.
 #[tokio::test(start_paused = true)]
-async fn an_old_holder_that_wakes_at_any_moment_deletes_nothing_live() {
+async fn an_old_primary_that_wakes_at_any_moment_deletes_nothing_live() {
     let config = Config { delete_grace: LATENCY, file_bytes: 2000, ..Config::default() };
     for (steps, new_flushes) in (0..40).flat_map(|steps| [(steps, 0), (steps, 12)]) {
         let world = World::new(steps.into());
@@ -63,41 +63,41 @@ async fn an_old_holder_that_wakes_at_any_moment_deletes_nothing_live() {
         assert_eq!(put(&zombie, 90..99).await, Err(Error::Superseded));
         world.settle().await;
 
-        let snapshot = world.node(&config, None).refresh().await;
-        let rows = all_rows(&snapshot).await.unwrap().len();
+        let view = world.node(&config, None).refresh().await;
+        let rows = all_rows(&view).await.unwrap().len();
         assert!(rows == 90 || rows == 80 && flushed.is_err());
         put(&writer, 0..0).await.unwrap();
         world.settle().await;
-        assert_eq!(snapshot.verify().await, Ok(world.files().await.len() as u64));
+        assert_eq!(view.verify().await, Ok(world.files().await.len() as u64));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_merge_tells_its_holder_of_a_takeover() {
+async fn a_compaction_tells_its_primary_of_a_takeover() {
     let world = World::new(1);
     let old = world.node(&Config::default(), None);
-    old.forest.limit_merges(Some(0));
+    old.forest.limit_compactions(Some(0));
     let zombie = old.claim().await;
     for number in 0..9 {
         put(&zombie, number..number + 1).await.unwrap();
     }
     let _writer = world.node(&Config::default(), None).claim().await;
-    old.forest.limit_merges(None);
+    old.forest.limit_compactions(None);
     world.env.timeout(Duration::from_secs(60), zombie.superseded()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dead_file_outlives_its_snapshots_the_grace_and_an_outage() {
+async fn a_dead_file_outlives_its_views_the_grace_and_an_outage() {
     let world = World::new(1);
     let node = world.node(&Config::default(), None);
     let writer = node.claim().await;
     put(&writer, 0..5).await.unwrap();
-    let (snapshot, first) = (writer.snapshot().unwrap(), world.files().await.remove(0));
+    let (view, first) = (writer.view().unwrap(), world.files().await.remove(0));
     for number in 1..9 {
         put(&writer, 5 * number..5 * number + 5).await.unwrap();
     }
     world.settle().await;
-    drop(snapshot);
+    drop(view);
     world.env.sleep(Config::default().delete_grace - LATENCY).await;
     assert!(world.files().await.contains(&first));
     node.set_down(true);
@@ -127,7 +127,7 @@ async fn a_spill_frees_memory_survives_sweeps_and_is_deleted_if_it_is_dropped() 
     writer.publish(spills, head(Settings::default())).await.unwrap();
     world.settle().await;
     assert_eq!(world.files().await.len(), 1);
-    assert_eq!(all_rows(&writer.snapshot().unwrap()).await.unwrap().len(), 48);
+    assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 48);
 }
 
 #[tokio::test(start_paused = true)]
@@ -154,14 +154,14 @@ async fn an_idle_tree_makes_no_request() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_holder_does_not_sweep_away_the_files_of_a_new_one() {
+async fn an_old_primary_does_not_sweep_away_the_files_of_a_new_one() {
     let world = World::new(1);
     put(&world.node(&Config::default(), None).claim().await, 0..5).await.unwrap();
     let _zombie = world.node(&Config::default(), None).claim().await;
     let writer = world.node(&Config::default(), None).claim().await;
     put(&writer, 5..9).await.unwrap();
     world.settle().await;
-    assert_eq!(writer.snapshot().unwrap().verify().await, Ok(2));
+    assert_eq!(writer.view().unwrap().verify().await, Ok(2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -182,7 +182,7 @@ async fn a_sweep_spares_the_files_of_an_abandoned_swap_that_landed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_holder_that_abandons_its_flush_at_any_step_leaves_no_orphan() {
+async fn an_old_primary_that_abandons_its_flush_at_any_step_leaves_no_orphan() {
     for steps in 0..4 {
         let (world, config) = (World::new(1), Config::default());
         let node = world.node(&config, None);
@@ -212,8 +212,8 @@ async fn a_file_that_cannot_be_deleted_holds_up_no_other() {
         world.settle().await;
     }
     let unnamed = async || {
-        let snapshot = writer.snapshot().unwrap();
-        let named: Vec<_> = snapshot.files().chain(snapshot.hot_set_files()).collect();
+        let view = writer.view().unwrap();
+        let named: Vec<_> = view.files().chain(view.hot_set_files()).collect();
         let paths = world.files().await.into_iter().map(|file| file.path);
         Vec::from_iter(paths.filter(|path| !named.contains(&path.as_str())))
     };
