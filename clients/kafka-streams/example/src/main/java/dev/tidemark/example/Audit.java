@@ -1,8 +1,8 @@
 package dev.tidemark.example;
 
 import dev.tidemark.example.Call.Store;
-import dev.tidemark.example.Nemesis.Fault;
 import dev.tidemark.example.ExternalReader.Read;
+import dev.tidemark.example.Nemesis.Fault;
 import dev.tidemark.example.Verdict.Promise;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Finds one task's primary, and follows it when it moves. */
 final class Router {
-  /** While a primary leaves a request unanswered, others are asked this often if it still is one. */
+  /**
+   * While a primary leaves a request unanswered, others are asked this often if it still is one.
+   */
   static final long DOUBT_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** How long a node that failed a probe is left alone. */
@@ -115,7 +117,9 @@ final class Router {
     return primary;
   }
 
-  /** Sends a request to the primary, once. Gives up after the limit, or sooner if the task moves. */
+  /**
+   * Sends a request to the primary, once. Gives up after the limit, or sooner if the task moves.
+   */
   Reply call(Request.Builder request, long limitNanos) throws CallError {
     var primary = primary(limitNanos);
     var reply = primary.call(Lane.BULK, request, limitNanos);

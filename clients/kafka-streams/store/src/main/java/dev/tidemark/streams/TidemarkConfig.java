@@ -49,7 +49,13 @@ public final class TidemarkConfig extends AbstractConfig {
           .define(PREFETCH_KEYS, Type.CLASS, null, LOW, "Names keys that cannot be learnt.")
           .define(
               HEDGE_AFTER_MS, Type.INT, 10, atLeast(1), LOW, "When a silent node is passed over.")
-          .define(REQUEST_TIMEOUT_MS, Type.INT, 30_000, atLeast(1), LOW, "When a read gives its task up.")
+          .define(
+              REQUEST_TIMEOUT_MS,
+              Type.INT,
+              30_000,
+              atLeast(1),
+              LOW,
+              "When a read gives its task up.")
           .define(
               MAX_TIMESTAMP_AHEAD_MS,
               Type.LONG,
