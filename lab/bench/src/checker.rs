@@ -9,15 +9,15 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tidemark_client::{Changelog, Client, Error, LogError, Offset, Range, TaskId};
 use tidemark_log::LogClient;
-use tidemark_payments::{Findings, Input, Ledger, Model, Receipt, Table, Verdict};
+use tidemark_payments::{Findings, Input, LogChecker, Model, ReadDigest, Table, Verdict};
 use tidemark_peers::{Host, oldest_kept_ms, scan};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::message::Briefing;
-use crate::{deputy, stores};
+use crate::message::RunConfig;
+use crate::{remote_checker, stores};
 
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 1 << 20;
@@ -42,13 +42,13 @@ pub(crate) struct Checked {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ReadCounts {
     pub checked: u64,
-    /// Their receipts came too late for the model.
+    /// Their read digests came too late for the model.
     pub unchecked: u64,
     /// Counts once for each batch and table.
     pub wrong: u64,
 }
 
-/// Checks receipts, from any thread.
+/// Checks read digests, from any thread.
 pub(crate) struct Models {
     models: Vec<Mutex<Model>>,
     counts: Mutex<ReadCounts>,
@@ -61,16 +61,16 @@ impl Models {
         Self { models, counts: Mutex::default() }
     }
 
-    pub fn check(&self, task: u32, receipt: &Receipt) {
-        let verdict = self.models[task as usize].lock().check(receipt);
-        let reads = u64::from(receipt.payments) * Table::ALL.len() as u64;
+    pub fn check(&self, task: u32, digest: &ReadDigest) {
+        let verdict = self.models[task as usize].lock().check(digest);
+        let reads = u64::from(digest.payments) * Table::ALL.len() as u64;
         let mut counts = self.counts.lock();
         match verdict {
             Verdict::TooLate => counts.unchecked += reads,
             Verdict::Right => counts.checked += reads,
             Verdict::Wrong(tables) => {
                 if counts.wrong < SHOWN {
-                    let Receipt { start, payments, .. } = receipt;
+                    let ReadDigest { start, payments, .. } = digest;
                     tracing::error!(task, start, payments, "a wrong answer from {tables:?}");
                 }
                 counts.checked += reads;
@@ -86,7 +86,7 @@ impl Models {
 
 /// Who has the state.
 #[derive(Clone)]
-pub(crate) enum Keeper {
+pub(crate) enum Backend {
     Nodes(Client),
     /// With the retention. Its databases are opened here once the workers have closed them.
     Peer(Arc<dyn Host>, Duration),
@@ -101,16 +101,16 @@ pub(crate) struct Followers {
 }
 
 impl Followers {
-    pub fn start(keeper: &Keeper, log: &LogClient, tasks: &[TaskId], inputs: &[Input]) -> Self {
+    pub fn start(backend: &Backend, log: &LogClient, tasks: &[TaskId], inputs: &[Input]) -> Self {
         let (positions, followed_bytes) = (watch::Sender::default(), Arc::<AtomicU64>::default());
         let scans = Arc::new(Semaphore::new(SCANS));
         let mut followers = JoinSet::new();
         for (turn, (task, input)) in (0..).zip(tasks.iter().zip(inputs)) {
             let follower = Follower {
-                keeper: keeper.clone(),
+                backend: backend.clone(),
                 log: log.clone(),
                 task: task.clone(),
-                ledger: Ledger::new(input.clone()),
+                log_checker: LogChecker::new(input.clone()),
                 offsets: Default::default(),
                 trimmed: Default::default(),
                 latest_ms: [0; 3],
@@ -123,12 +123,17 @@ impl Followers {
     }
 
     /// Leaves all the following to other processes.
-    pub fn delegate(checkers: Vec<TcpStream>, briefing: &Briefing) -> Self {
+    pub fn delegate(checkers: Vec<TcpStream>, run_config: &RunConfig) -> Self {
         let (positions, followed_bytes) = (watch::Sender::default(), Arc::<AtomicU64>::default());
-        let hear = |stream| {
-            deputy::hear(stream, briefing.clone(), positions.subscribe(), followed_bytes.clone())
+        let receive = |stream| {
+            remote_checker::receive(
+                stream,
+                run_config.clone(),
+                positions.subscribe(),
+                followed_bytes.clone(),
+            )
         };
-        Self { followers: checkers.into_iter().map(hear).collect(), positions, followed_bytes }
+        Self { followers: checkers.into_iter().map(receive).collect(), positions, followed_bytes }
     }
 
     pub fn followed_bytes(&self) -> u64 {
@@ -154,10 +159,10 @@ impl Followers {
 }
 
 struct Follower {
-    keeper: Keeper,
+    backend: Backend,
     log: LogClient,
     task: TaskId,
-    ledger: Ledger,
+    log_checker: LogChecker,
     offsets: [Offset; 3],
     trimmed: [Offset; 3],
     /// Each table's stream time, by the log.
@@ -192,12 +197,12 @@ impl Follower {
             let partition = stores::partition(&self.task, table);
             self.catch_up(table).await.with_context(|| format!("cannot follow {partition}"))?;
         }
-        let state = match &self.keeper {
-            Keeper::Nodes(client) => self.audit_nodes(client).await,
-            Keeper::Peer(host, retention) => self.audit_peer(&**host, *retention).await,
+        let state = match &self.backend {
+            Backend::Nodes(client) => self.audit_nodes(client).await,
+            Backend::Peer(host, retention) => self.audit_peer(&**host, *retention).await,
         };
         let state = state.with_context(|| format!("cannot scan {}", self.task))?;
-        let log = self.ledger.findings(position);
+        let log = self.log_checker.findings(position);
         if log.wrong + log.lost + state.wrong + state.lost > 0 {
             tracing::error!("{} is wrong. In the log: {log:?}. In the state: {state:?}", self.task);
         }
@@ -211,7 +216,7 @@ impl Follower {
         while *offset < end {
             let segment = self.log.read(&partition, *offset, end, READ_BYTES).await?;
             for record in segment.records.iter() {
-                self.ledger.record(table, record.key, record.value.unwrap_or_default());
+                self.log_checker.record(table, record.key, record.value.unwrap_or_default());
             }
             self.followed_bytes.fetch_add(segment.records.bytes().len() as u64, Ordering::Relaxed);
             let latest_ms = &mut self.latest_ms[table as usize];
@@ -227,7 +232,7 @@ impl Follower {
         if below == self.trimmed[table as usize] {
             return Ok(());
         }
-        if let Keeper::Nodes(client) = &self.keeper {
+        if let Backend::Nodes(client) = &self.backend {
             below = below.min(Offset(client.describe(&partition).await?.durable));
         }
         self.log.trim(&partition, below).await?;
@@ -239,7 +244,7 @@ impl Follower {
         let database = host.open(self.task.index, PEER_SCAN_BYTES).await?;
         let mut findings = Findings::default();
         for table in Table::ALL {
-            let mut audit = self.ledger.audit(table);
+            let mut audit = self.log_checker.audit(table);
             let oldest_ms = oldest_kept_ms(self.latest_ms[table as usize], retention);
             scan(&*database, table, oldest_ms, |key, value| audit.row(key, value)).await?;
             findings += audit.finish();
@@ -270,7 +275,7 @@ impl Follower {
     async fn scan(&self, client: &Client, table: Table) -> Result<Findings, Error> {
         let (partition, end) = (stores::partition(&self.task, table), self.offsets[table as usize]);
         let mut rows = client.reader(partition, end, SCAN_WAIT).scan(Range::all()).await?;
-        let mut audit = self.ledger.audit(table);
+        let mut audit = self.log_checker.audit(table);
         while let Some(row) = rows.value.try_next().await? {
             audit.row(&row.key, &row.value);
         }

@@ -11,17 +11,17 @@ use tidemark_log::LogClient;
 use tidemark_payments::Table;
 use tokio::time::{Instant, sleep};
 
-use crate::callers::Callers;
-use crate::checker::{Checked, Followers, Keeper, Models};
-use crate::crew::Crew;
+use crate::checker::{Backend, Checked, Followers, Models};
+use crate::connections::Connections;
+use crate::deployment::{Deployment, Launch, storage_faults};
 use crate::event::{Action, Event};
-use crate::message::{Briefing, Order};
-use crate::mishaps::Mishaps;
-use crate::probe::Probe;
-use crate::progress::{Narrator, Progress};
+use crate::fault_injector::FaultInjector;
+use crate::message::{Command, RunConfig};
+use crate::progress::{Progress, ProgressSink};
 use crate::report::{Outcome, Report};
-use crate::site::{Place, Site, storage_faults};
-use crate::timeline::{Episode, Second, Timeline};
+use crate::sampler::Sampler;
+use crate::timeline::{EventSpan, Second, Timeline};
+use crate::worker_pool::WorkerPool;
 use crate::{Scenario, stores};
 
 const POLL: Duration = Duration::from_millis(250);
@@ -32,31 +32,31 @@ const STUCK: Duration = Duration::from_secs(180);
 pub async fn run(
     scenario: &Scenario,
     seed: u64,
-    place: &Place,
-    narrator: &(dyn Fn(Progress) + Sync),
+    launch: &Launch,
+    on_progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<Report> {
     scenario.check()?;
-    let step = |text| narrator(Progress::Step(text));
+    let step = |text| on_progress(Progress::Step(text));
     let (nodes, workers) = (scenario.node_count(), scenario.workers.count);
-    if let Place::Local(_) = place {
+    if let Launch::Local(_) = launch {
         step(format!("Starting object storage, the log, {nodes} nodes and {workers} workers."));
     }
-    let mut site = Site::set_up(place, scenario).await?;
-    if let Some(local) = site.local.as_ref().filter(|_| nodes > 0) {
+    let mut deployment = Deployment::set_up(launch, scenario).await?;
+    if let Some(local) = deployment.local.as_ref().filter(|_| nodes > 0) {
         let pages = local.cluster.pages().await?;
         let pages = pages[..pages.len().min(3)].join(" or ");
-        narrator(Progress::Outcome(format!("watch it at {pages}")));
+        on_progress(Progress::Outcome(format!("watch it at {pages}")));
     }
-    if let Place::Existing(_) = place {
-        step(format!("Waiting for {workers} workers at {}.", site.listener.local_addr()?));
+    if let Launch::Existing(_) = launch {
+        step(format!("Waiting for {workers} workers at {}.", deployment.listener.local_addr()?));
     }
-    let mut run = Run::begin(scenario, seed, &mut site, narrator).await?;
+    let mut run = Run::begin(scenario, seed, &mut deployment, on_progress).await?;
     let report = async {
         let (size, tasks) = (ByteSize(scenario.state_bytes()), scenario.workload.tasks);
         step(format!("Loading {} of state into {tasks} tasks.", size.display().si()));
         run.preload().await?;
         run.settle().await?;
-        run.seat().await?;
+        run.colocate().await?;
         let rate = scenario.workload.payments_per_s as f64 * scenario.load;
         step(format!("Running {rate:.0} payments a second, and checking every read."));
         run.load().await?;
@@ -67,23 +67,23 @@ pub async fn run(
     if report.is_err() {
         // A process that has died explains more than whoever noticed.
         sleep(POLL).await;
-        run.site.check_alive()?;
+        run.deployment.check_alive()?;
     }
     report
 }
 
 struct Run<'a> {
     scenario: &'a Scenario,
-    site: &'a mut Site,
-    narrator: Narrator<'a>,
+    deployment: &'a mut Deployment,
+    on_progress: ProgressSink<'a>,
     tasks: Vec<TaskId>,
     client: Client,
     log: LogClient,
-    probe: Probe,
-    crew: Crew<'a>,
+    sampler: Sampler,
+    pool: WorkerPool<'a>,
     models: Arc<Models>,
     followers: Followers,
-    mishaps: Mishaps<'a>,
+    faults: FaultInjector<'a>,
     timeline: Timeline,
     preload: Duration,
 }
@@ -92,8 +92,8 @@ impl<'a> Run<'a> {
     async fn begin(
         scenario: &'a Scenario,
         seed: u64,
-        site: &'a mut Site,
-        narrator: Narrator<'a>,
+        deployment: &'a mut Deployment,
+        on_progress: ProgressSink<'a>,
     ) -> Result<Self> {
         // Not the seed: a cluster that is not ours may hold what is left of a run with the same.
         let job = format!("payments-{:08x}", fastrand::u32(..));
@@ -102,12 +102,16 @@ impl<'a> Run<'a> {
             let inputs = inputs.clone();
             || Arc::new(Models::new(inputs))
         });
-        let config = Config { credentials: site.credentials.clone(), ..Config::new(&site.nodes) };
-        let (client, log) = (Client::new(config), LogClient::new(&site.logs));
-        let probe = Probe::new(client.clone());
-        await_nodes(site, &probe).await?;
-        let Callers { workers, checkers } = Callers::accept(site, scenario.workers.count).await?;
-        let briefing = Briefing {
+        let config = Config {
+            credentials: deployment.credentials.clone(),
+            ..Config::new(&deployment.nodes)
+        };
+        let (client, log) = (Client::new(config), LogClient::new(&deployment.logs));
+        let sampler = Sampler::new(client.clone());
+        await_nodes(deployment, &sampler).await?;
+        let Connections { workers, checkers } =
+            Connections::accept(deployment, scenario.workers.count).await?;
+        let run_config = RunConfig {
             worker: 0,
             job,
             seed,
@@ -115,36 +119,36 @@ impl<'a> Run<'a> {
             workload: scenario.workload.clone(),
             workers: scenario.workers.clone(),
             flush_age: scenario.nodes.flush_age,
-            nodes: site.nodes.clone(),
-            logs: site.logs.clone(),
-            peer: site.peer(scenario),
+            nodes: deployment.nodes.clone(),
+            logs: deployment.logs.clone(),
+            peer: deployment.peer(scenario),
         };
-        let tasks = (0..scenario.workload.tasks).map(|index| briefing.task_id(index));
+        let tasks = (0..scenario.workload.tasks).map(|index| run_config.task_id(index));
         let tasks: Vec<_> = tasks.collect::<Result<_, _>>()?;
         let models = models.await?;
-        let keeper = match site.peer(scenario) {
-            Some(setup) => Keeper::Peer(setup.start()?, scenario.workload.retention),
-            None => Keeper::Nodes(client.clone()),
+        let backend = match deployment.peer(scenario) {
+            Some(setup) => Backend::Peer(setup.start()?, scenario.workload.retention),
+            None => Backend::Nodes(client.clone()),
         };
         let followers = match checkers.is_empty() {
-            true => Followers::start(&keeper, &log, &tasks, &inputs),
-            false => Followers::delegate(checkers, &briefing),
+            true => Followers::start(&backend, &log, &tasks, &inputs),
+            false => Followers::delegate(checkers, &run_config),
         };
-        let crew = Crew::brief(workers, briefing, &models, narrator).await?;
+        let pool = WorkerPool::start(workers, run_config, &models, on_progress).await?;
         let warm_up_s = scenario.warm_up.as_secs() as usize;
         let seconds = vec![Second::default(); warm_up_s + scenario.duration.as_secs() as usize];
         let timeline = Timeline { seconds, warm_up_s, ..Timeline::default() };
         let preload = Duration::ZERO;
         Ok(Self {
-            mishaps: Mishaps::new(scenario, client.clone(), tasks[0].clone(), narrator),
+            faults: FaultInjector::new(scenario, client.clone(), tasks[0].clone(), on_progress),
             scenario,
-            site,
-            narrator,
+            deployment,
+            on_progress,
             tasks,
             client,
             log,
-            probe,
-            crew,
+            sampler,
+            pool,
             models,
             followers,
             timeline,
@@ -155,13 +159,13 @@ impl<'a> Run<'a> {
     async fn preload(&mut self) -> Result<()> {
         let began = Instant::now();
         let (mut bytes, mut progressed) = (0, began);
-        while self.crew.ready_tasks() < self.tasks.len() {
-            self.attend(Instant::now() + POLL).await?;
+        while self.pool.ready_tasks() < self.tasks.len() {
+            self.handle_messages(Instant::now() + POLL).await?;
             if self.followers.followed_bytes() > bytes {
                 (bytes, progressed) = (self.followers.followed_bytes(), Instant::now());
             }
             ensure!(progressed.elapsed() < STUCK, "the preload is stuck");
-            let (ready, logged) = (self.crew.ready_tasks(), ByteSize(bytes).display().si());
+            let (ready, logged) = (self.pool.ready_tasks(), ByteSize(bytes).display().si());
             self.status(format!("{logged} logged, {ready} of {} tasks ready", self.tasks.len()));
         }
         self.preload = began.elapsed();
@@ -172,7 +176,7 @@ impl<'a> Run<'a> {
     async fn settle(&mut self) -> Result<()> {
         let (mut least, mut progressed) = (u64::MAX, Instant::now());
         loop {
-            let debt = self.probe.read(self.site).await.gauges.get("compaction_debt_bytes");
+            let debt = self.sampler.read(self.deployment).await.gauges.get("compaction_debt_bytes");
             if debt == 0 {
                 return Ok(());
             }
@@ -181,12 +185,12 @@ impl<'a> Run<'a> {
             }
             ensure!(progressed.elapsed() < STUCK, "compaction does not settle");
             self.status(format!("{} left to compact", ByteSize(debt).display().si()));
-            self.attend(Instant::now() + POLL).await?;
+            self.handle_messages(Instant::now() + POLL).await?;
         }
     }
 
     /// Does what a job's assignor would that knows where tasks live.
-    async fn seat(&mut self) -> Result<()> {
+    async fn colocate(&mut self) -> Result<()> {
         if !self.scenario.workers.by_primary || self.scenario.embedding.is_some() {
             return Ok(());
         }
@@ -194,21 +198,21 @@ impl<'a> Run<'a> {
         for task in &self.tasks {
             primaries.push(self.client.locate(task).await?.primary);
         }
-        self.crew.seat_by(&primaries).await?;
-        while !self.crew.all_are_open() {
-            self.attend(Instant::now() + POLL).await?;
+        self.pool.group_by_primary(&primaries).await?;
+        while !self.pool.all_are_open() {
+            self.handle_messages(Instant::now() + POLL).await?;
             ensure!(began.elapsed() < STUCK, "tasks cannot be opened on their new workers");
         }
         Ok(())
     }
 
     async fn load(&mut self) -> Result<()> {
-        if let Some(control) = &self.site.storage {
+        if let Some(control) = &self.deployment.storage {
             control.set_faults(&storage_faults(&self.scenario.storage, None)).await?;
         }
-        let mut reading = self.probe.read(self.site).await;
+        let mut sample = self.sampler.read(self.deployment).await;
         let origin = Instant::now();
-        self.crew.tell_all(Order::Start).await?;
+        self.pool.tell_all(Command::Start).await?;
         let warm_up = Duration::from_secs(self.timeline.warm_up_s as u64);
         let mut idle_before = None;
         let mut events = self.scenario.events.iter().peekable();
@@ -218,14 +222,14 @@ impl<'a> Run<'a> {
                 idle_before = self.idle_storage_requests().await;
             }
             while let Some(event) = events.next_if(|event| warm_up + event.at < end) {
-                self.attend(origin + warm_up + event.at).await?;
+                self.handle_messages(origin + warm_up + event.at).await?;
                 self.carry_out(event, origin).await?;
             }
-            self.attend(origin + end).await?;
-            self.mishaps.collect(self.site, &mut self.timeline)?;
+            self.handle_messages(origin + end).await?;
+            self.faults.collect(self.deployment, &mut self.timeline)?;
             let second = &mut self.timeline.seconds[index];
-            second.start = std::mem::replace(&mut reading, self.probe.read(self.site).await);
-            second.end = reading.clone();
+            second.start = std::mem::replace(&mut sample, self.sampler.read(self.deployment).await);
+            second.end = sample.clone();
             self.show_second(index);
         }
         let idle = idle_before.zip(self.idle_storage_requests().await);
@@ -235,19 +239,19 @@ impl<'a> Run<'a> {
 
     async fn idle_storage_requests(&self) -> Option<u64> {
         let first_idle = self.tasks.get(self.scenario.workload.busy_tasks() as usize)?;
-        self.probe.storage_requests(self.site, &first_idle.job).await
+        self.sampler.storage_requests(self.deployment, &first_idle.job).await
     }
 
     async fn carry_out(&mut self, event: &Event, origin: Instant) -> Result<()> {
-        (self.narrator)(Progress::Step(event.say.clone()));
+        (self.on_progress)(Progress::Step(event.say.clone()));
         let (began, say) = (origin.elapsed(), event.say.clone());
-        self.timeline.events.push(Episode { began, ended: None, action: event.action, say });
+        self.timeline.events.push(EventSpan { began, ended: None, action: event.action, say });
         match event.action {
-            Action::MoveTasks { share } => self.crew.move_tasks(share).await,
+            Action::MoveTasks { share } => self.pool.move_tasks(share).await,
             Action::PauseWorkers { share, duration } => {
-                self.crew.pause_workers(share, duration).await
+                self.pool.pause_workers(share, duration).await
             }
-            _ => self.mishaps.begin(self.site, &self.timeline, origin).await,
+            _ => self.faults.begin(self.deployment, &self.timeline, origin).await,
         }
     }
 
@@ -266,59 +270,59 @@ impl<'a> Run<'a> {
     }
 
     async fn finish(&mut self, seed: u64) -> Result<Report> {
-        self.crew.tell_all(Order::Finish).await?;
+        self.pool.tell_all(Command::Finish).await?;
         let began = Instant::now();
-        while !self.mishaps.are_over() {
-            self.attend(Instant::now() + POLL).await?;
-            self.mishaps.collect(self.site, &mut self.timeline)?;
+        while !self.faults.are_over() {
+            self.handle_messages(Instant::now() + POLL).await?;
+            self.faults.collect(self.deployment, &mut self.timeline)?;
             ensure!(began.elapsed() < STUCK, "an event does not come to its end");
         }
         let positions = loop {
-            self.attend(Instant::now() + POLL).await?;
+            self.handle_messages(Instant::now() + POLL).await?;
             let all = |last: &Second| last.workers == self.scenario.workers.count;
-            let heard = self.timeline.seconds.last().is_some_and(all) && !self.crew.any_paused();
-            match self.crew.final_positions() {
+            let heard = self.timeline.seconds.last().is_some_and(all) && !self.pool.any_paused();
+            match self.pool.final_positions() {
                 Some(positions) if heard => break positions,
                 _ => ensure!(began.elapsed() < STUCK, "some tasks cannot finish"),
             }
         };
         let (log, state) = self.followers.finish(positions).await?;
-        self.site.check_alive()?;
-        self.crew.tell_all(Order::Exit).await?;
-        if self.site.local.is_none() {
+        self.deployment.check_alive()?;
+        self.pool.tell_all(Command::Exit).await?;
+        if self.deployment.local.is_none() {
             delete_job(&self.client, &self.log, &self.tasks).await?;
         }
         Ok(Report::new(&Outcome {
             scenario: self.scenario,
             seed,
-            site: self.site,
+            deployment: self.deployment,
             preload: self.preload,
             timeline: &self.timeline,
             checked: Checked { reads: self.models.counts(), log, state },
         }))
     }
 
-    async fn attend(&mut self, deadline: Instant) -> Result<()> {
-        self.site.check_alive()?;
+    async fn handle_messages(&mut self, deadline: Instant) -> Result<()> {
+        self.deployment.check_alive()?;
         self.followers.check_alive()?;
-        self.crew.attend(deadline, &mut self.timeline).await
+        self.pool.handle_messages(deadline, &mut self.timeline).await
     }
 
     fn status(&self, text: String) {
-        (self.narrator)(Progress::Status(text));
+        (self.on_progress)(Progress::Status(text));
     }
 }
 
 /// Waits until every node knows of all, so that tasks are spread from the start.
-async fn await_nodes(site: &Site, probe: &Probe) -> Result<()> {
+async fn await_nodes(deployment: &Deployment, sampler: &Sampler) -> Result<()> {
     let began = Instant::now();
     loop {
-        let statuses = probe.statuses(site).await;
+        let statuses = sampler.statuses(deployment).await;
         let joined = statuses.iter().flatten().filter(|node| node.members.len() >= statuses.len());
         if joined.count() == statuses.len() {
             return Ok(());
         }
-        site.check_alive()?;
+        deployment.check_alive()?;
         ensure!(began.elapsed() < STUCK, "the nodes do not form one cluster");
         sleep(POLL).await;
     }

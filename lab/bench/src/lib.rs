@@ -1,39 +1,39 @@
 //! Runs the payments job on a cluster of real processes, checks every answer and reports.
 //!
-//! A [`Scenario`] says what happens. [`run`] is the coordinator: it sets up a site, gives orders to
-//! a crew of workers, checks what they read and wrote, and turns its timeline into a [`Report`].
-//! [`work`] is a worker, and [`check`] takes a share of the checking. They talk over TCP, so they may
-//! be on different machines.
+//! A [`Scenario`] says what happens. [`run`] is the coordinator: it sets up a deployment, gives
+//! commands to a pool of workers, checks what they read and wrote, and turns its timeline into a
+//! [`Report`]. [`work`] is a worker, and [`check`] takes a share of the checking. They talk over
+//! TCP, so they may be on different machines.
 
-mod callers;
 mod checker;
-mod contest;
+mod connections;
 mod coordinator;
-mod crew;
-mod deputy;
+mod deployment;
 mod event;
+mod fault_injector;
 mod latencies;
-mod link;
+mod manual_faults;
 mod message;
-mod mishaps;
-mod outside;
-mod pace;
-mod probe;
+mod peer_comparison;
 mod progress;
+mod remote_checker;
 mod report;
-mod restore;
+mod rocksdb_restore;
+mod sampler;
 mod scenario;
-mod site;
+mod schedule;
 mod stores;
 mod timeline;
+mod transport;
 mod worker;
+mod worker_pool;
 
-pub use crate::contest::Contest;
 pub use crate::coordinator::run;
-pub use crate::deputy::check;
+pub use crate::deployment::{Existing, Launch, Local, node_args};
+pub use crate::peer_comparison::PeerComparison;
 pub use crate::progress::Progress;
+pub use crate::remote_checker::check;
 pub use crate::report::Report;
-pub use crate::restore::{Restore, Restored};
+pub use crate::rocksdb_restore::{Restore, Restored};
 pub use crate::scenario::Scenario;
-pub use crate::site::{Existing, Local, Place, node_args};
 pub use crate::worker::work;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_payments::{Findings, Receipt, Workload};
+use tidemark_payments::{Findings, ReadDigest, Workload};
 use tidemark_peers::Setup;
 use tidemark_protocol::{Invalid, TaskId};
 
@@ -12,15 +12,15 @@ use crate::timeline::Work;
 
 /// The first message on a connection to the coordinator.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Caller {
+pub(crate) enum Role {
     Worker,
     /// Of this process of the log.
     Checker(u32),
 }
 
-/// What a checker tells. It is sent a briefing, and at the end every task's last position.
+/// What a checker tells. It is sent a run's configuration, and at the end every task's last position.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Tally {
+pub(crate) enum CheckerMessage {
     Followed { bytes: u64 },
     Found { log: Findings, state: Findings },
     Failed(String),
@@ -28,7 +28,7 @@ pub(crate) enum Tally {
 
 /// All that a worker needs to know of a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Briefing {
+pub(crate) struct RunConfig {
     pub worker: u32,
     pub job: String,
     pub seed: u64,
@@ -42,7 +42,7 @@ pub(crate) struct Briefing {
     pub peer: Option<Setup>,
 }
 
-impl Briefing {
+impl RunConfig {
     pub fn is_idle(&self, task: u32) -> bool {
         task >= self.workload.busy_tasks()
     }
@@ -57,9 +57,9 @@ impl Briefing {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum Command {
     /// Comes first, and once.
-    Brief(Box<Briefing>),
+    Configure(Box<RunConfig>),
     /// Open the task, preload it if it is new, and run it once the load has started.
     Take(u32),
     /// Drop the task at once.
@@ -74,7 +74,7 @@ pub(crate) enum Order {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum News {
+pub(crate) enum WorkerMessage {
     /// The task is preloaded, and waits for the load.
     Ready(u32),
     /// The task is open here, so every earlier owner is stale.
@@ -86,7 +86,7 @@ pub(crate) enum News {
     /// The task has stopped, and the log has confirmed this position.
     Finished { task: u32, position: u64 },
     /// What was read, by task.
-    Receipts(Vec<(u32, Receipt)>),
+    ReadDigests(Vec<(u32, ReadDigest)>),
     /// What was done in one second of the load.
     Second { index: usize, work: Box<Work> },
     /// The worker is about to freeze.

@@ -11,4 +11,4 @@ pub enum Progress {
     Status(String),
 }
 
-pub(crate) type Narrator<'a> = &'a (dyn Fn(Progress) + Sync);
+pub(crate) type ProgressSink<'a> = &'a (dyn Fn(Progress) + Sync);

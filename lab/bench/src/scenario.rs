@@ -54,12 +54,12 @@ pub struct Scenario {
     #[serde(skip, default = "full_scale")]
     pub(crate) scale: f64,
     #[serde(skip)]
-    pub(crate) embedding: Option<Embedding>,
+    pub(crate) embedding: Option<PeerConfig>,
 }
 
 /// A peer in the workers, in place of the nodes.
 #[derive(Clone, Debug)]
-pub(crate) struct Embedding {
+pub(crate) struct PeerConfig {
     pub peer: Peer,
     pub settings: String,
     /// Of all workers together.

@@ -49,7 +49,7 @@ pub(crate) struct Work {
     pub aborts: u64,
     /// All that the processes used.
     pub cpu: Duration,
-    /// The part of it that went into making input and receipts.
+    /// The part of it that went into making input and read digests.
     pub rig_cpu: Duration,
     /// At the end.
     pub rss_bytes: u64,
@@ -79,7 +79,7 @@ impl Work {
 
 /// How all but the workers stood at one moment. Counters run from each process's start.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Reading {
+pub(crate) struct Sample {
     /// The last that each node said, dead ones too.
     pub counters: Metrics,
     /// Only from the nodes that answered.
@@ -98,8 +98,8 @@ pub(crate) struct Second {
     pub work: Work,
     /// How many workers `work` covers so far.
     pub workers: u32,
-    pub start: Reading,
-    pub end: Reading,
+    pub start: Sample,
+    pub end: Sample,
 }
 
 impl Second {
@@ -135,7 +135,7 @@ impl Second {
 
 /// An event as it happened. Times count from the start of the warm-up.
 #[derive(Clone, Debug)]
-pub(crate) struct Episode {
+pub(crate) struct EventSpan {
     pub began: Duration,
     /// For one that took time: when all that it had taken away was back.
     pub ended: Option<Duration>,
@@ -149,7 +149,7 @@ pub(crate) struct Episode {
 pub(crate) struct Timeline {
     pub seconds: Vec<Second>,
     pub warm_up_s: usize,
-    pub events: Vec<Episode>,
+    pub events: Vec<EventSpan>,
     /// For each move, from the order until the first commit.
     pub moves: Latencies,
     /// Segments of stale owners that a node answered, and how many of them it applied.

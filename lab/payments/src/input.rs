@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use crate::Workload;
-use crate::popularity::Popularity;
+use crate::card_popularity::Popularity;
 use crate::random::{below, draw};
 use crate::rows::CARD_KEY_BYTES;
 

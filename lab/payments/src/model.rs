@@ -1,17 +1,17 @@
 use std::collections::VecDeque;
 
-use crate::receipt::Digest;
+use crate::read_digest::SequenceHash;
 use crate::rows::{self, HISTORY_ROWS, Profile};
-use crate::{Input, Receipt, Table};
+use crate::{Input, ReadDigest, Table};
 
-/// A receipt can be checked until others are this much stream time ahead of it. A paused owner's
+/// A read digest can be checked until others are this much stream time ahead of it. A paused owner's
 /// come late.
 const TIMEOUT_S: u64 = 90;
 
 /// Knows what any read of one task must find, at any recent position, from the input alone.
 ///
 /// It keeps eight bytes for each payment: how its card stood just before it. Those links chain a
-/// card's events together, so a receipt may come in any order and from any owner.
+/// card's events together, so a read digest may come in any order and from any owner.
 pub struct Model {
     input: Input,
     /// How each card stands after the last link.
@@ -34,7 +34,7 @@ impl Standing {
     }
 }
 
-/// What the model makes of a receipt.
+/// What the model makes of a read digest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Every answer was right.
@@ -56,15 +56,15 @@ impl Model {
     }
 
     /// Checks the values, the absences, the order and the expiry of all that a batch read.
-    pub fn check(&mut self, receipt: &Receipt) -> Verdict {
-        let (start, end) = (receipt.start, receipt.start + u64::from(receipt.payments));
+    pub fn check(&mut self, digest: &ReadDigest) -> Verdict {
+        let (start, end) = (digest.start, digest.start + u64::from(digest.payments));
         self.advance(end);
         let oldest = self.input.oldest_kept_before(start);
         if oldest < self.first {
             return Verdict::TooLate;
         }
-        let mut digests = [Digest::default(); 3];
-        let [seen, profile, history] = &mut digests;
+        let mut hashes = [SequenceHash::default(); 3];
+        let [seen, profile, history] = &mut hashes;
         for payment in (start..end).map(|position| self.input.payment(position)) {
             let id =
                 (payment.origin < start).then(|| rows::seen_value(&self.input, payment.origin));
@@ -85,7 +85,7 @@ impl Model {
             }
             history.add(None);
         }
-        let differs = |table: &Table| digests[*table as usize] != receipt.digests[*table as usize];
+        let differs = |table: &Table| hashes[*table as usize] != digest.hashes[*table as usize];
         let wrong: Vec<_> = Table::ALL.into_iter().filter(differs).collect();
         if wrong.is_empty() { Verdict::Right } else { Verdict::Wrong(wrong) }
     }

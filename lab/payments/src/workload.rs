@@ -4,7 +4,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Input;
-use crate::popularity::Popularity;
+use crate::card_popularity::Popularity;
 
 /// The size and shape of the whole job's input. Times are stream time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use tidemark_payments::{
-    Answers, Findings, HISTORY_ROWS, Input, Job, Ledger, Model, Payment, Preload, Receipt, State,
-    Table, Verdict, Workload,
+    Answers, Findings, HISTORY_ROWS, Input, Job, LogChecker, Model, Payment, Preload, ReadDigest,
+    State, Table, Verdict, Workload,
 };
 
 const RETENTION_MS: u64 = 2000;
@@ -135,7 +135,7 @@ impl Rig {
         let (payments, found) = self.read(count);
         let Ok(_) = Job::new(self.input.clone()).process(&mut self.maps, &payments, &found);
         self.position += count;
-        self.model.check(&Receipt::new(&payments, &found))
+        self.model.check(&ReadDigest::new(&payments, &found))
     }
 
     fn commit(&mut self) {
@@ -144,17 +144,17 @@ impl Rig {
 
     /// What is wrong and what is lost: in the log, and in the state.
     fn close(&self) -> [(u64, u64); 2] {
-        let mut ledger = Ledger::new(self.input.clone());
+        let mut log_checker = LogChecker::new(self.input.clone());
         for (table, (key, value)) in &self.maps.log {
-            ledger.record(*table, key, value);
+            log_checker.record(*table, key, value);
         }
         let mut state = Findings::default();
         for table in Table::ALL {
-            let mut audit = ledger.audit(table);
+            let mut audit = log_checker.audit(table);
             self.maps.rows(table, &[]).iter().for_each(|(key, value)| audit.row(key, value));
             state += audit.finish();
         }
-        [ledger.findings(self.position), state].map(|findings| (findings.wrong, findings.lost))
+        [log_checker.findings(self.position), state].map(|findings| (findings.wrong, findings.lost))
     }
 }
 
@@ -193,7 +193,10 @@ fn any_change_to_an_answer_is_caught() {
         let (payments, mut found) = rig.read(100);
         let mut rows = found.0.iter_mut().map(|tables| &mut tables[table as usize]);
         change(rows.find(|rows| !rows.is_empty()).unwrap());
-        assert_eq!(rig.model.check(&Receipt::new(&payments, &found)), Verdict::Wrong(vec![table]));
+        assert_eq!(
+            rig.model.check(&ReadDigest::new(&payments, &found)),
+            Verdict::Wrong(vec![table])
+        );
     }
 }
 
@@ -202,7 +205,7 @@ fn events_in_the_wrong_order_are_caught() {
     let mut rig = Rig::preloaded();
     let (payments, mut found) = rig.read(20);
     found.0.iter_mut().find(|tables| tables[2].len() > 1).unwrap()[2].swap(0, 1);
-    let verdict = rig.model.check(&Receipt::new(&payments, &found));
+    let verdict = rig.model.check(&ReadDigest::new(&payments, &found));
     assert_eq!(verdict, Verdict::Wrong(vec![Table::History]));
 }
 
@@ -263,7 +266,7 @@ fn a_confirmed_commit_that_is_in_neither_log_nor_state_is_caught() {
 fn a_receipt_from_long_ago_is_not_passed_as_right() {
     let mut rig = Rig::preloaded();
     let (payments, found) = rig.read(1);
-    let old = Receipt::new(&payments, &found);
+    let old = ReadDigest::new(&payments, &found);
     for (seconds, verdict) in [(60, Verdict::Right), (100, Verdict::TooLate)] {
         let mut newer = old;
         newer.start += seconds * rig.input.payments_per_s();

@@ -4,23 +4,23 @@
 //! [`Database`] for each task. [`Embedded`] adds transactions and the log, in the same way for any
 //! engine. The engines are built only with the feature `engines`.
 
+mod answers;
 mod database;
 mod embedded;
 mod peer;
 #[cfg(feature = "engines")]
+mod read_pool;
+#[cfg(feature = "engines")]
 mod rocksdb;
 #[cfg(feature = "engines")]
-mod row;
-mod rows;
+mod row_format;
 mod scan;
 #[cfg(feature = "engines")]
 mod slatedb;
-#[cfg(feature = "engines")]
-mod threads;
 mod transaction;
 
+pub use crate::answers::{Rows, Tables};
 pub use crate::database::{Database, Host, Lookup, Update, Visitor, oldest_kept_ms};
 pub use crate::embedded::Embedded;
 pub use crate::peer::{Peer, RESTORE_SETTINGS, Setup};
-pub use crate::rows::{Rows, Tables};
 pub use crate::scan::scan;

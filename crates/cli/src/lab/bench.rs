@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::value_parser;
-use tidemark_bench::{Contest, Existing, Local, Place, Scenario};
+use tidemark_bench::{Existing, Launch, Local, PeerComparison, Scenario};
 use tidemark_peers::Peer;
 
 use super::report::{ReportFiles, verdict};
@@ -49,7 +49,7 @@ pub struct Args {
     #[command(flatten, next_help_heading = "On this machine")]
     local: LocalArgs,
     #[command(flatten, next_help_heading = "Against an embedded engine")]
-    contest: ContestArgs,
+    comparison: PeerArgs,
     #[command(flatten, next_help_heading = "On a cluster that is running already")]
     existing: ExistingArgs,
 }
@@ -71,7 +71,7 @@ pub struct LocalArgs {
 }
 
 #[derive(clap::Args)]
-struct ContestArgs {
+struct PeerArgs {
     /// Run rocksdb or slatedb too, in turn, at the highest rate that both sides hold
     #[arg(long, value_name = "PEER", conflicts_with_all = ["cache_on_tmpfs", "listen"])]
     against: Option<Peer>,
@@ -104,8 +104,8 @@ struct ExistingArgs {
 }
 
 impl LocalArgs {
-    pub fn place(self) -> Result<Place> {
-        Ok(Place::Local(Local {
+    pub fn launch(self) -> Result<Launch> {
+        Ok(Launch::Local(Local {
             binary: std::env::current_exe().context("cannot find this program")?,
             dir: self.dir.unwrap_or_else(std::env::temp_dir),
             cache_on_tmpfs: self.cache_on_tmpfs,
@@ -115,11 +115,11 @@ impl LocalArgs {
     }
 }
 
-impl ContestArgs {
-    fn contest(self) -> Result<Option<Contest>> {
+impl PeerArgs {
+    fn comparison(self) -> Result<Option<PeerComparison>> {
         let Some(peer) = self.against else { return Ok(None) };
         let settings = peer_settings(self.peer_settings, peer.settings())?;
-        Ok(Some(Contest { peer, settings, rounds: self.rounds }))
+        Ok(Some(PeerComparison { peer, settings, rounds: self.rounds }))
     }
 }
 
@@ -140,12 +140,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let ExistingArgs { listen, nodes, logs, s3, checkers } = args.existing;
-    let place = match listen {
-        Some(listen) => Place::Existing(Existing { listen, nodes, logs, s3, checkers }),
-        None => args.local.place()?,
+    let launch = match listen {
+        Some(listen) => Launch::Existing(Existing { listen, nodes, logs, s3, checkers }),
+        None => args.local.launch()?,
     };
     args.files.clear()?;
-    let report = watch(&scenario, args.contest.contest()?, args.seed, &place)?;
+    let report = watch(&scenario, args.comparison.comparison()?, args.seed, &launch)?;
     print!("\n{report}");
     args.files.write(&report)?;
     verdict(&report)

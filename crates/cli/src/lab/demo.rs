@@ -21,7 +21,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.files.clear()?;
-    let report = watch(&Scenario::find("demo")?, None, args.seed, &args.local.place()?)?;
+    let report = watch(&Scenario::find("demo")?, None, args.seed, &args.local.launch()?)?;
     println!("\n{}", report.brief());
     args.files.write(&report)?;
     let code = verdict(&report)?;

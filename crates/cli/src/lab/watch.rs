@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tidemark_bench::{Contest, Place, Progress, Report, Scenario};
+use tidemark_bench::{Launch, PeerComparison, Progress, Report, Scenario};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::signals::Signals;
@@ -16,18 +16,18 @@ const ERASE_LINE: &str = "\r\x1b[K";
 
 pub fn watch(
     scenario: &Scenario,
-    contest: Option<Contest>,
+    comparison: Option<PeerComparison>,
     seed: Option<u64>,
-    place: &Place,
+    launch: &Launch,
 ) -> Result<Report> {
     // Small enough for any reader of JSON to keep exact.
     let seed = seed.unwrap_or_else(|| fastrand::u32(..).into());
     eprintln!("Seed {seed}.");
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = if let Place::Local(_) = place { cores.div_ceil(4) } else { cores };
-    narrated(threads.max(2), async |narrator| match contest {
-        Some(contest) => contest.run(scenario, seed, place, narrator).await,
-        None => tidemark_bench::run(scenario, seed, place, narrator).await,
+    let threads = if let Launch::Local(_) = launch { cores.div_ceil(4) } else { cores };
+    narrated(threads.max(2), async |narrator| match comparison {
+        Some(comparison) => comparison.run(scenario, seed, launch, narrator).await,
+        None => tidemark_bench::run(scenario, seed, launch, narrator).await,
     })
 }
 

@@ -6,7 +6,7 @@ use tidemark_s3::Counts;
 use super::{Outcome, recovery};
 use crate::checker::Checked;
 use crate::latencies::Latencies;
-use crate::timeline::{Reading, Second, Work};
+use crate::timeline::{Sample, Second, Work};
 
 const GET_USD: f64 = 0.40 / 1e6;
 const PUT_USD: f64 = 5.0 / 1e6;
@@ -24,8 +24,8 @@ struct Span<'a> {
     seconds: &'a [Second],
     len_s: f64,
     work: Work,
-    start: &'a Reading,
-    end: &'a Reading,
+    start: &'a Sample,
+    end: &'a Sample,
 }
 
 impl Span<'_> {
@@ -91,18 +91,18 @@ impl Fields {
         Value::Object(self.0.clone())
     }
 
-    fn set_up(&mut self, Outcome { scenario, seed, site, preload, .. }: &Outcome<'_>) {
+    fn set_up(&mut self, Outcome { scenario, seed, deployment, preload, .. }: &Outcome<'_>) {
         self.set("scenario", scenario.name.as_str());
         self.set("scale", scenario.scale);
         self.set("seed", *seed);
         self.set("tasks", scenario.workload.tasks);
         self.set("workers", scenario.workers.count);
-        self.set("nodes", site.nodes.len());
+        self.set("nodes", deployment.nodes.len());
         self.set("seconds", scenario.duration.as_secs());
         self.set("warm_up_s", scenario.warm_up.as_secs());
-        self.set("tls", site.credentials.tls.is_some());
+        self.set("tls", deployment.credentials.tls.is_some());
         self.set("preload_s", preload.as_secs_f64());
-        if let Some(local) = &site.local {
+        if let Some(local) = &deployment.local {
             self.set("stand_ins_on_tmpfs", local.folders.stand_ins_on_tmpfs());
             let caches = scenario.nodes.disk_cache.map(|_| local.folders.caches_on_tmpfs());
             self.set("disk_cache_on_tmpfs", caches);

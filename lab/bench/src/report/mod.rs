@@ -2,30 +2,30 @@
 
 mod fields;
 mod html;
+mod peer_rounds;
 mod plot;
 mod recovery;
-mod rounds;
-mod series;
 mod summary;
+mod time_series;
 
 use std::time::Duration;
 
 use serde_json::Value;
 
 use self::fields::Fields;
-pub(crate) use self::rounds::Round;
-use self::series::Point;
+pub(crate) use self::peer_rounds::Round;
+use self::time_series::Point;
 use crate::Scenario;
 use crate::checker::Checked;
+use crate::deployment::Deployment;
 use crate::scenario::Target;
-use crate::site::Site;
-use crate::timeline::{Episode, Timeline};
+use crate::timeline::{EventSpan, Timeline};
 
 /// All that a finished run knows.
 pub(crate) struct Outcome<'a> {
     pub scenario: &'a Scenario,
     pub seed: u64,
-    pub site: &'a Site,
+    pub deployment: &'a Deployment,
     pub preload: Duration,
     pub timeline: &'a Timeline,
     pub checked: Checked,
@@ -38,8 +38,8 @@ pub struct Report {
     /// Where the run departs from the rules, or a figure needs care.
     notes: Vec<String>,
     points: Vec<Point>,
-    events: Vec<Episode>,
-    /// After a contest, both sides' figures as a table.
+    events: Vec<EventSpan>,
+    /// After a comparison, both sides' figures as a table.
     rounds: String,
 }
 
@@ -112,11 +112,11 @@ impl Report {
 }
 
 fn notes(outcome: &Outcome<'_>, fields: &Fields) -> Vec<String> {
-    let Outcome { scenario, site, checked, timeline, .. } = outcome;
+    let Outcome { scenario, deployment, checked, timeline, .. } = outcome;
     let mut notes = vec![
         "A payment's three reads share one round trip, so each kind has the same latency.".into(),
     ];
-    let folders = site.local.as_ref().map(|local| &local.folders);
+    let folders = deployment.local.as_ref().map(|local| &local.folders);
     if folders.is_some_and(|folders| folders.caches_on_tmpfs()) {
         notes.push(match scenario.scale < 1.0 {
             true => {

@@ -1,8 +1,8 @@
 //! Plots over time, in SVG.
 
 use super::Report;
-use super::series::Point;
 use super::summary::significant;
+use super::time_series::Point;
 
 const WIDTH: f64 = 760.0;
 const HEIGHT: f64 = 130.0;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::fields::READS_PER_PAYMENT;
 use crate::event::Action;
 use crate::latencies::Latencies;
-use crate::timeline::{Episode, Second, Timeline, Work};
+use crate::timeline::{EventSpan, Second, Timeline, Work};
 
 const READ_P99_MS: f64 = 10.0;
 const COMMIT_P99_MS: f64 = 250.0;
@@ -43,7 +43,7 @@ pub(super) fn longest(times_s: &[Option<f64>]) -> Option<f64> {
 }
 
 /// The moments at which an event changes things, and whether a recovery counts from each.
-fn moments(Episode { began, ended, action, .. }: &Episode) -> Vec<(Duration, bool)> {
+fn moments(EventSpan { began, ended, action, .. }: &EventSpan) -> Vec<(Duration, bool)> {
     let woke = matches!(action, Action::PauseWorkers { .. }).then(|| *began + action.lasts());
     let end = ended.or(woke).map(|ended| (ended, true));
     [(*began, !action.halts_the_job())].into_iter().chain(end).collect()
@@ -71,7 +71,7 @@ pub(super) fn is_steady(stretch: &[Second], offered_payments_per_s: f64) -> bool
 
 /// The seconds from the release of compactions until debt and runs are no higher than before the limit.
 pub(super) fn backlog_gone_s(timeline: &Timeline) -> Option<f64> {
-    let is_limit = |event: &&Episode| matches!(event.action, Action::LimitCompactions { .. });
+    let is_limit = |event: &&EventSpan| matches!(event.action, Action::LimitCompactions { .. });
     let limit = timeline.events.iter().find(is_limit)?;
     let (before, released) = (&timeline.seconds[..limit.began.as_secs() as usize], limit.ended?);
     let is_usual = |second: &Second| {
@@ -97,13 +97,13 @@ mod tests {
             second.work.reads.record(Duration::from_millis(if mark == 'x' { 50 } else { 2 }));
             second
         };
-        let episode = |&(began, ended, action): &(u64, Option<u64>, Action)| Episode {
+        let span = |&(began, ended, action): &(u64, Option<u64>, Action)| EventSpan {
             began: Duration::from_secs(began),
             ended: ended.map(Duration::from_secs),
             action,
             say: String::new(),
         };
-        let (seconds, events) = (reads.chars().map(second), events.iter().map(episode));
+        let (seconds, events) = (reads.chars().map(second), events.iter().map(span));
         let timeline = Timeline {
             seconds: seconds.collect(),
             events: events.collect(),

@@ -35,9 +35,9 @@ const DETAIL: [Line; 8] = [
     ("commits", "p50 {commit_p50_ms} ms, p99 {commit_p99_ms} ms from when due; {aborts} aborts"),
     (
         "per core",
-        "{payments_per_core_s} payments a core-second; {net_payments_per_core_s} without input and receipts",
+        "{payments_per_core_s} payments a core-second; {net_payments_per_core_s} without input and read digests",
     ),
-    ("cores", "nodes {node_cores}, workers {worker_cores} (input and receipts {rig_cores})"),
+    ("cores", "nodes {node_cores}, workers {worker_cores} (input and read digests {rig_cores})"),
     ("idle", "{idle_tasks} tasks, for which {idle_requests} requests were made"),
     ("apart", "checker {checker_cores} cores, stand-ins {stand_in_cores}"),
     ("sizes", "state {state_bytes}, rows in memory {row_memory_bytes}, resident {peak_rss_bytes}"),

@@ -1,10 +1,10 @@
 //! A worker: one process with one thread, which runs the tasks that it is told to.
 
-mod desk;
-mod embedded;
 mod pause;
-mod remote;
-mod runner;
+mod peer_state;
+mod shared;
+mod task_loop;
+mod tidemark_state;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -19,15 +19,15 @@ use tidemark_payments::{Input, Preload, Table};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::sleep;
 
-use self::desk::Desk;
-use self::embedded::Engine;
-use self::pause::{Gate, GatedLog};
-use self::remote::Remote;
-use self::runner::Runner;
-use crate::link::{self, Inbox};
-use crate::message::{Caller, News, Order};
+use self::pause::{CommitBarrier, PausableLog};
+use self::peer_state::PeerState;
+use self::shared::Shared;
+use self::task_loop::TaskLoop;
+use self::tidemark_state::TidemarkState;
+use crate::message::{Command, Role, WorkerMessage};
 use crate::timeline::Metrics;
-use crate::{probe, stores};
+use crate::transport::{self, Inbox};
+use crate::{sampler, stores};
 
 /// A fenced task is kept this long, so that what it has sent gets its answer.
 const LINGER: Duration = Duration::from_millis(500);
@@ -40,59 +40,64 @@ type Tasks = BTreeMap<u32, JoinHandle<Option<Applied>>>;
 
 /// Works for the coordinator at `address` until it says to exit.
 pub async fn work(address: &str) -> Result<()> {
-    let stream = link::call(address, Caller::Worker).await?;
-    let (outbox, mut inbox) = link::split(stream)?;
-    let Order::Brief(briefing) = inbox.receive().await? else { bail!("no briefing came") };
-    let config = Config {
-        cache_bytes: briefing.workers.cache.0 / u64::from(briefing.workers.count),
-        tail_bytes: briefing.workers.tail.0,
-        credentials: Credentials::from_env()?,
-        ..Config::new(&briefing.nodes)
+    let stream = transport::call(address, Role::Worker).await?;
+    let (outbox, mut inbox) = transport::split(stream)?;
+    let Command::Configure(run_config) = inbox.receive().await? else {
+        bail!("no configuration came")
     };
-    let gate = Arc::new(Gate::default());
-    let inputs = briefing.workload.inputs(briefing.seed);
-    let peer = briefing.peer.as_ref().map(|setup| Engine::start(setup, &briefing, &inputs));
+    let config = Config {
+        cache_bytes: run_config.workers.cache.0 / u64::from(run_config.workers.count),
+        tail_bytes: run_config.workers.tail.0,
+        credentials: Credentials::from_env()?,
+        ..Config::new(&run_config.nodes)
+    };
+    let barrier = Arc::new(CommitBarrier::default());
+    let inputs = run_config.workload.inputs(run_config.seed);
+    let peer = run_config.peer.as_ref().map(|setup| PeerState::start(setup, &run_config, &inputs));
     let worker = Rc::new(Worker {
         peer: peer.transpose()?,
         idle_client: Client::new(Config { cache_bytes: 0, ..config.clone() }),
         client: Client::new(config),
-        log: Arc::new(GatedLog { log: LogClient::new(&briefing.logs), gate: gate.clone() }),
-        gate,
+        log: Arc::new(PausableLog {
+            log: LogClient::new(&run_config.logs),
+            barrier: barrier.clone(),
+        }),
+        barrier,
         inputs,
-        desk: Rc::new(Desk::new(*briefing, outbox)),
+        shared: Rc::new(Shared::new(*run_config, outbox)),
     });
     let tasks = LocalSet::new();
     tasks.spawn_local(worker.clone().report_seconds());
-    tasks.spawn_local(worker.desk.clone().forward_receipts());
-    tasks.run_until(worker.obey(inbox)).await.context("lost the coordinator")
+    tasks.spawn_local(worker.shared.clone().forward_digests());
+    tasks.run_until(worker.run_commands(inbox)).await.context("lost the coordinator")
 }
 
 struct Worker {
-    desk: Rc<Desk>,
+    shared: Rc<Shared>,
     client: Client,
     /// So that the requests of idle tasks are counted apart.
     idle_client: Client,
-    peer: Option<Engine>,
+    peer: Option<PeerState>,
     log: Arc<dyn Changelog>,
-    gate: Arc<Gate>,
+    barrier: Arc<CommitBarrier>,
     inputs: Vec<Input>,
 }
 
 impl Worker {
-    async fn obey(self: Rc<Self>, mut orders: Inbox<Order>) -> Result<()> {
+    async fn run_commands(self: Rc<Self>, mut commands: Inbox<Command>) -> Result<()> {
         let mut tasks = Tasks::new();
         loop {
-            match orders.receive().await? {
-                Order::Brief(_) => bail!("a second briefing came"),
-                Order::Take(task) => {
+            match commands.receive().await? {
+                Command::Configure(_) => bail!("a second configuration came"),
+                Command::Take(task) => {
                     let old = tasks.insert(task, spawn_local(self.clone().own(task)));
                     old.inspect(JoinHandle::abort);
                 }
-                Order::Release(task) => drop(tasks.remove(&task).inspect(JoinHandle::abort)),
-                Order::Start => self.desk.start(),
-                Order::Pause(duration) => self.pause(std::mem::take(&mut tasks), duration).await,
-                Order::Finish => self.desk.finishing.set(true),
-                Order::Exit => return Ok(()),
+                Command::Release(task) => drop(tasks.remove(&task).inspect(JoinHandle::abort)),
+                Command::Start => self.shared.start(),
+                Command::Pause(duration) => self.pause(std::mem::take(&mut tasks), duration).await,
+                Command::Finish => self.shared.finishing.set(true),
+                Command::Exit => return Ok(()),
             }
         }
     }
@@ -101,61 +106,66 @@ impl Worker {
     async fn own(self: Rc<Self>, task: u32) -> Option<Applied> {
         let mut state = None;
         let result = self.open_and_run(task, &mut state).await;
-        self.desk.send_receipts().await;
-        let news = match result {
+        self.shared.send_digests().await;
+        let message = match result {
             Ok(position) => {
-                self.desk.send(News::Finished { task, position }).await;
+                self.shared.send(WorkerMessage::Finished { task, position }).await;
                 // Its last segments may still be on their way, and the final check waits for them.
                 std::future::pending().await
             }
             Err(error @ (Error::Invalid(_) | Error::Denied(_) | Error::Corrupt(_))) => {
-                News::Failed(format!("task {task}: {error}"))
+                WorkerMessage::Failed(format!("task {task}: {error}"))
             }
             Err(error) => {
                 sleep(LINGER).await;
-                News::Dropped { task, reason: error.to_string() }
+                WorkerMessage::Dropped { task, reason: error.to_string() }
             }
         };
-        self.desk.send(news).await;
+        self.shared.send(message).await;
         state.map(|state| Table::ALL.map(|table| state.0.offsets(stores::store(table)).applied))
     }
 
-    async fn open_and_run(&self, task: u32, slot: &mut Option<Remote>) -> Result<u64, Error> {
-        let (briefing, input) = (&self.desk.briefing, &self.inputs[task as usize]);
-        let id = briefing.task_id(task).map_err(|e| Error::Invalid(e.to_string()))?;
+    async fn open_and_run(
+        &self,
+        task: u32,
+        slot: &mut Option<TidemarkState>,
+    ) -> Result<u64, Error> {
+        let (run_config, input) = (&self.shared.run_config, &self.inputs[task as usize]);
+        let id = run_config.task_id(task).map_err(|e| Error::Invalid(e.to_string()))?;
         if let Some(peer) = &self.peer {
-            return peer.run(&self.desk, &*self.log, &id, input).await;
+            return peer.run(&self.shared, &*self.log, &id, input).await;
         }
-        let specs = stores::specs(briefing.workload.retention);
-        let is_idle = briefing.is_idle(task);
+        let specs = stores::specs(run_config.workload.retention);
+        let is_idle = run_config.is_idle(task);
         let client = if is_idle { &self.idle_client } else { &self.client };
         let opened = client.open(id, self.log.clone(), &specs).await?;
-        self.desk.send(News::Opened(task)).await;
+        self.shared.send(WorkerMessage::Opened(task)).await;
         let position = opened.position();
-        let state = slot.insert(Remote(opened));
+        let state = slot.insert(TidemarkState(opened));
         if position.is_none() {
-            let idle_age = briefing.workload.retention / IDLE_FLUSHES;
-            Preload::run(input, state, if is_idle { idle_age } else { briefing.flush_age }).await?;
-            self.desk.send(News::Ready(task)).await;
+            let idle_age = run_config.workload.retention / IDLE_FLUSHES;
+            Preload::run(input, state, if is_idle { idle_age } else { run_config.flush_age })
+                .await?;
+            self.shared.send(WorkerMessage::Ready(task)).await;
         }
         let position = position.unwrap_or(input.window());
         if position < input.window() {
             return Err(Error::Invalid("its preload was cut short".into()));
         }
-        self.desk.started().await;
+        self.shared.started().await;
         if is_idle {
             return Ok(position);
         }
-        Runner::new(self.desk.clone(), task, input, state, position).run().await
+        TaskLoop::new(self.shared.clone(), task, input, state, position).run().await
     }
 
     /// Blocking the only thread stops the worker as surely as a signal would, on any machine.
     async fn pause(&self, tasks: Tasks, duration: Duration) {
-        self.gate.close(tasks.values().filter(|task| !task.is_finished()).count()).await;
-        self.desk.send(News::Paused).await;
+        self.barrier.close(tasks.values().filter(|task| !task.is_finished()).count()).await;
+        self.shared.send(WorkerMessage::Paused).await;
         let refused_before = self.metrics().get("fenced_segments");
         std::thread::sleep(duration);
-        let caught = self.gate.open();
+        let caught = self.barrier.open();
         let mut applied = Vec::new();
         for (task, owner) in tasks {
             if let (Ok(Some(offsets)), Some(ends)) = (owner.await, caught.get(&task)) {
@@ -164,20 +174,20 @@ impl Worker {
             }
         }
         let refused = self.metrics().get("fenced_segments") - refused_before;
-        self.desk.send(News::Woke { refused, applied }).await;
+        self.shared.send(WorkerMessage::Woke { refused, applied }).await;
     }
 
     async fn report_seconds(self: Rc<Self>) {
-        self.desk.started().await;
-        let mut cpu_before = probe::process_cpu();
+        self.shared.started().await;
+        let mut cpu_before = sampler::process_cpu();
         for index in 0.. {
-            self.desk.sleep_until(Duration::from_secs(index as u64 + 1)).await;
-            let mut work = Box::new(self.desk.work.take());
-            let cpu = probe::process_cpu();
+            self.shared.sleep_until(Duration::from_secs(index as u64 + 1)).await;
+            let mut work = Box::new(self.shared.work.take());
+            let cpu = sampler::process_cpu();
             work.cpu = cpu - std::mem::replace(&mut cpu_before, cpu);
             work.rss_bytes = Usage::of_this_process().rss_bytes;
             work.client = self.metrics();
-            self.desk.send(News::Second { index, work }).await;
+            self.shared.send(WorkerMessage::Second { index, work }).await;
         }
     }
 

@@ -11,7 +11,7 @@ use tidemark_log::LogClient;
 use tidemark_protocol::{Name, Offset, PartitionId, Records, Segment, TaskId};
 use tokio::sync::watch;
 
-/// A task that is idle or blocked may not come to the gate at all.
+/// A task that is idle or blocked may not come to the barrier at all.
 const GATHERING_LIMIT: Duration = Duration::from_secs(1);
 
 /// By task, where each store's unsent segment ends.
@@ -19,9 +19,9 @@ type Caught = BTreeMap<u32, Vec<Offset>>;
 
 /// While it is closed, it holds back the log's confirmations.
 #[derive(Default)]
-pub(super) struct Gate(watch::Sender<Option<Caught>>);
+pub(super) struct CommitBarrier(watch::Sender<Option<Caught>>);
 
-impl Gate {
+impl CommitBarrier {
     /// Returns once this many tasks are caught.
     pub async fn close(&self, tasks: usize) {
         self.0.send_replace(Some(Caught::new()));
@@ -42,28 +42,28 @@ impl Gate {
     }
 }
 
-/// The log, with every confirmation passing a [`Gate`].
-pub(super) struct GatedLog {
+/// The log, with every confirmation passing a [`CommitBarrier`].
+pub(super) struct PausableLog {
     pub log: LogClient,
-    pub gate: Arc<Gate>,
+    pub barrier: Arc<CommitBarrier>,
 }
 
-struct GatedProducer {
+struct PausableProducer {
     task: u32,
     producer: Box<dyn Producer>,
-    gate: Arc<Gate>,
+    barrier: Arc<CommitBarrier>,
     /// Where each store's partition ended after the last transaction.
     ends: Vec<Offset>,
 }
 
 #[async_trait]
-impl Changelog for GatedLog {
+impl Changelog for PausableLog {
     async fn fence(&self, task: &TaskId, stores: &[Name]) -> Result<Ownership, LogError> {
         let ownership = self.log.fence(task, stores).await?;
-        let producer = GatedProducer {
+        let producer = PausableProducer {
             task: task.index,
             producer: ownership.producer,
-            gate: self.gate.clone(),
+            barrier: self.barrier.clone(),
             ends: ownership.extents.iter().map(|extent| extent.end).collect(),
         };
         Ok(Ownership { producer: Box::new(producer), ..ownership })
@@ -85,7 +85,7 @@ impl Changelog for GatedLog {
 }
 
 #[async_trait]
-impl Producer for GatedProducer {
+impl Producer for PausableProducer {
     async fn send(&mut self, store: usize, records: Records) -> Result<(), LogError> {
         self.producer.send(store, records).await
     }
@@ -94,7 +94,7 @@ impl Producer for GatedProducer {
         let ends = self.producer.commit(position).await?;
         // A commit of nothing but repeats has no segment, so there is nothing to catch it with.
         if std::mem::replace(&mut self.ends, ends.clone()) != ends {
-            self.gate.pass(self.task, &ends).await;
+            self.barrier.pass(self.task, &ends).await;
         }
         Ok(ends)
     }

@@ -15,8 +15,8 @@ use serde::Deserialize;
 use tidemark_payments::Table;
 
 use super::Rocks;
-use crate::row::live_value;
-use crate::threads::{Reads, Threads};
+use crate::read_pool::{ReadPool, Reads};
+use crate::row_format::live_value;
 use crate::{Database, Host, Setup};
 
 /// The form of `settings/rocksdb.toml`, which explains each field.
@@ -46,7 +46,7 @@ pub(crate) struct RocksHost {
     cache: Cache,
     write_buffers: WriteBufferManager,
     written: Written,
-    threads: Arc<Threads>,
+    threads: Arc<ReadPool>,
 }
 
 #[derive(Clone, Default)]
@@ -67,7 +67,7 @@ impl RocksHost {
         let write_buffers =
             WriteBufferManager::new_write_buffer_manager_with_cache(limit, false, cache.clone());
         let (dir, written) = (setup.dir.clone(), Written::default());
-        let threads = Arc::new(Threads::start(settings.reads)?);
+        let threads = Arc::new(ReadPool::start(settings.reads)?);
         Ok(Self { dir, settings, cache, write_buffers, written, threads })
     }
 

@@ -14,13 +14,13 @@ use tidemark_payments::Table;
 use tokio::task::{block_in_place, spawn_blocking};
 
 pub(crate) use self::host::RocksHost;
-use crate::row::{StoredKey, live_value, pack_value};
-use crate::threads::Threads;
+use crate::read_pool::ReadPool;
+use crate::row_format::{StoredKey, live_value, pack_value};
 use crate::{Database, Lookup, Rows, Tables, Update, Visitor};
 
 struct Rocks {
     db: Arc<DB>,
-    threads: Arc<Threads>,
+    threads: Arc<ReadPool>,
     /// What the compaction filters go by.
     oldest_ms: Arc<AtomicU64>,
 }

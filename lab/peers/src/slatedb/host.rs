@@ -26,10 +26,10 @@ use slatedb_mirror::ObjectStoreMirror;
 use tokio::runtime::Handle;
 
 use super::Slate;
-use super::files::Files;
+use super::direct_io::DirectIo;
 use super::keys::{FilterPrefix, TablePrefix};
 use super::retention::Retention;
-use crate::threads::{Reads, Threads};
+use crate::read_pool::{ReadPool, Reads};
 use crate::{Database, Host, Setup};
 
 /// Replaced files are kept this long, in place of 15 minutes, so that a run fits on the disk.
@@ -61,7 +61,7 @@ pub(crate) struct SlateHost {
     /// One for each database, or their gauges would overwrite each other.
     recorders: Mutex<Vec<Arc<DefaultMetricsRecorder>>>,
     /// They also flush and compact.
-    threads: Arc<Threads>,
+    threads: Arc<ReadPool>,
 }
 
 impl SlateHost {
@@ -73,7 +73,7 @@ impl SlateHost {
             .with_eviction_config(foyer::LruConfig::default())
             .build();
         Ok(Self {
-            threads: Arc::new(Threads::start(settings.reads)?),
+            threads: Arc::new(ReadPool::start(settings.reads)?),
             buckets: setup.buckets.iter().map(|url| bucket(url)).collect::<Result<_>>()?,
             setup: setup.clone(),
             settings,
@@ -87,7 +87,7 @@ impl SlateHost {
         let bucket = self.buckets[task as usize % self.buckets.len()].clone();
         let (dir, policy) = (self.setup.dir.join(task.to_string()), SlateDbMirrorPolicy::builder());
         let mirror = ObjectStoreMirror::builder(dir, bucket, policy.build())
-            .with_vfs(Arc::new(Files::new(self.settings.direct_reads)));
+            .with_vfs(Arc::new(DirectIo::new(self.settings.direct_reads)));
         Ok(self.threads.handle().spawn(mirror.build()).await??)
     }
 }

@@ -1,6 +1,6 @@
 //! SlateDB: a database for each task, with a byte before each key for its table.
 
-mod files;
+mod direct_io;
 mod host;
 mod keys;
 mod retention;
@@ -15,13 +15,13 @@ use slatedb::{Db, ValueDeletable, WriteBatch};
 use tidemark_payments::Table;
 
 pub(crate) use self::host::SlateHost;
-use crate::row::{StoredKey, live_value, pack_value};
-use crate::threads::Threads;
+use crate::read_pool::ReadPool;
+use crate::row_format::{StoredKey, live_value, pack_value};
 use crate::{Database, Lookup, Rows, Tables, Update, Visitor};
 
 struct Slate {
     db: Db,
-    threads: Arc<Threads>,
+    threads: Arc<ReadPool>,
     /// What the compaction filter goes by.
     oldest_ms: Arc<AtomicU64>,
 }

@@ -8,7 +8,7 @@ use slatedb::{
 };
 
 use super::keys;
-use crate::row::live_value;
+use crate::row_format::live_value;
 
 /// Drops the ids and events from before a stream time. SlateDB's own expiry goes by the clock.
 #[derive(Clone)]

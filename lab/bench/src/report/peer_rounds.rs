@@ -1,4 +1,4 @@
-//! The report of a contest with a peer.
+//! The report of a comparison with a peer.
 
 use std::fmt::Write;
 

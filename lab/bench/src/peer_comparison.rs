@@ -1,12 +1,12 @@
-//! Tidemark and a peer in turn, on the same payments at the same rate.
+//! Which rate Tidemark and an embedded engine both sustain, and how they compare at it.
 
 use anyhow::{Result, bail, ensure};
 use tidemark_peers::Peer;
 
 use crate::progress::Progress;
 use crate::report::{Report, Round};
-use crate::scenario::Embedding;
-use crate::{Place, Scenario, run};
+use crate::scenario::PeerConfig;
+use crate::{Launch, Scenario, run};
 
 /// A side holds the rate if it commits this share of what is offered.
 const HELD: f64 = 0.99;
@@ -16,7 +16,7 @@ const MOST_STEPS_DOWN: usize = 5;
 
 /// Whom to compare Tidemark with.
 #[derive(Clone, Debug)]
-pub struct Contest {
+pub struct PeerComparison {
     /// The engine.
     pub peer: Peer,
     /// In the form of [`Peer::settings`].
@@ -25,41 +25,41 @@ pub struct Contest {
     pub rounds: u32,
 }
 
-impl Contest {
+impl PeerComparison {
     /// Starts at the scenario's rate. Whenever a side does not hold it, all rounds start again at a
     /// lower one. Each round has the next seed. A report of Tidemark's wrong answers ends it early.
     pub async fn run(
         &self,
         scenario: &Scenario,
         seed: u64,
-        place: &Place,
-        narrator: &(dyn Fn(Progress) + Sync),
+        launch: &Launch,
+        on_progress: &(dyn Fn(Progress) + Sync),
     ) -> Result<Report> {
         Peer::check_built()?;
         ensure!(scenario.events.is_empty(), "a peer cannot run a scenario that has events");
-        ensure!(matches!(place, Place::Local(_)), "a peer runs only on this machine");
+        ensure!(matches!(launch, Launch::Local(_)), "a peer runs only on this machine");
         ensure!(self.rounds > 0, "there must be a round");
         let (mut scenario, mut rounds, mut failures) = (scenario.clone(), Vec::new(), Vec::new());
         while rounds.len() < self.rounds as usize {
             let (number, seed) = (rounds.len() + 1, seed.wrapping_add(rounds.len() as u64));
             let announce = |side: &str| {
-                narrator(Progress::Step(format!("Round {number} of {}: {side}.", self.rounds)));
+                on_progress(Progress::Step(format!("Round {number} of {}: {side}.", self.rounds)));
             };
             announce("tidemark");
-            let ours = run(&scenario, seed, place, narrator).await?;
+            let ours = run(&scenario, seed, launch, on_progress).await?;
             if !ours.is_correct() {
                 return Ok(ours);
             }
             let mut failure = shortfall("tidemark", &ours);
             if failure.is_none() {
                 announce(&self.peer.to_string());
-                let peer = run(&self.embedded(&scenario, &ours), seed, place, narrator).await?;
+                let peer = run(&self.embedded(&scenario, &ours), seed, launch, on_progress).await?;
                 ensure!(peer.is_correct(), "{} was wrong:\n{}", self.peer, peer.brief());
                 failure = shortfall(&self.peer.to_string(), &peer);
                 rounds.push(Round { ours, peer });
             }
             if let Some((held, note)) = failure {
-                narrator(Progress::Outcome(note.clone()));
+                on_progress(Progress::Outcome(note.clone()));
                 failures.push(note);
                 if failures.len() > MOST_STEPS_DOWN || held == 0.0 {
                     bail!("there is no rate that both hold. {}", failures.join(" "));
@@ -81,7 +81,7 @@ impl Contest {
         let tail_bytes = ours.number("peak_tail_bytes").unwrap_or(0.0) as u64;
         let memory_bytes = nodes_bytes + scenario.workers.cache.0 + tail_bytes;
         let embedding =
-            Embedding { peer: self.peer, settings: self.settings.clone(), memory_bytes };
+            PeerConfig { peer: self.peer, settings: self.settings.clone(), memory_bytes };
         Scenario { embedding: Some(embedding), ..scenario.clone() }
     }
 }

@@ -14,39 +14,39 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::checker::{Followers, Keeper};
-use crate::link::{self, Inbox, Outbox};
-use crate::message::{Briefing, Caller, Tally};
+use crate::checker::{Backend, Followers};
+use crate::message::{CheckerMessage, Role, RunConfig};
+use crate::transport::{self, Inbox, Outbox};
 
 const TELL_EVERY: Duration = Duration::from_millis(250);
 
 /// Checks the tasks of the log's process number `shard`, for the coordinator at `address`.
 pub async fn check(address: &str, shard: u32) -> Result<()> {
-    let mut stream = link::call(address, Caller::Checker(shard)).await?;
-    let briefing: Briefing = link::receive(&mut stream).await?;
-    let Briefing { seed, workload, nodes, logs, .. } = &briefing;
-    let (mut outbox, inbox) = link::split(stream)?;
+    let mut stream = transport::call(address, Role::Checker(shard)).await?;
+    let run_config: RunConfig = transport::receive(&mut stream).await?;
+    let RunConfig { seed, workload, nodes, logs, .. } = &run_config;
+    let (mut outbox, inbox) = transport::split(stream)?;
     let (mut tasks, mut inputs) = (Vec::new(), Vec::new());
     for (index, input) in (0..).zip(workload.inputs(*seed)) {
         if index % logs.len() as u32 == shard {
-            tasks.push(briefing.task_id(index)?);
+            tasks.push(run_config.task_id(index)?);
             inputs.push(input);
         }
     }
     let config = Config { credentials: Credentials::from_env()?, ..Config::new(nodes) };
-    let keeper = Keeper::Nodes(Client::new(config));
-    let followers = Followers::start(&keeper, &LogClient::new(logs), &tasks, &inputs);
-    let tally = match follow(followers, inbox, &mut outbox).await {
-        Ok((log, state)) => Tally::Found { log, state },
-        Err(error) => Tally::Failed(format!("{error:#}")),
+    let backend = Backend::Nodes(Client::new(config));
+    let followers = Followers::start(&backend, &LogClient::new(logs), &tasks, &inputs);
+    let message = match follow(followers, inbox, &mut outbox).await {
+        Ok((log, state)) => CheckerMessage::Found { log, state },
+        Err(error) => CheckerMessage::Failed(format!("{error:#}")),
     };
-    outbox.send(&tally).await.context("lost the coordinator")
+    outbox.send(&message).await.context("lost the coordinator")
 }
 
 async fn follow(
     mut followers: Followers,
     mut inbox: Inbox<Vec<u64>>,
-    outbox: &mut Outbox<Tally>,
+    outbox: &mut Outbox<CheckerMessage>,
 ) -> Result<(Findings, Findings)> {
     let mut positions = std::pin::pin!(inbox.receive());
     loop {
@@ -54,28 +54,28 @@ async fn follow(
             positions = &mut positions => return followers.finish(positions?).await,
             () = sleep(TELL_EVERY) => followers.check_alive()?,
         }
-        outbox.send(&Tally::Followed { bytes: followers.followed_bytes() }).await?;
+        outbox.send(&CheckerMessage::Followed { bytes: followers.followed_bytes() }).await?;
     }
 }
 
-/// The coordinator's end: it stands for all of one deputy's followers.
-pub(crate) async fn hear(
+/// The coordinator's end: it stands for all of one remote checker's followers.
+pub(crate) async fn receive(
     mut stream: TcpStream,
-    briefing: Briefing,
+    run_config: RunConfig,
     mut positions: watch::Receiver<Option<Vec<u64>>>,
     followed_bytes: Arc<AtomicU64>,
 ) -> Result<(Findings, Findings)> {
-    link::send(&mut stream, &briefing).await?;
-    let (mut outbox, mut inbox) = link::split(stream)?;
+    transport::send(&mut stream, &run_config).await?;
+    let (mut outbox, mut inbox) = transport::split(stream)?;
     let mut counted = 0;
     loop {
         match inbox.receive().await.context("a checker is gone")? {
-            Tally::Followed { bytes } => {
+            CheckerMessage::Followed { bytes } => {
                 let more = bytes - std::mem::replace(&mut counted, bytes);
                 followed_bytes.fetch_add(more, Ordering::Relaxed);
             }
-            Tally::Found { log, state } => return Ok((log, state)),
-            Tally::Failed(reason) => bail!("a checker failed: {reason}"),
+            CheckerMessage::Found { log, state } => return Ok((log, state)),
+            CheckerMessage::Failed(reason) => bail!("a checker failed: {reason}"),
         }
         if positions.has_changed()? {
             let last = positions.borrow_and_update().clone().unwrap_or_default();

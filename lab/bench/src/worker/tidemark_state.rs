@@ -6,7 +6,7 @@ use tidemark_payments::{Answers, HISTORY_ROWS, Payment, State, Table};
 
 use crate::stores::store;
 
-pub(super) struct Remote(pub Task);
+pub(super) struct TidemarkState(pub Task);
 
 /// For each payment, one answer from each table.
 pub(super) struct Found(Vec<Answer>);
@@ -22,7 +22,7 @@ fn queries(payments: &[Payment]) -> Vec<Query> {
     payments.iter().flat_map(queries).collect()
 }
 
-impl State for Remote {
+impl State for TidemarkState {
     type Error = Error;
     type Answers = Found;
     type Commit = PendingCommit;

@@ -1,4 +1,4 @@
-//! Carries out the events that befall nodes and storage, while the load goes on.
+//! Injects the faults of nodes and storage that a scenario lists, while the load goes on.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,30 +14,30 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::Scenario;
+use crate::deployment::{Deployment, Processes, node_spec, storage_faults};
 use crate::event::Action;
-use crate::outside::Lookout;
-use crate::progress::{Narrator, Progress};
-use crate::site::{Processes, Site, node_spec, storage_faults};
+use crate::manual_faults::NodeWatcher;
+use crate::progress::{Progress, ProgressSink};
 use crate::timeline::Timeline;
 
 const DRAIN_LIMIT: Duration = Duration::from_secs(150);
 /// What compactions need is what they did in this many seconds before they are limited.
 const NEED_STRETCH_S: usize = 60;
 
-pub(crate) struct Mishaps<'a> {
+pub(crate) struct FaultInjector<'a> {
     scenario: &'a Scenario,
     client: Client,
     busiest: TaskId,
-    narrator: Narrator<'a>,
+    on_progress: ProgressSink<'a>,
     /// Each gives the number of its event, the start of the load, and how long after that it ended.
-    running: JoinSet<Result<(usize, Instant, Duration, Aftermath)>>,
+    running: JoinSet<Result<(usize, Instant, Duration, FaultResult)>>,
 }
 
 /// The part of an event that takes time.
-type Course = BoxFuture<'static, Result<Aftermath>>;
+type FaultFuture = BoxFuture<'static, Result<FaultResult>>;
 
 #[derive(Default)]
-struct Aftermath {
+struct FaultResult {
     /// Nodes that were down, and run again.
     back: Vec<SocketAddr>,
     joined: Vec<Process>,
@@ -53,67 +53,66 @@ struct Seen {
     joined: Vec<String>,
 }
 
-impl<'a> Mishaps<'a> {
+impl<'a> FaultInjector<'a> {
     pub fn new(
         scenario: &'a Scenario,
         client: Client,
         busiest: TaskId,
-        narrator: Narrator<'a>,
+        on_progress: ProgressSink<'a>,
     ) -> Self {
-        Self { scenario, client, busiest, narrator, running: JoinSet::new() }
+        Self { scenario, client, busiest, on_progress, running: JoinSet::new() }
     }
 
     /// Sets off the timeline's last event.
     pub async fn begin(
         &mut self,
-        site: &mut Site,
+        deployment: &mut Deployment,
         timeline: &Timeline,
         origin: Instant,
     ) -> Result<()> {
         let number = timeline.events.len() - 1;
-        let episode = &timeline.events[number];
-        let course = match episode.action {
+        let span = &timeline.events[number];
+        let fault = match span.action {
             Action::LimitCompactions { share, duration } => {
-                let before = &timeline.seconds[..episode.began.as_secs() as usize];
+                let before = &timeline.seconds[..span.began.as_secs() as usize];
                 let before = &before[before.len().saturating_sub(NEED_STRETCH_S)..];
                 let compacted_bytes: u64 =
                     before.iter().map(|one| one.rise("compacted_bytes")).sum();
                 let need_bytes_per_s = compacted_bytes as f64 / before.len().max(1) as f64;
-                Some(self.limit_compactions(site, share * need_bytes_per_s, duration))
+                Some(self.limit_compactions(deployment, share * need_bytes_per_s, duration))
             }
             Action::StopStorage { requests, duration } => {
-                Some(self.stop_storage(site, requests, duration).await?)
+                Some(self.stop_storage(deployment, requests, duration).await?)
             }
-            action => match &mut site.local {
+            action => match &mut deployment.local {
                 Some(processes) => self.act(processes, action).await?,
-                None => Some(self.look_out(site, action).await?),
+                None => Some(self.await_manual_fault(deployment, action).await?),
             },
         };
-        if let Some(course) = course {
-            self.running.spawn(async move {
-                course.await.map(|it| (number, origin, origin.elapsed(), it))
-            });
+        if let Some(fault) = fault {
+            self.running
+                .spawn(async move { fault.await.map(|it| (number, origin, origin.elapsed(), it)) });
         }
         Ok(())
     }
 
     /// Takes note of the events that have come to their end.
-    pub fn collect(&mut self, site: &mut Site, timeline: &mut Timeline) -> Result<()> {
+    pub fn collect(&mut self, deployment: &mut Deployment, timeline: &mut Timeline) -> Result<()> {
         while let Some(result) = self.running.try_join_next() {
-            let (number, origin, ended, Aftermath { back, joined, seen }) = result??;
-            let episode = &mut timeline.events[number];
-            episode.began = seen.began.map_or(episode.began, |began| began - origin);
-            site.nodes.extend(seen.joined);
+            let (number, origin, ended, FaultResult { back, joined, seen }) = result??;
+            let span = &mut timeline.events[number];
+            span.began = seen.began.map_or(span.began, |began| began - origin);
+            deployment.nodes.extend(seen.joined);
             if let Some(node) = seen.gone {
                 self.say(format!("the node at {node} is gone"));
-                site.gone.push(node);
+                deployment.gone.push(node);
                 continue;
             }
-            episode.ended = Some(ended);
-            self.say(format!("over after {:.1?}", ended - episode.began));
-            if let Some(processes) = &mut site.local {
+            span.ended = Some(ended);
+            self.say(format!("over after {:.1?}", ended - span.began));
+            if let Some(processes) = &mut deployment.local {
                 processes.down.retain(|address| !back.contains(address));
-                site.nodes.extend(joined.iter().map(|node| node.address().to_string()));
+                deployment.nodes.extend(joined.iter().map(|node| node.address().to_string()));
                 processes.cluster.nodes.extend(joined);
             }
         }
@@ -124,8 +123,8 @@ impl<'a> Mishaps<'a> {
         self.running.is_empty()
     }
 
-    async fn act(&self, processes: &mut Processes, action: Action) -> Result<Option<Course>> {
-        let course = match action {
+    async fn act(&self, processes: &mut Processes, action: Action) -> Result<Option<FaultFuture>> {
+        let fault = match action {
             Action::KillNode => {
                 let node = self.busiest_node(processes).await?;
                 processes.down.push(node.address());
@@ -144,19 +143,19 @@ impl<'a> Mishaps<'a> {
                     if action == Action::JoinNode { 1 } else { processes.live_nodes().len() };
                 let spec = |index| node_spec(cluster, folders, self.scenario, index);
                 let specs = (cluster.nodes.len()..).take(count).map(spec);
-                let joined = |joined| Aftermath { joined, ..Aftermath::default() };
+                let joined = |joined| FaultResult { joined, ..FaultResult::default() };
                 try_join_all(specs.map(Process::start)).map_ok(joined).boxed()
             }
             Action::DrainNode => {
                 let node = self.busiest_node(processes).await?;
                 processes.down.push(node.address());
                 let cache = processes.folders.cache_of(node.spec());
-                let course = async move {
+                let fault = async move {
                     drain(&node).await?;
                     drop(tokio::fs::remove_dir_all(cache).await);
-                    Ok(Aftermath::default())
+                    Ok(FaultResult::default())
                 };
-                course.boxed()
+                fault.boxed()
             }
             Action::RestartNodes => restart(take_down(processes)).boxed(),
             Action::WipeNodes => {
@@ -166,49 +165,58 @@ impl<'a> Mishaps<'a> {
             }
             other => bail!("{other:?} is done to no process"),
         };
-        Ok(Some(course))
+        Ok(Some(fault))
     }
 
     /// Asks for the event, and watches for it.
-    async fn look_out(&self, site: &Site, action: Action) -> Result<Course> {
+    async fn await_manual_fault(
+        &self,
+        deployment: &Deployment,
+        action: Action,
+    ) -> Result<FaultFuture> {
         let primary = self.client.locate(&self.busiest).await?.primary;
         self.say(format!("that is yours to do, now; the busiest task is at {primary}"));
-        let lookout = Lookout { client: self.client.clone(), nodes: site.live_nodes() };
-        ensure!(!lookout.nodes.is_empty(), "no node is left");
-        let known = site.nodes.clone();
-        let course = async move {
+        let watcher = NodeWatcher { client: self.client.clone(), nodes: deployment.live_nodes() };
+        ensure!(!watcher.nodes.is_empty(), "no node is left");
+        let known = deployment.nodes.clone();
+        let fault = async move {
             let mut seen = Seen::default();
             match action {
                 Action::KillNode | Action::DrainNode => {
-                    let (node, heard) = lookout.silence().await;
+                    let (node, heard) = watcher.silence().await;
                     (seen.gone, seen.began) = (Some(node), Some(heard));
                 }
                 Action::StopNode { .. } => {
-                    let (node, heard) = lookout.silence().await;
-                    lookout.answer(&node).await;
+                    let (node, heard) = watcher.silence().await;
+                    watcher.answer(&node).await;
                     seen.began = Some(heard);
                 }
-                Action::JoinNode => seen.joined = lookout.arrivals(&known, 1).await,
+                Action::JoinNode => seen.joined = watcher.arrivals(&known, 1).await,
                 Action::DoubleNodes => {
-                    seen.joined = lookout.arrivals(&known, lookout.nodes.len()).await;
+                    seen.joined = watcher.arrivals(&known, watcher.nodes.len()).await;
                 }
-                Action::RestartNodes | Action::WipeNodes => lookout.restarts().await,
+                Action::RestartNodes | Action::WipeNodes => watcher.restarts().await,
                 other => bail!("{other:?} is done to no process"),
             }
-            Ok(Aftermath { seen, ..Aftermath::default() })
+            Ok(FaultResult { seen, ..FaultResult::default() })
         };
-        Ok(course.boxed())
+        Ok(fault.boxed())
     }
 
-    async fn stop_storage(&self, site: &Site, how: Outage, duration: Duration) -> Result<Course> {
-        let control = site.storage.clone().context("the storage is not the stand-in")?;
+    async fn stop_storage(
+        &self,
+        deployment: &Deployment,
+        how: Outage,
+        duration: Duration,
+    ) -> Result<FaultFuture> {
+        let control = deployment.storage.clone().context("the storage is not the stand-in")?;
         control.set_faults(&storage_faults(&self.scenario.storage, Some(how))).await?;
         let healed = storage_faults(&self.scenario.storage, None);
-        let course = async move {
+        let fault = async move {
             sleep(duration).await;
-            control.set_faults(&healed).await.map(|()| Aftermath::default())
+            control.set_faults(&healed).await.map(|()| FaultResult::default())
         };
-        Ok(course.boxed())
+        Ok(fault.boxed())
     }
 
     async fn busiest_node(&self, processes: &Processes) -> Result<Process> {
@@ -220,22 +228,27 @@ impl<'a> Mishaps<'a> {
         })
     }
 
-    fn limit_compactions(&self, site: &Site, bytes_per_s: f64, duration: Duration) -> Course {
-        let nodes = site.live_nodes();
+    fn limit_compactions(
+        &self,
+        deployment: &Deployment,
+        bytes_per_s: f64,
+        duration: Duration,
+    ) -> FaultFuture {
+        let nodes = deployment.live_nodes();
         self.say(format!("compactions may write {:.1} MB a second", bytes_per_s / 1e6));
         let (client, each) = (self.client.clone(), (bytes_per_s / nodes.len() as f64) as u64);
-        let course = async move {
+        let fault = async move {
             try_join_all(nodes.iter().map(|node| client.limit_compactions(node, Some(each))))
                 .await?;
             sleep(duration).await;
             try_join_all(nodes.iter().map(|node| client.limit_compactions(node, None))).await?;
-            Ok(Aftermath::default())
+            Ok(FaultResult::default())
         };
-        course.boxed()
+        fault.boxed()
     }
 
     fn say(&self, outcome: String) {
-        (self.narrator)(Progress::Outcome(outcome));
+        (self.on_progress)(Progress::Outcome(outcome));
     }
 }
 
@@ -246,11 +259,11 @@ fn take_down(processes: &mut Processes) -> Vec<Process> {
     nodes
 }
 
-async fn stop(node: Process, duration: Duration) -> Result<Aftermath> {
+async fn stop(node: Process, duration: Duration) -> Result<FaultResult> {
     node.pause();
     sleep(duration).await;
     node.resume();
-    Ok(Aftermath::default())
+    Ok(FaultResult::default())
 }
 
 async fn drain(node: &Process) -> Result<()> {
@@ -259,18 +272,18 @@ async fn drain(node: &Process) -> Result<()> {
     Ok(())
 }
 
-async fn restart(nodes: Vec<Process>) -> Result<Aftermath> {
+async fn restart(nodes: Vec<Process>) -> Result<FaultResult> {
     for node in &nodes {
         drain(node).await?;
         node.restart().await?;
     }
-    Ok(Aftermath { back: nodes.iter().map(Process::address).collect(), ..Aftermath::default() })
+    Ok(FaultResult { back: nodes.iter().map(Process::address).collect(), ..FaultResult::default() })
 }
 
-async fn wipe(caches: Vec<PathBuf>, nodes: Vec<Process>) -> Result<Aftermath> {
+async fn wipe(caches: Vec<PathBuf>, nodes: Vec<Process>) -> Result<FaultResult> {
     join_all(nodes.iter().map(Process::kill)).await;
     let existing = caches.into_iter().filter(|cache| cache.exists());
     try_join_all(existing.map(tokio::fs::remove_dir_all)).await?;
     try_join_all(nodes.iter().map(Process::restart)).await?;
-    Ok(Aftermath { back: nodes.iter().map(Process::address).collect(), ..Aftermath::default() })
+    Ok(FaultResult { back: nodes.iter().map(Process::address).collect(), ..FaultResult::default() })
 }

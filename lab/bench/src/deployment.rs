@@ -1,4 +1,4 @@
-//! Where a run takes place: processes that it starts here, or ones that are running already.
+//! The processes of a run: ones that it starts here, or ones that are running already.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -24,7 +24,7 @@ const PAYMENTS_PER_S_PER_STAND_IN: f64 = 130_000.0;
 
 /// Who starts the processes.
 #[derive(Clone, Debug)]
-pub enum Place {
+pub enum Launch {
     /// The run does, on this machine.
     Local(Local),
     /// Someone else does.
@@ -61,7 +61,7 @@ pub struct Existing {
     pub checkers: bool,
 }
 
-pub(crate) struct Site {
+pub(crate) struct Deployment {
     pub listener: TcpListener,
     pub nodes: Vec<String>,
     pub credentials: Credentials,
@@ -90,10 +90,10 @@ pub(crate) struct Folders {
     keep_logs: Option<PathBuf>,
 }
 
-impl Site {
-    pub async fn set_up(place: &Place, scenario: &Scenario) -> Result<Self> {
-        match place {
-            Place::Local(local) => {
+impl Deployment {
+    pub async fn set_up(launch: &Launch, scenario: &Scenario) -> Result<Self> {
+        match launch {
+            Launch::Local(local) => {
                 let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
                 let processes = Processes::start(local, scenario, listener.local_addr()?).await?;
                 let cluster = &processes.cluster;
@@ -109,7 +109,7 @@ impl Site {
                     local: Some(processes),
                 })
             }
-            Place::Existing(Existing { listen, nodes, logs, s3, checkers }) => {
+            Launch::Existing(Existing { listen, nodes, logs, s3, checkers }) => {
                 let stops = |event: &Event| matches!(event.action, Action::StopStorage { .. });
                 let stops = scenario.events.iter().any(stops);
                 ensure!(!stops || !s3.is_empty(), "only the S3 stand-ins can be told to stop");

@@ -1,4 +1,4 @@
-//! Reads the nodes, the storage and the CPU clocks.
+//! Samples the metrics of the nodes and of object storage, and the CPU clocks.
 
 use std::time::Duration;
 
@@ -9,13 +9,13 @@ use tidemark_protocol::Name;
 use tidemark_protocol::wire::{NodeStatus, Report};
 use tokio::time::timeout;
 
-use crate::site::Site;
-use crate::timeline::{Metrics, Reading};
+use crate::deployment::Deployment;
+use crate::timeline::{Metrics, Sample};
 
 /// A dead or stopped node must not hold up the next reading.
 const ANSWER_LIMIT: Duration = Duration::from_millis(700);
 
-pub(crate) struct Probe {
+pub(crate) struct Sampler {
     client: Client,
     /// The last that each node said.
     known: Vec<Metrics>,
@@ -23,36 +23,36 @@ pub(crate) struct Probe {
     past: Metrics,
 }
 
-impl Probe {
+impl Sampler {
     pub fn new(client: Client) -> Self {
         Self { client, known: Vec::new(), past: Metrics::default() }
     }
 
     /// One for each node, if it answers.
-    pub async fn statuses(&self, site: &Site) -> Vec<Option<NodeStatus>> {
+    pub async fn statuses(&self, deployment: &Deployment) -> Vec<Option<NodeStatus>> {
         let ask = async |node| timeout(ANSWER_LIMIT, self.client.status(node)).await.ok()?.ok();
-        join_all(site.nodes.iter().map(|node| ask(node.as_str()))).await
+        join_all(deployment.nodes.iter().map(|node| ask(node.as_str()))).await
     }
 
     /// The GETs and PUTs that the nodes have made for `job`, if all of them say.
-    pub async fn storage_requests(&self, site: &Site, job: &Name) -> Option<u64> {
+    pub async fn storage_requests(&self, deployment: &Deployment, job: &Name) -> Option<u64> {
         let ask = async |node: &String| {
             let report = Report { job: job.as_str().into(), ..Report::default() };
             let total = self.client.report(node, report).await.ok()?.usage?.total?;
             Some(total.gets + total.puts)
         };
-        join_all(site.live_nodes().iter().map(ask)).await.into_iter().sum()
+        join_all(deployment.live_nodes().iter().map(ask)).await.into_iter().sum()
     }
 
-    pub async fn read(&mut self, site: &Site) -> Reading {
-        let mut reading = Reading {
-            stand_in_cpu_s: site.local.as_ref().map(|local| local.stand_in_cpu_s()),
+    pub async fn read(&mut self, deployment: &Deployment) -> Sample {
+        let mut sample = Sample {
+            stand_in_cpu_s: deployment.local.as_ref().map(|local| local.stand_in_cpu_s()),
             coordinator_cpu_s: process_cpu().as_secs_f64(),
-            ..Reading::default()
+            ..Sample::default()
         };
-        let counts = async { site.storage.as_ref()?.counts().await.ok() };
-        let (statuses, counts) = tokio::join!(self.statuses(site), counts);
-        reading.storage = counts;
+        let counts = async { deployment.storage.as_ref()?.counts().await.ok() };
+        let (statuses, counts) = tokio::join!(self.statuses(deployment), counts);
+        sample.storage = counts;
         self.known.resize_with(statuses.len(), Metrics::default);
         for (known, status) in self.known.iter_mut().zip(statuses) {
             let answered = status.is_some();
@@ -63,13 +63,13 @@ impl Probe {
                     self.past.add(known);
                 }
                 *known = said;
-                reading.gauges.add(known);
+                sample.gauges.add(known);
             }
-            reading.counters.add(known);
-            reading.each.push(if answered { known.clone() } else { Metrics::default() });
+            sample.counters.add(known);
+            sample.each.push(if answered { known.clone() } else { Metrics::default() });
         }
-        reading.counters.add(&self.past);
-        reading
+        sample.counters.add(&self.past);
+        sample
     }
 }
 

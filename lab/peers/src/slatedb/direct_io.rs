@@ -17,13 +17,13 @@ const ALIGNMENT: usize = 4096;
 /// The mirror's files. SlateDB's own way to read them goes through the page cache, which would be
 /// extra memory, and hands each read to another thread, which costs it more CPU than this.
 #[derive(Debug)]
-pub(super) struct Files {
+pub(super) struct DirectIo {
     rest: StdVfs,
     flags: OFlags,
     open: RwLock<HashMap<PathBuf, Arc<File>>>,
 }
 
-impl Files {
+impl DirectIo {
     pub fn new(direct_reads: bool) -> Self {
         let flags = if direct_reads { OFlags::DIRECT } else { OFlags::empty() };
         Self { rest: StdVfs::new(), flags, open: RwLock::default() }
@@ -39,7 +39,7 @@ impl Files {
 }
 
 #[async_trait]
-impl Vfs for Files {
+impl Vfs for DirectIo {
     async fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
         let skip = range.start as usize % ALIGNMENT;
         let end = skip + (range.end - range.start) as usize;

@@ -1,4 +1,4 @@
-//! Watches for the events that someone else carries out, on a cluster that the run did not start.
+//! Detects the faults that an operator injects by hand, on a cluster that the run did not start.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,13 +12,13 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A node that is only busy answers sooner than this.
 const SILENCE: Duration = Duration::from_secs(3);
 
-pub(crate) struct Lookout {
+pub(crate) struct NodeWatcher {
     pub client: Client,
     /// Those that no event has ended.
     pub nodes: Vec<String>,
 }
 
-impl Lookout {
+impl NodeWatcher {
     /// Waits until a node falls silent. Gives it, and when it last answered.
     pub async fn silence(&self) -> (String, Instant) {
         let watch = async |node: &String| {

@@ -19,12 +19,12 @@ pub(crate) struct Reads {
 }
 
 /// A worker's other threads, for what would hold up its own.
-pub(crate) struct Threads {
+pub(crate) struct ReadPool {
     reads: Reads,
     runtime: Option<Runtime>,
 }
 
-impl Threads {
+impl ReadPool {
     pub fn start(reads: Reads) -> Result<Self> {
         let runtime =
             Builder::new_multi_thread().worker_threads(reads.threads.get()).enable_all().build()?;
@@ -59,7 +59,7 @@ impl Threads {
     }
 }
 
-impl Drop for Threads {
+impl Drop for ReadPool {
     /// It is dropped inside a runtime, where it must not block.
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {

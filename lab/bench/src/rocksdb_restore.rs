@@ -22,8 +22,8 @@ use tidemark_peers::{Database, Peer, Setup, Update};
 use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
 use tokio::sync::mpsc;
 
+use crate::deployment::{check_room, is_tmpfs};
 use crate::progress::Progress;
-use crate::site::{check_room, is_tmpfs};
 use crate::{Scenario, stores};
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -77,7 +77,7 @@ impl Contents {
 
 impl Restore {
     /// Fills a log, restores from it, and checks every row. It needs a runtime with six threads.
-    pub async fn run(&self, narrator: &(dyn Fn(Progress) + Sync)) -> Result<Restored> {
+    pub async fn run(&self, on_progress: &(dyn Fn(Progress) + Sync)) -> Result<Restored> {
         Peer::check_built()?;
         let input = self.input()?;
         let folder = |parent: &PathBuf| {
@@ -89,12 +89,12 @@ impl Restore {
         let cluster = Cluster::start(spec).await?;
         let log = LogClient::new(cluster.log_addresses().iter().map(ToString::to_string));
         let task = TaskId::new("restore", 0)?;
-        let step = |text: &str| narrator(Progress::Step(text.into()));
+        let step = |text: &str| on_progress(Progress::Step(text.into()));
         step("Filling the log.");
         let contents = fill(&log, &task, &input).await?;
 
         step("Restoring.");
-        let (began, cpu_before) = (Instant::now(), crate::probe::process_cpu());
+        let (began, cpu_before) = (Instant::now(), crate::sampler::process_cpu());
         let setup = Setup {
             peer: Peer::RocksDb,
             settings: self.settings.clone(),
@@ -108,7 +108,7 @@ impl Restore {
         try_join_all(Table::ALL.map(start)).await?.into_iter().collect::<Result<()>>()?;
         let replay = began.elapsed();
         database.flush().await?;
-        let (settled, cpu) = (began.elapsed(), crate::probe::process_cpu() - cpu_before);
+        let (settled, cpu) = (began.elapsed(), crate::sampler::process_cpu() - cpu_before);
 
         step("Checking every row.");
         let mut found = Contents::default();
@@ -202,8 +202,8 @@ impl fmt::Display for Restored {
             [self.replay, self.settled, self.cpu].map(|time| time.as_secs_f64());
         let [size, rate] =
             [bytes, (bytes as f64 / replay_s) as u64].map(|b| ByteSize(b).display().si());
-        let place = if self.on_tmpfs { "tmpfs" } else { "a disk" };
-        writeln!(f, "RocksDB on {place} restored {size} in {rows} rows, all checked")?;
+        let medium = if self.on_tmpfs { "tmpfs" } else { "a disk" };
+        writeln!(f, "RocksDB on {medium} restored {size} in {rows} rows, all checked")?;
         writeln!(f, "  replayed   after {replay_s:.1} s, at {rate} a second")?;
         writeln!(f, "  compacted  after {settled_s:.1} s, and {cpu_s:.1} s of CPU")
     }

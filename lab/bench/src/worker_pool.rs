@@ -10,25 +10,25 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::checker::Models;
-use crate::link::{self, Inbox, Outbox};
-use crate::message::{Briefing, News, Order};
-use crate::progress::{Narrator, Progress};
+use crate::message::{Command, RunConfig, WorkerMessage};
+use crate::progress::{Progress, ProgressSink};
 use crate::timeline::Timeline;
+use crate::transport::{self, Inbox, Outbox};
 
-const NEWS_QUEUE: usize = 4096;
+const MESSAGE_QUEUE: usize = 4096;
 /// Only moves among this few tasks are told one by one.
 const TASKS_TOLD: usize = 16;
 
-pub(crate) struct Crew<'a> {
-    members: Vec<Member>,
+pub(crate) struct WorkerPool<'a> {
+    members: Vec<WorkerHandle>,
     tasks: Vec<Assignment>,
-    news: mpsc::Receiver<Heard>,
+    message: mpsc::Receiver<Received>,
     _listeners: JoinSet<()>,
-    narrator: Narrator<'a>,
+    on_progress: ProgressSink<'a>,
 }
 
-struct Member {
-    orders: Outbox<Order>,
+struct WorkerHandle {
+    commands: Outbox<Command>,
     /// From the order to pause until its stale tasks are gone. It gets no task meanwhile.
     paused: bool,
     /// It is frozen until this moment at least.
@@ -46,56 +46,55 @@ struct Assignment {
     final_position: Option<u64>,
 }
 
-struct Heard {
+struct Received {
     worker: usize,
-    news: News,
+    message: WorkerMessage,
     at: Instant,
 }
 
-impl<'a> Crew<'a> {
+impl<'a> WorkerPool<'a> {
     /// Briefs the workers and deals the tasks out.
-    pub async fn brief(
+    pub async fn start(
         workers: Vec<TcpStream>,
-        briefing: Briefing,
+        run_config: RunConfig,
         models: &Arc<Models>,
-        narrator: Narrator<'a>,
+        on_progress: ProgressSink<'a>,
     ) -> Result<Self> {
-        let (sender, news) = mpsc::channel(NEWS_QUEUE);
+        let (sender, message) = mpsc::channel(MESSAGE_QUEUE);
         let (mut members, mut listeners) = (Vec::new(), JoinSet::new());
         for (worker, stream) in workers.into_iter().enumerate() {
-            let (mut orders, inbox) = link::split(stream)?;
-            let briefing = Briefing { worker: worker as u32, ..briefing.clone() };
-            orders.send(&Order::Brief(briefing.into())).await?;
+            let (mut commands, inbox) = transport::split(stream)?;
+            let run_config = RunConfig { worker: worker as u32, ..run_config.clone() };
+            commands.send(&Command::Configure(run_config.into())).await?;
             listeners.spawn(listen(worker, inbox, models.clone(), sender.clone()));
-            members.push(Member { orders, paused: false, frozen_until: Instant::now() });
+            members.push(WorkerHandle { commands, paused: false, frozen_until: Instant::now() });
         }
         let mut tasks = Vec::new();
-        for task in 0..briefing.workload.tasks {
+        for task in 0..run_config.workload.tasks {
             let worker = task as usize % members.len();
-            members[worker].orders.send(&Order::Take(task)).await?;
+            members[worker].commands.send(&Command::Take(task)).await?;
             tasks.push(Assignment { worker, ..Assignment::default() });
         }
-        Ok(Self { members, tasks, news, _listeners: listeners, narrator })
+        Ok(Self { members, tasks, message, _listeners: listeners, on_progress })
     }
 
-    pub async fn tell_all(&mut self, order: Order) -> Result<()> {
+    pub async fn tell_all(&mut self, order: Command) -> Result<()> {
         for member in &mut self.members {
-            member.orders.send(&order).await?;
+            member.commands.send(&order).await?;
         }
         Ok(())
     }
 
     /// Deals the tasks out again, as many to each worker, so that those of one primary are together.
-    pub async fn seat_by(&mut self, primaries: &[String]) -> Result<()> {
+    pub async fn group_by_primary(&mut self, primaries: &[String]) -> Result<()> {
         let mut order: Vec<_> = (0..self.tasks.len()).collect();
         order.sort_by_key(|&task| (&primaries[task], self.tasks[task].worker));
-        for (place, task) in order.into_iter().enumerate() {
-            let (old, new) =
-                (self.tasks[task].worker, place * self.members.len() / primaries.len());
+        for (rank, task) in order.into_iter().enumerate() {
+            let (old, new) = (self.tasks[task].worker, rank * self.members.len() / primaries.len());
             if new != old {
                 (self.tasks[task].worker, self.tasks[task].opened_at) = (new, None);
-                self.members[old].orders.send(&Order::Release(task as u32)).await?;
-                self.members[new].orders.send(&Order::Take(task as u32)).await?;
+                self.members[old].commands.send(&Command::Release(task as u32)).await?;
+                self.members[new].commands.send(&Command::Take(task as u32)).await?;
             }
         }
         Ok(())
@@ -123,7 +122,7 @@ impl<'a> Crew<'a> {
         for task in 0..portion(share, self.tasks.len()) {
             let member = &mut self.members[self.tasks[task].worker];
             if !member.paused {
-                member.orders.send(&Order::Release(task as u32)).await?;
+                member.commands.send(&Command::Release(task as u32)).await?;
                 self.reassign(task).await?;
             }
         }
@@ -134,28 +133,32 @@ impl<'a> Crew<'a> {
         let count = portion(share, self.members.len());
         for member in self.members.iter_mut().rev().filter(|member| !member.paused).take(count) {
             (member.paused, member.frozen_until) = (true, Instant::now() + duration);
-            member.orders.send(&Order::Pause(duration)).await?;
+            member.commands.send(&Command::Pause(duration)).await?;
         }
         Ok(())
     }
 
-    /// Deals with the workers' news until `deadline`.
-    pub async fn attend(&mut self, deadline: Instant, timeline: &mut Timeline) -> Result<()> {
-        while let Ok(heard) = tokio::time::timeout_at(deadline, self.news.recv()).await {
-            self.hear(heard.context("all workers are gone")?, timeline).await?;
+    /// Deals with the workers' messages until `deadline`.
+    pub async fn handle_messages(
+        &mut self,
+        deadline: Instant,
+        timeline: &mut Timeline,
+    ) -> Result<()> {
+        while let Ok(heard) = tokio::time::timeout_at(deadline, self.message.recv()).await {
+            self.receive(heard.context("all workers are gone")?, timeline).await?;
         }
         Ok(())
     }
 
-    async fn hear(&mut self, heard: Heard, timeline: &mut Timeline) -> Result<()> {
-        let Heard { worker, news, at } = heard;
+    async fn receive(&mut self, heard: Received, timeline: &mut Timeline) -> Result<()> {
+        let Received { worker, message, at } = heard;
         let owns = |task: u32| self.tasks[task as usize].worker == worker;
-        match news {
-            News::Ready(task) => self.tasks[task as usize].ready = true,
-            News::Opened(task) if owns(task) => {
+        match message {
+            WorkerMessage::Ready(task) => self.tasks[task as usize].ready = true,
+            WorkerMessage::Opened(task) if owns(task) => {
                 self.tasks[task as usize].opened_at.get_or_insert(at);
             }
-            News::Running(task) if owns(task) => {
+            WorkerMessage::Running(task) if owns(task) => {
                 if let Some(since) = self.tasks[task as usize].moving_since.take() {
                     timeline.moves.record(at - since);
                     if self.tasks.len() <= TASKS_TOLD {
@@ -166,27 +169,27 @@ impl<'a> Crew<'a> {
                     }
                 }
             }
-            News::Dropped { task, reason } if owns(task) => {
+            WorkerMessage::Dropped { task, reason } if owns(task) => {
                 tracing::warn!("opening task {task} again: {reason}");
                 timeline.reopens += 1;
                 if !self.members[worker].paused {
-                    self.members[worker].orders.send(&Order::Take(task)).await?;
+                    self.members[worker].commands.send(&Command::Take(task)).await?;
                 }
             }
-            News::Finished { task, position } if owns(task) => {
+            WorkerMessage::Finished { task, position } if owns(task) => {
                 self.tasks[task as usize].final_position = Some(position);
             }
-            News::Second { index, work } => {
+            WorkerMessage::Second { index, work } => {
                 timeline.seconds.get_mut(index).into_iter().for_each(|one| one.add_worker(&work));
             }
-            News::Paused => {
+            WorkerMessage::Paused => {
                 for task in 0..self.tasks.len() {
                     if self.tasks[task].worker == worker {
                         self.reassign(task).await?;
                     }
                 }
             }
-            News::Woke { refused, applied } => {
+            WorkerMessage::Woke { refused, applied } => {
                 let member = &mut self.members[worker];
                 member.paused = false;
                 // An owner that wakes before its successor has opened the task is not stale.
@@ -202,10 +205,13 @@ impl<'a> Crew<'a> {
                     "worker {worker} woke and sent its stale segments: {refused} refused, {applied} applied"
                 ));
             }
-            News::Failed(reason) => bail!("worker {worker}: {reason}"),
+            WorkerMessage::Failed(reason) => bail!("worker {worker}: {reason}"),
             // From an owner that has been replaced.
-            News::Opened(_) | News::Running(_) | News::Dropped { .. } | News::Finished { .. } => {}
-            News::Receipts(_) => unreachable!("the listener checks them"),
+            WorkerMessage::Opened(_)
+            | WorkerMessage::Running(_)
+            | WorkerMessage::Dropped { .. }
+            | WorkerMessage::Finished { .. } => {}
+            WorkerMessage::ReadDigests(_) => unreachable!("the listener checks them"),
         }
         Ok(())
     }
@@ -221,11 +227,11 @@ impl<'a> Crew<'a> {
         assignment.worker = new.context("no other worker is awake to take a task")?;
         assignment.opened_at = None;
         assignment.moving_since.get_or_insert_with(Instant::now);
-        self.members[assignment.worker].orders.send(&Order::Take(task as u32)).await
+        self.members[assignment.worker].commands.send(&Command::Take(task as u32)).await
     }
 
     fn say(&self, outcome: String) {
-        (self.narrator)(Progress::Outcome(outcome));
+        (self.on_progress)(Progress::Outcome(outcome));
     }
 }
 
@@ -233,22 +239,24 @@ fn portion(share: f64, count: usize) -> usize {
     ((share * count as f64).round() as usize).max(1)
 }
 
-/// Checks a worker's receipts in the order of its news, so that all of a task's are checked by the
-/// time it is heard to have finished.
+/// Checks a worker's read digests in the order of its messages, so that all of a task's are checked
+/// by the time it is heard to have finished.
 async fn listen(
     worker: usize,
-    mut inbox: Inbox<News>,
+    mut inbox: Inbox<WorkerMessage>,
     models: Arc<Models>,
-    crew: mpsc::Sender<Heard>,
+    pool: mpsc::Sender<Received>,
 ) {
-    let tell = |news| crew.send(Heard { worker, news, at: Instant::now() });
+    let tell = |message| pool.send(Received { worker, message, at: Instant::now() });
     loop {
         match inbox.receive().await {
-            Ok(News::Receipts(receipts)) => {
-                receipts.iter().for_each(|(task, receipt)| models.check(*task, receipt));
+            Ok(WorkerMessage::ReadDigests(digests)) => {
+                digests.iter().for_each(|(task, digest)| models.check(*task, digest));
             }
-            Ok(news) => drop(tell(news).await),
-            Err(error) => return drop(tell(News::Failed(format!("it is gone: {error}"))).await),
+            Ok(message) => drop(tell(message).await),
+            Err(error) => {
+                return drop(tell(WorkerMessage::Failed(format!("it is gone: {error}"))).await);
+            }
         }
     }
 }

@@ -6,28 +6,28 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use tidemark_payments::{Input, Job, Payment, Receipt, State};
+use tidemark_payments::{Input, Job, Payment, ReadDigest, State};
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 
-use super::desk::Desk;
-use crate::message::News;
-use crate::pace::{Beat, Pace};
+use super::shared::Shared;
+use crate::message::WorkerMessage;
+use crate::schedule::{Arrivals, Ticker};
 
 const MAX_BATCH: u64 = 512;
 /// A read that takes this long is taken to wait for object storage, and later input is prefetched.
 const STALL: Duration = Duration::from_millis(15);
 const MAX_PREFETCH: u64 = 2 * MAX_BATCH;
-/// Making input or a receipt takes far less than this for each payment, unless the thread lost its
+/// Making input or a read digest takes far less than this for each payment, unless the thread lost its
 /// core on the way. Such a span is not counted as the rig's, so the deduction errs low.
 const RIG_LIMIT: Duration = Duration::from_micros(10);
 
-pub(super) struct Runner<'a, S: State> {
-    desk: Rc<Desk>,
+pub(super) struct TaskLoop<'a, S: State> {
+    shared: Rc<Shared>,
     task: u32,
     input: &'a Input,
     state: &'a mut S,
     job: Job,
-    pace: Pace,
+    arrivals: Arrivals,
     random: fastrand::Rng,
     batch: Vec<Payment>,
     /// The positions that the open transaction has processed.
@@ -40,15 +40,23 @@ pub(super) struct Runner<'a, S: State> {
     confirming: Option<JoinHandle<Result<(), S::Error>>>,
 }
 
-impl<'a, S: State<Error: 'static>> Runner<'a, S> {
-    pub fn new(desk: Rc<Desk>, task: u32, input: &'a Input, state: &'a mut S, from: u64) -> Self {
+impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
+    pub fn new(
+        shared: Rc<Shared>,
+        task: u32,
+        input: &'a Input,
+        state: &'a mut S,
+        from: u64,
+    ) -> Self {
         Self {
             task,
             input,
             state,
             job: Job::new(input.clone()),
-            pace: Pace::new(input, desk.briefing.load),
-            random: fastrand::Rng::with_seed(desk.briefing.seed ^ (u64::from(task) << 32) ^ from),
+            arrivals: Arrivals::new(input, shared.run_config.load),
+            random: fastrand::Rng::with_seed(
+                shared.run_config.seed ^ (u64::from(task) << 32) ^ from,
+            ),
             batch: Vec::new(),
             open: from..from,
             open_updates: 0,
@@ -56,20 +64,23 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
             prefetched: from,
             last_read: Duration::ZERO,
             confirming: None,
-            desk,
+            shared,
         }
     }
 
     /// Runs until the worker finishes. Gives the position that is then committed.
     pub async fn run(mut self) -> Result<u64, S::Error> {
-        let briefing = &self.desk.briefing;
-        let ticks = self.desk.beat(briefing.workers.tick);
-        let commits =
-            Beat::staggered(briefing.workers.commit_every, self.task, briefing.workload.tasks);
-        let mut commit_at = commits.after(self.desk.now());
-        while !self.desk.finishing.get() {
-            let now = self.desk.now();
-            let due = self.pace.due_by(now);
+        let run_config = &self.shared.run_config;
+        let ticks = self.shared.ticker(run_config.workers.tick);
+        let commits = Ticker::staggered(
+            run_config.workers.commit_every,
+            self.task,
+            run_config.workload.tasks,
+        );
+        let mut commit_at = commits.after(self.shared.now());
+        while !self.shared.finishing.get() {
+            let now = self.shared.now();
+            let due = self.arrivals.due_by(now);
             self.process(due).await?;
             if now >= commit_at {
                 self.end_transaction().await?;
@@ -78,7 +89,7 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
             if self.open.end < due {
                 yield_now().await;
             } else {
-                self.desk.sleep_until(ticks.after(now)).await;
+                self.shared.sleep_until(ticks.after(now)).await;
             }
         }
         self.commit().await?;
@@ -97,14 +108,14 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
         self.batch.extend(positions.clone().map(|position| self.input.payment(position)));
         self.charge_rig(began);
 
-        let issued = self.desk.now();
+        let issued = self.shared.now();
         let (answers, reached_node) = self.read().await?;
         self.time_reads(positions.end, issued, reached_node);
 
         let began = Instant::now();
-        let receipt = Receipt::new(&self.batch, &answers);
+        let digest = ReadDigest::new(&self.batch, &answers);
         self.charge_rig(began);
-        self.desk.file(self.task, receipt).await;
+        self.shared.queue_digest(self.task, digest).await;
 
         self.open_updates += self.job.process(self.state, &self.batch, &answers)?;
         self.open.end = positions.end;
@@ -132,7 +143,7 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
                 }
             }
             // The batch is prefetched too, so that the next try waits for it and does not ask again.
-            let end = self.pace.due_by(self.desk.now()).min(self.open.end + MAX_PREFETCH);
+            let end = self.arrivals.due_by(self.shared.now()).min(self.open.end + MAX_PREFETCH);
             let ahead = self.prefetched.max(self.open.end)..end;
             let payments: Vec<_> = ahead.map(|position| self.input.payment(position)).collect();
             self.state.prefetch(&payments);
@@ -142,10 +153,10 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
     }
 
     fn time_reads(&mut self, end: u64, issued: Duration, reached_node: bool) {
-        let (now, mut work) = (self.desk.now(), self.desk.work.borrow_mut());
+        let (now, mut work) = (self.shared.now(), self.shared.work.borrow_mut());
         work.issued_reads.record_many(now - issued, end.saturating_sub(self.answered));
         for position in self.answered..end {
-            let latency = now.saturating_sub(self.pace.due_at(position));
+            let latency = now.saturating_sub(self.arrivals.due_at(position));
             work.reads.record(latency);
             if reached_node {
                 work.node_reads.record(latency);
@@ -157,14 +168,14 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
     fn charge_rig(&self, began: Instant) {
         let took = began.elapsed();
         if took <= RIG_LIMIT * self.batch.len() as u32 {
-            self.desk.work.borrow_mut().rig_cpu += took;
+            self.shared.work.borrow_mut().rig_cpu += took;
         }
     }
 
     async fn end_transaction(&mut self) -> Result<(), S::Error> {
-        if !self.open.is_empty() && self.random.f64() < self.desk.briefing.workers.abort_share {
+        if !self.open.is_empty() && self.random.f64() < self.shared.run_config.workers.abort_share {
             self.state.abort().await?;
-            self.desk.work.borrow_mut().aborts += 1;
+            self.shared.work.borrow_mut().aborts += 1;
             let end = std::mem::replace(&mut self.open.end, self.open.start);
             self.open_updates = 0;
             while self.open.end < end {
@@ -183,16 +194,20 @@ impl<'a, S: State<Error: 'static>> Runner<'a, S> {
         let commit = self.state.commit(self.open.end).await?;
         let (positions, updates) = (self.open.clone(), std::mem::take(&mut self.open_updates));
         self.open.start = self.open.end;
-        let (desk, pace, task) = (self.desk.clone(), self.pace, self.task);
+        let (shared, arrivals, task) = (self.shared.clone(), self.arrivals, self.task);
         self.confirming = Some(spawn_local(async move {
             commit.await?;
-            let now = desk.now();
-            desk.work.borrow_mut().updates += updates;
+            let now = shared.now();
+            shared.work.borrow_mut().updates += updates;
             for position in positions {
-                desk.work.borrow_mut().commits.record(now.saturating_sub(pace.due_at(position)));
+                shared
+                    .work
+                    .borrow_mut()
+                    .commits
+                    .record(now.saturating_sub(arrivals.due_at(position)));
             }
             if first {
-                desk.send(News::Running(task)).await;
+                shared.send(WorkerMessage::Running(task)).await;
             }
             Ok(())
         }));

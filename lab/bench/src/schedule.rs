@@ -6,13 +6,13 @@ use tidemark_payments::Input;
 
 /// When each payment of one task is due, however the task is doing.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Pace {
+pub(crate) struct Arrivals {
     /// The first position after the preload.
     first: u64,
     gap_ns: f64,
 }
 
-impl Pace {
+impl Arrivals {
     pub fn new(input: &Input, load: f64) -> Self {
         Self { first: input.window(), gap_ns: 1e9 / (input.payments_per_s() as f64 * load) }
     }
@@ -29,13 +29,13 @@ impl Pace {
 
 /// Moments at a fixed period. One that is missed is not made up for.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Beat {
+pub(crate) struct Ticker {
     period_ns: u64,
     phase_ns: u64,
 }
 
-impl Beat {
-    /// The beat of one of `count` members, which spread theirs evenly over the period.
+impl Ticker {
+    /// The ticker of one of `count` members, which spread theirs evenly over the period.
     pub fn staggered(period: Duration, member: u32, count: u32) -> Self {
         let period_ns = period.as_nanos() as u64;
         Self { period_ns, phase_ns: period_ns / u64::from(count) * u64::from(member) }
@@ -43,8 +43,8 @@ impl Beat {
 
     /// The first moment that is later than `now`.
     pub fn after(self, now: Duration) -> Duration {
-        let beats = (now.as_nanos() as u64 + self.period_ns - self.phase_ns) / self.period_ns;
-        Duration::from_nanos(self.phase_ns + beats * self.period_ns)
+        let ticks = (now.as_nanos() as u64 + self.period_ns - self.phase_ns) / self.period_ns;
+        Duration::from_nanos(self.phase_ns + ticks * self.period_ns)
     }
 }
 
@@ -54,18 +54,18 @@ mod tests {
 
     #[test]
     fn no_payment_is_offered_before_it_is_due() {
-        let pace = Pace { first: 5000, gap_ns: 1e9 / 841.0 };
-        assert_eq!(pace.due_by(Duration::ZERO), 5000);
+        let arrivals = Arrivals { first: 5000, gap_ns: 1e9 / 841.0 };
+        assert_eq!(arrivals.due_by(Duration::ZERO), 5000);
         for now in (2..5000).map(|ms| Duration::from_micros(ms * 997)) {
-            let next = pace.due_by(now);
-            assert!(pace.due_at(next - 1) <= now && now <= pace.due_at(next));
+            let next = arrivals.due_by(now);
+            assert!(arrivals.due_at(next - 1) <= now && now <= arrivals.due_at(next));
         }
     }
 
     #[test]
-    fn beats_are_spread_over_their_period() {
+    fn ticks_are_spread_over_their_period() {
         let ms = Duration::from_millis;
-        let beat = Beat::staggered(ms(100), 1, 4);
-        assert_eq!([0, 25, 124, 700].map(|now| beat.after(ms(now))), [25, 125, 125, 725].map(ms));
+        let ticker = Ticker::staggered(ms(100), 1, 4);
+        assert_eq!([0, 25, 124, 700].map(|now| ticker.after(ms(now))), [25, 125, 125, 725].map(ms));
     }
 }

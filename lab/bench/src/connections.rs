@@ -1,4 +1,4 @@
-//! Waits for the workers and the checkers of a run to call.
+//! Accepts the connections of the workers and the remote checkers.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -8,37 +8,37 @@ use anyhow::{Result, ensure};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::link;
-use crate::message::Caller;
-use crate::site::Site;
+use crate::deployment::Deployment;
+use crate::message::Role;
+use crate::transport;
 
 const POLL: Duration = Duration::from_millis(250);
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
 
-pub(crate) struct Callers {
+pub(crate) struct Connections {
     /// From each machine in turn, so that the busiest tasks do not share one.
     pub workers: Vec<TcpStream>,
     pub checkers: Vec<TcpStream>,
 }
 
-impl Callers {
-    pub async fn accept(site: &Site, worker_count: u32) -> Result<Self> {
+impl Connections {
+    pub async fn accept(deployment: &Deployment, worker_count: u32) -> Result<Self> {
         let (mut workers, mut checkers) = (Vec::new(), BTreeMap::new());
         let mut by_machine = BTreeMap::<IpAddr, u32>::new();
-        while workers.len() < worker_count as usize || checkers.len() < site.checkers {
-            let Ok(accepted) = timeout(POLL, site.listener.accept()).await else {
-                site.check_alive()?;
+        while workers.len() < worker_count as usize || checkers.len() < deployment.checkers {
+            let Ok(accepted) = timeout(POLL, deployment.listener.accept()).await else {
+                deployment.check_alive()?;
                 continue;
             };
             let (mut stream, from) = accepted?;
-            match timeout(GREETING_LIMIT, link::receive(&mut stream)).await {
-                Ok(Ok(Caller::Worker)) if workers.len() < worker_count as usize => {
+            match timeout(GREETING_LIMIT, transport::receive(&mut stream)).await {
+                Ok(Ok(Role::Worker)) if workers.len() < worker_count as usize => {
                     let turn = by_machine.entry(from.ip()).or_default();
                     *turn += 1;
                     workers.push((*turn, stream));
                 }
-                Ok(Ok(Caller::Checker(shard))) => {
-                    let wanted = (shard as usize) < site.checkers;
+                Ok(Ok(Role::Checker(shard))) => {
+                    let wanted = (shard as usize) < deployment.checkers;
                     let is_new = checkers.insert(shard, stream).is_none();
                     ensure!(wanted && is_new, "checker {shard}, at {from}, is one too many");
                 }

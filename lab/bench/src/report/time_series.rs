@@ -1,3 +1,5 @@
+//! Every metric of every second, as JSON lines.
+
 use serde::Serialize;
 
 use super::fields::gets;

@@ -8,24 +8,24 @@ use tidemark_client::{Changelog, Error, TaskId};
 use tidemark_payments::{Input, Preload, Table};
 use tidemark_peers::{Embedded, Host, Setup};
 
-use super::desk::Desk;
-use super::runner::Runner;
-use crate::message::{Briefing, News};
+use super::shared::Shared;
+use super::task_loop::TaskLoop;
+use crate::message::{RunConfig, WorkerMessage};
 use crate::stores;
 
-pub(super) struct Engine {
+pub(super) struct PeerState {
     pub host: Arc<dyn Host>,
     /// For each task. Nodes pool their memory, so a peer's goes where the state is as well.
     memory_bytes: Vec<u64>,
 }
 
-impl Engine {
+impl PeerState {
     /// `setup` has the memory of all workers together.
-    pub fn start(setup: &Setup, briefing: &Briefing, inputs: &[Input]) -> Result<Self> {
+    pub fn start(setup: &Setup, run_config: &RunConfig, inputs: &[Input]) -> Result<Self> {
         let per_byte = setup.memory_bytes as f64 / inputs.iter().map(state_bytes).sum::<f64>();
         let memory_bytes: Vec<_> =
             inputs.iter().map(|input| (state_bytes(input) * per_byte) as u64).collect();
-        let (first, step) = (briefing.worker as usize, briefing.workers.count as usize);
+        let (first, step) = (run_config.worker as usize, run_config.workers.count as usize);
         let own_bytes = memory_bytes.iter().skip(first).step_by(step).sum();
         let host = Setup { memory_bytes: own_bytes, ..setup.clone() }.start()?;
         Ok(Self { host, memory_bytes })
@@ -34,12 +34,12 @@ impl Engine {
     /// Preloads the task and runs it. Gives the position that is committed at the end.
     pub async fn run(
         &self,
-        desk: &Rc<Desk>,
+        shared: &Rc<Shared>,
         log: &dyn Changelog,
         id: &TaskId,
         input: &Input,
     ) -> Result<u64, Error> {
-        let (task, retention) = (id.index, desk.briefing.workload.retention);
+        let (task, retention) = (id.index, shared.run_config.workload.retention);
         let names = Table::ALL.map(|table| stores::partition(id, table).store);
         let ownership = log.fence(id, &names).await?;
         if ownership.position.is_some() {
@@ -50,10 +50,10 @@ impl Engine {
         let mut state = Embedded::new(database, ownership.producer, retention);
         // A peer flushes by size, so its trees get their usual shape with no flush but the last.
         Preload::run(input, &mut state, retention).await?;
-        desk.send(News::Ready(task)).await;
-        desk.started().await;
+        shared.send(WorkerMessage::Ready(task)).await;
+        shared.started().await;
         let position =
-            Runner::new(desk.clone(), task, input, &mut state, input.window()).run().await?;
+            TaskLoop::new(shared.clone(), task, input, &mut state, input.window()).run().await?;
         state.close().await?;
         Ok(position)
     }

@@ -1,4 +1,4 @@
-//! Messages over TCP, each behind its length.
+//! Length-prefixed messages over TCP.
 
 use std::marker::PhantomData;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::{Instant, sleep};
 
-use crate::message::Caller;
+use crate::message::Role;
 
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 /// The parts of a run may be started in any order within this time.
@@ -23,7 +23,7 @@ pub(crate) struct Outbox<T>(OwnedWriteHalf, PhantomData<T>);
 pub(crate) struct Inbox<T>(BufReader<OwnedReadHalf>, PhantomData<T>);
 
 /// Connects to the coordinator, and says who is calling.
-pub(crate) async fn call(address: &str, caller: Caller) -> Result<TcpStream> {
+pub(crate) async fn call(address: &str, role: Role) -> Result<TcpStream> {
     let began = Instant::now();
     let mut stream = loop {
         match TcpStream::connect(address).await {
@@ -31,7 +31,7 @@ pub(crate) async fn call(address: &str, caller: Caller) -> Result<TcpStream> {
             other => break other.with_context(|| format!("cannot reach {address}"))?,
         }
     };
-    send(&mut stream, &caller).await?;
+    send(&mut stream, &role).await?;
     Ok(stream)
 }
 

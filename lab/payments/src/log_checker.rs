@@ -32,7 +32,7 @@ impl AddAssign for Findings {
 ///
 /// The ids and the events in the log must be exactly those of the input, in order. While they are,
 /// one position stands for all of them.
-pub struct Ledger {
+pub struct LogChecker {
     input: Input,
     /// The position after that of the last id in the log.
     seen_end: u64,
@@ -45,8 +45,8 @@ pub struct Ledger {
     findings: Findings,
 }
 
-impl Ledger {
-    /// The ledger of an empty log.
+impl LogChecker {
+    /// The log checker of an empty log.
     pub fn new(input: Input) -> Self {
         let cards = input.cards() as usize;
         let (profiles, events) = (vec![None; cards], vec![0; cards]);
@@ -83,7 +83,13 @@ impl Ledger {
     pub fn audit(&self, table: Table) -> Audit<'_> {
         let end = if table == Table::Seen { self.seen_end } else { self.history_end };
         let kept = self.input.oldest_kept_before(end)..end;
-        Audit { ledger: self, table, kept, last_key: Vec::new(), findings: Findings::default() }
+        Audit {
+            log_checker: self,
+            table,
+            kept,
+            last_key: Vec::new(),
+            findings: Findings::default(),
+        }
     }
 
     fn record_profile(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
@@ -134,7 +140,7 @@ impl Ledger {
 
 /// Compares all rows of one table, in key order, with what the log says it holds.
 pub struct Audit<'a> {
-    ledger: &'a Ledger,
+    log_checker: &'a LogChecker,
     table: Table,
     /// The positions whose ids or events are logged and have not expired.
     kept: std::ops::Range<u64>,
@@ -145,12 +151,12 @@ pub struct Audit<'a> {
 impl Audit<'_> {
     /// Takes the next row.
     pub fn row(&mut self, key: &[u8], value: &[u8]) {
-        let ledger = self.ledger;
+        let log_checker = self.log_checker;
         let logged = match self.table {
-            Table::Profile => ledger.profile_of(key, value).is_some_and(|profile| {
-                ledger.profiles[profile.card_index as usize] == Some(profile.payments)
+            Table::Profile => log_checker.profile_of(key, value).is_some_and(|profile| {
+                log_checker.profiles[profile.card_index as usize] == Some(profile.payments)
             }),
-            table => ledger
+            table => log_checker
                 .payment_of(table, key, value)
                 .is_some_and(|payment| self.kept.contains(&payment.position)),
         };
@@ -167,8 +173,10 @@ impl Audit<'_> {
     /// Counts what never came.
     pub fn finish(self) -> Findings {
         let expected = match self.table {
-            Table::Profile => self.ledger.profiles.iter().flatten().count() as u64,
-            Table::Seen | Table::History => self.ledger.writers(self.kept.start, self.kept.end),
+            Table::Profile => self.log_checker.profiles.iter().flatten().count() as u64,
+            Table::Seen | Table::History => {
+                self.log_checker.writers(self.kept.start, self.kept.end)
+            }
         };
         Findings { lost: expected - (self.findings.rows - self.findings.wrong), ..self.findings }
     }

@@ -1,0 +1,95 @@
+//! What the tasks of one worker share.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tidemark_payments::ReadDigest;
+use tokio::sync::{Mutex, SetOnce};
+use tokio::time::{Instant, sleep_until};
+
+use crate::message::{RunConfig, WorkerMessage};
+use crate::schedule::Ticker;
+use crate::timeline::Work;
+use crate::transport::Outbox;
+
+const DIGESTS_EVERY: Duration = Duration::from_millis(200);
+/// Beyond this many, tasks wait for the checker rather than leave reads unchecked.
+const MAX_DIGESTS: usize = 1 << 16;
+
+/// What the tasks of a worker share: the clock, the counts and the line to the coordinator.
+pub(super) struct Shared {
+    pub run_config: RunConfig,
+    /// Since the last second ended.
+    pub work: RefCell<Work>,
+    pub finishing: Cell<bool>,
+    digests: RefCell<Vec<(u32, ReadDigest)>>,
+    origin: SetOnce<Instant>,
+    outbox: Mutex<Outbox<WorkerMessage>>,
+}
+
+impl Shared {
+    pub fn new(run_config: RunConfig, outbox: Outbox<WorkerMessage>) -> Self {
+        Self {
+            run_config,
+            work: RefCell::default(),
+            finishing: Cell::new(false),
+            digests: RefCell::default(),
+            origin: SetOnce::new(),
+            outbox: Mutex::new(outbox),
+        }
+    }
+
+    pub fn start(&self) {
+        self.origin.set(Instant::now()).expect("the load starts once");
+    }
+
+    pub async fn started(&self) {
+        self.origin.wait().await;
+    }
+
+    /// The time since the load started.
+    pub fn now(&self) -> Duration {
+        self.origin().elapsed()
+    }
+
+    pub async fn sleep_until(&self, moment: Duration) {
+        sleep_until(self.origin() + moment).await;
+    }
+
+    /// A ticker that all tasks of this worker share, and that other workers do not.
+    pub fn ticker(&self, period: Duration) -> Ticker {
+        Ticker::staggered(period, self.run_config.worker, self.run_config.workers.count)
+    }
+
+    pub async fn queue_digest(self: &Rc<Self>, task: u32, digest: ReadDigest) {
+        self.digests.borrow_mut().push((task, digest));
+        if self.digests.borrow().len() >= MAX_DIGESTS {
+            self.send_digests().await;
+        }
+    }
+
+    pub async fn forward_digests(self: Rc<Self>) {
+        self.started().await;
+        loop {
+            self.sleep_until(self.ticker(DIGESTS_EVERY).after(self.now())).await;
+            self.send_digests().await;
+        }
+    }
+
+    pub async fn send_digests(self: &Rc<Self>) {
+        self.send(WorkerMessage::ReadDigests(self.digests.take())).await;
+    }
+
+    /// Sends all of it, even if the caller is dropped on the way.
+    pub async fn send(self: &Rc<Self>, message: WorkerMessage) {
+        let shared = self.clone();
+        let sending = async move { shared.outbox.lock().await.send(&message).await };
+        // If the link is broken, the reader of commands finds out too, and ends the process.
+        let _ = tokio::task::spawn_local(sending).await;
+    }
+
+    fn origin(&self) -> Instant {
+        *self.origin.get().expect("the load has started")
+    }
+}
