@@ -67,6 +67,11 @@ fn the_promises_hold_when_the_cluster_is_recreated() {
     only("cluster_recreated");
 }
 
+#[test]
+fn the_promises_hold_when_a_manifest_is_restored() {
+    only("manifest_restored");
+}
+
 #[tokio::test]
 async fn the_load_and_the_checker_run_against_a_cluster_started_by_hand() {
     let dir = tempfile::tempdir().unwrap();

@@ -59,6 +59,14 @@ pub(crate) fn partition(job: &str, task: u32, store: usize) -> PartitionId {
     PartitionId::new(job, STORES[store], number(task)).expect("the job's name was checked")
 }
 
+/// The store of this task whose manifest or file `message` names.
+pub(crate) fn store_named_in(message: &str, job: &str, task: u32) -> Option<usize> {
+    (0..STORES.len()).find(|&store| {
+        let path = format!("/{}", partition(job, task, store));
+        message.split(&path).skip(1).any(|rest| !rest.starts_with(|it: char| it.is_ascii_digit()))
+    })
+}
+
 pub(crate) fn task_id(job: &str, task: u32) -> TaskId {
     TaskId::new(job, number(task)).expect("the job's name was checked")
 }

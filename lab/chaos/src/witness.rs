@@ -6,7 +6,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
-use tidemark_checker::{Event, Promise, Query, Sighting};
+use tidemark_checker::{Event, Micros, Promise, Query, Sighting};
 use tidemark_client::{Error, LogError, Offset};
 use tidemark_log::Span;
 use tokio::sync::Mutex;
@@ -123,26 +123,38 @@ pub(crate) async fn read_outside(stage: &Stage, task: u32) {
         let committed = stage.crew.post(task).ends[store];
         // Any state will do, or the last commit, or one that is yet to come.
         let at_least = [0, committed, committed, committed + rng.u64(..50)][rng.usize(..4)];
+        let sent = stage.clock.now();
         let result = match rng.u32(..1000) {
             0 => scan(stage, task, store, at_least, EVERYTHING).await,
             1..100 => stage.describe(task, store).await.map(drop).or(Ok(())),
             100..500 => scan(stage, task, store, at_least, rows::random_range(&mut rng)).await,
             _ => get(stage, task, store, at_least, &mut rng).await,
         };
-        expect_sound(stage, task, &result).await;
+        expect_sound(stage, task, store, sent, &result).await;
     }
 }
 
 /// Whether it was answered.
 pub(crate) async fn read_everything(stage: &Stage, task: u32, store: usize, at_least: u64) -> bool {
+    let sent = stage.clock.now();
     let result = scan(stage, task, store, at_least, EVERYTHING).await;
-    expect_sound(stage, task, &result).await;
+    expect_sound(stage, task, store, sent, &result).await;
     result.is_ok()
 }
 
-async fn expect_sound(stage: &Stage, task: u32, result: &Result<(), Error>) {
+async fn expect_sound(
+    stage: &Stage,
+    task: u32,
+    store: usize,
+    sent: Micros,
+    result: &Result<(), Error>,
+) {
     if let Err(error @ Error::Corrupt(_)) = result {
-        stage.broken(Promise::Recovers, format!("an external read of task {task}: {error}")).await;
+        let what = format!("an external read of task {task}: {error}");
+        match rows::store_named_in(&what, &stage.options.job, task) == Some(store) {
+            true => stage.sight(task, store, sent, Sighting::Corrupt(what)).await,
+            false => stage.broken(Promise::Recovers, what).await,
+        }
     }
 }
 

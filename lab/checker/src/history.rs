@@ -212,6 +212,17 @@ pub enum Sighting {
     Forged(Forgery, Reply),
     /// The store was dropped.
     Dropped,
+    /// The manifest is about to be corrupted or deleted. This is recorded before it is.
+    ManifestCorrupted,
+    /// An earlier manifest is about to be put back. This is recorded before it is.
+    RestoreBegan {
+        /// The copy's durable offset.
+        durable: u64,
+    },
+    /// The copy's files are back too, and the primary has found the partition sound.
+    RestoreEnded,
+    /// A call failed with `Corrupt`, and this message names one of the partition's objects.
+    Corrupt(String),
 }
 
 /// A partition's offsets.

@@ -6,6 +6,7 @@
 
 mod changelog;
 mod checker;
+mod durability;
 mod history;
 mod ledger;
 mod owner;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::changelog::{Changelog, Overlay};
+use crate::durability::Durability;
 use crate::ledger::Ledger;
 use crate::staircase::Staircase;
 use crate::verdict::Seconds;
@@ -20,8 +21,7 @@ pub(crate) struct Partition {
     log_end: Staircase<u64>,
     /// The [`rank`] of the lowest epoch that is not fenced.
     epoch: Staircase<u64>,
-    /// The incarnation and its durable offset.
-    durable: Staircase<(u64, u64)>,
+    durable: Durability,
     /// The incarnation, and the offset below which it serves no external reader.
     filled_at: Staircase<(u64, u64)>,
     /// As last reported.
@@ -73,6 +73,10 @@ impl Partition {
             }
             Sighting::Forged(forgery, reply) => return self.check_forgery(forgery, reply, verdict),
             Sighting::Dropped => return self.epoch.raise(at, self.epoch.before(sent) | DROPPED),
+            Sighting::ManifestCorrupted => return self.durable.damage(at),
+            Sighting::RestoreBegan { durable } => return self.durable.begin_restore(at, durable),
+            Sighting::RestoreEnded => return self.durable.end_restore(at),
+            Sighting::Corrupt(error) => return self.check_corruption(sent, at, &error, verdict),
         };
         if needed <= self.log.end() {
             self.compare(at, &sighting, verdict);
@@ -132,7 +136,7 @@ impl Partition {
         state: Observation,
         verdict: &mut Verdict,
     ) -> u64 {
-        let earlier = self.durable.before(sent);
+        let earlier = self.durable.report(sent, at, state);
         if (state.incarnation, state.durable) < earlier || state.applied < state.durable {
             let summary = format!(
                 "{} store {} reported {state:?}, after (incarnation, durable) was {earlier:?}",
@@ -141,9 +145,16 @@ impl Partition {
             );
             verdict.violate(Promise::Saved, summary, Vec::new());
         }
-        self.durable.raise(at, (state.incarnation, state.durable));
         self.applied = state.applied;
         state.applied
+    }
+
+    fn check_corruption(&self, sent: Micros, at: Micros, error: &str, verdict: &mut Verdict) {
+        if self.durable.was_under_repair(sent, at) {
+            return verdict.reach("corrupt_during_a_repair");
+        }
+        let summary = format!("{} store {} failed with: {error}", Seconds(at), self.store);
+        verdict.violate(Promise::Recovers, summary, Vec::new());
     }
 
     fn check_fencing(

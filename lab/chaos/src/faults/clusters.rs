@@ -23,7 +23,7 @@ use crate::stage::Stage;
 
 const COPIES_AT_ONCE: usize = 16;
 /// Time for the last requests of the dead nodes to pass their links.
-const REQUESTS_LAND: Duration = Duration::from_millis(500);
+pub(super) const REQUESTS_LAND: Duration = Duration::from_millis(500);
 
 /// Starts a node on a copy of the live bucket, and at once drops and fills a store through it.
 pub(super) async fn copy_bucket(mut strike: Strike<'_>) -> Result<()> {
@@ -100,7 +100,7 @@ fn url(site: &Site, name: &str) -> String {
     format!("http://{}/{name}", site.storage.process.address())
 }
 
-fn bucket(site: &Site, name: &str) -> Result<Storage> {
+pub(super) fn bucket(site: &Site, name: &str) -> Result<Storage> {
     Ok(Storage::new(Env::system(), Arc::new(Cloud::open(&url(site, name), Env::system())?)))
 }
 

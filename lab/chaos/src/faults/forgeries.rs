@@ -52,7 +52,11 @@ async fn send_each(Strike { stage, .. }: &Strike<'_>, task: u32, store: usize) -
     Ok(())
 }
 
-fn request(forgery: Forgery, partition: wire::Partition, now: &wire::Description) -> request::Body {
+pub(super) fn request(
+    forgery: Forgery,
+    partition: wire::Partition,
+    now: &wire::Description,
+) -> request::Body {
     let open = |claim| {
         request::Body::Open(wire::Open {
             partition: Some(partition.clone()),

@@ -7,6 +7,7 @@ mod forgeries;
 mod links;
 mod nodes;
 mod owners;
+mod restores;
 mod services;
 mod sleepers;
 mod tokens;
@@ -100,6 +101,7 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_site("node_kill_then_stop", |s| Box::pin(nodes::kill_then_stop(s))),
     on_site("bucket_copied", |s| Box::pin(clusters::copy_bucket(s))),
     on_site("cluster_recreated", |s| Box::pin(clusters::recreate_cluster(s))),
+    on_site("manifest_restored", |s| Box::pin(restores::restore_manifest(s))),
     on_site("disk_old", |s| Box::pin(nodes::bring_back_old_disk(s))),
     on_site("disk_corrupt", |s| Box::pin(nodes::damage_disk(s))),
     on_site("disk_full", |s| Box::pin(nodes::fill_disk(s))),

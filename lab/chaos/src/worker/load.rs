@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidemark_checker::{Event, Key, Promise, Query, Value, Write};
+use tidemark_checker::{Event, Key, Micros, Promise, Query, Sighting, Value, Write};
 use tidemark_client::{Client, Error, Store};
 use tidemark_log::LogClient;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -27,6 +27,8 @@ struct Load {
     ahead_ms: u64,
     /// Reads that were prefetched, perhaps some transactions ago.
     prefetched: Vec<(usize, Query)>,
+    /// When the last transaction that ended well began, or else the open. An error is of a later request.
+    sound_at: Micros,
 }
 
 /// Owns the task whenever it is assigned here.
@@ -41,12 +43,15 @@ pub(super) async fn attend(worker: Arc<Worker>, client: Client, log: LogClient, 
         }
         worker.tell(News::Presence(task, Presence::Busy));
         let tap = LogTap { worker: worker.clone(), task, log: log.clone(), heard: Arc::default() };
+        let mut sound_at = briefing.clock.now();
         let result = match Session::open(&client, tap).await {
             Err(error) => Err(error),
             Ok(session) => {
                 let (worker, rng, prefetched) = (worker.clone(), rng.fork(), Vec::new());
-                let mut load = Load { worker, task, session, rng, ahead_ms: 0, prefetched };
+                let mut load =
+                    Load { worker, task, session, rng, ahead_ms: 0, prefetched, sound_at };
                 let result = load.run().await;
+                sound_at = load.sound_at;
                 load.session.close(
                     result.clone().map_or_else(|why| why.to_string(), |()| "it left".into()),
                 );
@@ -56,7 +61,14 @@ pub(super) async fn attend(worker: Arc<Worker>, client: Client, log: LogClient, 
         if let Err(error) = result {
             tracing::info!(task, %error, "the task is dropped");
             if matches!(error, Error::Invalid(_) | Error::Denied(_) | Error::Corrupt(_)) {
-                worker.record(Event::Broken(Promise::Recovers, format!("task {task}: {error}")));
+                let what = format!("task {task}: {error}");
+                worker.record(match (error, rows::store_named_in(&what, &briefing.job, task)) {
+                    (Error::Corrupt(_), Some(store)) => {
+                        let sighting = Sighting::Corrupt(what);
+                        Event::Partition { task, store, sent: sound_at, sighting }
+                    }
+                    _ => Event::Broken(Promise::Recovers, what),
+                });
             }
         }
         worker.tell(News::Presence(task, Presence::Absent));
@@ -88,7 +100,9 @@ impl Load {
                 }
                 _ => {
                     let (began, before) = (Instant::now(), self.session.operations);
+                    let now = worker.briefing.clock.now();
                     self.transaction().await?;
+                    self.sound_at = now;
                     let operations = (self.session.operations - before) as f64;
                     let seconds = operations / worker.briefing.task_operations_per_s as f64;
                     sleep_until(began + Duration::from_secs_f64(seconds)).await;
