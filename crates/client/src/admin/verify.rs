@@ -89,6 +89,24 @@ impl Client {
         if !description.exists {
             return Err(Error::Invalid(format!("{partition} was never opened, or was dropped")));
         }
+        let verified = self.verify_described(partition, &description, log, memory_bytes).await;
+        // A store that was made anew meanwhile may have another log, or other settings.
+        if let Err(Error::Corrupt(_)) = verified
+            && let Ok(now) = self.describe(partition).await
+            && (now.incarnation != description.incarnation || !now.exists)
+        {
+            return Err(Error::Retry(format!("{partition} was dropped while it was verified")));
+        }
+        verified
+    }
+
+    async fn verify_described(
+        &self,
+        partition: &PartitionId,
+        description: &wire::Description,
+        log: &dyn Changelog,
+        memory_bytes: u64,
+    ) -> Result<Verified, Error> {
         let files = self.verify_on_nodes(partition).await?;
         let reader = self.reader(partition.clone(), Offset::ZERO, self.0.config.timeout);
         let scan = reader.scan(Range::all()).await?;
@@ -104,7 +122,7 @@ impl Client {
         };
         let (offset, stored) = (scan.offset, scan.value.try_fold(Digest::default(), add).await?);
         let extent = log.extent_with(partition, offset).await?;
-        check_log(partition, &description, offset, &extent)?;
+        check_log(partition, description, offset, &extent)?;
         let from = extent.replay_from.filter(|&from| offset >= from.max(extent.intact_from));
         let compared = match from {
             Some(from) => {
