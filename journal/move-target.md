@@ -70,6 +70,6 @@ had 21 to 24 partitions within 8 s in all seven without the wait, and 20 to 24 i
 ## Found on the way
 
 - A follower's answer from before a drop could, by our reading, have set the floor to an offset that was no segment's end. The owner would have
-  stopped as fenced. News now names its incarnation, and such an answer is ignored. No test reaches that.
+  stopped as fenced. News now names its incarnation, and such an answer is ignored. It [has a test now](regressions.md).
 - A node that woke took its own pause for a hung disk, and said so. The disk now gets another deadline.
 - With two of four nodes gone and their disks full, a primary's own file was once evicted, and a read waited 201 ms. We left that.

@@ -9,7 +9,7 @@ real client, node, tree and cluster under every fault, many hours a minute, and 
 ```
 cargo run -p tidemark-sim -- run --seeds 1000    # prints the seeds that fail
 cargo run -p tidemark-sim -- replay 4241         # prints every event of one
-scripts/mutants                                  # breaks the store nine ways, and expects to notice
+scripts/mutants                                  # breaks nine rules and reverts past fixes, and expects to notice
 ```
 
 ## The executor
@@ -85,7 +85,7 @@ With that, and the row cache and hot sets, seeds 0 to 9,999 ran again: 456 simul
 reads, 69,000 takeovers, no violation. All nine mutants were caught again.
 
 These seeds stay in the test. But a seed means one history only for one version of the code: any change
-that draws another random number sends it elsewhere. The seeds are a record more than a guard.
+that draws another random number sends it elsewhere. The seeds are a record more than a guard, so each bug has [a directed test](regressions.md) too.
 
 ## Checks that can fail
 

@@ -41,6 +41,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_object_over_4_mib_is_not_decoded() {
+        let decodes = |len| unseal::<String>(&seal(&"x".repeat(len))).is_ok();
+        assert_eq!([decodes(4_000_000), decodes(4 << 20)], [true, false]);
+    }
+
+    #[test]
     fn any_flipped_or_missing_byte_is_noticed() {
         let sealed = seal(&"a message".to_owned());
         assert_eq!(unseal::<String>(&sealed).unwrap(), "a message");

@@ -233,6 +233,13 @@ async fn a_partition_that_fills_the_memory_is_refused_while_its_neighbour_is_not
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_to_verify_takes_under_2_kb_while_it_waits() {
+    let verify = request::Body::Verify(wire::Verify::default());
+    let size_bytes = size_of_val(&*Rig::new().await.session.answer(verify));
+    assert!(size_bytes <= 2 << 10, "{size_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pinned_view_stays_at_its_offset_until_it_is_left_idle() {
     let rig = Rig::new().await;
     rig.open(1, 0).await;

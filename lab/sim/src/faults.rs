@@ -403,3 +403,41 @@ async fn cut_compactions_short(world: Arc<World>, _storm: Arc<()>) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::channel::oneshot;
+
+    use super::*;
+    use crate::trace::Trace;
+
+    /// A partition of which nothing is left looks new, and no store could tell.
+    #[test]
+    fn damage_never_removes_the_last_object_of_a_partition() {
+        let world = &World::new(0, Trace::new(oneshot::channel().0), false);
+        let partition = Partition { task: 0, store: 0 };
+        let story = async {
+            (0..world.plan.nodes)
+                .map(Host::Node)
+                .chain([Host::Worker(0)])
+                .for_each(|it| revive(world, it));
+            let has_file = || manifests::any_live_object(world, partition).is_some();
+            assert!(world.until(Duration::from_secs(600), has_file).await);
+            let live = || {
+                let mut paths = world.objects.paths();
+                paths.retain(|path| manifests::is_live(world, partition, path));
+                paths.len()
+            };
+            assert!(live() > 1);
+            for _ in 0..1000 {
+                // It is given no time to restore anything.
+                _ = damage(world, partition).now_or_never();
+                world.ledgers.of(partition).corrupt.clear();
+            }
+            assert_eq!(live(), 1);
+        };
+        assert!(world.executor.run(story).is_ok());
+        world.executor.shut_down();
+    }
+}

@@ -1,4 +1,4 @@
-//! Planned moves of tasks that flush all the time, to a node that is slow to load what they flush.
+//! Nodes that are slow to load files, as the target of a move or as a standby.
 
 mod rig;
 
@@ -12,10 +12,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tidemark_client::{Client, Config, Store, Task};
 use tidemark_env::Env;
-use tidemark_protocol::Timestamp;
+use tidemark_protocol::{LogEpoch, Offset, PartitionId, Timestamp};
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 
-use self::rig::{Wires, busy_once};
+use self::rig::{Wires, busy_once, open};
 
 const SLOTS: u32 = 12;
 const NODES: [&str; 3] = ["first", "second", "third"];
@@ -161,4 +161,31 @@ async fn a_handover_waits_no_longer_for_a_slow_move_target_than_a_claim_waits_fo
     let metrics = join_during(Duration::from_millis(800), work).await;
     assert!(metrics["primary_partitions"] >= 3, "{metrics:?}");
     assert_eq!(metrics["reads_behind"], 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standbys_late_answer_from_before_a_drop_does_not_become_the_floor() {
+    let env = &Env::seeded(1);
+    let (cloud, wires) = (Arc::new(Cloud::in_memory(env.clone())), Wires::new(env, SLOTS));
+    let slow = SlowFiles { env: env.clone(), delay: Duration::from_millis(800), cloud };
+    let slow = Storage::new(env.clone(), Arc::new(slow));
+    for address in &NODES[..2] {
+        wires.start(address, &slow).await;
+    }
+    let client = &Client::on(env.clone(), wires, Config::new(NODES[..2].iter().copied()));
+    let write = async |task: &mut Task, rows: u8| {
+        (0..rows).for_each(|row| task.put(Store(0), &[row], &[], Timestamp(1)).unwrap());
+        task.commit(0).await.unwrap();
+    };
+    let mut old = open(client, "job", 0, LogEpoch(1)).await;
+    env.sleep(Duration::from_secs(1)).await;
+    write(&mut old, 10).await;
+    // The standby is still loading offset 10 when the next store's only segment ends at 20.
+    env.timeout(Duration::from_millis(100), old.flush()).await.unwrap_err();
+    assert_eq!(old.offsets(Store(0)).floor, Offset(0));
+    drop(old);
+    client.drop_store(&PartitionId::new("job", "store", 0).unwrap()).await.unwrap();
+    let mut new = open(client, "job", 0, LogEpoch(2)).await;
+    write(&mut new, 20).await;
+    assert_eq!(new.flush().await, Ok(()));
 }

@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tidemark_client::{
-    Answer, Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Task, TaskId, Timestamp,
+    Answer, Changelog, Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Task, TaskId,
+    Timestamp,
 };
 use tidemark_env::Env;
 use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::wire::{self, reply};
-use tidemark_protocol::{Reason, Refusal};
+use tidemark_protocol::{PartitionId, Reason, Refusal, Settings};
 
 use crate::log::{Log, SYNC};
 use crate::nodes::{Cue, FIRST, Nodes, SECOND};
@@ -418,6 +419,17 @@ async fn an_overtaken_replay_from_empty_goes_on_only_if_it_has_read_nothing_and_
             assert_eq!(get(&mut task, "key").await, None, "the row outlived its delete");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_that_finds_another_filling_the_store_is_fenced() {
+    let (world, partition) = (World::new(|_| {}), PartitionId::new("job", "store", 0).unwrap());
+    let moving = wire::Description { incarnation: 1, applied: 5, durable: 3, ..Default::default() };
+    let is_open = |body: &Body| matches!(body, Body::Open(_));
+    world.nodes.script(once(is_open, Cue::Reply(reply::Body::Description(moving))));
+    let extent = world.log.extent(&partition).await.unwrap();
+    let import = world.client.import(&partition, Settings::default(), &extent, None).await;
+    assert!(matches!(import, Err(Error::Fenced(_))), "{:?}", import.err());
 }
 
 #[tokio::test(start_paused = true)]

@@ -307,6 +307,14 @@ fn a_slot_waits_for_its_target_to_be_warm_and_then_for_its_release() {
 }
 
 #[test]
+fn no_placement_follows_the_highest_version() {
+    let mut model = Model::new(2, 8);
+    model.lease(0).draining = true;
+    model.placement.version = u64::MAX - 1;
+    assert_eq!((model.settle(), model.placement.version), (1, u64::MAX));
+}
+
+#[test]
 fn a_member_that_has_left_is_never_admitted_again() {
     let mut model = Model::new(2, 8);
     let id = model.placement.seats[1].id;

@@ -224,9 +224,33 @@ fn allot(bids: &[Bid], room_bytes: u64) -> Vec<bool> {
 
 #[cfg(test)]
 mod tests {
+    use std::task::{Context, Wake, Waker};
+
+    use futures::FutureExt;
+
     use super::*;
 
     const STANDBY: Bid = Bid { is_served: false, has_place: true, size_bytes: 400, heat: 100 };
+
+    #[test]
+    fn a_review_that_runs_the_moment_it_is_asked_for_sees_the_new_file() {
+        #[derive(Default)]
+        struct Review {
+            room: DiskRoom,
+            seen_bytes: AtomicU64,
+        }
+        impl Wake for Review {
+            fn wake(self: Arc<Self>) {
+                self.seen_bytes.store(self.room.size_bytes.value(), Relaxed);
+            }
+        }
+        let review = Arc::new(Review::default());
+        let (mut asked, waker) =
+            (review.room.changed.notified().boxed(), Waker::from(review.clone()));
+        assert!(asked.poll_unpin(&mut Context::from_waker(&waker)).is_pending());
+        let _file = review.room.add(&Standing::default(), 400);
+        assert_eq!(review.seen_bytes.load(Relaxed), 400);
+    }
 
     #[test]
     fn what_is_served_comes_first_and_then_what_is_read_most() {

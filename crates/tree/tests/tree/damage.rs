@@ -1,11 +1,12 @@
 //! A corrupt or missing object is an error that names it, and never reads as "absent".
 
 use bytes::Bytes;
-use tidemark_protocol::{Generation, Incarnation, PartitionId, Settings};
+use crc_fast::crc32_iscsi;
+use tidemark_protocol::{Generation, Incarnation, PartitionId, Settings, Timestamp};
 use tidemark_storage::Bucket;
-use tidemark_tree::{Config, Error, Head};
+use tidemark_tree::{Config, Error, Head, Writer};
 
-use crate::world::{Disk, MANIFEST, World, all_rows, head, key, put, value};
+use crate::world::{Disk, MANIFEST, World, all_rows, head, key, put, records, value};
 
 fn names<T>(result: &Result<T, Error>, path: &str) -> bool {
     matches!(result, Err(Error::Corrupt { object, .. }) if object == path)
@@ -26,6 +27,10 @@ fn spoilt(sound: &Bytes) -> impl Iterator<Item = Vec<u8>> {
         flipped[at] ^= 1 << (at % 8);
         [flipped, sound[..at].to_vec()]
     })
+}
+
+fn position(bytes: &[u8], part: &[u8]) -> usize {
+    bytes.windows(part.len()).position(|window| window == part).unwrap()
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,4 +140,53 @@ async fn compactions_go_around_a_corrupt_file() {
     assert_eq!(node.metric("failed_compactions"), 1);
     assert!(names(&view.get(&key(0)).await, &path));
     assert_eq!(view.get(&key(100)).await.unwrap().unwrap().value, value(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_out_of_order_behind_a_good_checksum_fail_their_compaction_and_not_the_node() {
+    /// Adding the polynomial of CRC-32C to some bytes, at any place, leaves their checksum as it is.
+    const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+    let world = World::new(1);
+    // These do not compress, so each key is in the file as it is.
+    let key_of = |number: u8| [&[number][..], &value(number.into())].concat();
+    let publish = async |writer: &Writer| {
+        let rows = (0..6).map(|number| (key_of(number), Some(value(100 + u64::from(number))), 0));
+        let batch = writer.batch(records(rows), Timestamp::ZERO);
+        writer.publish(vec![batch], head(Settings::default())).await.unwrap();
+    };
+    publish(&world.node(&Config::default(), None).claim().await).await;
+    let path = world.files().await.remove(0).path;
+    let mut bytes = world.read(&path).await.to_vec();
+    let at = position(&bytes, &key_of(3));
+    bytes[at..].iter_mut().zip(POLYNOMIAL).for_each(|(byte, bits)| *byte ^= bits);
+    world.write(&path, bytes).await;
+
+    let node = world.node(&Config::default(), None);
+    assert!(node.refresh().await.get(&key_of(0).into()).await.is_ok(), "the checksum is bad");
+    let writer = node.claim().await;
+    for _ in 0..20 {
+        publish(&writer).await;
+    }
+    world.settle().await;
+    assert_eq!(node.metric("failed_compactions"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_gives_open_files_each_others_bounds_is_corrupt() {
+    let world = World::new(1);
+    let node = world.node(&Config { file_bytes: 2000, ..Config::default() }, None);
+    put(&node.claim().await, 0..100).await.unwrap();
+    let (files, mut manifest) = (world.files().await, world.read(MANIFEST).await.to_vec());
+    let seal = u32::from_le_bytes(manifest.split_off(manifest.len() - 4).try_into().unwrap());
+    let seed = seal ^ crc32_iscsi(&manifest);
+    let [one, other] = [0, 1].map(|file| {
+        let nonce = u64::from_str_radix(files[file].path.rsplit('-').next().unwrap(), 16).unwrap();
+        position(&manifest, &nonce.to_le_bytes())
+    });
+    (0..8).for_each(|byte| manifest.swap(one + byte, other + byte));
+    manifest.extend((crc32_iscsi(&manifest) ^ seed).to_le_bytes());
+    world.write(MANIFEST, manifest).await;
+
+    assert!(world.node(&Config::default(), None).tree.refresh().await.is_ok());
+    assert!(names(&node.tree.claim(&|| true).await, MANIFEST));
 }

@@ -4,6 +4,7 @@ mod caches;
 mod compactions;
 mod damage;
 mod fixture;
+mod late_uploads;
 mod model;
 mod primaries;
 mod restore;

@@ -138,3 +138,35 @@ async fn run(world: Arc<World>, worker: Process, client: Client, task: usize) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::channel::oneshot;
+    use futures::future::select;
+
+    use super::*;
+    use crate::oracle::convergence;
+    use crate::plan::Partition;
+    use crate::trace::Trace;
+
+    /// Empty commits reach no node, so such an owner could not know that its store was dropped.
+    #[test]
+    fn owners_are_not_sent_to_rest_while_a_dropped_partition_has_only_empty_commits() {
+        let rest = |dropped| {
+            let world = &World::new(0, Trace::new(oneshot::channel().0), false);
+            world.ledgers.of(Partition { task: 0, store: 0 }).dropped = dropped;
+            let commits = async {
+                for _ in 0..20 {
+                    world.sleep(Duration::from_secs(1)).await;
+                    (0..world.plan.tasks)
+                        .for_each(|task| world.workers.assignment(task).commits += 1);
+                }
+            };
+            let story = select(Box::pin(convergence::check(world)), Box::pin(commits));
+            assert!(world.executor.run(story).is_ok());
+            world.executor.shut_down();
+            world.workers.is_idle()
+        };
+        assert_eq!([rest(false), rest(true)], [true, false]);
+    }
+}

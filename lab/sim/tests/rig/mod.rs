@@ -60,14 +60,14 @@ impl Network for Wires {
 }
 
 /// Confirms everything and keeps nothing. As a producer, it is the end of its one partition.
-struct Log(Offset);
+struct Log(Offset, LogEpoch);
 
 #[async_trait]
 impl Changelog for Log {
     async fn fence(&self, _: &TaskId, _: &[Name]) -> Result<Ownership, LogError> {
         let (id, start) = (ChangelogId::default(), self.0);
         let extents = vec![Extent { id, intact_from: start, replay_from: Some(start), end: start }];
-        let (producer, epoch) = (Box::new(Self(start)), Some(LogEpoch(1)));
+        let (producer, epoch) = (Box::new(Self(start, self.1)), Some(self.1));
         Ok(Ownership { producer, epoch, position: None, extents })
     }
 
@@ -106,10 +106,15 @@ impl Producer for Log {
     }
 }
 
+/// Opens the task on an empty log.
+pub async fn open(client: &Client, job: &str, index: u32, epoch: LogEpoch) -> Task {
+    let (id, stores) = (TaskId::new(job, index).unwrap(), [StoreSpec::new("store")]);
+    client.open(id, Arc::new(Log(Offset(0), epoch)), &stores).await.unwrap()
+}
+
 /// Has a busy spell, with several flushes and some reads, and leaves its last records unflushed.
 pub async fn busy_once(client: &Client, job: &str, index: u32) -> Task {
-    let (id, stores) = (TaskId::new(job, index).unwrap(), [StoreSpec::new("store")]);
-    let mut task = client.open(id, Arc::new(Log(Offset(0))), &stores).await.unwrap();
+    let mut task = open(client, job, index, LogEpoch(1)).await;
     for round in 0..6u8 {
         task.flush().await.unwrap();
         task.get(Store(0), &[0, round]).await.unwrap();

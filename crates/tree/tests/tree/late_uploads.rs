@@ -1,0 +1,63 @@
+//! A PUT may land long after it was sent. Its file must not stay in the bucket for good.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_storage::Bucket;
+use tidemark_tree::{Config, Writer};
+
+use crate::world::{LATENCY, World, put};
+
+/// Long after the grace period, and within the 45 s that a PUT is given to land.
+const LATE: Duration = Duration::from_secs(35);
+
+fn config() -> Config {
+    Config { delete_grace: Duration::from_secs(1), ..Config::default() }
+}
+
+/// Has `old` abandon an upload whose answer is lost, and gives the object that it wrote.
+async fn abandon_upload(world: &World, old: Writer) -> (String, Bytes) {
+    let before = world.files().await;
+    world.env.timeout(LATENCY * 3 / 2, put(&old, 10..20)).await.unwrap_err();
+    let path = world.files().await.into_iter().find(|file| !before.contains(file)).unwrap().path;
+    let bytes = world.read(&path).await;
+    (path, bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_upload_that_lands_after_its_delete_is_deleted_again() {
+    let world = World::new(1);
+    let node = world.node(&config(), None);
+    let old = node.claim().await;
+    put(&old, 0..10).await.unwrap();
+    let _new = world.node(&config(), None).claim().await;
+    // The new primary is idle, and has swept for the last time.
+    world.settle().await;
+    node.link.state.lock().lost_answers_percent = 100;
+    let (path, bytes) = abandon_upload(&world, old).await;
+    node.link.state.lock().lost_answers_percent = 0;
+
+    world.env.sleep(LATE).await;
+    assert_eq!(world.files().await.len(), 1);
+    world.write(&path, bytes).await;
+    world.settle().await;
+    assert_eq!(world.files().await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_primary_finds_a_dead_primarys_upload_that_lands_after_its_first_sweep() {
+    let world = World::new(1);
+    let node = world.node(&config(), None);
+    let old = node.claim().await;
+    put(&old, 0..10).await.unwrap();
+    node.link.state.lock().lost_answers_percent = 100;
+    let (path, bytes) = abandon_upload(&world, old).await;
+    node.set_down(true);
+    world.cloud.delete(std::slice::from_ref(&path)).await.unwrap();
+
+    let _new = world.node(&config(), None).claim().await;
+    world.env.sleep(LATE).await;
+    world.write(&path, bytes).await;
+    world.settle().await;
+    assert_eq!(world.files().await.len(), 1);
+}

@@ -1,0 +1,305 @@
+//! Verifies, rebuilds and replays beside an owner, and a log that forgets. None may cry "corrupt".
+
+#[expect(dead_code, reason = "these tests bring a log of their own")]
+mod rig;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tidemark_client::{
+    Changelog, Client, Config, Error, Extent, LogError, Ownership, Producer, Store, StoreSpec,
+    Task, Verified,
+};
+use tidemark_env::Env;
+use tidemark_protocol::wire::{Replies, Requests};
+use tidemark_protocol::{
+    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, RecordsBuilder, Segment, Settings,
+    TaskId, Timestamp,
+};
+use tidemark_rpc::{Broken, Network};
+use tidemark_storage::{Cloud, Storage};
+
+use self::rig::Wires;
+
+const NODE: &str = "node";
+const SLOW: Duration = Duration::from_secs(1);
+
+/// One caller's way to a log that has one record at each offset, and gives one at a time.
+#[derive(Clone)]
+struct Log {
+    env: Env,
+    /// How long its answer about the extent takes to arrive.
+    delay: Duration,
+    state: Arc<Mutex<State>>,
+    /// As a producer.
+    epoch: u64,
+}
+
+#[derive(Default)]
+struct State {
+    records: Vec<Records>,
+    intact_from: Offset,
+    is_trimmed: bool,
+    id: u8,
+    epoch: u64,
+}
+
+impl State {
+    fn extent(&self) -> Extent {
+        Extent {
+            id: ChangelogId::new(&[self.id]).unwrap(),
+            intact_from: self.intact_from,
+            replay_from: (!self.is_trimmed).then_some(Offset::ZERO),
+            end: Offset(self.records.len() as u64),
+        }
+    }
+
+    /// Every key is deleted in the end, so compaction leaves nothing.
+    fn compact(&mut self) {
+        self.records.fill(Records::default());
+        self.intact_from = self.extent().end;
+    }
+
+    fn trim(&mut self) {
+        self.compact();
+        self.is_trimmed = true;
+    }
+}
+
+#[async_trait]
+impl Changelog for Log {
+    async fn fence(&self, _: &TaskId, _: &[Name]) -> Result<Ownership, LogError> {
+        let mut state = self.state.lock();
+        state.epoch += 1;
+        let producer = Box::new(Self { epoch: state.epoch, ..self.clone() });
+        let (epoch, extents) = (Some(LogEpoch(state.epoch)), vec![state.extent()]);
+        Ok(Ownership { producer, epoch, position: None, extents })
+    }
+
+    async fn extent(&self, _: &PartitionId) -> Result<Extent, LogError> {
+        let extent = self.state.lock().extent();
+        self.env.sleep(self.delay).await;
+        Ok(extent)
+    }
+
+    async fn read(
+        &self,
+        _: &PartitionId,
+        from: Offset,
+        _: Offset,
+        _: usize,
+    ) -> Result<Segment, LogError> {
+        let records = {
+            let state = self.state.lock();
+            if state.is_trimmed && from < state.intact_from {
+                return Err(LogError::Lost("they were trimmed".into()));
+            }
+            state.records[from.0 as usize].clone()
+        };
+        self.env.sleep(self.delay).await;
+        Ok(Segment { start: from, end: Offset(from.0 + 1), records })
+    }
+}
+
+#[async_trait]
+impl Producer for Log {
+    async fn send(&mut self, _: usize, records: Records) -> Result<(), LogError> {
+        for record in records.iter() {
+            let mut one = RecordsBuilder::default();
+            one.push(record).unwrap();
+            self.state.lock().records.push(one.finish());
+        }
+        Ok(())
+    }
+
+    async fn commit(&mut self, _: u64) -> Result<Vec<Offset>, LogError> {
+        Ok(vec![self.state.lock().extent().end])
+    }
+
+    async fn abort(&mut self) -> Result<Vec<Offset>, LogError> {
+        unreachable!("nothing aborts")
+    }
+
+    async fn confirm(&mut self) -> Result<(), LogError> {
+        if self.state.lock().epoch == self.epoch { Ok(()) } else { Err(LogError::Fenced) }
+    }
+}
+
+/// Holds each message up on its way to the node.
+struct SlowWires(Env, Arc<Wires>);
+
+impl Network for SlowWires {
+    fn connect(
+        &self,
+        address: &str,
+        requests: BoxStream<'static, Requests>,
+    ) -> BoxStream<'static, Result<Replies, Broken>> {
+        let env = self.0.clone();
+        let late = requests.then(move |message| env.sleep(SLOW / 10).map(|()| message));
+        self.1.connect(address, late.boxed())
+    }
+}
+
+struct World {
+    env: Env,
+    wires: Arc<Wires>,
+    client: Client,
+    log: Log,
+    slow_log: Log,
+    partition: PartitionId,
+}
+
+impl World {
+    async fn new() -> Self {
+        let env = Env::seeded(1);
+        let wires = Wires::new(&env, 1);
+        wires
+            .start(NODE, &Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone()))))
+            .await;
+        let client = Client::on(env.clone(), wires.clone(), Config::new([NODE]));
+        let log = Log { env: env.clone(), delay: Duration::ZERO, state: Arc::default(), epoch: 0 };
+        let slow_log = Log { delay: SLOW, ..log.clone() };
+        let partition = PartitionId::new("job", "store", 0).unwrap();
+        Self { env, wires, client, log, slow_log, partition }
+    }
+
+    fn slow_client(&self) -> Client {
+        let network = Arc::new(SlowWires(self.env.clone(), self.wires.clone()));
+        Client::on(self.env.clone(), network, Config::new([NODE]))
+    }
+
+    async fn open(&self, log: &Log) -> Result<Task, Error> {
+        let (task, log) = (self.partition.task.clone(), Arc::new(log.clone()));
+        self.client.open(task, log, &[StoreSpec::new("store")]).await
+    }
+
+    /// A new owner writes three keys and deletes them again. All of that is then durable.
+    async fn write(&self) {
+        let mut task = self.open(&self.log).await.unwrap();
+        (0..3).for_each(|key| task.put(Store(0), &[key], b"value", Timestamp(1)).unwrap());
+        (0..3).for_each(|key| task.delete(Store(0), &[key], Timestamp(1)).unwrap());
+        task.commit(0).await.unwrap();
+        task.flush().await.unwrap();
+    }
+
+    /// Does `action`, and `other` once `delay` has passed.
+    async fn race<T>(
+        &self,
+        action: impl Future<Output = T>,
+        delay: Duration,
+        other: impl AsyncFnOnce(),
+    ) -> T {
+        tokio::join!(biased; action, self.env.sleep(delay).then(|()| other())).0
+    }
+
+    async fn verify(&self) -> Result<Verified, Error> {
+        self.client.verify(&self.partition, &self.slow_log, 1 << 20).await
+    }
+
+    async fn rebuild(&self) -> Result<Offset, Error> {
+        self.client.rebuild(&self.partition, &self.slow_log, Some(Settings::default()), None).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_does_not_take_a_store_that_is_opened_meanwhile_for_another_logs() {
+    let (mut unknown, mut sound) = (0, 0);
+    for step in 0..8 {
+        let world = World::new().await;
+        let client = world.slow_client();
+        let verify = client.verify(&world.partition, &world.log, 1 << 20);
+        match world.race(verify, SLOW * (2 * step + 1) / 20, async || world.write().await).await {
+            Err(Error::Invalid(_)) => unknown += 1,
+            verified => sound += u32::from(verified.unwrap().compared),
+        }
+    }
+    assert!(unknown > 0 && sound > 0 && unknown + sound == 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_does_not_report_corruption_if_the_store_and_its_log_are_made_anew_under_it() {
+    let mut retries = 0;
+    for step in 0..8 {
+        let world = World::new().await;
+        world.write().await;
+        let client = world.slow_client();
+        let start_over = async || {
+            world.client.drop_store(&world.partition).await.unwrap();
+            *world.log.state.lock() = State { id: 1, epoch: 1, ..State::default() };
+            world.write().await;
+        };
+        let verify = client.verify(&world.partition, &world.log, 1 << 20);
+        match world.race(verify, SLOW * (2 * step + 1) / 20, start_over).await {
+            Err(Error::Retry(_)) => retries += 1,
+            verified => assert!(verified.unwrap().compared),
+        }
+    }
+    assert!(retries > 0);
+}
+
+/// By then a verify has asked for the extent and read the first put, but no delete.
+const MID_VERIFY: Duration = Duration::from_millis(1500);
+
+#[tokio::test(start_paused = true)]
+async fn verify_compares_no_rows_if_the_log_forgets_records_under_it() {
+    for forget in [State::compact, State::trim] {
+        let world = World::new().await;
+        world.write().await;
+        assert!(world.verify().await.unwrap().compared);
+        let go_on = async || {
+            world.write().await;
+            forget(&mut world.log.state.lock());
+        };
+        assert!(!world.race(world.verify(), MID_VERIFY, go_on).await.unwrap().compared);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_compares_no_rows_if_the_log_is_compacted_to_exactly_its_offset() {
+    let world = World::new().await;
+    world.write().await;
+    let compact = async || world.log.state.lock().compact();
+    let verified = world.race(world.verify(), MID_VERIFY, compact).await.unwrap();
+    assert_eq!((verified.offset, verified.compared), (Offset(6), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_owner_whose_replay_is_trimmed_away_behind_a_new_one_is_fenced() {
+    let world = World::new().await;
+    world.write().await;
+    world.client.drop_store(&world.partition).await.unwrap();
+    let take_over = async || {
+        world.write().await;
+        world.log.state.lock().trim();
+    };
+    let opened = world.race(world.open(&world.slow_log), SLOW / 2, take_over).await;
+    assert!(matches!(opened, Err(Error::Fenced(_))), "{:?}", opened.err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_whose_replay_is_trimmed_away_behind_an_owner_is_fenced() {
+    let world = World::new().await;
+    world.write().await;
+    let take_over = async || {
+        world.write().await;
+        world.log.state.lock().trim();
+    };
+    // It has asked for the extent twice, and is reading its first record.
+    let rebuilt = world.race(world.rebuild(), SLOW * 5 / 2, take_over).await;
+    assert!(matches!(rebuilt, Err(Error::Fenced(_))), "{rebuilt:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_goes_by_the_log_as_it_is_after_the_drop() {
+    let world = World::new().await;
+    world.write().await;
+    let go_on = async || {
+        world.write().await;
+        world.log.state.lock().compact();
+    };
+    assert_eq!(world.race(world.rebuild(), SLOW / 2, go_on).await, Ok(Offset(12)));
+}
