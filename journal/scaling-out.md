@@ -22,10 +22,10 @@ that one's tasks over loopback. The models stay with the coordinator, where all 
 ## What the runs found
 
 1. **The placement chased its own moves.** A node reported all the work that its *copy* had ever done, and not
-   just that of its present tenure as primary. A slot that came back to a former primary brought all its past
+   just that of its present term as primary. A slot that came back to a former primary brought all its past
    work at once, looked heavy, and moved again. We found it through the same mistake in a new simulation of
    1,000 nodes, which never settled: after 77 s the heaviest had 187% of the mean. With work counted from the
-   tenure it is 117% after 11 s.
+   term it is 117% after 11 s.
 2. **A thousand nodes that move slots polled one object 8 times a second each**, which passes what S3
    allows a prefix. They now share 2,750 polls a second.
 3. **3,000 idle partitions called their standbys cold for ever.** When a move's target became the standby,

@@ -15,14 +15,14 @@ pub(crate) struct Corrupt(pub &'static str);
 
 pub(crate) const UNKNOWN_FORMAT: Corrupt = Corrupt("its format is unknown to this version");
 
-pub(crate) fn seal(message: &impl Message) -> Bytes {
+pub(crate) fn encode(message: &impl Message) -> Bytes {
     let mut bytes = vec![FORMAT];
     message.encode(&mut bytes).expect("a vector grows");
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
 }
 
-pub(crate) fn unseal<M: Message + Default>(bytes: &[u8]) -> Result<M, Corrupt> {
+pub(crate) fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M, Corrupt> {
     if bytes.len() > MAX_BYTES {
         return Err(Corrupt("it is too long"));
     }
@@ -48,13 +48,13 @@ mod tests {
 
     #[test]
     fn any_flipped_or_missing_byte_is_noticed() {
-        let sealed = seal(&"a message".to_owned());
-        assert_eq!(unseal::<String>(&sealed).unwrap(), "a message");
-        for at in 0..sealed.len() {
-            let mut flipped = sealed.to_vec();
+        let encoded = encode(&"a message".to_owned());
+        assert_eq!(decode::<String>(&encoded).unwrap(), "a message");
+        for at in 0..encoded.len() {
+            let mut flipped = encoded.to_vec();
             flipped[at] ^= 1;
-            assert!(unseal::<String>(&flipped).is_err());
-            assert!(unseal::<String>(&sealed[..at]).is_err());
+            assert!(decode::<String>(&flipped).is_err());
+            assert!(decode::<String>(&encoded[..at]).is_err());
         }
     }
 }

@@ -6,12 +6,7 @@ use std::time::Duration;
 
 pub(crate) const FOLDER: &str = "cluster/leases";
 
-/// A member stops accepting segments at this share of its lease.
-pub(crate) const PRIMARY_SHARE: f64 = 0.9;
-/// A planner waits for this share of it. So the two clocks may run at rates that are a sixth apart.
-pub(crate) const PLANNER_SHARE: f64 = 1.05;
-
-/// Names one life of a node. It is admitted to the placement at most once.
+/// A node draws a new id each time it joins. An id is admitted to the placement at most once.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
 pub(crate) struct MemberId {
     /// The newest placement version that the node had seen when it drew the id.
@@ -53,13 +48,13 @@ pub(crate) struct Lease {
     pub acted_on: u64,
     #[prost(bool, tag = "5")]
     pub draining: bool,
-    /// The lease has ended for good, by a planner's hand or by the member's own.
+    /// The lease has ended for good, revoked by a planner or given up by the member.
     #[prost(bool, tag = "6")]
     pub revoked: bool,
-    /// The smoothed load of each slot that the member holds and that is in use.
+    /// The smoothed load of each slot that is in use and has this member as its primary.
     #[prost(btree_map = "uint32, uint64", tag = "7")]
     pub loads: BTreeMap<u32, u64>,
-    /// The slots whose move need wait no longer for its target to warm up, in order.
+    /// The slots whose move target is warm, or has been waited for long enough, in order.
     #[prost(uint32, repeated, tag = "8")]
     pub warm: Vec<u32>,
     /// The slots whose load is new or still climbing, in order.
@@ -68,12 +63,13 @@ pub(crate) struct Lease {
     /// The size of each slot of `loads` that has any.
     #[prost(btree_map = "uint32, uint64", tag = "11")]
     pub sizes: BTreeMap<u32, u64>,
-    /// The slots whose tasks are loaded and do next to nothing, in order.
+    /// The slots whose tasks are loaded but nearly idle, in order.
     #[prost(uint32, repeated, tag = "12")]
     pub idle: Vec<u32>,
-    /// Its GET budget is used up, as after a cold takeover. A warm-up would starve reads and compactions.
+    /// Its storage GETs are rate-limited, as after a cold takeover. A warm-up would starve reads
+    /// and compactions.
     #[prost(bool, tag = "13")]
-    pub strained: bool,
+    pub throttled: bool,
     /// The cluster id in the placement that the member last read. A lease that was copied from
     /// another bucket cannot have this bucket's.
     #[prost(fixed64, tag = "14")]
@@ -90,7 +86,7 @@ impl Lease {
     }
 }
 
-/// As leases are stored. Rounded up, so that nobody waits for less than the member counts on.
+/// A lease duration as it is stored. Rounded up, so that a planner never waits too little.
 pub(crate) fn whole_ms(lease: Duration) -> u64 {
     lease.as_nanos().div_ceil(1_000_000) as u64
 }

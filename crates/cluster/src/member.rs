@@ -9,19 +9,18 @@ use tidemark_protocol::{TaskId, wire};
 use tidemark_storage::Storage;
 use tokio::sync::{Notify, watch};
 
+use crate::cluster_state::{ClusterId, ClusterState, Shared};
+use crate::constants::{DEFAULT_DRAIN_TIMEOUT, DEFAULT_LEASE, DEFAULT_SLOTS, MEMBERS_IN_A_ROUTE};
 use crate::placement::{MAX_SLOTS, Phase};
 use crate::planner::Planner;
-use crate::view::{ClusterId, Shared, View};
-use crate::{Role, Tenant, Tenure, renewal};
-
-const MEMBERS_IN_A_ROUTE: usize = 8;
+use crate::{Host, Role, Term, lease_renewal};
 
 /// How a node takes part in its cluster.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Where clients and other nodes reach it.
     pub address: String,
-    /// How long each renewal lets it accept segments, and so how long its death goes unanswered.
+    /// Lease duration: how long after the node fails its partitions are taken over.
     /// It should be several times as long as a slow request to storage.
     pub lease: Duration,
     /// How many slots tasks are hashed into. Only the node that creates the cluster decides.
@@ -33,10 +32,12 @@ pub struct Config {
 impl Config {
     /// The defaults, for a node at `address`.
     pub fn new(address: String) -> Self {
-        let (lease, drain_timeout) = (Duration::from_secs(4), Duration::from_secs(45));
-        // A multiple of n × (n - 1) for up to ten nodes. So primaries and standbys are dealt evenly
-        // even to a job whose tasks wrap around from the last slot to the first.
-        Self { address, lease, slots: 5040, drain_timeout }
+        Self {
+            address,
+            lease: DEFAULT_LEASE,
+            slots: DEFAULT_SLOTS,
+            drain_timeout: DEFAULT_DRAIN_TIMEOUT,
+        }
     }
 }
 
@@ -52,24 +53,24 @@ impl Member {
     ///
     /// # Panics
     /// If `config` has no slots or over 32,768, or a lease of under a millisecond.
-    pub fn join(env: Env, storage: Storage, config: Config, tenant: Arc<dyn Tenant>) -> Self {
+    pub fn join(env: Env, storage: Storage, config: Config, host: Arc<dyn Host>) -> Self {
         assert!(
             (1..=MAX_SLOTS).contains(&(config.slots as usize)) && config.lease.as_millis() > 0,
             "unusable: {config:?}"
         );
         let (changed, renew_now) = (watch::Sender::new(0), Notify::new());
-        let (view, cluster) = Default::default();
-        let shared = Arc::new(Shared { env, storage, config, view, cluster, changed, renew_now });
+        let (state, cluster) = Default::default();
+        let shared = Arc::new(Shared { env, storage, config, state, cluster, changed, renew_now });
         let background = shared.env.spawn({
             let shared = shared.clone();
             async move {
                 tokio::select! {
                     biased;
-                    () = renewal::until_drained(&shared, &*tenant) => {}
+                    () = lease_renewal::until_drained(&shared, &*host) => {}
                     () = shared.poll() => {}
                     () = Planner::new(&shared).run() => {}
                 }
-                shared.update(|view| (view.left, view.planning) = (true, false));
+                shared.update(|state| (state.left, state.planning) = (true, false));
             }
         });
         Self { shared, _background: background }
@@ -77,12 +78,12 @@ impl Member {
 
     /// Completes once the node has a lease and is in the placement.
     pub async fn joined(&self) {
-        self.shared.wait_for(|view| view.seat.is_some() && self.lease_runs(view)).await;
+        self.shared.wait_for(|state| state.index.is_some() && self.lease_runs(state)).await;
     }
 
     /// Whether the node is in the placement, even if its lease has lapsed.
-    pub fn is_seated(&self) -> bool {
-        self.shared.view.read().seat.is_some()
+    pub fn is_admitted(&self) -> bool {
+        self.shared.state.read().index.is_some()
     }
 
     /// The id that requests to this node, and from it to other members, must carry.
@@ -92,49 +93,50 @@ impl Member {
 
     /// By the newest placement seen, whether or not the lease runs.
     pub fn role(&self, task: &TaskId) -> Role {
-        role(&self.shared.view.read(), task)
+        role(&self.shared.state.read(), task)
     }
 
-    /// Rule 5: the tenure goes on and the lease runs, by the clock at this moment. On every segment's path.
-    pub fn may_write(&self, task: &TaskId, tenure: Tenure) -> bool {
-        let view = self.shared.view.read();
-        role(&view, task) == Role::Primary(tenure) && self.lease_runs(&view)
+    /// Rule 5: whether `term` is still current and the lease is valid now. Checked for every segment.
+    pub fn may_write(&self, task: &TaskId, term: Term) -> bool {
+        let state = self.shared.state.read();
+        role(&state, task) == Role::Primary(term) && self.lease_runs(&state)
     }
 
     /// The number of the task's slot, once there is a placement. A slot's tasks move together.
     pub fn slot(&self, task: &TaskId) -> Option<u32> {
-        self.shared.view.read().placement.slot_number(task)
+        self.shared.state.read().placement.slot_number(task)
     }
 
-    /// The slots that the node holds or is releasing, by their numbers.
-    pub fn held_slots(&self) -> BTreeMap<u32, Tenure> {
-        let view = self.shared.view.read();
-        let held = view.seat.into_iter().flat_map(|seat| view.placement.held_by(seat));
-        held.map(|(number, slot)| (number, Tenure(slot.since))).collect()
+    /// The slots whose primary is this node, those being released included, by their numbers.
+    pub fn primary_slots(&self) -> BTreeMap<u32, Term> {
+        let state = self.shared.state.read();
+        let slots =
+            state.index.into_iter().flat_map(|member| state.placement.primary_slots(member));
+        slots.map(|(number, slot)| (number, Term(slot.since))).collect()
     }
 
-    /// The version of the placement in which a member last left, while the node has a seat.
+    /// The version of the placement in which a member last left, while the node is admitted.
     pub fn last_departure(&self) -> Option<u64> {
-        let view = self.shared.view.read();
-        view.seat.map(|_| view.placement.admits_from)
+        let state = self.shared.state.read();
+        state.index.map(|_| state.placement.admits_from)
     }
 
     /// Where the task lives, and a few members. Empty, at version 0, until the node has joined.
     pub fn route(&self, task: &TaskId) -> wire::Route {
         let (placement, lapsed) = {
-            let view = self.shared.view.read();
-            let lapsed = view.seat.is_none() || !self.lease_runs(&view);
-            (view.own_placement().cloned().unwrap_or_default(), lapsed)
+            let state = self.shared.state.read();
+            let lapsed = state.index.is_none() || !self.lease_runs(&state);
+            (state.own_placement().cloned().unwrap_or_default(), lapsed)
         };
         let Some(slot) = placement.slot(task) else { return wire::Route::default() };
         // Starting from the primary spreads the clients' fallbacks over a large cluster.
-        let (before, after) = placement.seats.split_at(slot.primary as usize);
+        let (before, after) = placement.members.split_at(slot.primary as usize);
         let members = after.iter().chain(before).take(MEMBERS_IN_A_ROUTE);
         wire::Route {
             primary: placement.address(slot.primary).into(),
-            standby: slot.standby.map_or("", |seat| placement.address(seat)).into(),
+            standby: slot.standby.map_or("", |member| placement.address(member)).into(),
             version: placement.version,
-            members: members.map(|seat| seat.address.clone()).collect(),
+            members: members.map(|member| member.address.clone()).collect(),
             cluster: placement.cluster,
             lapsed,
         }
@@ -142,31 +144,35 @@ impl Member {
 
     /// The addresses that the primary keeps warm: the standby first, then the target of a move.
     pub fn followers(&self, task: &TaskId) -> Vec<String> {
-        let view = self.shared.view.read();
-        let Some(placement) = view.own_placement() else { return Vec::new() };
+        let state = self.shared.state.read();
+        let Some(placement) = state.own_placement() else { return Vec::new() };
         let Some(slot) = placement.slot(task) else { return Vec::new() };
         let target = slot.target().filter(|&to| to != slot.primary && Some(to) != slot.standby);
-        slot.standby.into_iter().chain(target).map(|seat| placement.address(seat).into()).collect()
+        slot.standby
+            .into_iter()
+            .chain(target)
+            .map(|member| placement.address(member).into())
+            .collect()
     }
 
     /// The follower that is to become the primary, while a move is planned.
     pub fn move_target(&self, task: &TaskId) -> Option<String> {
-        let view = self.shared.view.read();
-        let placement = view.own_placement()?;
+        let state = self.shared.state.read();
+        let placement = state.own_placement()?;
         let moving = placement.slot(task)?.moving;
         let moving = moving.filter(|moving| moving.phase() != Phase::WarmingStandby)?;
         Some(placement.address(moving.to).into())
     }
 
-    /// The move target, once this node has been told to release the task to it. The move target takes over when
-    /// this node reports it warm for all of the slot's tasks that it still reports.
+    /// The move target, once this node has been told to release the task. The target takes over when
+    /// this node reports it warm for each of the slot's tasks that is still loaded here.
     pub fn released_to(&self, task: &TaskId) -> Option<String> {
-        let view = self.shared.view.read();
-        let slot = view.placement.slot(task).filter(|slot| Some(slot.primary) == view.seat)?;
-        Some(view.placement.address(slot.release()?.to).into())
+        let state = self.shared.state.read();
+        let slot = state.placement.slot(task).filter(|slot| Some(slot.primary) == state.index)?;
+        Some(state.placement.address(slot.release()?.to).into())
     }
 
-    /// Renews the lease ahead of its time, since a move waits for the node's next report.
+    /// Renews the lease early, since a move waits for the node's next report.
     pub fn renew_now(&self) {
         self.shared.renew_now.notify_one();
     }
@@ -180,37 +186,41 @@ impl Member {
     /// Asks for everything to be moved away, and completes once the node has left. The last node
     /// has nobody to hand over to, and just releases.
     pub async fn drain(&self) {
-        self.shared.view.write().draining_since.get_or_insert(self.shared.env.now());
+        self.shared.state.write().draining_since.get_or_insert(self.shared.env.now());
         self.shared.renew_now.notify_one();
-        self.shared.wait_for(|view| view.left).await;
+        self.shared.wait_for(|state| state.left).await;
     }
 
     /// The node's status, but for its `metrics`, which the caller fills in.
     pub fn status(&self) -> wire::NodeStatus {
-        let view = self.shared.view.read();
-        let seats = view.own_placement().into_iter().flat_map(|placement| &placement.seats);
+        let state = self.shared.state.read();
+        let members = state.own_placement().into_iter().flat_map(|placement| &placement.members);
         wire::NodeStatus {
-            member: view.id.map(|id| id.to_string()).unwrap_or_default(),
-            lease_running: self.lease_runs(&view),
-            planner: view.planning,
-            draining: view.is_draining(),
-            placement_version: view.placement.version,
-            members: seats.map(|seat| seat.address.clone()).collect(),
+            member: state.id.map(|id| id.to_string()).unwrap_or_default(),
+            lease_running: self.lease_runs(&state),
+            planner: state.planning,
+            draining: state.is_draining(),
+            placement_version: state.placement.version,
+            members: members.map(|member| member.address.clone()).collect(),
             metrics: Default::default(),
-            cluster: view.cluster.unwrap_or(0),
+            cluster: state.cluster.unwrap_or(0),
         }
     }
 
     /// Whether the placement in storage was corrupt or missing when it was last read.
     pub fn placement_is_lost(&self) -> bool {
-        self.shared.view.read().is_lost
+        self.shared.state.read().is_lost
     }
 
-    fn lease_runs(&self, view: &View) -> bool {
-        self.shared.env.now() < view.lease_ends
+    fn lease_runs(&self, state: &ClusterState) -> bool {
+        self.shared.env.now() < state.lease_ends
     }
 }
 
-fn role(view: &View, task: &TaskId) -> Role {
-    view.placement.slot(task).zip(view.seat).map_or(Role::None, |(slot, seat)| slot.role(seat))
+fn role(state: &ClusterState, task: &TaskId) -> Role {
+    state
+        .placement
+        .slot(task)
+        .zip(state.index)
+        .map_or(Role::None, |(slot, member)| slot.role(member))
 }

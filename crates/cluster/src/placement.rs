@@ -6,12 +6,12 @@ use std::time::Duration;
 use tidemark_protocol::TaskId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::{Corrupt, unseal};
+use crate::format::{Corrupt, decode};
 use crate::lease::MemberId;
-use crate::{Role, Tenure};
+use crate::{Role, Term};
 
 pub(crate) const PATH: &str = "cluster/placement";
-/// Every member holds all slots in memory, and the planner several times over.
+/// Every member keeps all slots in memory, and the planner several times over.
 pub(crate) const MAX_SLOTS: usize = 1 << 15;
 
 /// The default, version 0, stands for a cluster that has no placement yet.
@@ -25,9 +25,9 @@ pub(crate) struct Placement {
     /// The version of the last departure. No id born before it is admitted, so none comes back.
     #[prost(uint64, tag = "3")]
     pub admits_from: u64,
-    /// The members, most senior first. Slots name them by their position here.
+    /// The members, most senior first. Slots name them by their index here.
     #[prost(message, repeated, tag = "4")]
-    pub seats: Vec<Seat>,
+    pub members: Vec<MemberEntry>,
     #[prost(message, repeated, tag = "5")]
     pub slots: Vec<Slot>,
     /// The cluster's id, drawn by its founder. 0 after a reset, and from versions that had no ids.
@@ -36,7 +36,7 @@ pub(crate) struct Placement {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub(crate) struct Seat {
+pub(crate) struct MemberEntry {
     #[prost(message, required, tag = "1")]
     pub id: MemberId,
     #[prost(string, tag = "2")]
@@ -52,12 +52,12 @@ pub(crate) struct Seat {
 pub(crate) struct Slot {
     #[prost(uint32, tag = "1")]
     pub primary: u32,
-    /// The version in which the primary's tenure began.
+    /// The version in which the primary's term began.
     #[prost(uint64, tag = "2")]
     pub since: u64,
     #[prost(uint32, optional, tag = "3")]
     pub standby: Option<u32>,
-    /// The load when the tenure began. It stands in until the primary has measured its own.
+    /// The load when the term began. It is used until the primary has measured its own.
     #[prost(uint64, tag = "4")]
     pub load: u64,
     #[prost(message, optional, tag = "5")]
@@ -84,7 +84,7 @@ pub(crate) enum Phase {
     WarmingPrimary = 0,
     /// The target warms up, to become the standby.
     WarmingStandby = 1,
-    /// The primary's tenure is over. The target's begins once the primary says that it is level.
+    /// The primary's term is over. The target's begins once the primary reports that it has caught up.
     Releasing = 2,
 }
 
@@ -94,7 +94,7 @@ impl Move {
     }
 }
 
-impl Seat {
+impl MemberEntry {
     pub fn lease(&self) -> Duration {
         Duration::from_millis(self.lease_ms)
     }
@@ -109,10 +109,10 @@ impl Slot {
         self.moving.filter(|moving| moving.phase() == Phase::Releasing)
     }
 
-    pub fn role(&self, seat: u32) -> Role {
-        if self.primary == seat && self.release().is_none() {
-            Role::Primary(Tenure(self.since))
-        } else if [Some(self.primary), self.standby, self.target()].contains(&Some(seat)) {
+    pub fn role(&self, member: u32) -> Role {
+        if self.primary == member && self.release().is_none() {
+            Role::Primary(Term(self.since))
+        } else if [Some(self.primary), self.standby, self.target()].contains(&Some(member)) {
             Role::Standby
         } else {
             Role::None
@@ -122,26 +122,27 @@ impl Slot {
 
 impl Placement {
     pub fn read(bytes: &[u8]) -> Result<Self, Corrupt> {
-        let placement: Self = unseal(bytes)?;
+        let placement: Self = decode(bytes)?;
         placement.check().map(|()| placement)
     }
 
     pub fn check(&self) -> Result<(), Corrupt> {
-        // It would bar every new id, and nodes would draw one after another without a pause.
+        // It would refuse every new id, and nodes would draw one after another without a pause.
         if self.admits_from > self.version {
             return Err(Corrupt("it admits members only from a later version"));
         }
         let mut ids = BTreeSet::new();
-        if self.slots.len() > MAX_SLOTS || !self.seats.iter().all(|seat| ids.insert(seat.id)) {
+        if self.slots.len() > MAX_SLOTS || !self.members.iter().all(|member| ids.insert(member.id))
+        {
             return Err(Corrupt("it has too many slots, or a member twice"));
         }
-        let seated = |seat: u32| (seat as usize) < self.seats.len();
-        let sound = |slot: &Slot| {
-            [Some(slot.primary), slot.standby, slot.target()].into_iter().flatten().all(seated)
+        let listed = |member: u32| (member as usize) < self.members.len();
+        let is_valid = |slot: &Slot| {
+            [Some(slot.primary), slot.standby, slot.target()].into_iter().flatten().all(listed)
                 && slot.standby != Some(slot.primary)
                 && slot.moving.is_none_or(|moving| Phase::is_valid(moving.phase))
         };
-        match !self.slots.is_empty() && self.slots.iter().all(sound) {
+        match !self.slots.is_empty() && self.slots.iter().all(is_valid) {
             true => Ok(()),
             false => Err(Corrupt("its slots do not agree with its members")),
         }
@@ -158,22 +159,22 @@ impl Placement {
         self.slot_number(task).map(|number| &self.slots[number as usize])
     }
 
-    pub fn seat_of(&self, id: MemberId) -> Option<u32> {
-        self.seats.iter().position(|seat| seat.id == id).map(|seat| seat as u32)
+    pub fn index_of(&self, id: MemberId) -> Option<u32> {
+        self.members.iter().position(|member| member.id == id).map(|member| member as u32)
     }
 
-    pub fn address(&self, seat: u32) -> &str {
-        &self.seats[seat as usize].address
+    pub fn address(&self, member: u32) -> &str {
+        &self.members[member as usize].address
     }
 
-    /// Whether `id` has no seat and can never get one.
-    pub fn bars(&self, id: MemberId) -> bool {
-        id.born < self.admits_from && self.seat_of(id).is_none()
+    /// Whether `id` is not in the placement and can never be admitted.
+    pub fn is_barred(&self, id: MemberId) -> bool {
+        id.born < self.admits_from && self.index_of(id).is_none()
     }
 
-    /// The slots that `seat` holds or is releasing, with their numbers.
-    pub fn held_by(&self, seat: u32) -> impl Iterator<Item = (u32, &Slot)> {
-        (0..).zip(&self.slots).filter(move |(_, slot)| slot.primary == seat)
+    /// The slots whose primary is `member`, those being released included, with their numbers.
+    pub fn primary_slots(&self, member: u32) -> impl Iterator<Item = (u32, &Slot)> {
+        (0..).zip(&self.slots).filter(move |(_, slot)| slot.primary == member)
     }
 }
 
@@ -183,12 +184,13 @@ mod tests {
 
     #[test]
     fn a_placement_that_no_planner_could_have_written_is_corrupt() {
-        let (seat, slot) = (Seat::default(), Slot::default());
-        let good = Placement { seats: vec![seat.clone()], slots: vec![slot], ..Default::default() };
+        let (member, slot) = (MemberEntry::default(), Slot::default());
+        let good =
+            Placement { members: vec![member.clone()], slots: vec![slot], ..Default::default() };
         assert_eq!(good.check(), Ok(()));
         for bad in [
             Placement { admits_from: good.version + 1, ..good.clone() },
-            Placement { seats: vec![seat; 2], ..good.clone() },
+            Placement { members: vec![member; 2], ..good.clone() },
             Placement { slots: vec![slot; MAX_SLOTS + 1], ..good.clone() },
         ] {
             assert!(bad.check().is_err());

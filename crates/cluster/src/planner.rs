@@ -7,48 +7,50 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidemark_storage::{Object, Swap, Tag};
 
-use crate::census::{Census, Duty, Entry, WATCHERS};
-use crate::format::seal;
+use crate::cluster_state::Shared;
+use crate::constants::{MAX_LEASE_READS_IN_FLIGHT, MIN_STEP_TIMEOUT, WATCHERS};
+use crate::failure_detector::{Duty, FailureDetector, Observation};
+use crate::format::encode;
 use crate::lease::{self, Lease, MemberId};
-use crate::placement::{self, Placement, Seat};
+use crate::placement::{self, MemberEntry, Placement};
 use crate::plan::{Report, plan};
-use crate::retry::{if_found, persist};
-use crate::view::Shared;
-
-const MAX_READS_IN_FLIGHT: usize = 512;
-const MIN_STEP_LIMIT: Duration = Duration::from_millis(500);
+use crate::retry::{if_found, retry_until_available};
 
 pub(crate) struct Planner<'a> {
     shared: &'a Shared,
-    census: Census,
+    detector: FailureDetector,
     senior: Senior,
 }
 
-/// What a member that does not watch has seen of the first seat's lease.
+/// What a member that does not watch has seen of the most senior member's lease.
 #[derive(Default)]
 struct Senior {
     tag: Option<Tag>,
-    /// How many looks in a row have found that tag again.
+    /// How many reads in a row have found that tag again.
     unchanged: u32,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(shared: &'a Shared) -> Self {
-        Self { shared, census: Census::new(shared.config.lease), senior: Senior::default() }
+        Self {
+            shared,
+            detector: FailureDetector::new(shared.config.lease),
+            senior: Senior::default(),
+        }
     }
 
     pub async fn run(mut self) {
-        let Shared { env, view, .. } = self.shared;
+        let Shared { env, state, .. } = self.shared;
         loop {
-            self.shared.wait_for(|view| view.id.is_some()).await;
+            self.shared.wait_for(|state| state.id.is_some()).await;
             let began = env.now();
-            let (id, seat, senior) = {
-                let view = view.read();
-                (view.id, view.seat, view.placement.seats.first().cloned())
+            let (id, member, senior) = {
+                let state = state.read();
+                (state.id, state.index, state.placement.members.first().cloned())
             };
-            let period = match (id, seat.zip(senior)) {
-                (Some(id), Some((seat, senior))) if seat as usize >= WATCHERS => {
-                    self.stand_by(id, seat, &senior).await
+            let period = match (id, member.zip(senior)) {
+                (Some(id), Some((member, senior))) if member as usize >= WATCHERS => {
+                    self.check_senior(id, member, &senior).await
                 }
                 (Some(id), _) => self.round(id).await,
                 (None, _) => continue,
@@ -57,41 +59,42 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// The round of a member that is too junior to watch: it only looks whether the most senior
-    /// still renews, in case all the watchers have died together. The further back its seat, the
+    /// The round of a member that is too junior to watch: it only checks that the most senior
+    /// still renews, in case all the watchers have died together. The higher its index, the
     /// longer it waits before it starts to watch, so that only a few ever do.
-    async fn stand_by(&mut self, me: MemberId, seat: u32, senior: &Seat) -> Duration {
+    async fn check_senior(&mut self, me: MemberId, member: u32, senior: &MemberEntry) -> Duration {
         let tag = self.get(senior.id).await.map(|object| object.tag);
         let unchanged =
             if tag == self.senior.tag { self.senior.unchanged.saturating_add(1) } else { 0 };
         self.senior = Senior { tag, unchanged };
-        if unchanged >= 2 * seat.ilog2() {
+        if unchanged >= 2 * member.ilog2() {
             return self.round(me).await;
         }
-        self.shared.view.write().planning = false;
+        self.shared.state.write().planning = false;
         senior.lease() / 2
     }
 
     /// Returns how long after its start the next round is due.
     async fn round(&mut self, me: MemberId) -> Duration {
-        let Shared { env, storage, config, view, .. } = self.shared;
-        let listing = persist(env, config.lease, || storage.list(lease::FOLDER)).await;
+        let Shared { env, storage, config, state, .. } = self.shared;
+        let listing =
+            retry_until_available(env, config.lease, || storage.list(lease::FOLDER)).await;
         let (placement, tag, is_own) = {
-            let view = view.read();
-            (view.placement.clone(), view.tag.clone(), view.own_placement().is_some())
+            let state = state.read();
+            (state.placement.clone(), state.tag.clone(), state.own_placement().is_some())
         };
-        self.census.observe(env.now(), listing, &placement, me);
-        let duty = self.census.duty(me, &placement);
-        let founder = if is_own { None } else { self.census.founder(&placement) };
+        self.detector.observe(env.now(), listing, &placement, me);
+        let duty = self.detector.duty(me, &placement);
+        let founder = if is_own { None } else { self.detector.founder(&placement) };
         {
-            let mut view = view.write();
-            (view.planning, view.founder) = (duty == Duty::Planner, founder);
+            let mut state = state.write();
+            (state.planning, state.founder) = (duty == Duty::Planner, founder);
         }
         if duty == Duty::None {
             return config.lease / 4;
         }
         self.read_leases(&placement, duty).await;
-        if duty == Duty::Deputy {
+        if duty == Duty::Watcher {
             return config.lease / 16;
         }
         self.revoke_overdue(me, &placement).await;
@@ -100,17 +103,18 @@ impl<'a> Planner<'a> {
             None => self.collect_garbage(&placement).await,
         }
         // Segments stall while a slot is being released.
-        let releasing = view.read().placement.slots.iter().any(|slot| slot.release().is_some());
+        let releasing = state.read().placement.slots.iter().any(|slot| slot.release().is_some());
         config.lease / if releasing { 64 } else { 16 }
     }
 
     /// A planner that is not of the placement's cluster may be on a copy of its bucket. It must never
     /// share a placement with those members, so it waits until all are revoked.
     fn next_placement(&self, me: MemberId, present: &Placement, is_own: bool) -> Option<Placement> {
-        let Shared { env, config, view, .. } = self.shared;
-        let entries = &self.census.entries;
-        let has_left = |seat: &Seat| entries.get(&seat.id).is_some_and(Entry::is_revoked);
-        if !is_own && !present.seats.iter().all(has_left) {
+        let Shared { env, config, state, .. } = self.shared;
+        let entries = &self.detector.entries;
+        let has_left =
+            |member: &MemberEntry| entries.get(&member.id).is_some_and(Observation::is_revoked);
+        if !is_own && !present.members.iter().all(has_left) {
             return None;
         }
         let reports = entries.iter().filter_map(|(&id, entry)| {
@@ -124,7 +128,7 @@ impl<'a> Planner<'a> {
         });
         let next = plan(present, &reports.collect(), config.slots)?;
         // A node's bucket never changes, so the id that it has had is still this bucket's alone.
-        let cluster = view.read().cluster.filter(|&id| id != 0);
+        let cluster = state.read().cluster.filter(|&id| id != 0);
         let cluster = cluster.unwrap_or_else(|| env.random().max(1));
         if cluster != present.cluster {
             tracing::info!("founding cluster {cluster:016x}");
@@ -132,74 +136,83 @@ impl<'a> Planner<'a> {
         Some(Placement { cluster, ..next })
     }
 
-    /// A deputy reads only what it needs to tell when its turn has come, and to act at once then.
+    /// A watcher reads only the leases that tell it when to take over, and that it would then revoke.
     async fn read_leases(&mut self, placement: &Placement, duty: Duty) {
-        let is_senior = |id| placement.seats.iter().take(WATCHERS).any(|seat| seat.id == id);
-        let wanted = self.census.entries.iter().filter(|&(&id, entry)| {
-            let is_news = entry.lease.is_none() || entry.is_late();
-            let matters = duty == Duty::Planner || is_news || is_senior(id);
-            entry.is_stale() && matters && !placement.bars(id)
+        let is_senior = |id| placement.members.iter().take(WATCHERS).any(|member| member.id == id);
+        let wanted = self.detector.entries.iter().filter(|&(&id, entry)| {
+            let is_new_or_late = entry.lease.is_none() || entry.is_late();
+            let matters = duty == Duty::Planner || is_new_or_late || is_senior(id);
+            entry.is_stale() && matters && !placement.is_barred(id)
         });
         let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
         let this = &*self;
-        let limit = (self.shared.config.lease / 4).max(MIN_STEP_LIMIT);
+        let limit = (self.shared.config.lease / 4).max(MIN_STEP_TIMEOUT);
         let readings: Vec<_> = stream::iter(wanted)
             .map(|id| async move { (id, this.get(id).await) })
-            .buffer_unordered(MAX_READS_IN_FLIGHT)
+            .buffer_unordered(MAX_LEASE_READS_IN_FLIGHT)
             .take_until(self.shared.env.sleep(limit))
             .collect()
             .await;
         for (id, object) in readings {
-            self.census.record(id, object);
+            self.detector.record(id, object);
         }
     }
 
     async fn revoke_overdue(&mut self, me: MemberId, placement: &Placement) {
         let this = &*self;
-        let entries = self.census.entries.iter();
-        let overdue =
-            entries.filter(|&(&id, entry)| entry.is_overdue() && id != me && !placement.bars(id));
+        let entries = self.detector.entries.iter();
+        let overdue = entries
+            .filter(|&(&id, entry)| entry.is_overdue() && id != me && !placement.is_barred(id));
         let revocations = overdue.map(|(&id, entry)| async move {
             tracing::warn!(member = %id, "revoking a lease that was not renewed");
-            // The last loads stay in it, for the move targets.
+            // The last loads stay in it, for the next primaries.
             let last = entry.lease.clone().unwrap_or_default();
             let revoked = Lease { nonce: this.shared.env.random(), revoked: true, ..last };
-            (id, this.swap(&id.path(), entry.tag.as_ref(), seal(&revoked)).await)
+            (id, this.swap(&id.path(), entry.tag.as_ref(), encode(&revoked)).await)
         });
         for (id, object) in join_all(revocations).await {
-            self.census.record(id, object);
+            self.detector.record(id, object);
         }
     }
 
     async fn publish(&self, mut next: Placement, expected: Option<Tag>) {
         assert_eq!(next.check(), Ok(()));
         next.nonce = self.shared.env.random();
-        tracing::debug!(version = next.version, members = next.seats.len(), "writing a placement");
-        if let Some(object) = self.swap(placement::PATH, expected.as_ref(), seal(&next)).await {
-            self.shared.adopt(object, 0);
+        tracing::debug!(
+            version = next.version,
+            members = next.members.len(),
+            "writing a placement"
+        );
+        if let Some(object) = self.swap(placement::PATH, expected.as_ref(), encode(&next)).await {
+            self.shared.apply_placement(object, 0);
         }
     }
 
     /// Deletes the leases of those who have left. What is missed is listed again in the next round.
     async fn collect_garbage(&self, placement: &Placement) {
-        let barred = self.census.entries.keys().filter(|&&id| placement.bars(id));
+        let barred = self.detector.entries.keys().filter(|&&id| placement.is_barred(id));
         let paths: Vec<_> = barred.map(|id| id.path()).collect();
         if !paths.is_empty() {
             let Shared { env, storage, .. } = self.shared;
-            let _ = env.timeout(MIN_STEP_LIMIT, storage.delete(&paths)).await;
+            let _ = env.timeout(MIN_STEP_TIMEOUT, storage.delete(&paths)).await;
         }
     }
 
     async fn get(&self, id: MemberId) -> Option<Object> {
         let Shared { env, storage, config, .. } = self.shared;
         let path = id.path();
-        persist(env, config.lease, || async { if_found(storage.get(&path).await) }).await
+        retry_until_available(env, config.lease, || async { if_found(storage.get(&path).await) })
+            .await
     }
 
-    /// Returns what the object holds afterwards, whoever won.
+    /// Compare-and-swap. Returns the object as it is afterwards, whoever won.
     async fn swap(&self, path: &str, expected: Option<&Tag>, bytes: Bytes) -> Option<Object> {
         let Shared { env, storage, config, .. } = self.shared;
-        match persist(env, config.lease, || storage.swap(path, expected, bytes.clone())).await {
+        match retry_until_available(env, config.lease, || {
+            storage.swap(path, expected, bytes.clone())
+        })
+        .await
+        {
             Swap::Won(tag) => Some(Object { bytes, tag }),
             Swap::Lost(found) => found,
         }

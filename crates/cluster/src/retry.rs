@@ -1,4 +1,4 @@
-//! Requests that must succeed, and soon.
+//! Overlapping retries, for the requests that leases depend on.
 
 use std::time::Duration;
 
@@ -7,19 +7,22 @@ use futures::stream::FuturesUnordered;
 use tidemark_env::Env;
 use tidemark_storage::Error;
 
-const MAX_IN_FLIGHT: u32 = 8;
-const MIN_TIMEOUT: Duration = Duration::from_millis(250);
+use crate::constants::{MAX_ATTEMPTS_IN_FLIGHT, MIN_RETRY_INTERVAL};
 
-/// Starts `attempt` again and again, without waiting for earlier ones, until one succeeds. Storage
-/// takes most of a lease to give up on a request that hangs, which is too long here.
-pub(crate) async fn persist<T, F>(env: &Env, lease: Duration, attempt: impl Fn() -> F) -> T
+/// Starts `attempt` every eighth of a lease, without waiting for earlier ones, until one succeeds.
+/// Storage takes most of a lease to give up on a request that hangs, which is too long here.
+pub(crate) async fn retry_until_available<T, F>(
+    env: &Env,
+    lease: Duration,
+    attempt: impl Fn() -> F,
+) -> T
 where
     F: Future<Output = Result<T, Error>>,
 {
-    let timeout = (lease / 8).max(MIN_TIMEOUT);
+    let timeout = (lease / 8).max(MIN_RETRY_INTERVAL);
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.push(env.timeout(timeout * MAX_IN_FLIGHT, attempt()));
+        attempts.push(env.timeout(timeout * MAX_ATTEMPTS_IN_FLIGHT, attempt()));
         let success = async {
             while let Some(outcome) = attempts.next().await {
                 match outcome {
@@ -36,7 +39,7 @@ where
     }
 }
 
-/// Turns "not found" into `None`, which [`persist`] takes for a success.
+/// Turns "not found" into `None`, which [`retry_until_available`] takes for a success.
 pub(crate) fn if_found<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(Error::NotFound) => Ok(None),

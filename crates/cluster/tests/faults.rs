@@ -25,7 +25,7 @@ async fn nodes_that_start_together_share_a_new_job_evenly() {
         world.run(4).await;
         world.open(40);
         world.run(1).await;
-        assert_eq!(world.held(), [10; 4]);
+        assert_eq!(world.primaries(), [10; 4]);
         world.assert_settled();
     }
 }
@@ -36,7 +36,7 @@ async fn lose_one_of_four(mut world: World, is_planner: bool) {
     world.nodes.remove(victim.unwrap());
     world.run(15).await;
     assert_stalls_within(&world, TAKEOVER);
-    assert_eq!((world.held(), world.cold_starts()), (vec![8; 3], 0));
+    assert_eq!((world.primaries(), world.cold_starts()), (vec![8; 3], 0));
     world.assert_settled();
 }
 
@@ -49,7 +49,7 @@ async fn a_death_costs_one_lease_even_if_it_is_the_planners() {
 
 /// Three survivors do not divide 256 slots, so the takeover is uneven and a move must follow.
 #[tokio::test(start_paused = true)]
-async fn a_death_is_evened_out_where_the_stripe_has_a_seam() {
+async fn a_death_is_evened_out_where_the_slots_wrap_around() {
     for seed in 0..20 {
         let mut world = World::new(seed);
         world.slots = 256;
@@ -62,7 +62,7 @@ async fn a_death_is_evened_out_where_the_stripe_has_a_seam() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn strained_survivors_rest_until_a_fresh_node_can_relieve_them() {
+async fn throttled_survivors_rest_until_a_fresh_node_can_relieve_them() {
     let mut world = World::new(0);
     world.slots = 256;
     world.start(4);
@@ -70,12 +70,12 @@ async fn strained_survivors_rest_until_a_fresh_node_can_relieve_them() {
     world.open(24);
     world.run(5).await;
     world.nodes.remove(0);
-    world.nodes.iter_mut().for_each(|node| node.gets_wait = true);
+    world.nodes.iter_mut().for_each(|node| node.storage_gets_queued = true);
     world.run(60).await;
-    assert!(world.held() != [8; 3] && world.held().iter().sum::<usize>() == 24);
+    assert!(world.primaries() != [8; 3] && world.primaries().iter().sum::<usize>() == 24);
     world.start(1);
     world.run(30).await;
-    assert!(world.held()[3] >= 5, "{:?}", world.held());
+    assert!(world.primaries()[3] >= 5, "{:?}", world.primaries());
 }
 
 #[tokio::test(start_paused = true)]
@@ -85,7 +85,7 @@ async fn restarting_every_node_costs_one_lease() {
         std::mem::take(&mut world.nodes).into_iter().for_each(|node| world.start_at(node.address));
         world.run(15).await;
         assert_stalls_within(&world, TAKEOVER + Duration::from_secs(1));
-        assert_eq!(world.held(), [6; 4]);
+        assert_eq!(world.primaries(), [6; 4]);
         world.assert_settled();
     }
 }
@@ -137,7 +137,7 @@ async fn a_renewal_whose_answer_is_slow_gives_no_longer_a_lease() {
     }
     world.nodes[0].link.faults.lock().cut = true;
     world.run(10).await;
-    assert_eq!(world.held(), [0, 6, 6]);
+    assert_eq!(world.primaries(), [0, 6, 6]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,7 +152,7 @@ async fn a_planner_that_wakes_from_a_pause_revokes_nobody_and_joins_anew() {
     for (node, (before, after)) in members.iter().zip(world.members()).enumerate() {
         assert_eq!(*before != after, node == planner);
     }
-    assert_eq!(world.held(), [4; 3]);
+    assert_eq!(world.primaries(), [4; 3]);
     world.assert_settled();
 }
 
@@ -171,7 +171,7 @@ async fn a_deleted_lease_that_late_writes_bring_back_does_not_run() {
     world.store.lock().objects.insert(path, lease);
     world.nodes[0].paused.send_replace(false);
     world.run(3).await;
-    assert_eq!(world.held()[0], 0);
+    assert_eq!(world.primaries()[0], 0);
     world.store.lock().objects.insert("cluster/placement".into(), placement);
     world.nodes[1..].iter().for_each(|node| _ = node.paused.send_replace(false));
     world.run(30).await;
@@ -202,7 +202,7 @@ async fn a_lost_placement_is_reset_while_its_members_run_sleep_or_are_cut_off() 
             loss.reset(&env, &storage, &Config::new(String::new())).await
         });
         world.run(15).await;
-        assert_eq!((reset.await, world.held()), (Ok(()), vec![12, 0, 0, 0, 12]));
+        assert_eq!((reset.await, world.primaries()), (Ok(()), vec![12, 0, 0, 0, 12]));
         world.set_faults(Faults::default());
         world.nodes[2].paused.send_replace(false);
         world.run(30).await;
@@ -235,7 +235,11 @@ async fn joining_and_draining_warm_the_target_first_and_stall_briefly() {
         let mut world = World::running(seed, 2, 48).await;
         world.start(2);
         world.run(30).await;
-        assert!(world.held().iter().all(|held| (11..=13).contains(held)), "{:?}", world.held());
+        assert!(
+            world.primaries().iter().all(|count| (11..=13).contains(count)),
+            "{:?}",
+            world.primaries()
+        );
         for _ in 0..3 {
             let member = world.nodes[0].member.clone();
             while member.drain().now_or_never().is_none() {
@@ -252,23 +256,23 @@ async fn joining_and_draining_warm_the_target_first_and_stall_briefly() {
     }
 }
 
-/// It holds more slots than may move at once, and stands by for as many.
+/// It is the primary of more slots than may move at once, and the standby of as many.
 #[tokio::test(start_paused = true)]
 async fn a_drain_waits_for_its_timeout_and_no_longer_for_nodes_that_never_get_warm() {
     for (seed, nodes) in [(0, 2), (1, 3), (2, 3)] {
         let mut world = World::running(seed, nodes, 120).await;
         world.nodes.iter_mut().for_each(|node| node.stays_cold = true);
-        let (leaving, held) = (seed as usize / 2, world.held());
+        let (leaving, count) = (seed as usize / 2, world.primaries());
         let member = world.nodes[leaving].member.clone();
         assert!(member.drain().now_or_never().is_none());
         world.run(44).await;
-        assert_eq!(world.held(), held);
+        assert_eq!(world.primaries(), count);
         world.run(15).await;
-        assert!(member.drain().now_or_never().is_some(), "{:?}", world.held());
+        assert!(member.drain().now_or_never().is_some(), "{:?}", world.primaries());
         world.nodes.remove(leaving);
         world.run(3).await;
         assert_stalls_within(&world, RELEASE);
-        assert_eq!(world.held().iter().sum::<usize>(), 120);
+        assert_eq!(world.primaries().iter().sum::<usize>(), 120);
     }
 }
 
@@ -280,7 +284,7 @@ async fn a_cluster_that_was_drained_starts_again_without_waiting_out_a_lease() {
     world.nodes.clear();
     world.start(3);
     world.run(3).await;
-    assert_eq!(world.held().iter().sum::<usize>(), 12);
+    assert_eq!(world.primaries().iter().sum::<usize>(), 12);
 }
 
 fn strike(world: &mut World) {

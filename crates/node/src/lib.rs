@@ -119,7 +119,7 @@ impl Service for Node {
 
     /// It stays ready through an outage of storage, since owners can still read from it.
     fn is_ready(&self) -> bool {
-        *self.context.life.borrow() == Life::Serving && self.context.member.is_seated()
+        *self.context.life.borrow() == Life::Serving && self.context.member.is_admitted()
     }
 }
 

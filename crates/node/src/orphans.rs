@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidemark_cluster::{Role, Tenure};
+use tidemark_cluster::{Role, Term};
 use tidemark_env::Backoff;
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{PartitionId, Reason, Refusal};
@@ -32,13 +32,13 @@ const SWEEP_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) async fn find_orphans(context: &Arc<Context>) {
     let (member, one_at_a_time) = (&context.member, Mutex::new(()));
     let (mut placement, mut checks) = (member.placement_version(), FuturesUnordered::new());
-    let (mut last_departure, mut checked) = (None, BTreeMap::<u32, Tenure>::new());
+    let (mut last_departure, mut checked) = (None, BTreeMap::<u32, Term>::new());
     loop {
         // The first seat counts too: the placement may be new, and the files older.
         if let Some(departure) = member.last_departure()
             && last_departure.replace(departure) != Some(departure)
         {
-            let held = member.held_slots();
+            let held = member.primary_slots();
             let gained = held.iter().filter(|(slot, tenure)| checked.get(slot) != Some(tenure));
             let gained: BTreeSet<_> = gained.map(|(&slot, _)| slot).collect();
             checked = held;

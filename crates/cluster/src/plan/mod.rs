@@ -1,21 +1,21 @@
 //! The next placement, as a pure function of the present one and the leases. No I/O.
 //!
-//! Each slot is first taken one step on by itself: past the members that have left, and through the
-//! phases of its move. Unused slots go to their place in the `stripe`. Then `balance` starts new
-//! moves for those in use, by their load and by the `room` that they need.
+//! Each slot first advances by itself: it fails over from members that have left, and its move goes
+//! to the next phase. Unused slots are placed by `round_robin`. Then `balance` starts new moves for
+//! the slots in use, by their load and by the `capacity` that they need.
 
 mod balance;
-mod room;
-mod stripe;
+mod capacity;
+mod round_robin;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::balance::{Side, Usage, balance};
-use self::stripe::Stripe;
+use self::round_robin::RoundRobin;
 use crate::lease::{Lease, MemberId};
-use crate::placement::{Move, Phase, Placement, Seat, Slot};
+use crate::placement::{MemberEntry, Move, Phase, Placement, Slot};
 
 /// Far above any real load or size, and low enough that sums cannot overflow.
 const MAX_LOAD: u64 = 1 << 32;
@@ -38,25 +38,35 @@ pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option
     if reports.values().any(|report| report.lease.acted_on > present.version) {
         return None;
     }
-    let seats = next_seats(present, reports);
-    if seats.is_empty() {
+    let members = next_members(present, reports);
+    if members.is_empty() {
         return None;
     }
-    let is_fit = |at: usize| reports.get(&seats[at].id).is_some_and(|report| !report.late);
-    let is_strained = |seat: &Seat| reports.get(&seat.id).is_some_and(|it| it.lease.strained);
-    let seat_of: BTreeMap<_, _> = seats.iter().map(|seat| seat.id).zip(0..).collect();
+    let is_on_time = |at: usize| reports.get(&members[at].id).is_some_and(|report| !report.late);
+    let is_throttled =
+        |member: &MemberEntry| reports.get(&member.id).is_some_and(|it| it.lease.throttled);
+    let index_of: BTreeMap<_, _> = members.iter().map(|member| member.id).zip(0..).collect();
     let step = Step {
         version: present.version.checked_add(1)?,
-        seats: &seats,
-        stripe: Stripe::new(&seats, is_fit),
-        calm: (0..seats.len()).all(is_fit),
-        strained: seats.iter().map(is_strained).collect(),
-        renumbered: present.seats.iter().map(|seat| seat_of.get(&seat.id).copied()).collect(),
+        members: &members,
+        round_robin: RoundRobin::new(&members, is_on_time),
+        none_late: (0..members.len()).all(is_on_time),
+        throttled: members.iter().map(is_throttled).collect(),
+        renumbered: present
+            .members
+            .iter()
+            .map(|member| index_of.get(&member.id).copied())
+            .collect(),
     };
-    let leases: Vec<_> =
-        present.seats.iter().map(|seat| reports.get(&seat.id).map(|report| report.lease)).collect();
+    let leases: Vec<_> = present
+        .members
+        .iter()
+        .map(|member| reports.get(&member.id).map(|report| report.lease))
+        .collect();
     let (mut next_slots, usage): (Vec<_>, Vec<_>) = match present.slots.is_empty() {
-        true => (0..slots as usize).map(|number| (step.deal(number, 0), Usage::default())).unzip(),
+        true => {
+            (0..slots as usize).map(|number| (step.assign(number, 0), Usage::default())).unzip()
+        }
         false => (present.slots.iter().enumerate())
             .map(|(number, slot)| step.advance(number, slot, leases[slot.primary as usize]))
             .unzip(),
@@ -64,53 +74,54 @@ pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option
     for side in [Side::Primary, Side::Standby] {
         balance(side, &step, &mut next_slots, &usage);
     }
-    let departure = reports.iter().any(|(&id, report)| report.lease.revoked && !present.bars(id));
+    let departure =
+        reports.iter().any(|(&id, report)| report.lease.revoked && !present.is_barred(id));
     let version = step.version;
     let admits_from = if departure { version } else { present.admits_from };
-    let changed = departure || seats != present.seats || next_slots != present.slots;
+    let changed = departure || members != present.members || next_slots != present.slots;
     let (slots, cluster) = (next_slots, present.cluster);
-    changed.then_some(Placement { version, nonce: 0, admits_from, seats, slots, cluster })
+    changed.then_some(Placement { version, nonce: 0, admits_from, members, slots, cluster })
 }
 
-fn next_seats(present: &Placement, reports: &Reports) -> Vec<Seat> {
-    let seated: BTreeSet<_> = present.seats.iter().map(|seat| seat.id).collect();
-    let staying = present.seats.iter().filter_map(|seat| match reports.get(&seat.id) {
+fn next_members(present: &Placement, reports: &Reports) -> Vec<MemberEntry> {
+    let listed: BTreeSet<_> = present.members.iter().map(|member| member.id).collect();
+    let staying = present.members.iter().filter_map(|member| match reports.get(&member.id) {
         Some(Report { lease, .. }) if lease.revoked => None,
         Some(Report { lease, .. }) if lease.draining => {
-            Some(Seat { draining: true, ..seat.clone() })
+            Some(MemberEntry { draining: true, ..member.clone() })
         }
-        _ => Some(seat.clone()),
+        _ => Some(member.clone()),
     });
     let joining = reports.iter().filter_map(|(&id, &Report { lease, late, verified })| {
-        let is_new = id.born >= present.admits_from && !seated.contains(&id);
+        let is_new = id.born >= present.admits_from && !listed.contains(&id);
         let admitted = is_new && verified && !lease.revoked && !late;
         let (lease_ms, draining) = (lease.duration_ms, lease.draining);
-        admitted.then(|| Seat { id, address: lease.address.clone(), lease_ms, draining })
+        admitted.then(|| MemberEntry { id, address: lease.address.clone(), lease_ms, draining })
     });
     staying.chain(joining).collect()
 }
 
-/// What holds for all slots in one step from a placement to the next.
+/// What all slots share in one step from a placement to the next.
 struct Step<'a> {
     version: u64,
-    seats: &'a [Seat],
-    stripe: Stripe<'a>,
-    /// No member is late. Otherwise the members may be about to change, and evening out can wait.
-    calm: bool,
-    /// For each seat, whether it is to be spared moves that can wait.
-    strained: Vec<bool>,
-    /// The next position of each present seat, unless it has left.
+    members: &'a [MemberEntry],
+    round_robin: RoundRobin<'a>,
+    /// If a member is late the membership may be about to change, so balancing waits.
+    none_late: bool,
+    /// For each member, whether its storage GETs are throttled. If so, balancing moves nothing to it.
+    throttled: Vec<bool>,
+    /// The next index of each present member, unless it has left.
     renumbered: Vec<Option<u32>>,
 }
 
 impl Step<'_> {
-    fn is_draining(&self, seat: u32) -> bool {
-        self.seats[seat as usize].draining
+    fn is_draining(&self, member: u32) -> bool {
+        self.members[member as usize].draining
     }
 
     /// The slot's next state, and how it is used. `lease` is its primary's.
     fn advance(&self, number: usize, slot: &Slot, lease: Option<&Lease>) -> (Slot, Usage) {
-        // A lease says nothing of a tenure or a move that its member had not heard of.
+        // A lease says nothing of a term or a move that its member had not heard of.
         let since = |version| lease.filter(|lease| lease.acted_on >= version);
         let among = |all: &BTreeMap<u32, u64>| all.get(&(number as u32)).copied().unwrap_or(0);
         let measured = |lease: &Lease| (among(&lease.loads), among(&lease.sizes));
@@ -122,21 +133,21 @@ impl Step<'_> {
         let steady = since(slot.since).is_some_and(|lease| !is_among(&lease.unsteady));
         let idle = since(slot.since).is_some_and(|lease| is_among(&lease.idle));
 
-        let mut next = self.survive(number, slot, load);
-        self.carry_on(&mut next, load, warm);
-        if load == 0 && (self.calm || self.is_draining(next.primary)) {
-            self.restripe(number, &mut next);
+        let mut next = self.fail_over(number, slot, load);
+        self.advance_move(&mut next, load, warm);
+        if load == 0 && (self.none_late || self.is_draining(next.primary)) {
+            self.move_unused(number, &mut next);
         }
         // Nothing is warm for an unused slot, so its standby can change at once.
-        let dealt = self.stripe.standby(number, next.primary);
+        let assigned = self.round_robin.standby(number, next.primary);
         let is_kept = |&standby: &u32| {
             let draining = self.is_draining(standby);
             let replaced =
-                if load == 0 { self.calm || draining } else { draining && dealt.is_none() };
-            self.stripe.are_apart(standby, next.primary) && !replaced
+                if load == 0 { self.none_late || draining } else { draining && assigned.is_none() };
+            self.round_robin.are_different_nodes(standby, next.primary) && !replaced
         };
         let kept = next.standby.filter(is_kept);
-        next.standby = kept.or(dealt);
+        next.standby = kept.or(assigned);
         if next.since == self.version {
             next.size = size;
         }
@@ -144,41 +155,41 @@ impl Step<'_> {
         (next, Usage { load, size, idle, steady, new_standby: kept.is_none() })
     }
 
-    /// The slot without the members that have left. Only here does a slot change hands without
-    /// its primary's release.
-    fn survive(&self, number: usize, slot: &Slot, load: u64) -> Slot {
-        let renumber = |seat: u32| self.renumbered[seat as usize];
+    /// The slot without the members that have left. Only here does a slot get a new primary without
+    /// a release.
+    fn fail_over(&self, number: usize, slot: &Slot, load: u64) -> Slot {
+        let renumber = |member: u32| self.renumbered[member as usize];
         let standby = slot.standby.and_then(renumber);
         let moving =
             slot.moving.and_then(|moving| Some(Move { to: renumber(moving.to)?, ..moving }));
         let target = moving.map(|moving| moving.to);
         let releasing = slot.release().is_some();
-        let (move_target, second) = match renumber(slot.primary) {
-            // The target is gone. The primary may have released, so its tenure starts over.
+        let (successor, second) = match renumber(slot.primary) {
+            // The target is gone. The primary may have released, so its term starts over.
             Some(primary) if releasing && moving.is_none() => (Some(primary), standby),
             Some(primary) => {
-                // A target is at least partly warm, so it is the best stand-in for a lost standby.
+                // A target is at least partly warm, so it is the best replacement for a lost standby.
                 let standby = standby.or(target.filter(|&target| target != primary));
                 return Slot { primary, standby, moving, ..*slot };
             }
             None if releasing => (target.or(standby), standby),
             None => (standby.or(target), target),
         };
-        match move_target {
-            Some(move_target) => self.tenure(move_target, second, load),
-            None => self.deal(number, load),
+        match successor {
+            Some(successor) => self.start_term(successor, second, load),
+            None => self.assign(number, load),
         }
     }
 
     /// Takes the slot's move one phase on, if the primary's lease shows that it has seen the present
     /// phase and that the target is `warm` as of that phase.
-    fn carry_on(&self, slot: &mut Slot, load: u64, warm: bool) {
+    fn advance_move(&self, slot: &mut Slot, load: u64, warm: bool) {
         let Some(moving @ Move { to, .. }) = slot.moving else { return };
         match moving.phase() {
             Phase::Releasing if warm => {
                 let standby =
                     if slot.standby == Some(to) { Some(slot.primary) } else { slot.standby };
-                *slot = self.tenure(to, standby, load);
+                *slot = self.start_term(to, standby, load);
             }
             Phase::Releasing => {}
             _ if self.is_draining(to) => slot.moving = None,
@@ -190,23 +201,24 @@ impl Step<'_> {
         }
     }
 
-    /// Sends an unused slot to its place in the stripe. A task may open in it at any moment, so
+    /// Moves an unused slot to its round-robin primary. A task may open in it at any moment, so
     /// this needs a release like any other move.
-    fn restripe(&self, number: usize, slot: &mut Slot) {
-        let Some(home) = self.stripe.primary(number) else { return };
+    fn move_unused(&self, number: usize, slot: &mut Slot) {
+        let Some(home) = self.round_robin.primary(number) else { return };
         slot.moving = match slot.release() {
             Some(release) => Some(Move { to: home, ..release }),
             None => (home != slot.primary).then(|| Move::new(home, Phase::Releasing, self.version)),
         };
     }
 
-    /// A slot that nobody holds or is warm for.
-    fn deal(&self, number: usize, load: u64) -> Slot {
-        let primary = self.stripe.primary(number).unwrap_or((number % self.seats.len()) as u32);
-        self.tenure(primary, self.stripe.standby(number, primary), load)
+    /// Assigns a slot that has no primary and no warm replica.
+    fn assign(&self, number: usize, load: u64) -> Slot {
+        let primary =
+            self.round_robin.primary(number).unwrap_or((number % self.members.len()) as u32);
+        self.start_term(primary, self.round_robin.standby(number, primary), load)
     }
 
-    fn tenure(&self, primary: u32, standby: Option<u32>, load: u64) -> Slot {
+    fn start_term(&self, primary: u32, standby: Option<u32>, load: u64) -> Slot {
         let standby = standby.filter(|&standby| standby != primary);
         Slot { primary, since: self.version, standby, load, size: 0, moving: None }
     }

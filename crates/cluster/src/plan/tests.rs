@@ -1,9 +1,9 @@
 //! The plan alone, against members that do at once whatever it asks.
 
 use super::*;
-use crate::NODE_ROOM;
-use crate::format::seal;
-use crate::meter::TASK_LOAD;
+use crate::NODE_CAPACITY;
+use crate::constants::TASK_LOAD;
+use crate::format::encode;
 
 struct Model {
     placement: Placement,
@@ -42,8 +42,8 @@ impl Model {
         }
     }
 
-    fn lease(&mut self, seat: usize) -> &mut Lease {
-        self.leases.get_mut(&self.placement.seats[seat].id).unwrap()
+    fn lease(&mut self, member: usize) -> &mut Lease {
+        self.leases.get_mut(&self.placement.members[member].id).unwrap()
     }
 
     fn report(&mut self) {
@@ -87,27 +87,27 @@ impl Model {
     }
 
     fn heaviest_percent(&self, side: fn(&Slot) -> u32) -> u64 {
-        let mut totals = vec![0; self.placement.seats.len()];
+        let mut totals = vec![0; self.placement.members.len()];
         for (slot, load) in self.placement.slots.iter().zip(&self.loads) {
             totals[side(slot) as usize] += load;
         }
         totals.iter().max().unwrap() * 100 * totals.len() as u64 / totals.iter().sum::<u64>()
     }
 
-    /// Scales the sizes so that the copies need this much of all nodes' room.
+    /// Scales the sizes so that the replicas need this much of all nodes' capacity.
     fn fill(&mut self, percent: u64) {
-        let room = NODE_ROOM * self.placement.seats.len() as u64 * percent / 100;
-        let copies = 2 * self.sizes.iter().sum::<u64>();
-        self.sizes.iter_mut().for_each(|size| *size = *size * room / copies);
+        let capacity = NODE_CAPACITY * self.placement.members.len() as u64 * percent / 100;
+        let replicas = 2 * self.sizes.iter().sum::<u64>();
+        self.sizes.iter_mut().for_each(|size| *size = *size * capacity / replicas);
     }
 
     fn fullest_percent(&self) -> u64 {
-        let mut totals = vec![0; self.placement.seats.len()];
+        let mut totals = vec![0; self.placement.members.len()];
         for (slot, size) in self.placement.slots.iter().zip(&self.sizes) {
             totals[slot.primary as usize] += size;
             totals[slot.standby.unwrap() as usize] += size;
         }
-        totals.iter().max().unwrap() * 100 / NODE_ROOM
+        totals.iter().max().unwrap() * 100 / NODE_CAPACITY
     }
 
     fn assert_even(&self, percent: u64) {
@@ -168,8 +168,8 @@ fn a_node_with_the_busy_tasks_ends_up_with_fewer() {
     assert!(model.heaviest_percent(|slot| slot.primary) > 250);
     model.settle();
     model.assert_even(115);
-    let held = model.placement.held_by(0).filter(|&(number, _)| number < 600).count();
-    assert!(held < 100, "{held} tasks");
+    let kept = model.placement.primary_slots(0).filter(|&(number, _)| number < 600).count();
+    assert!(kept < 100, "{kept} tasks");
 }
 
 #[test]
@@ -228,13 +228,13 @@ fn a_node_that_joins_two_overfull_ones_is_never_given_more_than_its_share_of_the
     let share = model.loads.iter().sum::<u64>() / 3;
     for _ in 0..100 {
         model.report();
-        // Nothing gets warm on a node that has no room.
+        // Nothing gets warm on a node that is full.
         let slots = &model.placement.slots;
-        let has_room = |&number: &u32| slots[number as usize].target() == Some(2);
-        model.leases.values_mut().for_each(|lease| lease.warm.retain(has_room));
+        let has_capacity = |&number: &u32| slots[number as usize].target() == Some(2);
+        model.leases.values_mut().for_each(|lease| lease.warm.retain(has_capacity));
         model.plan();
-        let held = model.placement.held_by(2).map(|(number, _)| model.loads[number as usize]);
-        assert!(held.sum::<u64>() <= share * 115 / 100);
+        let kept = model.placement.primary_slots(2).map(|(number, _)| model.loads[number as usize]);
+        assert!(kept.sum::<u64>() <= share * 115 / 100);
     }
     assert!(model.fullest_percent() <= 120);
 }
@@ -263,9 +263,13 @@ fn as_trees_swell_and_shrink_room_is_not_made_by_moving_many_small_idle_tasks() 
 fn while_all_nodes_have_room_to_spare_size_moves_nothing() {
     let [mut sized, mut weightless] = [20, 0].map(|percent| with_large_idle_tasks(8, percent));
     assert_eq!(sized.settle(), weightless.settle());
-    let seats = |slot: &Slot| (slot.primary, slot.standby);
+    let members = |slot: &Slot| (slot.primary, slot.standby);
     assert!(
-        sized.placement.slots.iter().map(seats).eq(weightless.placement.slots.iter().map(seats))
+        sized.placement.slots.iter().map(members).eq(weightless
+            .placement
+            .slots
+            .iter()
+            .map(members))
     );
 }
 
@@ -278,7 +282,7 @@ fn a_dead_nodes_slots_go_to_their_standbys_which_are_all_the_others() {
     model.lease(4).revoked = true;
     assert!(model.plan());
     let mut inherited = [0; 4];
-    for (number, slot) in before.held_by(4).filter(|&(number, _)| number < 600) {
+    for (number, slot) in before.primary_slots(4).filter(|&(number, _)| number < 600) {
         let next = model.placement.slots[number as usize];
         assert_eq!(Some(next.primary), slot.standby);
         assert!(next.standby.is_some() && next.since > slot.since);
@@ -317,12 +321,12 @@ fn no_placement_follows_the_highest_version() {
 #[test]
 fn a_member_that_has_left_is_never_admitted_again() {
     let mut model = Model::new(2, 8);
-    let id = model.placement.seats[1].id;
+    let id = model.placement.members[1].id;
     model.lease(1).revoked = true;
     model.settle();
     model.leases.get_mut(&id).unwrap().revoked = false;
     assert_eq!(model.settle(), 0);
-    assert_eq!(model.placement.seat_of(id), None);
+    assert_eq!(model.placement.index_of(id), None);
 }
 
 #[test]
@@ -332,13 +336,13 @@ fn a_thousand_nodes_with_a_hundred_thousand_partitions_settle_in_few_placements(
     model.sizes = model.loads.iter().map(|_| model.random.u64(100..2000)).collect();
     model.fill(85);
     let placements = model.settle();
-    let size_bytes = seal(&model.placement).len();
+    let size_bytes = encode(&model.placement).len();
     println!("{placements} placements, {} moves, {size_bytes} bytes", model.moves);
     model.assert_even(120);
     assert!(model.fullest_percent() <= 100);
     assert!(placements <= 20 && model.moves <= 3000 && size_bytes < 300_000);
 
-    (0..10).for_each(|seat| model.lease(seat * 100).revoked = true);
+    (0..10).for_each(|member| model.lease(member * 100).revoked = true);
     model.add(10);
     let placements = model.settle();
     println!("{placements} placements, {} moves", model.moves);

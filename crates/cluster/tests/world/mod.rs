@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidemark_cluster::{Config, Member, Role, TaskReport, Tenant, Tenure};
+use tidemark_cluster::{Config, Host, Member, Role, TaskReport, Term};
 use tidemark_env::{Env, Instant, Platform, Pool};
 use tidemark_protocol::TaskId;
 use tidemark_storage::Storage;
@@ -59,7 +59,7 @@ impl Platform for Machine {
 #[derive(Default)]
 struct Reports(Mutex<Vec<TaskReport>>);
 
-impl Tenant for Reports {
+impl Host for Reports {
     fn report(&self) -> Vec<TaskReport> {
         self.0.lock().clone()
     }
@@ -70,7 +70,7 @@ pub struct Node {
     pub member: Arc<Member>,
     pub link: Arc<Link>,
     pub paused: watch::Sender<bool>,
-    pub gets_wait: bool,
+    pub storage_gets_queued: bool,
     /// As a follower it never catches up.
     pub stays_cold: bool,
     reports: Arc<Reports>,
@@ -79,7 +79,7 @@ pub struct Node {
 pub struct Task {
     pub id: TaskId,
     /// Every writer so far, in order.
-    pub writers: Vec<(String, Tenure)>,
+    pub writers: Vec<(String, Term)>,
     pub stalled: Duration,
     pub longest_stall: Duration,
     /// Since when each address has been a follower or the writer.
@@ -138,7 +138,7 @@ impl World {
             member,
             link,
             paused,
-            gets_wait: false,
+            storage_gets_queued: false,
             stays_cold: false,
             reports,
         });
@@ -184,17 +184,17 @@ impl World {
             })
             .collect();
         let witness = &self.nodes.last().unwrap().member;
-        let mut held = BTreeMap::<_, (Vec<_>, u64)>::new();
+        let mut by_primary = BTreeMap::<_, (Vec<_>, u64)>::new();
         for (index, rate) in (0..).zip(rates) {
             let task = TaskId::new("job", index).unwrap();
             let (primary, warm_on) = (witness.route(&task).primary, witness.followers(&task));
             let work = done.get(&(primary.clone(), index)).unwrap_or(&0) + rate;
-            let (reports, load) = held.entry(primary).or_default();
-            reports.push(TaskReport { task, work, size: 0, gets_wait: false, warm_on });
+            let (reports, load) = by_primary.entry(primary).or_default();
+            reports.push(TaskReport { task, work, size: 0, storage_gets_queued: false, warm_on });
             *load += rate;
         }
         let hand_out = |node: &Node| {
-            let (reports, load) = held.remove(&node.address).unwrap_or_default();
+            let (reports, load) = by_primary.remove(&node.address).unwrap_or_default();
             *node.reports.0.lock() = reports;
             load
         };
@@ -203,10 +203,10 @@ impl World {
         loads
     }
 
-    pub fn held(&self) -> Vec<usize> {
-        let held =
-            |node: &Node| self.tasks.iter().filter(|task| task.tenure(node).is_some()).count();
-        self.nodes.iter().map(held).collect()
+    pub fn primaries(&self) -> Vec<usize> {
+        let count =
+            |node: &Node| self.tasks.iter().filter(|task| task.term(node).is_some()).count();
+        self.nodes.iter().map(count).collect()
     }
 
     pub fn members(&self) -> Vec<String> {
@@ -221,12 +221,12 @@ impl World {
         self.tasks.iter().map(|task| task.cold_starts).sum()
     }
 
-    /// Every node is seated, every task has a writer and a standby, and no litter is left.
+    /// Every node is admitted, every task has a writer and a standby, and no old lease is left.
     pub fn assert_settled(&self) {
         let statuses: Vec<_> = self.nodes.iter().map(|node| node.member.status()).collect();
         assert!(statuses.iter().all(|status| status.members.len() == self.nodes.len()));
         assert_eq!(statuses.iter().filter(|status| status.planner).count(), 1);
-        assert_eq!(self.held().iter().sum::<usize>(), self.tasks.len());
+        assert_eq!(self.primaries().iter().sum::<usize>(), self.tasks.len());
         assert_eq!(self.store.lock().objects.len(), self.nodes.len() + 1);
         let followers = self.nodes.len().min(2) - 1;
         for task in &self.tasks {
@@ -236,22 +236,22 @@ impl World {
 }
 
 impl Task {
-    fn tenure(&self, node: &Node) -> Option<Tenure> {
-        let Role::Primary(tenure) = node.member.role(&self.id) else { return None };
-        node.member.may_write(&self.id, tenure).then_some(tenure)
+    fn term(&self, node: &Node) -> Option<Term> {
+        let Role::Primary(term) = node.member.role(&self.id) else { return None };
+        node.member.may_write(&self.id, term).then_some(term)
     }
 
     fn tick(&mut self, now: Instant, nodes: &[Node]) {
         let writers: Vec<_> =
-            nodes.iter().filter_map(|node| Some((node, self.tenure(node)?))).collect();
+            nodes.iter().filter_map(|node| Some((node, self.term(node)?))).collect();
         assert!(writers.len() <= 1, "{} has two writers at {now:?}", self.id);
-        let Some(&(node, tenure)) = writers.first() else {
+        let Some(&(node, term)) = writers.first() else {
             self.stalled += TICK;
             self.longest_stall = self.longest_stall.max(self.stalled);
             return;
         };
         self.stalled = Duration::ZERO;
-        let writer = (node.address.clone(), tenure);
+        let writer = (node.address.clone(), term);
         let is_warm = |since: &Instant| now - *since >= WARMING;
         if self.writers.last() != Some(&writer) {
             assert!(!self.writers.contains(&writer), "a former writer of {} is back", self.id);
@@ -267,14 +267,14 @@ impl Task {
             |address: &String| nodes.iter().all(|it| it.address != *address || !it.stays_cold);
         let warm_on = followers.iter().filter(|&it| warms(it) && is_warm(&since(it)));
         let warm_on = warm_on.cloned().collect();
-        let copies = followers.iter().chain([&node.address]);
-        self.warming = copies.map(|address| (address.clone(), since(address))).collect();
+        let replicas = followers.iter().chain([&node.address]);
+        self.warming = replicas.map(|address| (address.clone(), since(address))).collect();
         self.work += 10;
         node.reports.0.lock().push(TaskReport {
             task: self.id.clone(),
             work: self.work,
             size: 0,
-            gets_wait: node.gets_wait,
+            storage_gets_queued: node.storage_gets_queued,
             warm_on,
         });
     }

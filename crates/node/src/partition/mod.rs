@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_cluster::{Role, Tenure};
+use tidemark_cluster::{Role, Term};
 use tidemark_env::Instant;
 use tidemark_protocol::{PartitionId, Refusal};
 use tidemark_tree::{Error, Tree};
@@ -88,10 +88,7 @@ impl Partition {
         }
     }
 
-    fn tenure(
-        &self,
-        context: &Context,
-    ) -> Result<(Tenure, Option<Arc<PrimaryPartition>>), Refusal> {
+    fn tenure(&self, context: &Context) -> Result<(Term, Option<Arc<PrimaryPartition>>), Refusal> {
         let Role::Primary(tenure) = context.member.role(&self.id.task) else {
             return Err(context.not_primary(&self.id.task));
         };

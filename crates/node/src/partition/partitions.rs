@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tidemark_cluster::{NODE_ROOM, TaskReport, Tenant};
+use tidemark_cluster::{Host, NODE_CAPACITY, TaskReport};
 use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, wire};
 use tidemark_tree::{Forest, View};
 
@@ -112,15 +112,15 @@ impl Partitions {
         true
     }
 
-    /// The parts of [`NODE_ROOM`] that a copy needs, of memory and of disk.
+    /// The parts of [`NODE_CAPACITY`] that a copy needs, of memory and of disk.
     fn needs(&self, view: &View) -> [u64; 2] {
-        let part = |bytes: u64, room: u64| bytes.saturating_mul(NODE_ROOM) / room.max(1);
+        let part = |bytes: u64, room: u64| bytes.saturating_mul(NODE_CAPACITY) / room.max(1);
         let of_disk = self.disk_bytes.map_or(0, |room| part(view.stored_bytes(), room));
         [part(view.metadata_bytes(), self.memory_bytes), of_disk]
     }
 }
 
-impl Tenant for Partitions {
+impl Host for Partitions {
     fn report(&self) -> Vec<TaskReport> {
         let mut reports: Vec<TaskReport> = Vec::new();
         let mut task_needs = [0; 2];
@@ -143,7 +143,7 @@ impl Tenant for Partitions {
                         task: partition.id.task.clone(),
                         work,
                         size: needs[0].max(needs[1]),
-                        gets_wait: partition.tree.gets_wait(),
+                        storage_gets_queued: partition.tree.gets_wait(),
                         warm_on: ready,
                     });
                 }

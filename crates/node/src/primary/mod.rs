@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_cluster::{Role, Tenure};
+use tidemark_cluster::{Role, Term};
 use tidemark_env::Instant;
 use tidemark_protocol::{Ceiling, Epoch, Incarnation, Offset, PartitionId, Reason, Refusal, wire};
 use tidemark_tree::{Batch, Head, View, Writer};
@@ -46,7 +46,7 @@ pub(crate) struct PrimaryPartition {
     pub writer: Writer,
     /// The partition's count of work when this began. The planner is told only of what came since.
     pub work_before: u64,
-    tenure: Tenure,
+    tenure: Term,
     state: Mutex<State>,
     /// Wakes requests that wait for an offset.
     pub changed: Notify,
@@ -81,7 +81,7 @@ impl PrimaryPartition {
     pub fn start(
         context: Arc<Context>,
         id: PartitionId,
-        tenure: Tenure,
+        tenure: Term,
         writer: Writer,
         work_before: u64,
     ) -> Arc<Self> {
@@ -152,7 +152,7 @@ impl PrimaryPartition {
         self.end_wanted.notify_one();
     }
 
-    pub fn tenure(&self) -> Tenure {
+    pub fn tenure(&self) -> Term {
         self.tenure
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidemark_cluster::{Config, Member, Role, TaskReport, Tenant};
+use tidemark_cluster::{Config, Host, Member, Role, TaskReport};
 use tidemark_env::Env;
 use tidemark_protocol::TaskId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,13 +19,13 @@ const TASKS: u32 = 6;
 /// Reports uneven and growing work, so that leases carry loads and the planner moves slots.
 struct Busy(Env);
 
-impl Tenant for Busy {
+impl Host for Busy {
     fn report(&self) -> Vec<TaskReport> {
         let elapsed_ms = (self.0.now() - Default::default()).as_millis() as u64;
         let report = |task: TaskId| TaskReport {
             work: elapsed_ms << task.index,
             size: elapsed_ms << task.index,
-            gets_wait: false,
+            storage_gets_queued: false,
             warm_on: ADDRESSES.map(String::from).into(),
             task,
         };
@@ -41,7 +41,7 @@ fn tasks() -> impl Iterator<Item = TaskId> {
 pub async fn run(round: &mut Round) {
     let check = |members: &[Member]| {
         for task in tasks() {
-            let writes = |member: &&Member| matches!(member.role(&task), Role::Primary(tenure) if member.may_write(&task, tenure));
+            let writes = |member: &&Member| matches!(member.role(&task), Role::Primary(term) if member.may_write(&task, term));
             assert!(members.iter().filter(writes).count() <= 1, "a task has two primaries");
             for route in members.iter().map(|member| member.route(&task)) {
                 assert!(route.members.iter().all(|address| ADDRESSES.contains(&&address[..])));

@@ -10,15 +10,14 @@ use tidemark_storage::{Object, Storage, Tag};
 use tokio::sync::{Notify, watch};
 
 use crate::Config;
+use crate::constants::MAX_POLLS_PER_S;
 use crate::lease::MemberId;
 use crate::placement::{self, Placement};
-use crate::retry::{if_found, persist};
+use crate::retry::{if_found, retry_until_available};
 
 const REPAIR: &str = "run `tidemark reset-placement`";
-/// Half of what S3 allows to one prefix.
-const MAX_POLLS_PER_S: u32 = 2750;
 
-/// The id of the cluster that last admitted a node. Clones follow it.
+/// The id of the cluster that last admitted a node. Clones share its updates.
 #[derive(Clone, Default)]
 pub struct ClusterId(Arc<AtomicU64>);
 
@@ -33,26 +32,27 @@ pub(crate) struct Shared {
     pub env: Env,
     pub storage: Storage,
     pub config: Config,
-    pub view: RwLock<View>,
-    /// As in the view, for those who cannot afford its lock.
+    pub state: RwLock<ClusterState>,
+    /// As in `state`, but read without a lock.
     pub cluster: ClusterId,
-    /// The placement's version. Also sent, unchanged, when the node's standing changes.
+    /// The placement's version. Also sent, unchanged, when the node's admission or lease changes.
     pub changed: watch::Sender<u64>,
     /// Brings the next renewal forward.
     pub renew_now: Notify,
 }
 
 #[derive(Default)]
-pub(crate) struct View {
+pub(crate) struct ClusterState {
     /// The newest seen. It never goes back.
     pub placement: Arc<Placement>,
     pub tag: Option<Tag>,
     /// Set while the node has a lease object that it has not lost.
     pub id: Option<MemberId>,
-    pub seat: Option<u32>,
-    /// The cluster id of the last placement in which the node had a seat.
+    /// The node's index among the placement's members, once it is admitted.
+    pub index: Option<u32>,
+    /// The cluster id of the last placement that listed the node.
     pub cluster: Option<u64>,
-    /// For its lease, while the placement is not its own.
+    /// The member that it expects to found a cluster, while the placement is not its own.
     pub founder: Option<MemberId>,
     pub lease_ends: Instant,
     /// The node is the primary or the target of a slot that is being moved.
@@ -65,7 +65,7 @@ pub(crate) struct View {
     pub is_lost: bool,
 }
 
-impl View {
+impl ClusterState {
     /// The placement, if its cluster has admitted this node. Any other may be a copy, whose
     /// addresses lead to another bucket's nodes.
     pub fn own_placement(&self) -> Option<&Arc<Placement>> {
@@ -78,35 +78,35 @@ impl View {
 }
 
 impl Shared {
-    /// Changes the view, and wakes those who wait for it.
-    pub fn update(&self, change: impl FnOnce(&mut View)) {
-        let mut view = self.view.write();
-        change(&mut view);
-        let seat = view.id.and_then(|id| view.placement.seat_of(id));
-        let mut moving = view.placement.slots.iter().filter(|slot| slot.moving.is_some());
-        let involved = moving.any(|slot| Some(slot.primary) == seat || slot.target() == seat);
-        (view.seat, view.moving) = (seat, involved);
-        if seat.is_some() {
-            view.cluster = Some(view.placement.cluster);
-            self.cluster.0.store(view.placement.cluster, Relaxed);
+    /// Changes the state, and wakes those who wait for it.
+    pub fn update(&self, change: impl FnOnce(&mut ClusterState)) {
+        let mut state = self.state.write();
+        change(&mut state);
+        let member = state.id.and_then(|id| state.placement.index_of(id));
+        let mut moving = state.placement.slots.iter().filter(|slot| slot.moving.is_some());
+        let involved = moving.any(|slot| Some(slot.primary) == member || slot.target() == member);
+        (state.index, state.moving) = (member, involved);
+        if member.is_some() {
+            state.cluster = Some(state.placement.cluster);
+            self.cluster.0.store(state.placement.cluster, Relaxed);
         }
-        self.changed.send_replace(view.placement.version);
+        self.changed.send_replace(state.placement.version);
     }
 
-    pub async fn wait_for(&self, condition: impl Fn(&View) -> bool) {
+    pub async fn wait_for(&self, condition: impl Fn(&ClusterState) -> bool) {
         let mut changed = self.changed.subscribe();
-        while !condition(&self.view.read()) {
+        while !condition(&self.state.read()) {
             changed.changed().await.expect("the sender is a part of self");
         }
     }
 
     /// Acts on a stored placement, if it is the newest seen. False if it is corrupt. Version `seen`
     /// was known before the read began, so a lower one means that storage has gone back.
-    pub fn adopt(&self, object: Object, seen: u64) -> bool {
+    pub fn apply_placement(&self, object: Object, seen: u64) -> bool {
         let placement = match Placement::read(&object.bytes) {
             Ok(placement) => placement,
-            Err(damage) => {
-                self.report_loss(&format!("the placement is corrupt: {damage}"));
+            Err(corruption) => {
+                self.report_loss(&format!("the placement is corrupt: {corruption}"));
                 return false;
             }
         };
@@ -115,24 +115,24 @@ impl Shared {
         if went_back {
             self.report_loss("the placement has gone back to an older version");
         }
-        self.update(|view| {
-            view.is_lost = went_back;
-            if placement.version >= view.placement.version {
-                (view.placement, view.tag) = (Arc::new(placement), Some(object.tag));
+        self.update(|state| {
+            state.is_lost = went_back;
+            if placement.version >= state.placement.version {
+                (state.placement, state.tag) = (Arc::new(placement), Some(object.tag));
             }
         });
-        let view = self.view.read();
-        if view.moving || view.is_draining() || view.seat.is_none() {
+        let state = self.state.read();
+        if state.moving || state.is_draining() || state.index.is_none() {
             self.renew_now.notify_one();
         }
         true
     }
 
-    /// Reads the placement. True if the view is then at least as new as storage was at the call.
+    /// Reads the placement. True if the state is then at least as new as storage was at the call.
     pub async fn refresh(&self) -> bool {
         let (known, seen) = {
-            let view = self.view.read();
-            (view.tag.clone(), view.placement.version)
+            let state = self.state.read();
+            (state.tag.clone(), state.placement.version)
         };
         let get = || async {
             if_found(match &known {
@@ -140,21 +140,21 @@ impl Shared {
                 None => self.storage.get(placement::PATH).await.map(Some),
             })
         };
-        match persist(&self.env, self.config.lease, get).await {
-            Some(Some(object)) => self.adopt(object, seen),
+        match retry_until_available(&self.env, self.config.lease, get).await {
+            Some(Some(object)) => self.apply_placement(object, seen),
             None if known.is_some() => {
                 self.report_loss("the placement has been deleted");
                 false
             }
             Some(None) | None => {
-                self.view.write().is_lost = false;
+                self.state.write().is_lost = false;
                 true
             }
         }
     }
 
     fn report_loss(&self, how: &str) {
-        if !std::mem::replace(&mut self.view.write().is_lost, true) {
+        if !std::mem::replace(&mut self.state.write().is_lost, true) {
             tracing::error!(path = placement::PATH, "{how}; {REPAIR}");
         }
     }
@@ -169,10 +169,10 @@ impl Shared {
     }
 
     fn poll_period(&self) -> Duration {
-        let view = self.view.read();
+        let state = self.state.read();
         let (usual, eager) = (self.config.lease / 8, self.config.lease / 32);
         // All members may be moving slots at once, and they read one object.
-        let fair = Duration::from_secs(1) * view.placement.seats.len() as u32 / MAX_POLLS_PER_S;
-        if view.moving || view.seat.is_none() { fair.clamp(eager, usual) } else { usual }
+        let fair = Duration::from_secs(1) * state.placement.members.len() as u32 / MAX_POLLS_PER_S;
+        if state.moving || state.index.is_none() { fair.clamp(eager, usual) } else { usual }
     }
 }

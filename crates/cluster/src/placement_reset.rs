@@ -1,6 +1,6 @@
 //! Replacing a placement that is corrupt or missing, while its members run or not.
 //!
-//! Nobody knows who holds what, so every lease is revoked. The new placement gives all slots to a
+//! The primaries are unknown, so every lease is revoked. The new placement gives all slots to a
 //! member that does not exist, with the longest of those leases. The nodes join anew, wait that
 //! lease out as for any death, and so take over only once every former primary has stopped.
 
@@ -11,15 +11,11 @@ use tidemark_env::Env;
 use tidemark_storage::{Error, Storage, Swap, Tag};
 
 use crate::Config;
-use crate::format::{UNKNOWN_FORMAT, seal, unseal};
+use crate::constants::RESET_VERSION_GAP;
+use crate::format::{UNKNOWN_FORMAT, decode, encode};
 use crate::lease::{self, Lease, MemberId};
-use crate::placement::{self, Placement, Seat, Slot};
+use crate::placement::{self, MemberEntry, Placement, Slot};
 use crate::retry::if_found;
-
-/// How far the new version is above the highest in any lease: far more than can pass between two
-/// renewals. A member that has seen a still higher one says so in its next lease, and the reset
-/// is done again.
-const LEAP: u64 = 1024;
 
 /// What is stored as the placement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +42,7 @@ pub async fn examine_placement(storage: &Storage) -> Result<Stored, Error> {
     let paths: Vec<_> = members(storage).await?.into_iter().map(MemberId::path).collect();
     let leases =
         try_join_all(paths.iter().map(async |path| if_found(storage.get(path).await))).await?;
-    let leases = leases.iter().flatten().filter_map(|it| unseal::<Lease>(&it.bytes).ok());
+    let leases = leases.iter().flatten().filter_map(|it| decode::<Lease>(&it.bytes).ok());
     let seen = leases.map(|lease| lease.acted_on).max().unwrap_or(0);
     let Some(object) = if_found(storage.get(placement::PATH).await)? else {
         return Ok(Stored::Lost(Loss { problem: "it is missing", tag: None }));
@@ -57,13 +53,13 @@ pub async fn examine_placement(storage: &Storage) -> Result<Stored, Error> {
             Stored::Lost(Loss { problem: "a node has seen a newer one", tag: Some(object.tag) })
         }
         Err(UNKNOWN_FORMAT) => Stored::Unknown,
-        Err(damage) => Stored::Lost(Loss { problem: damage.0, tag: Some(object.tag) }),
+        Err(corruption) => Stored::Lost(Loss { problem: corruption.0, tag: Some(object.tag) }),
     })
 }
 
 impl Loss {
-    /// Ends every lease and writes a new placement, until a sound one stands. The lease in `config`
-    /// stands in for those that are lost too, so it must be no shorter than any node's. After an
+    /// Ends every lease and writes a new placement, until a valid one is stored. The lease in `config`
+    /// is assumed for leases that are lost too, so it must be no shorter than any node's. After an
     /// error it is safe to start again.
     pub async fn reset(
         mut self,
@@ -86,19 +82,19 @@ impl Loss {
         let ids = members(storage).await?;
         let ended = try_join_all(ids.iter().map(|&id| revoke(env, storage, id))).await?;
         let seen = ended.iter().map(|it| it.acted_on).chain(ids.iter().map(|id| id.born)).max();
-        let version = seen.unwrap_or(0).saturating_add(LEAP);
+        let version = seen.unwrap_or(0).saturating_add(RESET_VERSION_GAP);
         let longest = ended.iter().map(Lease::duration).fold(config.lease, Duration::max);
-        let nobody = Seat {
+        let nobody = MemberEntry {
             id: MemberId { born: version, random: env.random() },
             lease_ms: lease::whole_ms(longest),
-            ..Seat::default()
+            ..MemberEntry::default()
         };
         let slot = Slot { since: version, ..Slot::default() };
         let slots = vec![slot; config.slots as usize];
-        let (nonce, seats) = (env.random(), vec![nobody]);
-        let next = Placement { version, nonce, admits_from: version, seats, slots, cluster: 0 };
+        let (nonce, members) = (env.random(), vec![nobody]);
+        let next = Placement { version, nonce, admits_from: version, members, slots, cluster: 0 };
         assert_eq!(next.check(), Ok(()));
-        storage.swap(placement::PATH, self.tag.as_ref(), seal(&next)).await.map(drop)
+        storage.swap(placement::PATH, self.tag.as_ref(), encode(&next)).await.map(drop)
     }
 }
 
@@ -111,9 +107,9 @@ async fn members(storage: &Storage) -> Result<Vec<MemberId>, Error> {
 async fn revoke(env: &Env, storage: &Storage, id: MemberId) -> Result<Lease, Error> {
     let mut found = if_found(storage.get(&id.path()).await)?;
     while let Some(object) = found {
-        let last: Lease = unseal(&object.bytes).unwrap_or_default();
+        let last: Lease = decode(&object.bytes).unwrap_or_default();
         let revoked = Lease { nonce: env.random(), revoked: true, ..last };
-        match storage.swap(&id.path(), Some(&object.tag), seal(&revoked)).await? {
+        match storage.swap(&id.path(), Some(&object.tag), encode(&revoked)).await? {
             Swap::Won(_) => return Ok(revoked),
             Swap::Lost(other) => found = other,
         }

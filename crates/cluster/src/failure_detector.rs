@@ -1,4 +1,4 @@
-//! Who has been silent, and for how long, from one node's listings of the leases. No I/O.
+//! Failure detection: times how long each lease has gone unrenewed, from one node's listings. No I/O.
 //!
 //! Silence is counted only while storage is seen to work, so that an outage, a pause of the
 //! observer or a jump of its clock never looks like deaths.
@@ -9,39 +9,34 @@ use std::time::Duration;
 use tidemark_env::Instant;
 use tidemark_storage::{Listed, Object, Tag};
 
-use crate::format::unseal;
-use crate::lease::{Lease, MemberId, PLANNER_SHARE};
+use crate::constants::{LEASE_LATE_SHARE, LEASE_REVOKE_SHARE, MIN_OUTAGE, WATCHERS};
+use crate::format::decode;
+use crate::lease::{Lease, MemberId};
 use crate::placement::Placement;
-
-/// A shorter gap between listings is never taken for an outage, however short the lease.
-const MIN_OUTAGE: Duration = Duration::from_secs(1);
-
-/// The planner and its deputies, this many in all, watch all the time.
-/// So when the planner dies, its successor has been counting from the start.
-pub(crate) const WATCHERS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Duty {
     /// It revokes leases and writes the placement.
     Planner,
     /// It only watches, so that it can take over at once.
-    Deputy,
+    Watcher,
     None,
 }
 
-pub(crate) struct Census {
+pub(crate) struct FailureDetector {
     /// The length of the observer's own lease.
     lease: Duration,
     listed_at: Instant,
-    pub entries: BTreeMap<MemberId, Entry>,
+    pub entries: BTreeMap<MemberId, Observation>,
 }
 
+/// What has been seen of one member's lease.
 #[derive(Default)]
-pub(crate) struct Entry {
+pub(crate) struct Observation {
     /// The ETag in the last listing. `None` if the object was not there, and `Some(None)` if it was
     /// listed without one.
     listed: Option<Option<String>>,
-    /// Never more than the time since that version was first listed.
+    /// How long that version has gone unrenewed: never more than the time since it was first listed.
     silence: Duration,
     duration: Duration,
     reading: Reading,
@@ -62,7 +57,7 @@ enum Reading {
     Confirmed,
 }
 
-impl Census {
+impl FailureDetector {
     pub fn new(lease: Duration) -> Self {
         Self { lease, listed_at: Instant::default(), entries: BTreeMap::new() }
     }
@@ -76,18 +71,21 @@ impl Census {
         me: MemberId,
     ) {
         let gap = now - std::mem::replace(&mut self.listed_at, now);
-        let mut found: BTreeMap<_, _> =
-            placement.seats.iter().map(|seat| (seat.id, (None, Some(seat.lease())))).collect();
+        let mut found: BTreeMap<_, _> = placement
+            .members
+            .iter()
+            .map(|member| (member.id, (None, Some(member.lease()))))
+            .collect();
         for Listed { path, etag, .. } in listing {
             if let Some(id) = MemberId::from_path(&path) {
                 found.entry(id).or_default().0 = Some(etag);
             }
         }
         self.entries.retain(|id, _| found.contains_key(id));
-        for (id, (listed, seated_for)) in found {
+        for (id, (listed, admitted_for)) in found {
             let is_new = !self.entries.contains_key(&id);
             let entry = self.entries.entry(id).or_default();
-            let declared = seated_for.or(entry.lease.as_ref().map(Lease::duration));
+            let declared = admitted_for.or(entry.lease.as_ref().map(Lease::duration));
             entry.duration = declared.unwrap_or(self.lease);
             if is_new || entry.listed != listed || listed == Some(None) {
                 (entry.listed, entry.silence) = (listed, Duration::ZERO);
@@ -100,58 +98,60 @@ impl Census {
             }
         }
         // Our own lease shows whether writes get through; reads may work while they do not.
-        let writes_fail = self.entries.get(&me).is_none_or(Entry::is_late);
+        let writes_fail = self.entries.get(&me).is_none_or(Observation::is_late);
         if writes_fail || gap > (self.lease / 2).max(MIN_OUTAGE) {
             let others = self.entries.iter_mut().filter(|(id, _)| **id != me);
             others.for_each(|(_, entry)| entry.silence = Duration::ZERO);
         }
     }
 
-    /// Takes in what a lease's object was found to hold.
+    /// Records the result of reading a lease's object.
     pub fn record(&mut self, id: MemberId, object: Option<Object>) {
         let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.is_revoked()) else {
             return;
         };
-        match object.as_ref().map(|object| unseal(&object.bytes)) {
+        match object.as_ref().map(|object| decode(&object.bytes)) {
             Some(Ok(lease)) => entry.lease = Some(lease),
-            Some(Err(damage)) => tracing::warn!(path = id.path(), %damage, "a lease is corrupt"),
+            Some(Err(corruption)) => {
+                tracing::warn!(path = id.path(), %corruption, "a lease is corrupt")
+            }
             None => {}
         }
         (entry.tag, entry.reading) = (object.map(|object| object.tag), Reading::Fresh);
     }
 
-    /// Who would found the next cluster: the first live member among those that wait for a seat.
+    /// Who would found the next cluster: the first live member among those not yet admitted.
     pub fn founder(&self, placement: &Placement) -> Option<MemberId> {
         let waits =
-            |id: MemberId| id.born >= placement.admits_from && placement.seat_of(id).is_none();
+            |id: MemberId| id.born >= placement.admits_from && placement.index_of(id).is_none();
         let mut live = self.entries.iter().filter(|(_, it)| !it.is_late() && !it.is_revoked());
         live.find(|&(&id, _)| waits(id)).map(|(&id, _)| id)
     }
 
-    /// The most senior member alive plans. Those with seats rank above those that wait for one.
+    /// Leader election: the most senior live member plans. Admitted members rank above the others.
     pub fn duty(&self, me: MemberId, placement: &Placement) -> Duty {
-        let seated: Vec<_> = placement.seats.iter().map(|seat| seat.id).collect();
-        let waits = |id: &&MemberId| id.born >= placement.admits_from && !seated.contains(id);
-        let ranked = seated.iter().chain(self.entries.keys().filter(waits));
+        let listed: Vec<_> = placement.members.iter().map(|member| member.id).collect();
+        let waits = |id: &&MemberId| id.born >= placement.admits_from && !listed.contains(id);
+        let ranked = listed.iter().chain(self.entries.keys().filter(waits));
         let entry = |id| self.entries.get(id);
-        let is_alive = |senior: &&Entry| !senior.is_revoked() && !senior.is_overdue();
+        let is_alive = |senior: &&Observation| !senior.is_revoked() && !senior.is_overdue();
         let seniors = ranked.clone().take_while(|&&id| id != me);
-        // The first of those that wait watch too: all the seats may be a past cluster's.
-        let peers = seniors.clone().skip(if seated.contains(&me) { 0 } else { seated.len() });
+        // The first few that are not admitted watch too: the placement may be a past cluster's.
+        let peers = seniors.clone().skip(if listed.contains(&me) { 0 } else { listed.len() });
         let watchers = peers.filter_map(entry).filter(is_alive).filter(|peer| !peer.is_late());
         if watchers.take(WATCHERS).count() == WATCHERS {
             return Duty::None;
         }
         let mut seniors = seniors.filter_map(entry).filter(is_alive);
         let mut others = ranked.filter(|&&id| id != me).filter_map(entry);
-        match seniors.next().is_none() || others.any(Entry::is_neglected) {
+        match seniors.next().is_none() || others.any(Observation::is_neglected) {
             true => Duty::Planner,
-            false => Duty::Deputy,
+            false => Duty::Watcher,
         }
     }
 }
 
-impl Entry {
+impl Observation {
     pub fn is_revoked(&self) -> bool {
         self.lease.as_ref().is_some_and(|lease| lease.revoked)
     }
@@ -162,17 +162,17 @@ impl Entry {
 
     /// It has missed a renewal.
     pub fn is_late(&self) -> bool {
-        self.silence > self.duration.mul_f64(0.6)
+        self.silence > self.duration.mul_f64(LEASE_LATE_SHARE)
     }
 
-    /// The lease under `tag` has run out by any sound clock.
+    /// The lease under `tag` has expired, even allowing for clock drift.
     pub fn is_overdue(&self) -> bool {
         self.reading == Reading::Confirmed
-            && self.silence >= self.duration.mul_f64(PLANNER_SHARE)
+            && self.silence >= self.duration.mul_f64(LEASE_REVOKE_SHARE)
             && !self.is_revoked()
     }
 
-    /// A planner that works would have dealt with it by now.
+    /// A working planner would have revoked it by now.
     fn is_neglected(&self) -> bool {
         self.silence >= self.duration * 2
     }

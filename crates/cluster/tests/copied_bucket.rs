@@ -63,7 +63,7 @@ async fn members_on_a_copy_wait_for_as_long_as_any_lease_keeps_being_synced() {
         run(&mut original, &copy, 100).await;
         sync(&original, &copy, |path| path.ends_with(&member));
     }
-    assert!(!copy.nodes.iter().any(|node| node.member.is_seated()));
+    assert!(!copy.nodes.iter().any(|node| node.member.is_admitted()));
     run(&mut original, &copy, 1500).await;
     assert_both_serve(&original, &copy);
 }

@@ -1,0 +1,99 @@
+//! The crate's policy constants. Those of the stored formats are beside the formats.
+
+use std::ops::Range;
+use std::time::Duration;
+
+// Defaults of `Config`.
+
+/// Several times as long as a slow request to storage, so that one slow renewal does not lose it.
+pub(crate) const DEFAULT_LEASE: Duration = Duration::from_secs(4);
+/// Time enough to warm ordinary replicas. A deployment with large ones sets its own.
+pub(crate) const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(45);
+/// A multiple of n × (n - 1) for up to ten nodes, so that round robin spreads primaries and standbys
+/// evenly even for a job whose tasks wrap around from the last slot to the first.
+pub(crate) const DEFAULT_SLOTS: u32 = 5040;
+
+// Leases and failure detection.
+
+/// A member stops accepting segments at this share of its lease.
+pub(crate) const LEASE_VALID_SHARE: f64 = 0.9;
+/// A planner revokes a lease at this share of it, so the two clocks' rates may differ by a sixth.
+pub(crate) const LEASE_REVOKE_SHARE: f64 = 1.05;
+/// A member that is silent for this share of its lease has missed a renewal, and gets no new slots.
+pub(crate) const LEASE_LATE_SHARE: f64 = 0.6;
+/// A shorter gap between two listings is never taken for a storage outage, however short the lease.
+pub(crate) const MIN_OUTAGE: Duration = Duration::from_secs(1);
+/// How many members list the leases all the time, the planner included. When the planner dies, its
+/// successor has been timing its silence from the start.
+pub(crate) const WATCHERS: usize = 3;
+/// How far a reset raises the placement's version above the highest in any lease: far more than
+/// can pass between two renewals. If a member has seen a still higher one, the reset is repeated.
+pub(crate) const RESET_VERSION_GAP: u64 = 1024;
+
+// Requests to storage.
+
+/// Of one retried request. So each attempt times out after this many retry intervals.
+pub(crate) const MAX_ATTEMPTS_IN_FLIGHT: u32 = 8;
+/// Requests are retried every eighth of a lease, but no faster than a slow request takes.
+pub(crate) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Enough to read a thousand members' leases in two round trips.
+pub(crate) const MAX_LEASE_READS_IN_FLIGHT: usize = 512;
+/// The least time that a planner's round allows for reading leases, and for deleting old ones.
+pub(crate) const MIN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
+/// Of the placement, by all members together: half of what S3 allows to one prefix.
+pub(crate) const MAX_POLLS_PER_S: u32 = 2750;
+/// How many addresses a client is given to fall back on.
+pub(crate) const MEMBERS_IN_A_ROUTE: usize = 8;
+
+// Measuring load, in units of `TaskReport::work` a second.
+
+/// The load of a task that does nothing, so that idle tasks are spread out too.
+pub(crate) const TASK_LOAD: u64 = 10;
+/// The window of the moving average of a slot's load.
+pub(crate) const SMOOTHING: Duration = Duration::from_secs(10);
+/// Work is never divided by less time than this.
+pub(crate) const SHORTEST_SPAN: Duration = Duration::from_millis(100);
+/// A slot keeps its load this long with no task loaded. Otherwise a new primary would report it
+/// unused before its owners have reconnected, and it would be moved off the node that is warm for it.
+pub(crate) const UNLOADED_GRACE: Duration = Duration::from_secs(30);
+/// A slot is steady once its load has not grown by this factor for [`STEADY_AFTER`]. Members report
+/// at different moments, so while load climbs everywhere the latest to report looks the heaviest.
+pub(crate) const CLIMB_FACTOR: f64 = 1.25;
+pub(crate) const STEADY_AFTER: Duration = Duration::from_secs(5);
+/// A member is throttled once its storage GETs have been queued for this long, until they have not
+/// been for [`STEADY_AFTER`]. The warm-up for a few moves is over sooner.
+pub(crate) const THROTTLED_AFTER: Duration = Duration::from_secs(2);
+
+// Moves.
+
+/// A move goes ahead after this long, whether or not its target is warm.
+pub(crate) const WARMING_TIMEOUT: Duration = Duration::from_secs(300);
+/// How many moves to one member may be under way. Its warm-ups share its GETs and its disk.
+pub(crate) const MAX_MOVES_TO_A_MEMBER: usize = 16;
+/// How many of the lightest or emptiest members are tried as a move's target.
+pub(crate) const TARGETS_TRIED: usize = 4;
+
+// Balancing load.
+
+/// Two members are even while their loads differ by less than this share of the mean.
+pub(crate) const LOAD_TOLERANCE_PERCENT: u64 = 15;
+/// They are also even while both are within these shares of the mean. Among many members, noise
+/// alone would always set some two further apart than the tolerance.
+pub(crate) const AT_REST_PERCENT: Range<u64> = 80..112;
+/// A primary's move takes at most this share of the difference between two members' loads, so that
+/// it never calls for a move back.
+pub(crate) const MAX_PRIMARY_STEP_PERCENT: u64 = 60;
+/// The same for a standby. One standby too many costs little, and a move warms another replica.
+pub(crate) const MAX_STANDBY_STEP_PERCENT: u64 = 40;
+
+// Balancing size, in parts of `NODE_CAPACITY`.
+
+/// Below this, size causes no move: the member can still take its part of a dead node's slots.
+pub(crate) const SIZE_THRESHOLD: u64 = crate::NODE_CAPACITY / 10 * 7;
+/// No member gives slots away for their size while it is within this share of the mean.
+pub(crate) const SIZE_TOLERANCE_PERCENT: u64 = 10;
+/// The same, for a member whose replicas exceed its capacity.
+pub(crate) const FULL_SIZE_TOLERANCE_PERCENT: u64 = 4;
+/// Of excess size against uneven load. A full member reads from object storage, which is worse than
+/// being busy.
+pub(crate) const SIZE_WEIGHT: f64 = 4.0;

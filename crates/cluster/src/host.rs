@@ -1,0 +1,44 @@
+//! The interface to the node that hosts a member: its roles, and its reports on its tasks.
+
+use tidemark_protocol::TaskId;
+
+/// One node's whole memory or disk cache, in the units of [`TaskReport::size`].
+pub const NODE_CAPACITY: u64 = 1_000_000;
+
+/// One unbroken period as a task's primary. If the task leaves and comes back, a new term begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Term(pub(crate) u64);
+
+/// What the placement asks of this node for one task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It ingests the task's segments, while its lease runs.
+    Primary(Term),
+    /// It keeps a replica warm: as the standby, as a move target, or as a primary that is releasing.
+    Standby,
+    /// Nothing.
+    None,
+}
+
+/// What the node knows about a task whose primary it is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TaskReport {
+    /// The task.
+    pub task: TaskId,
+    /// Work done for it in this term, in units of about one row read or written.
+    pub work: u64,
+    /// How much of [`NODE_CAPACITY`] a replica of it needs: of memory or of disk, whichever is more.
+    pub size: u64,
+    /// Whether its node's storage GETs are queued at this moment.
+    pub storage_gets_queued: bool,
+    /// Those of [`Member::followers`](crate::Member::followers) that have caught up with all its
+    /// partitions. After a release, that takes their last manifests.
+    pub warm_on: Vec<String>,
+}
+
+/// The node, as the cluster sees it.
+pub trait Host: Send + Sync + 'static {
+    /// Every loaded task that it is the primary of, or is handing over. Called at each renewal, with
+    /// no lock held.
+    fn report(&self) -> Vec<TaskReport>;
+}

@@ -1,0 +1,145 @@
+//! Creates and renews a node's lease, until it is revoked or the node has drained.
+
+use std::time::Duration;
+
+use tidemark_env::Instant;
+use tidemark_storage::{Swap, Tag};
+
+use crate::cluster_state::{ClusterState, Shared};
+use crate::constants::LEASE_VALID_SHARE;
+use crate::format::encode;
+use crate::lease::{Lease, MemberId, whole_ms};
+use crate::load::LoadTracker;
+use crate::placement::{MemberEntry, Slot};
+use crate::retry::retry_until_available;
+use crate::{Host, Role};
+
+/// Joins, and joins again as a new member after each revocation, until a drain has finished.
+pub(crate) async fn until_drained(shared: &Shared, host: &dyn Host) {
+    while !shared.state.read().is_draining() {
+        if shared.refresh().await {
+            let born = shared.state.read().placement.version;
+            let id = MemberId { born, random: shared.env.random() };
+            Renewer { shared, host, id, tag: None, tracker: LoadTracker::default() }.run().await;
+        } else {
+            shared.env.sleep(shared.config.lease / 4).await;
+        }
+    }
+}
+
+/// Renews one member's lease.
+struct Renewer<'a> {
+    shared: &'a Shared,
+    host: &'a dyn Host,
+    id: MemberId,
+    /// Of the last write that won.
+    tag: Option<Tag>,
+    tracker: LoadTracker,
+}
+
+impl Renewer<'_> {
+    async fn run(mut self) {
+        let Shared { env, state, renew_now, .. } = self.shared;
+        while !self.is_over(&state.read()) {
+            let lease = self.next_lease();
+            let sent = env.now();
+            if !self.write(&lease).await {
+                tracing::warn!(member = %self.id, "the lease was revoked; joining again");
+                return self.step_down();
+            }
+            self.extend(sent).await;
+            let _ = env.timeout(sent + self.period() - env.now(), renew_now.notified()).await;
+        }
+        self.step_down();
+        // This saves the planner from waiting the lease out. If the swap loses, it is revoked already.
+        let revoked = Lease { revoked: true, ..self.next_lease() };
+        self.write(&revoked).await;
+        tracing::info!(member = %self.id, "gave up the lease");
+    }
+
+    /// The member has been removed for good, or it is draining and no slot needs it any more.
+    fn is_over(&self, state: &ClusterState) -> bool {
+        let placement = &state.placement;
+        let is_needed = |member: u32| {
+            let stays = |(other, entry): (u32, &MemberEntry)| other != member && !entry.draining;
+            // Other primaries decide when its standbys are replaced, so it can only stop waiting.
+            let needs = |slot: &Slot| match self.drain_timed_out(state) {
+                true => slot.primary == member,
+                false => slot.role(member) != Role::None,
+            };
+            placement.slots.iter().any(needs) && (0..).zip(&placement.members).any(stays)
+        };
+        placement.is_barred(self.id) || (state.is_draining() && !state.index.is_some_and(is_needed))
+    }
+
+    /// A target that is busy with reads may never get warm, so a drain does not wait for ever.
+    fn drain_timed_out(&self, state: &ClusterState) -> bool {
+        let Shared { env, config, .. } = self.shared;
+        state.draining_since.is_some_and(|since| env.now() - since >= config.drain_timeout)
+    }
+
+    fn next_lease(&mut self) -> Lease {
+        let Shared { env, config, state, .. } = self.shared;
+        let (placement, draining, drain_timed_out) = {
+            let state = state.read();
+            (state.placement.clone(), state.is_draining(), self.drain_timed_out(&state))
+        };
+        if let Some(member) = placement.index_of(self.id) {
+            self.tracker.measure(env.now(), &placement, member, self.host.report());
+        }
+        Lease {
+            nonce: env.random(),
+            address: config.address.clone(),
+            duration_ms: whole_ms(config.lease),
+            acted_on: placement.version,
+            cluster: placement.cluster,
+            founder: state.read().founder,
+            draining,
+            revoked: false,
+            loads: self.tracker.loads(),
+            sizes: self.tracker.sizes(),
+            idle: self.tracker.idle(),
+            throttled: self.tracker.is_throttled(),
+            warm: if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() },
+            unsteady: self.tracker.unsteady(),
+        }
+    }
+
+    async fn write(&mut self, lease: &Lease) -> bool {
+        let Shared { env, storage, config, .. } = self.shared;
+        let (path, bytes) = (self.id.path(), encode(lease));
+        let swap = || storage.swap(&path, self.tag.as_ref(), bytes.clone());
+        let Swap::Won(tag) = retry_until_available(env, config.lease, swap).await else {
+            return false;
+        };
+        self.tag = Some(tag);
+        true
+    }
+
+    /// Lets the lease run from `sent`, when the renewal that has just won was first sent.
+    async fn extend(&self, sent: Instant) {
+        let Shared { env, config, state, .. } = self.shared;
+        let ends = sent + config.lease.mul_f64(LEASE_VALID_SHARE);
+        {
+            let mut state = state.write();
+            if env.now() < state.lease_ends {
+                state.lease_ends = ends;
+                return;
+            }
+        }
+        // During a lapse the lease may have been revoked and deleted, and then written again by
+        // delayed duplicates of our own requests. It is deleted only after the placement has dropped us.
+        if self.shared.refresh().await {
+            self.shared.update(|state| (state.id, state.lease_ends) = (Some(self.id), ends));
+        }
+    }
+
+    fn step_down(&self) {
+        self.shared.update(|state| (state.id, state.lease_ends) = (None, Instant::default()));
+    }
+
+    /// Halved during a move, which waits for the primary to report that the target is warm.
+    fn period(&self) -> Duration {
+        self.shared.config.lease / if self.shared.state.read().moving { 8 } else { 4 }
+    }
+}
