@@ -124,7 +124,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("loaded_partitions", "Partitions of which it has a copy, as primary or standby."),
     ("max_runs", "The runs of the deepest copy."),
     ("compaction_debt_bytes", "The input of the compactions that are waiting or running."),
-    ("metadata_bytes", "Memory in indexes and filters."),
+    ("index_filter_bytes", "Memory in indexes and filters."),
     ("open_connections", "Connections that have been let in."),
     ("overhead_bytes", "What the caches give up for the program and its allocator."),
     ("pinned_views", "Scans that are open."),

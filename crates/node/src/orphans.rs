@@ -17,7 +17,7 @@ use tidemark_env::Backoff;
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{PartitionId, Reason, Refusal};
 use tidemark_rpc::{CallError, Lane};
-use tidemark_tree::LANDING;
+use tidemark_tree::LATE_PUT_WINDOW;
 use tokio::sync::Mutex;
 
 use crate::context::{Context, refusal};
@@ -25,7 +25,7 @@ use crate::partition::IfCorrupt;
 
 /// When the slots are checked, after a member has left. By the first time, owners have claimed the
 /// partitions that are in use. By the second, that member's last uploads have landed.
-const CHECK_AFTER: [Duration; 2] = [Duration::from_secs(10), LANDING];
+const CHECK_AFTER: [Duration; 2] = [Duration::from_secs(10), LATE_PUT_WINDOW];
 const CHECKS_AT_ONCE: usize = 8;
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -93,7 +93,9 @@ async fn check_partition(context: &Arc<Context>, id: &PartitionId) -> Result<(),
 pub(crate) async fn sweep(context: Arc<Context>, sweep: wire::Sweep) -> Result<(), Refusal> {
     let partition = context.partitions.named(&context.forest, sweep.partition.as_ref())?;
     let holding = partition.hold(&context, IfCorrupt::Refuse).await?;
-    context.within(SWEEP_TIMEOUT, async { holding.writer.sweep().await.map_err(refusal) }).await
+    context
+        .within(SWEEP_TIMEOUT, async { holding.writer.scan_for_orphans().await.map_err(refusal) })
+        .await
 }
 
 /// Repeats `attempt` until it succeeds, or fails in a way that waiting does not mend.

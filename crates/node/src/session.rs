@@ -205,8 +205,8 @@ async fn follow(context: Arc<Context>, follow: wire::Follow) -> Result<wire::Fol
     let load = async {
         match (follow.is_move_target, follow.last) {
             (false, _) => tree.follow(manifest_update).await,
-            (true, false) => tree.inherit(manifest_update).await,
-            (true, true) => tree.inherit_last(manifest_update).await,
+            (true, false) => tree.follow_as_move_target(manifest_update).await,
+            (true, true) => tree.follow_handover(manifest_update).await,
         }
     };
     context.within(FOLLOW_LIMIT, load.map_err(refusal)).await?;

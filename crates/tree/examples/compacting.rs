@@ -15,7 +15,7 @@ use tidemark_protocol::{
     Timestamp,
 };
 use tidemark_storage::{Cloud, Storage};
-use tidemark_tree::{Config, Forest, Head, View};
+use tidemark_tree::{Config, Forest, PartitionMeta, View};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -109,7 +109,7 @@ async fn run(load: Load, size: u64, flush_rows: u64) {
             n += 1;
         }
         let (incarnation, stream_time, start) = (Incarnation(1), Timestamp(n), cpu());
-        let head = Head { incarnation, settings, stream_time, ..Head::default() };
+        let head = PartitionMeta { incarnation, settings, stream_time, ..PartitionMeta::default() };
         writer.publish(vec![writer.batch(records.finish(), Timestamp::ZERO)], head).await.unwrap();
         env.sleep(Duration::from_secs(60)).await;
         let (view, written) = (tree.view().unwrap(), cpu());

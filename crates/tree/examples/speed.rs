@@ -14,7 +14,7 @@ use tidemark_protocol::{
     Timestamp,
 };
 use tidemark_storage::{Cloud, Storage};
-use tidemark_tree::{Config, Forest, Head, View};
+use tidemark_tree::{Config, Forest, PartitionMeta, View};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -48,7 +48,8 @@ async fn main() {
         let tree = forest.tree(PartitionId::new("job", name, 0).unwrap());
         let writer = tree.claim(&|| true).await.unwrap();
         let settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(prefix_bytes) };
-        let head = Head { incarnation: Incarnation(1), settings, ..Head::default() };
+        let head =
+            PartitionMeta { incarnation: Incarnation(1), settings, ..PartitionMeta::default() };
         let (mut flushing, mut compacting, mut keys) = (Duration::ZERO, Duration::ZERO, Vec::new());
         for flush in 0..FLUSHES {
             let (mut records, mut value) = (RecordsBuilder::default(), vec![0; row_bytes - 16]);
@@ -72,7 +73,7 @@ async fn main() {
             "{name}: {} runs, {:.1} bytes a row, metadata {:.2}; flush {:.0} ns, {passes:.2} compactions of {:.0} ns",
             metric("max_runs"),
             metric("stored_bytes") / rows,
-            metric("metadata_bytes") / rows,
+            metric("index_filter_bytes") / rows,
             flushing.as_nanos() as f64 / rows,
             compacting.as_nanos() as f64 / rows / passes,
         );
@@ -94,7 +95,7 @@ async fn read(forest: &Forest, view: &View, keys: &[Bytes], rng: &mut Rng) {
         }
         println!("  get, {name}: {:?}", start.elapsed() / keys.len() as u32);
     }
-    if view.head().settings.prefix != Prefix::NONE {
+    if view.meta().settings.prefix != Prefix::NONE {
         let ranges: Vec<_> = (0..READS).map(|_| KeyRange::prefix(&prefix(rng))).collect();
         let (hits, start) = (metric(forest, "block_cache_hits"), Instant::now());
         for range in &ranges {

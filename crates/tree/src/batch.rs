@@ -11,7 +11,7 @@ use crate::version::Run;
 
 /// A segment's records, applied but not yet in a manifest. Cheap to make and to clone.
 #[derive(Clone)]
-pub struct Batch(pub(crate) Arc<Contents>);
+pub struct UnflushedBatch(pub(crate) Arc<Contents>);
 
 pub(crate) enum Contents {
     Held(Held),
@@ -22,11 +22,11 @@ pub(crate) enum Contents {
         generation: Generation,
         size_bytes: u64,
         /// What they were written from, if that is still in memory.
-        kept: Option<Vec<Batch>>,
+        kept: Option<Vec<UnflushedBatch>>,
     },
 }
 
-impl Batch {
+impl UnflushedBatch {
     /// The size of its records.
     pub fn size_bytes(&self) -> u64 {
         match &*self.0 {

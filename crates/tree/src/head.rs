@@ -4,7 +4,7 @@ use tidemark_protocol::{
 
 /// What a manifest says beside its files. The primary decides it; the tree stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Head {
+pub struct PartitionMeta {
     /// Rises whenever the partition is made anew.
     pub incarnation: Incarnation,
     /// The partition was dropped: this is its tombstone.
@@ -29,7 +29,7 @@ pub struct Head {
     pub ceiling: Option<Ceiling>,
 }
 
-impl Head {
+impl PartitionMeta {
     /// Whether the partition was opened, and not dropped since.
     pub fn exists(&self) -> bool {
         self.incarnation != Incarnation::ZERO && !self.dropped

@@ -27,13 +27,13 @@ mod version;
 mod warmer;
 mod write;
 
-pub use crate::batch::Batch;
+pub use crate::batch::UnflushedBatch;
 pub use crate::config::{Config, Warmth};
 pub use crate::error::Error;
-pub use crate::forest::{Allowance, FileCache, Forest, Hits, LANDING, ReadMemory};
-pub use crate::head::Head;
+pub use crate::forest::{Allowance, FileCache, Forest, Hits, LATE_PUT_WINDOW, ReadMemory};
+pub use crate::head::PartitionMeta;
 pub use crate::home::{job_of, partition_of};
-pub use crate::outline::{FileOutline, Outline};
-pub use crate::read::{Get, Row, View, Walk};
+pub use crate::outline::{FileSummary, ManifestSummary};
+pub use crate::read::{Get, RangeRead, Row, View};
 pub use crate::tree::Tree;
 pub use crate::write::{ManifestUpdate, Writer};

@@ -7,32 +7,32 @@ use tidemark_protocol::{Generation, Name, PartitionId, Timestamp};
 
 use crate::format::{FileInfo, HotPart, Manifest, Metadata};
 use crate::home::{Home, MANIFESTS, partition_of};
-use crate::{Error, Forest, Head};
+use crate::{Error, Forest, PartitionMeta};
 
 /// A manifest.
 #[derive(Clone, Debug, Default)]
-pub struct Outline {
+pub struct ManifestSummary {
     /// The primary that wrote it.
     pub generation: Generation,
     /// Rises with every swap.
     pub version: u64,
     /// `None` if nothing has been published yet.
-    pub head: Option<Head>,
+    pub meta: Option<PartitionMeta>,
     /// Oldest first.
-    pub runs: Vec<Vec<FileOutline>>,
+    pub runs: Vec<Vec<FileSummary>>,
     /// The parts of the hot set.
-    pub hot_set: Vec<FileOutline>,
+    pub hot_set: Vec<FileSummary>,
 }
 
 /// What a manifest says about a file.
 #[derive(Clone, Debug)]
-pub struct FileOutline {
+pub struct FileSummary {
     /// Where it is in the bucket.
     pub path: String,
     /// Its whole size.
     pub size_bytes: u64,
     /// The size of its index and filters.
-    pub metadata_bytes: u64,
+    pub index_filter_bytes: u64,
     /// Tombstones included.
     pub rows: u64,
     /// The rows that are deletes.
@@ -41,9 +41,9 @@ pub struct FileOutline {
     pub written: (Timestamp, Timestamp),
 }
 
-impl Outline {
+impl ManifestSummary {
     /// The files of its runs, and then the parts of its hot set.
-    pub fn files(&self) -> impl Iterator<Item = &FileOutline> {
+    pub fn files(&self) -> impl Iterator<Item = &FileSummary> {
         self.runs.iter().flatten().chain(&self.hot_set)
     }
 }
@@ -58,21 +58,21 @@ impl Forest {
     }
 
     /// The manifest that is in storage, unless the partition never had one.
-    pub async fn outline(&self, partition: PartitionId) -> Result<Option<Outline>, Error> {
+    pub async fn inspect(&self, partition: PartitionId) -> Result<Option<ManifestSummary>, Error> {
         let home = Home::new(self.0.clone(), partition);
         let Some(manifest) = manifest(&home).await? else { return Ok(None) };
         let outlines = |files: &[FileInfo]| files.iter().map(|it| outline(&home, it)).collect();
-        Ok(Some(Outline {
+        Ok(Some(ManifestSummary {
             generation: manifest.generation,
             version: manifest.version,
             runs: manifest.runs.iter().map(|run| outlines(&run.files)).collect(),
             hot_set: manifest.hot_set.map(|set| outlines(&set.parts)).unwrap_or_default(),
-            head: manifest.head,
+            meta: manifest.head,
         }))
     }
 
     /// Whether it has files that its manifest does not name. They may be uploads that a primary is
-    /// about to publish, so only a [`Writer::sweep`](crate::Writer::sweep) may delete any.
+    /// about to publish, so only a [`Writer::scan_for_orphans`](crate::Writer::scan_for_orphans) may delete any.
     pub async fn has_orphans(&self, partition: PartitionId) -> Result<bool, Error> {
         let home = Home::new(self.0.clone(), partition);
         let listed = home.list_files().await?;
@@ -85,7 +85,7 @@ impl Forest {
     }
 
     /// Reads a whole file and checks it against its manifest. `None` if that does not name it.
-    pub async fn check_file(&self, path: &str) -> Result<Option<FileOutline>, Error> {
+    pub async fn check_file(&self, path: &str) -> Result<Option<FileSummary>, Error> {
         let Some(partition) = partition_of(path) else { return Ok(None) };
         let home = Home::new(self.0.clone(), partition);
         let Some(manifest) = manifest(&home).await? else { return Ok(None) };
@@ -112,11 +112,11 @@ fn check(info: &FileInfo, bytes: &Bytes) -> Result<(), crate::error::Problem> {
     }
 }
 
-fn outline(home: &Home, info: &FileInfo) -> FileOutline {
-    FileOutline {
+fn outline(home: &Home, info: &FileInfo) -> FileSummary {
+    FileSummary {
         path: home.file_path(info.id()),
         size_bytes: info.size_bytes(),
-        metadata_bytes: info.metadata_bytes.into(),
+        index_filter_bytes: info.index_filter_bytes.into(),
         rows: info.rows.into(),
         tombstones: info.tombstones.into(),
         written: (Timestamp(info.oldest), Timestamp(info.newest)),

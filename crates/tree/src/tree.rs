@@ -102,13 +102,13 @@ impl Tree {
 
     /// As [`Tree::follow`], for a copy that is about to become the primary. Whatever standbys are
     /// told to load, it returns once it is as warm as can be.
-    pub async fn inherit(&self, manifest_update: Bytes) -> Result<(), Error> {
+    pub async fn follow_as_move_target(&self, manifest_update: Bytes) -> Result<(), Error> {
         self.follow_with(manifest_update, true).await
     }
 
-    /// As [`Tree::inherit`], for the last news of a primary that has released. Segments wait
+    /// As [`Tree::follow_as_move_target`], for the last news of a primary that has released. Segments wait
     /// meanwhile, so it warms up only as briefly as a claim does, and switches in any case.
-    pub async fn inherit_last(&self, manifest_update: Bytes) -> Result<(), Error> {
+    pub async fn follow_handover(&self, manifest_update: Bytes) -> Result<(), Error> {
         let (local, home) = (&self.0, &self.0.home);
         let manifest =
             home.parse_manifest(&self.parse_manifest_update(&manifest_update)?.manifest)?;
@@ -138,7 +138,7 @@ impl Tree {
     }
 
     /// Whether the node's GET budget is used up at this moment.
-    pub fn gets_wait(&self) -> bool {
+    pub fn gets_are_queued(&self) -> bool {
         self.0.home.forest.gets.has_line()
     }
 
@@ -252,12 +252,12 @@ impl Tree {
     /// As [`Tree::claim`], for a tree whose manifest is corrupt or missing: replaces it with a
     /// tombstone. The old counters are unknown, so all of them restart from `leap`, which the
     /// caller promises to be above them.
-    pub async fn salvage(
+    pub async fn drop_corrupt(
         &self,
         leap: u64,
         permit: &(dyn Fn() -> bool + Sync),
     ) -> Result<Writer, Error> {
-        write::salvage(&self.0, leap, permit).await
+        write::drop_corrupt(&self.0, leap, permit).await
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use tidemark_protocol::{Generation, KeyRange, Settings, Timestamp};
 
-use crate::Head;
+use crate::PartitionMeta;
 use crate::file::File;
 use crate::format::{Edition, Fence, FileId, Lineage, Manifest, RunInfo, key};
 use crate::home::Home;
@@ -65,7 +65,7 @@ pub struct Version {
     /// Shared by all versions of one history, since editions mean nothing beyond it.
     pub rows: Arc<RowCache>,
     /// `None` until the first publish.
-    pub head: Option<Head>,
+    pub head: Option<PartitionMeta>,
     /// Oldest first.
     pub runs: Vec<Arc<Run>>,
     pub edition: Edition,
@@ -116,7 +116,7 @@ impl Version {
     }
 
     /// The version after this one, by the same primary.
-    pub fn next(&self, head: Option<Head>, runs: Vec<Arc<Run>>) -> Self {
+    pub fn next(&self, head: Option<PartitionMeta>, runs: Vec<Arc<Run>>) -> Self {
         Self { number: self.number.saturating_add(1), head, runs, ..self.clone() }
     }
 

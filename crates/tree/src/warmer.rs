@@ -206,7 +206,7 @@ where
 
 async fn load_metadata(file: &Weak<File>, urgency: Urgency) -> Result<(), Error> {
     let Some(file) = file.upgrade().filter(|file| lacks_metadata(file)) else { return Ok(()) };
-    let _room = file.home.forest.warming.metadata.enter(file.info.metadata_bytes.into()).await;
+    let _room = file.home.forest.warming.metadata.enter(file.info.index_filter_bytes.into()).await;
     if lacks_metadata(&file) {
         Box::pin(file.load_filters(urgency)).await?;
     }

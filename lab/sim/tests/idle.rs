@@ -35,7 +35,7 @@ async fn other_bytes(client: &Client, storage: &Storage) -> i64 {
     }
     for address in NODES {
         let metrics = client.status(address).await.unwrap().metrics;
-        excused_bytes += metrics["metadata_bytes"] + metrics["cache_bytes"];
+        excused_bytes += metrics["index_filter_bytes"] + metrics["cache_bytes"];
     }
     let stats = ALLOCATOR.stats();
     (stats.bytes_allocated - stats.bytes_deallocated) as i64 - excused_bytes as i64

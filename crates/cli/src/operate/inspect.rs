@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use serde_json::{Value, json};
 use tidemark_env::Env;
 use tidemark_protocol::PartitionId;
-use tidemark_tree::{Config, FileOutline, Forest, Outline, partition_of};
+use tidemark_tree::{Config, FileSummary, Forest, ManifestSummary, partition_of};
 
 use crate::exit::Exit;
 use crate::reach::BucketArgs;
@@ -40,26 +40,26 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
         output.print(&Value::from_iter(facts.clone()), || lines(&facts))?;
     } else {
         let absent = format!("{partition} was never opened");
-        let outline =
-            forest.outline(partition.clone()).await?.ok_or_else(|| Exit::Absent.because(absent))?;
-        let facts = manifest_facts(&partition, &outline);
+        let summary =
+            forest.inspect(partition.clone()).await?.ok_or_else(|| Exit::Absent.because(absent))?;
+        let facts = manifest_facts(&partition, &summary);
         let listed =
             |files: &Vec<_>| Value::from_iter(files.iter().map(file_facts).map(Value::from_iter));
-        let runs = ("runs", outline.runs.iter().map(listed).collect());
-        let all = facts.iter().cloned().chain([runs, ("hot_set", listed(&outline.hot_set))]);
+        let runs = ("runs", summary.runs.iter().map(listed).collect());
+        let all = facts.iter().cloned().chain([runs, ("hot_set", listed(&summary.hot_set))]);
         output.print(&Value::from_iter(all), || {
-            format!("{}\n\n{}", lines(&facts), files(&outline))
+            format!("{}\n\n{}", lines(&facts), files(&summary))
         })?;
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn manifest_facts(partition: &PartitionId, outline: &Outline) -> Facts {
-    let head = outline.head.clone().unwrap_or_default();
+fn manifest_facts(partition: &PartitionId, summary: &ManifestSummary) -> Facts {
+    let head = summary.meta.clone().unwrap_or_default();
     vec![
         ("partition", json!(partition.to_string())),
-        ("version", json!(outline.version)),
-        ("generation", json!(outline.generation)),
+        ("version", json!(summary.version)),
+        ("generation", json!(summary.generation)),
         ("incarnation", json!(head.incarnation)),
         ("dropped", json!(head.dropped)),
         ("owned", json!(head.owned)),
@@ -73,15 +73,15 @@ fn manifest_facts(partition: &PartitionId, outline: &Outline) -> Facts {
         ("ceiling_end", json!(head.ceiling.map(|ceiling| ceiling.end))),
         ("retention_ms", json!(head.settings.retention_ms)),
         ("prefix", json!(format!("{:?}", head.settings.prefix).to_lowercase())),
-        ("stored_bytes", json!(outline.files().map(|file| file.size_bytes).sum::<u64>())),
+        ("stored_bytes", json!(summary.files().map(|file| file.size_bytes).sum::<u64>())),
     ]
 }
 
-fn file_facts(file: &FileOutline) -> Facts {
+fn file_facts(file: &FileSummary) -> Facts {
     vec![
         ("path", json!(file.path)),
         ("size_bytes", json!(file.size_bytes)),
-        ("metadata_bytes", json!(file.metadata_bytes)),
+        ("index_filter_bytes", json!(file.index_filter_bytes)),
         ("rows", json!(file.rows)),
         ("tombstones", json!(file.tombstones)),
         ("oldest_ms", json!(file.written.0)),
@@ -98,10 +98,10 @@ fn lines(facts: &Facts) -> String {
     facts.iter().map(line).collect::<Vec<_>>().join("\n")
 }
 
-fn files(outline: &Outline) -> String {
+fn files(summary: &ManifestSummary) -> String {
     let runs =
-        (1..).zip(&outline.runs).map(|(number, files): (u32, _)| (number.to_string(), files));
-    let rows = runs.chain([("hot set".into(), &outline.hot_set)]).flat_map(|(run, files)| {
+        (1..).zip(&summary.runs).map(|(number, files): (u32, _)| (number.to_string(), files));
+    let rows = runs.chain([("hot set".into(), &summary.hot_set)]).flat_map(|(run, files)| {
         files.iter().map(move |file| {
             let (rows, tombstones) = (file.rows.to_string(), file.tombstones.to_string());
             [run.clone(), file.path.clone(), size(file.size_bytes), rows, tombstones]

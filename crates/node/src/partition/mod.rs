@@ -110,7 +110,7 @@ impl Partition {
             if permit() { self.tree.claim(&permit).await } else { Err(Error::Superseded) };
         let claimed = match claimed {
             Err(Error::Corrupt { .. }) if if_corrupt == IfCorrupt::Drop => {
-                self.tree.salvage(leap(context), &permit).await
+                self.tree.drop_corrupt(leap(context), &permit).await
             }
             other => other,
         };

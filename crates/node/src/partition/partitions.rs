@@ -116,7 +116,7 @@ impl Partitions {
     fn needs(&self, view: &View) -> [u64; 2] {
         let part = |bytes: u64, room: u64| bytes.saturating_mul(NODE_CAPACITY) / room.max(1);
         let of_disk = self.disk_bytes.map_or(0, |room| part(view.stored_bytes(), room));
-        [part(view.metadata_bytes(), self.memory_bytes), of_disk]
+        [part(view.index_filter_bytes(), self.memory_bytes), of_disk]
     }
 }
 
@@ -143,7 +143,7 @@ impl Host for Partitions {
                         task: partition.id.task.clone(),
                         work,
                         size: needs[0].max(needs[1]),
-                        storage_gets_queued: partition.tree.gets_wait(),
+                        storage_gets_queued: partition.tree.gets_are_queued(),
                         warm_on: ready,
                     });
                 }

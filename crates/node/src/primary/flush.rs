@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_env::{Env, Instant, Spawned};
-use tidemark_tree::{Batch, Error, Head};
+use tidemark_tree::{Error, PartitionMeta, UnflushedBatch};
 
 use super::{LONGEST_WAIT, PrimaryPartition, State};
 
@@ -26,10 +26,10 @@ pub(crate) struct Schedule {
 }
 
 struct Flush {
-    batches: Vec<Batch>,
+    batches: Vec<UnflushedBatch>,
     /// In place of `batches`, if their run is being written already, beside the flush before.
-    ahead: Option<Spawned<Result<Batch, Error>>>,
-    head: Head,
+    ahead: Option<Spawned<Result<UnflushedBatch, Error>>>,
+    head: PartitionMeta,
     size_bytes: u64,
     began: Instant,
 }
@@ -152,10 +152,11 @@ impl PrimaryPartition {
                 let mut state = self.state();
                 if state.schedule.waiting_bytes >= least_bytes
                     && state.ledger.is_settled()
-                    && self.writer.has_places_to_spare()
+                    && self.writer.has_spare_run_slots()
                     && let Some(mut flush) = self.start_flush(&mut state)
                 {
-                    flush.ahead = Some(self.writer.write_ahead(std::mem::take(&mut flush.batches)));
+                    flush.ahead =
+                        Some(self.writer.start_pipelined_flush(std::mem::take(&mut flush.batches)));
                     self.context.counters.overlapped_flushes.add(1);
                     return flush;
                 }

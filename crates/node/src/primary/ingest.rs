@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_env::Instant;
 use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Records, Refusal, Timestamp, wire};
-use tidemark_tree::Batch;
+use tidemark_tree::UnflushedBatch;
 
 use super::{PrimaryPartition, State};
 use crate::context::refusal;
@@ -60,14 +60,14 @@ pub(crate) struct Upload {
     next_index: u32,
     record_count: u64,
     stream_time: Timestamp,
-    spilled: Vec<Batch>,
-    in_memory: Vec<Batch>,
+    spilled: Vec<UnflushedBatch>,
+    in_memory: Vec<UnflushedBatch>,
     pub expires: Instant,
 }
 
 impl Upload {
     fn memory_bytes(&self) -> u64 {
-        self.in_memory.iter().map(Batch::size_bytes).sum()
+        self.in_memory.iter().map(UnflushedBatch::size_bytes).sum()
     }
 }
 
@@ -189,7 +189,7 @@ impl PrimaryPartition {
     fn apply(&self, state: &mut State, upload: Upload, delivery: &Delivery) {
         let context = &self.context;
         let batches = || upload.spilled.iter().chain(&upload.in_memory);
-        let size_bytes = batches().map(Batch::size_bytes).sum();
+        let size_bytes = batches().map(UnflushedBatch::size_bytes).sum();
         state.ledger.apply(batches().cloned(), delivery.end, upload.stream_time);
         state.not_before = context.env.now() + self.writer.delay(size_bytes);
         self.flush_in_time(state, size_bytes);

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use tidemark_protocol::{Epoch, Offset, Reason, Refusal, Timestamp};
-use tidemark_tree::Head;
+use tidemark_tree::PartitionMeta;
 
 /// A partition as its primary knows it. `B` is a batch of records.
 pub(crate) struct Ledger<B> {
     /// What the last manifest says.
-    durable: Head,
+    durable: PartitionMeta,
     /// What the next one will say. An open or a drop changes this first.
-    applied: Head,
+    applied: PartitionMeta,
     /// The records between the two, oldest first.
     unflushed: Vec<B>,
     /// How many of those each flush that is under way is writing, oldest first.
@@ -23,15 +23,15 @@ pub(crate) fn unknown_store() -> Refusal {
 
 impl<B: Clone> Ledger<B> {
     /// A partition with no manifest has the default head.
-    pub fn new(durable: Head) -> Self {
+    pub fn new(durable: PartitionMeta) -> Self {
         Self { applied: durable.clone(), durable, unflushed: Vec::new(), flushing: VecDeque::new() }
     }
 
-    pub fn durable(&self) -> &Head {
+    pub fn durable(&self) -> &PartitionMeta {
         &self.durable
     }
 
-    pub fn applied(&self) -> &Head {
+    pub fn applied(&self) -> &PartitionMeta {
         &self.applied
     }
 
@@ -41,7 +41,7 @@ impl<B: Clone> Ledger<B> {
 
     /// Whether no open or drop is waiting for its manifest.
     pub fn is_settled(&self) -> bool {
-        let ownership = |head: &Head| (head.epoch, head.incarnation, head.ready_at);
+        let ownership = |head: &PartitionMeta| (head.epoch, head.incarnation, head.ready_at);
         ownership(&self.applied) == ownership(&self.durable)
     }
 
@@ -95,7 +95,7 @@ impl<B: Clone> Ledger<B> {
     }
 
     /// Begins an open or a drop. It counts only once [`Ledger::is_settled`].
-    pub fn begin(&mut self, head: Head) {
+    pub fn begin(&mut self, head: PartitionMeta) {
         assert!(head.epoch >= self.applied.epoch, "the epoch went back");
         if head.dropped {
             self.unflushed.clear();
@@ -105,7 +105,7 @@ impl<B: Clone> Ledger<B> {
     }
 
     /// What to publish after the flushes that are under way, if anything has changed.
-    pub fn start_flush(&mut self) -> Option<(Vec<B>, Head)> {
+    pub fn start_flush(&mut self) -> Option<(Vec<B>, PartitionMeta)> {
         assert!(
             self.flushing.is_empty() || self.is_settled(),
             "an open or a drop overlaps a flush"
@@ -118,7 +118,7 @@ impl<B: Clone> Ledger<B> {
     }
 
     /// The oldest head from [`Ledger::start_flush`] is in the manifest.
-    pub fn finish_flush(&mut self, head: Head) {
+    pub fn finish_flush(&mut self, head: PartitionMeta) {
         let made_anew = head.dropped || head.incarnation != self.durable.incarnation;
         assert!(made_anew || head.offset >= self.durable.offset, "the durable offset went back");
         self.unflushed.drain(..self.flushing.pop_front().expect("a flush is under way"));
@@ -133,11 +133,11 @@ mod tests {
     use super::*;
 
     fn ledger() -> Ledger<&'static str> {
-        Ledger::new(Head {
+        Ledger::new(PartitionMeta {
             incarnation: Incarnation(1),
             epoch: Epoch(3),
             offset: Offset(10),
-            ..Head::default()
+            ..PartitionMeta::default()
         })
     }
 
@@ -157,7 +157,7 @@ mod tests {
     fn the_old_epoch_is_refused_once_an_open_begins_and_the_new_one_until_it_is_durable() {
         let mut ledger = ledger();
         assert_eq!(verdict(&ledger, 3, 10), None);
-        ledger.begin(Head { epoch: Epoch(4), ..ledger.applied().clone() });
+        ledger.begin(PartitionMeta { epoch: Epoch(4), ..ledger.applied().clone() });
         assert_eq!(verdict(&ledger, 3, 10), Some(Reason::Fenced));
         assert_eq!(verdict(&ledger, 4, 10), Some(Reason::Unavailable));
         let (_, head) = ledger.start_flush().unwrap();
@@ -199,7 +199,7 @@ mod tests {
         ledger.apply(["a"], Offset(12), Timestamp(1));
         let (_, head) = ledger.start_flush().unwrap();
         ledger.apply(["b"], Offset(15), Timestamp(2));
-        ledger.begin(Head { dropped: true, epoch: Epoch(4), ..ledger.applied().clone() });
+        ledger.begin(PartitionMeta { dropped: true, epoch: Epoch(4), ..ledger.applied().clone() });
         ledger.finish_flush(head);
         assert_eq!(verdict(&ledger, 3, 15), Some(Reason::Fenced));
         assert!(ledger.start_flush().unwrap().0.is_empty());

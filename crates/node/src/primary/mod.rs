@@ -20,7 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_cluster::{Role, Term};
 use tidemark_env::Instant;
 use tidemark_protocol::{Ceiling, Epoch, Incarnation, Offset, PartitionId, Reason, Refusal, wire};
-use tidemark_tree::{Batch, Head, View, Writer};
+use tidemark_tree::{PartitionMeta, UnflushedBatch, View, Writer};
 use tokio::sync::Notify;
 
 use self::floor::Floor;
@@ -58,7 +58,7 @@ pub(crate) struct PrimaryPartition {
 }
 
 pub(crate) struct State {
-    pub ledger: Ledger<Batch>,
+    pub ledger: Ledger<UnflushedBatch>,
     pub floor: Floor,
     pub schedule: Schedule,
     /// The floor in the last reply to the owner.
@@ -85,7 +85,7 @@ impl PrimaryPartition {
         writer: Writer,
         work_before: u64,
     ) -> Arc<Self> {
-        let head = writer.view().map(|view| view.head().clone()).unwrap_or_default();
+        let head = writer.view().map(|view| view.meta().clone()).unwrap_or_default();
         let state = Mutex::new(State {
             floor: Floor::new(head.offset, context.config.standby_timeout),
             schedule: Schedule::new(&context.env),
@@ -221,7 +221,7 @@ impl PrimaryPartition {
                     return Err(Refusal::new(Reason::Fenced, "an owner has opened the partition"));
                 }
                 let ceiling = ceiling.or(head.ceiling);
-                self.begin(&mut state, tombstone(&Head { ceiling, ..head }));
+                self.begin(&mut state, tombstone(&PartitionMeta { ceiling, ..head }));
             }
         }
         let gone = |state: &mut State, late| {
@@ -237,7 +237,7 @@ impl PrimaryPartition {
         self.wait_for(SETTLE_LIMIT, gone).await
     }
 
-    fn begin(&self, state: &mut State, head: Head) {
+    fn begin(&self, state: &mut State, head: PartitionMeta) {
         if head != *state.ledger.applied() {
             state.ledger.begin(head);
             state.upload = None;

@@ -4,7 +4,7 @@ use tidemark_protocol::{
     Ceiling, ChangelogId, Epoch, Incarnation, Invalid, LogEpoch, Offset, Reason, Refusal, Settings,
     wire,
 };
-use tidemark_tree::Head;
+use tidemark_tree::PartitionMeta;
 
 /// A checked `wire::Open`.
 #[derive(Clone, Debug)]
@@ -41,7 +41,7 @@ impl Opening {
     }
 
     /// Rule 1: the head after this open, given the one before it.
-    pub fn decide(&self, before: &Head) -> Result<Head, Refusal> {
+    pub fn decide(&self, before: &PartitionMeta) -> Result<PartitionMeta, Refusal> {
         let mut head =
             if before.exists() { self.check_fit(before)?.clone() } else { self.create(before) };
         let fenced = |why: String| Err(Refusal::new(Reason::Fenced, why));
@@ -68,7 +68,7 @@ impl Opening {
         Ok(head)
     }
 
-    fn check_fit<'a>(&self, head: &'a Head) -> Result<&'a Head, Refusal> {
+    fn check_fit<'a>(&self, head: &'a PartitionMeta) -> Result<&'a PartitionMeta, Refusal> {
         let by_log = matches!(self.claim, Claim::Log(_));
         let problem = if head.changelog != self.changelog {
             format!("it was built from changelog {}, not {}", head.changelog, self.changelog)
@@ -85,38 +85,38 @@ impl Opening {
 
     /// Epochs go on from the tombstone's, so that no owner from before the drop can come back. Each
     /// drop raises the epoch and no restore lowers it, so it also keeps incarnations from repeating.
-    fn create(&self, tombstone: &Head) -> Head {
+    fn create(&self, tombstone: &PartitionMeta) -> PartitionMeta {
         let inherited = tombstone.ceiling.filter(|_| tombstone.changelog == self.changelog);
         // An owner does not apply the ceiling to its own writes, so it must end below them.
         let within_log = |it: Ceiling| Ceiling { end: it.end.min(self.log_end), ..it };
-        Head {
+        PartitionMeta {
             incarnation: tombstone.incarnation.max(Incarnation(tombstone.epoch.0)).next(),
             epoch: tombstone.epoch,
             log_epoch: tombstone.log_epoch.filter(|_| tombstone.changelog == self.changelog),
             changelog: self.changelog.clone(),
             settings: self.settings,
             ceiling: self.ceiling.or(inherited).map(within_log),
-            ..Head::default()
+            ..PartitionMeta::default()
         }
     }
 }
 
-fn take_over(head: &mut Head, log_epoch: Option<LogEpoch>) {
+fn take_over(head: &mut PartitionMeta, log_epoch: Option<LogEpoch>) {
     head.epoch = head.epoch.next();
     head.log_epoch = log_epoch;
     head.owned = true;
 }
 
 /// The head after a drop. The new epoch fences the owner, or the import.
-pub(crate) fn tombstone(head: &Head) -> Head {
-    Head {
+pub(crate) fn tombstone(head: &PartitionMeta) -> PartitionMeta {
+    PartitionMeta {
         dropped: true,
         incarnation: head.incarnation,
         epoch: head.epoch.next(),
         log_epoch: head.log_epoch,
         changelog: head.changelog.clone(),
         ceiling: head.ceiling,
-        ..Head::default()
+        ..PartitionMeta::default()
     }
 }
 
@@ -136,13 +136,13 @@ mod tests {
         opening(Claim::Log(LogEpoch(epoch)))
     }
 
-    fn reason(opening: Opening, head: &Head) -> Reason {
+    fn reason(opening: Opening, head: &PartitionMeta) -> Reason {
         opening.decide(head).unwrap_err().reason()
     }
 
     #[test]
     fn an_older_log_epoch_is_refused_and_the_same_one_changes_nothing() {
-        let head = log(5).decide(&Head::default()).unwrap();
+        let head = log(5).decide(&PartitionMeta::default()).unwrap();
         assert_eq!(reason(log(4), &head), Reason::Fenced);
         assert_eq!(log(5).decide(&head).unwrap(), head);
         assert_eq!(log(9).decide(&head).unwrap().epoch, head.epoch.next());
@@ -150,13 +150,13 @@ mod tests {
 
     #[test]
     fn of_two_that_read_the_same_epoch_only_the_first_opens() {
-        let head = opening(Claim::After(Epoch(0))).decide(&Head::default()).unwrap();
+        let head = opening(Claim::After(Epoch(0))).decide(&PartitionMeta::default()).unwrap();
         assert_eq!(reason(opening(Claim::After(Epoch(0))), &head), Reason::Fenced);
     }
 
     #[test]
     fn an_import_yields_to_the_first_owner() {
-        let imported = opening(Claim::Import).decide(&Head::default()).unwrap();
+        let imported = opening(Claim::Import).decide(&PartitionMeta::default()).unwrap();
         assert_eq!((imported.epoch, imported.ready_at), (Epoch(0), Offset(7)));
         let owned = log(1).decide(&imported).unwrap();
         assert_eq!(reason(opening(Claim::Import), &owned), Reason::Fenced);
@@ -164,7 +164,7 @@ mod tests {
 
     #[test]
     fn no_owner_from_before_a_drop_opens_again_even_after_an_import() {
-        let owned = log(5).decide(&Head::default()).unwrap();
+        let owned = log(5).decide(&PartitionMeta::default()).unwrap();
         let dropped = tombstone(&owned);
         let imported = opening(Claim::Import).decide(&dropped).unwrap();
         for head in [dropped, imported] {
@@ -176,7 +176,7 @@ mod tests {
 
     #[test]
     fn another_log_needs_a_drop_and_may_then_start_its_epochs_over() {
-        let head = log(5).decide(&Head::default()).unwrap();
+        let head = log(5).decide(&PartitionMeta::default()).unwrap();
         let other = Opening { changelog: ChangelogId::new(b"other").unwrap(), ..log(1) };
         assert_eq!(reason(other.clone(), &head), Reason::Mismatch);
         assert!(other.decide(&tombstone(&head)).unwrap().epoch > head.epoch);
@@ -186,7 +186,7 @@ mod tests {
     fn a_ceiling_outlives_opens_and_drops_but_not_its_log() {
         let ending = |end| Some(Ceiling { max: Timestamp(100), end: Offset(end) });
         let import = Opening { ceiling: ending(7), ..opening(Claim::Import) };
-        let imported = import.decide(&Head::default()).unwrap();
+        let imported = import.decide(&PartitionMeta::default()).unwrap();
         let owned = Opening { ceiling: ending(1), ..log(1) }.decide(&imported).unwrap();
         assert_eq!(owned.ceiling, ending(7));
         let after_drop = |opening: Opening| opening.decide(&tombstone(&owned)).unwrap().ceiling;
@@ -198,7 +198,7 @@ mod tests {
 
     #[test]
     fn other_settings_or_another_kind_of_claim_are_refused() {
-        let head = log(5).decide(&Head::default()).unwrap();
+        let head = log(5).decide(&PartitionMeta::default()).unwrap();
         let settings = Settings { retention_ms: 1, prefix: Prefix::NONE };
         assert_eq!(reason(Opening { settings, ..log(6) }, &head), Reason::Mismatch);
         assert_eq!(reason(opening(Claim::After(head.epoch)), &head), Reason::Mismatch);

@@ -87,7 +87,7 @@ async fn find_all<'a>(
             }
         }
         let asked = queries.iter().filter_map(|(_, query)| query.range());
-        for (walk, range) in view.walks(ranges.by_ref().take(asked.clone().count())).zip(asked) {
+        for (walk, range) in view.ranges(ranges.by_ref().take(asked.clone().count())).zip(asked) {
             let direction = if range.reverse { Direction::Reverse } else { Direction::Forward };
             let max_rows = match range.limit {
                 0 => MAX_PAGE_ROWS,

@@ -91,13 +91,13 @@ impl Partition {
 }
 
 fn judge(view: Option<View>, incarnation: Incarnation, floor: Offset) -> Result<Source, Refusal> {
-    let Some(view) = view.filter(|view| view.head().incarnation >= incarnation) else {
+    let Some(view) = view.filter(|view| view.meta().incarnation >= incarnation) else {
         return Err(Refusal::new(
             Reason::UnknownStore,
             format!("the partition has no incarnation {incarnation}"),
         ));
     };
-    let head = view.head();
+    let head = view.meta();
     if head.incarnation > incarnation || head.dropped {
         return Err(Refusal::new(Reason::Fenced, "the partition was dropped"));
     }

@@ -74,7 +74,8 @@ impl Partition {
             return Ok(());
         }
         // While GETs are scarce, owners insist because their primaries are waiting for theirs too.
-        let insists = self.cold_reads.lock().note(context.env.now()) && !self.tree.gets_wait();
+        let insists =
+            self.cold_reads.lock().note(context.env.now()) && !self.tree.gets_are_queued();
         context.stand_in.cold_read.notify_one();
         let role = context.member.role(&self.id.task);
         if insists || matches!(role, Role::Primary(_)) {

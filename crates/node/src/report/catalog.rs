@@ -35,9 +35,9 @@ pub(crate) async fn peek(
     peek: wire::Peek,
 ) -> Result<wire::Description, Refusal> {
     let partition = PartitionId::from_wire(peek.partition.as_ref())?;
-    let reading = context.forest.outline(partition).map_err(|error| context.refuse(error));
-    let outline = context.within(LIMIT, reading).await?.unwrap_or_default();
-    let head = outline.head.clone().unwrap_or_default();
+    let reading = context.forest.inspect(partition).map_err(|error| context.refuse(error));
+    let summary = context.within(LIMIT, reading).await?.unwrap_or_default();
+    let head = summary.meta.clone().unwrap_or_default();
     Ok(wire::Description {
         exists: head.exists(),
         epoch: head.epoch.0,
@@ -47,9 +47,9 @@ pub(crate) async fn peek(
         stream_time_ms: head.stream_time.0,
         settings: Some(head.settings.into()),
         changelog_id: head.changelog.bytes().clone(),
-        generation: outline.generation.0,
-        runs: outline.runs.len() as u32,
-        stored_bytes: outline.files().map(|file| file.size_bytes).sum(),
+        generation: summary.generation.0,
+        runs: summary.runs.len() as u32,
+        stored_bytes: summary.files().map(|file| file.size_bytes).sum(),
         owned: head.exists() && head.owned,
         ceiling: head.ceiling.map(Into::into),
     })

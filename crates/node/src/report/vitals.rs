@@ -96,7 +96,7 @@ impl Partition {
     /// the first call that finds it.
     pub fn examine(&self, context: &Context) -> Option<wire::PartitionReport> {
         let holding = self.holding()?;
-        let view = holding.writer.view().filter(|view| view.head().exists())?;
+        let view = holding.writer.view().filter(|view| view.meta().exists())?;
         let standby = context.member.followers(&self.id.task).into_iter().next();
         let (applied, durable, stream_time, is_flushing, is_cold) = {
             let state = holding.state();
@@ -133,7 +133,7 @@ impl Partition {
         };
         Some(wire::PartitionReport {
             partition: None,
-            epoch: view.head().epoch.0,
+            epoch: view.meta().epoch.0,
             standby: standby.unwrap_or_default(),
             health: Some(health),
         })

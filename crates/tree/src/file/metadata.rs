@@ -96,7 +96,7 @@ impl File {
         let Some(file) = forest.files.get(&(self.home.hash, self.info.id())) else { return };
         forest.env.detach(async move {
             let forest = &file.home.forest;
-            let _room = forest.warming.metadata.enter(file.info.metadata_bytes.into()).await;
+            let _room = forest.warming.metadata.enter(file.info.index_filter_bytes.into()).await;
             if !file.has_room_for_filters() || file.load_filters(Urgency::Warming).await.is_err() {
                 forest.memory.metadata_crowded.notify_one();
             }
@@ -165,7 +165,7 @@ impl File {
     }
 
     pub fn has_room_for_filters(&self) -> bool {
-        let size_bytes = self.info.metadata_bytes.into();
+        let size_bytes = self.info.index_filter_bytes.into();
         excess_bytes(&self.home.forest.memory, self.is_needed(), size_bytes) == 0
     }
 
@@ -263,7 +263,7 @@ fn sweep(forest: &Shared) {
         match (file.has_filters(), is_needed) {
             (true, true) => needed.push((idle, file)),
             (true, false) => spare.push((idle, file)),
-            (false, _) if idle == 0 => wanted_bytes += u64::from(file.info.metadata_bytes),
+            (false, _) if idle == 0 => wanted_bytes += u64::from(file.info.index_filter_bytes),
             (false, _) => {}
         }
     }
@@ -286,7 +286,7 @@ fn sweep(forest: &Shared) {
 /// The longest unused go first, and of those the largest: a small file is a young run's, which
 /// every read probes.
 fn evict(mut files: Vec<(u8, Arc<File>)>, mut excess_bytes: u64) {
-    files.sort_by_key(|(idle, file)| Reverse((*idle, file.info.metadata_bytes)));
+    files.sort_by_key(|(idle, file)| Reverse((*idle, file.info.index_filter_bytes)));
     for (_, file) in files {
         if excess_bytes == 0 {
             break;

@@ -159,8 +159,11 @@ pub fn gather(forest: &Shared) -> Vec<(&'static str, u64)> {
         ("stored_bytes", runs().map(|run| run.shape.bytes).sum()),
         ("compaction_debt_bytes", forest.compactions.debt_bytes.value()),
         ("running_compactions", forest.compactions.running.value()),
-        ("metadata_bytes", forest.memory.held_bytes(Purpose::Metadata)),
-        ("evicted_filter_bytes", unfiltered.map(|file| u64::from(file.info.metadata_bytes)).sum()),
+        ("index_filter_bytes", forest.memory.held_bytes(Purpose::Metadata)),
+        (
+            "evicted_filter_bytes",
+            unfiltered.map(|file| u64::from(file.info.index_filter_bytes)).sum(),
+        ),
         ("undeleted_files", forest.reaper.undeleted_files()),
         ("disk_wanted_bytes", forest.disk_room.size_bytes.value()),
         ("standbys_without_disk_cache", forest.disk_room.shut_out()),

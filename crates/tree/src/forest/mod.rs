@@ -35,7 +35,7 @@ pub(crate) use self::places::{Bargain, Standing, await_places, bargain, review_p
 use self::read_memory::ReadPool;
 pub use self::read_memory::{Allowance, ReadMemory};
 pub(crate) use self::read_memory::{Loan, SMALL_BYTES};
-pub use self::reaper::LANDING;
+pub use self::reaper::LATE_PUT_WINDOW;
 use self::reaper::Reaper;
 pub(crate) use self::registry::Registry;
 use crate::file::{File, keep_metadata_room};
@@ -135,13 +135,13 @@ impl Forest {
         self.0.disk.as_ref().is_some_and(|disk| disk.is_busy())
     }
 
-    /// Memory held by all live [`Batch`](crate::Batch)es, as a share of what the budget allows
+    /// Memory held by all live [`UnflushedBatch`](crate::UnflushedBatch)es, as a share of what the budget allows
     /// them. May pass 1.
     pub fn unflushed_share(&self) -> f64 {
         self.0.memory.unflushed_share()
     }
 
-    /// How much all live [`Batch`](crate::Batch)es may hold, for now.
+    /// How much all live [`UnflushedBatch`](crate::UnflushedBatch)es may hold, for now.
     pub fn unflushed_room_bytes(&self) -> u64 {
         self.0.memory.unflushed_room_bytes()
     }

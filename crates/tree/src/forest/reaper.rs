@@ -13,7 +13,7 @@ use crate::Error;
 use crate::home::{Home, partition_of};
 
 /// How long a write that had no answer is taken to be able to land all the same.
-pub const LANDING: Duration = Duration::from_secs(45);
+pub const LATE_PUT_WINDOW: Duration = Duration::from_secs(45);
 /// As many as S3 deletes in one request.
 const BATCH_FILES: usize = 1000;
 /// Beyond this many, in the queue or waiting for a retry, files are left for a sweep to find.
@@ -71,7 +71,7 @@ impl Reaper {
         self.doom(path.clone());
         let (env, queue) = (self.env.clone(), self.queue.clone());
         self.env.detach(async move {
-            env.sleep(LANDING).await;
+            env.sleep(LATE_PUT_WINDOW).await;
             let _ = queue.try_send((env.now(), path));
         });
     }

@@ -158,7 +158,7 @@ impl FileBuilder {
             prefixes: StoredFilter::fine(prefix_hashes),
         };
         stored.append(&mut out, info.id().seed(info.blocks_bytes));
-        info.metadata_bytes = out.len() as u32 - info.blocks_bytes;
+        info.index_filter_bytes = out.len() as u32 - info.blocks_bytes;
         let bytes = Bytes::from(out);
         let metadata = Metadata::of_file(&info, &bytes).expect("new metadata cannot be read back");
         Built { info, bytes, metadata, hot }

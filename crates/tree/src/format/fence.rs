@@ -9,7 +9,7 @@ use tidemark_protocol::{ChangelogId, Epoch, Generation, LogEpoch};
 
 use super::manifest::sealed;
 use super::seal::unseal;
-use crate::Head;
+use crate::PartitionMeta;
 
 const SEED: u32 = u32::from_le_bytes(*b"fenc");
 
@@ -41,8 +41,9 @@ struct StoredFence {
 }
 
 impl Fence {
-    pub fn new(generation: Generation, head: Option<&Head>) -> Self {
-        let Head { epoch, log_epoch, owned, changelog, .. } = head.cloned().unwrap_or_default();
+    pub fn new(generation: Generation, head: Option<&PartitionMeta>) -> Self {
+        let PartitionMeta { epoch, log_epoch, owned, changelog, .. } =
+            head.cloned().unwrap_or_default();
         Self { generation, epoch, log_epoch, owned, changelog: changelog.bytes().clone() }
     }
 
@@ -51,12 +52,16 @@ impl Fence {
     /// The fence is also ahead if an open or a drop wrote it, and never got to write the manifest.
     /// That fences nobody who was not about to be, and the open may be sent again. A later
     /// generation has seen to that case, or never heard of it, and so takes no notice of the fence.
-    pub fn raise(&self, generation: Generation, head: Option<Head>) -> Option<Head> {
+    pub fn raise(
+        &self,
+        generation: Generation,
+        head: Option<PartitionMeta>,
+    ) -> Option<PartitionMeta> {
         let epoch = head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
         if self.generation < generation || self.epoch <= epoch {
             return head;
         }
-        let mut head = head.unwrap_or(Head { dropped: true, ..Head::default() });
+        let mut head = head.unwrap_or(PartitionMeta { dropped: true, ..PartitionMeta::default() });
         head.epoch = self.epoch.next();
         if !head.exists() {
             // A tombstone refuses its own log epoch too.

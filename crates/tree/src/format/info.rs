@@ -45,7 +45,7 @@ pub struct FileInfo {
     #[prost(uint32, tag = 3)]
     pub blocks_bytes: u32,
     #[prost(uint32, tag = 4)]
-    pub metadata_bytes: u32,
+    pub index_filter_bytes: u32,
     /// Tombstones included.
     #[prost(uint32, tag = 5)]
     pub rows: u32,
@@ -80,12 +80,12 @@ impl FileInfo {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        u64::from(self.blocks_bytes) + u64::from(self.metadata_bytes)
+        u64::from(self.blocks_bytes) + u64::from(self.index_filter_bytes)
     }
 
     /// Whether it belongs to a run, and not to a hot set.
     pub fn has_blocks(&self) -> bool {
-        self.metadata_bytes > 0
+        self.index_filter_bytes > 0
     }
 
     pub fn metadata_range(&self) -> Range<u64> {

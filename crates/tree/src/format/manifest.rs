@@ -10,7 +10,7 @@ use tidemark_protocol::{
 use super::FileInfo;
 use super::lineage::{Claim, Lineage};
 use super::seal::{seal, unseal};
-use crate::Head;
+use crate::PartitionMeta;
 use crate::error::Problem;
 
 /// No manifest has more runs, whatever the debt.
@@ -33,7 +33,7 @@ pub struct Manifest {
     pub version: u64,
     pub lineage: Lineage,
     /// `None` if nothing has been published yet, and the manifest only vouches for uploads.
-    pub head: Option<Head>,
+    pub head: Option<PartitionMeta>,
     /// Oldest first.
     pub runs: Vec<RunInfo>,
     pub edition: Edition,
@@ -82,7 +82,7 @@ struct StoredManifest {
     #[prost(fixed64, tag = 5)]
     nonce: u64,
     #[prost(message, optional, tag = 6)]
-    head: Option<StoredHead>,
+    head: Option<StoredMeta>,
     #[prost(message, repeated, tag = 7)]
     runs: Vec<RunInfo>,
     #[prost(uint64, tag = 8)]
@@ -96,7 +96,7 @@ struct StoredManifest {
 }
 
 #[derive(Message)]
-struct StoredHead {
+struct StoredMeta {
     #[prost(uint64, tag = 1)]
     incarnation: u64,
     #[prost(bool, tag = 2)]
@@ -144,7 +144,7 @@ impl Manifest {
             generation: self.generation.0,
             version: self.version,
             nonce,
-            head: self.head.map(StoredHead::new),
+            head: self.head.map(StoredMeta::new),
             runs: self.runs,
             edition: self.edition.0,
             purged: self.purged.0,
@@ -168,7 +168,7 @@ impl Manifest {
             generation: Generation(stored.generation),
             version: stored.version,
             lineage: Lineage::parse(stored.claims, Generation(stored.generation)),
-            head: stored.head.map(StoredHead::parse).transpose()?,
+            head: stored.head.map(StoredMeta::parse).transpose()?,
             runs: stored.runs,
             edition: Edition(stored.edition),
             purged: Edition(stored.purged),
@@ -192,8 +192,8 @@ pub(super) fn sealed(message: &impl Message, seed: u32) -> Bytes {
     bytes.into()
 }
 
-impl StoredHead {
-    fn new(head: Head) -> Self {
+impl StoredMeta {
+    fn new(head: PartitionMeta) -> Self {
         let (prefix_bytes, escaped_prefix) = head.settings.prefix.to_fields();
         Self {
             incarnation: head.incarnation.0,
@@ -212,8 +212,8 @@ impl StoredHead {
         }
     }
 
-    fn parse(self) -> Result<Head, Problem> {
-        Ok(Head {
+    fn parse(self) -> Result<PartitionMeta, Problem> {
+        Ok(PartitionMeta {
             incarnation: Incarnation(self.incarnation),
             dropped: self.dropped,
             epoch: Epoch(self.epoch),

@@ -6,7 +6,7 @@ use tidemark_protocol::{Generation, PartitionId, Prefix, Timestamp};
 
 use super::seal::{seal, unseal};
 use super::*;
-use crate::{Config, Head};
+use crate::{Config, PartitionMeta};
 
 fn rounds() -> u64 {
     std::env::var("TIDEMARK_FUZZ_ROUNDS").map_or(20_000, |rounds| rounds.parse().unwrap())
@@ -83,7 +83,7 @@ fn a_forged_manifest_is_refused_or_can_be_written_again() {
     let manifest = Manifest {
         generation: Generation(1),
         version: 1,
-        head: Some(Head::default()),
+        head: Some(PartitionMeta::default()),
         runs,
         ..Manifest::default()
     };

@@ -27,7 +27,7 @@ impl View {
 
     /// One scan in key order serves all answers.
     async fn cache_agrees(&self) -> Result<bool, Error> {
-        let (version, settings) = (&*self.version, self.head().settings);
+        let (version, settings) = (&*self.version, self.meta().settings);
         let mut answers = version.rows.answers(version.edition);
         answers.sort_by_cached_key(|answer| answer.known().0.start);
         let mut ahead = answers
@@ -74,7 +74,7 @@ mod tests {
     use crate::format::{Entry, key};
     use crate::read::PageBuilder;
     use crate::rows::{Answer, Question};
-    use crate::{Config, Forest, Head};
+    use crate::{Config, Forest, PartitionMeta};
 
     const NOW: Timestamp = Timestamp::ZERO;
 
@@ -89,7 +89,7 @@ mod tests {
         for key in [b"b", b"d"] {
             records.push(Record { key, value: Some(b"v"), timestamp: NOW }).unwrap();
         }
-        let head = Head { incarnation: Incarnation(1), ..Head::default() };
+        let head = PartitionMeta { incarnation: Incarnation(1), ..PartitionMeta::default() };
         writer.publish(vec![writer.batch(records.finish(), NOW)], head).await.unwrap();
         let view = writer.view().unwrap();
         let version = &view.version;

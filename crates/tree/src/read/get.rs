@@ -14,7 +14,7 @@ use crate::file::{File, Resident};
 use crate::forest::{Allowance, ReadMemory, Urgency};
 use crate::format::{Entry, key};
 use crate::rows::{Answer, Question};
-use crate::{Batch, Error};
+use crate::{Error, UnflushedBatch};
 
 /// A key of which it is known which runs may have it.
 pub struct Get<'a> {
@@ -52,13 +52,13 @@ impl View {
     /// What `found` makes of the key's youngest row or tombstone, and of what that is a slice of.
     async fn search<T>(
         &self,
-        batches: &[Batch],
+        batches: &[UnflushedBatch],
         runs: RunSet,
         (key, hash): (&[u8], u64),
         allowance: Allowance<'_>,
         found: impl Fn(Entry<'_>, &Bytes) -> T,
     ) -> Result<Option<T>, Error> {
-        let settings = self.head().settings;
+        let settings = self.meta().settings;
         let runs = runs.of(&self.version.runs);
         for layer in Layers::new(batches, &runs) {
             let run = match layer {
@@ -122,7 +122,7 @@ impl Get<'_> {
 
     async fn find(&self, allowance: Allowance<'_>) -> Result<Option<Row>, Error> {
         let Self { view, key, hash, runs } = *self;
-        let (settings, version, now) = (view.head().settings, &*view.version, view.now);
+        let (settings, version, now) = (view.meta().settings, &*view.version, view.now);
         let row = |entry: Entry<'_>, bytes: &Bytes| {
             let value = entry.value.filter(|_| !settings.expired(entry.written, now))?;
             Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::Batch;
+use crate::UnflushedBatch;
 use crate::batch::{Contents, Held};
 use crate::version::Run;
 
@@ -14,7 +14,7 @@ pub enum Layer<'a> {
 
 /// Youngest first.
 pub struct Layers<'a, 'b> {
-    batches: &'a [Batch],
+    batches: &'a [UnflushedBatch],
     /// What is left of the batch at hand.
     spilled: &'a [Arc<Run>],
     runs: &'b [&'a Run],
@@ -22,7 +22,7 @@ pub struct Layers<'a, 'b> {
 
 impl<'a, 'b> Layers<'a, 'b> {
     /// Both are oldest first.
-    pub fn new(batches: &'a [Batch], runs: &'b [&'a Run]) -> Self {
+    pub fn new(batches: &'a [UnflushedBatch], runs: &'b [&'a Run]) -> Self {
         Self { batches, spilled: &[], runs }
     }
 }

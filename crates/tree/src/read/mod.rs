@@ -18,7 +18,7 @@ use tidemark_protocol::{Page, Record, RecordsBuilder, Timestamp};
 
 pub use self::get::Get;
 pub use self::view::View;
-pub use self::walk::Walk;
+pub use self::walk::RangeRead;
 pub(crate) use self::waste::Waste;
 
 /// A live row.

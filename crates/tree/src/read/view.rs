@@ -12,7 +12,7 @@ use crate::file::File;
 use crate::forest::Counter;
 use crate::rows::{Answer, Question};
 use crate::version::Version;
-use crate::{Batch, Error, Head, Tree};
+use crate::{Error, PartitionMeta, Tree, UnflushedBatch};
 
 const FILES_VERIFIED_AT_ONCE: usize = 4;
 
@@ -20,7 +20,7 @@ const FILES_VERIFIED_AT_ONCE: usize = 4;
 #[derive(Clone)]
 pub struct View {
     pub(super) version: Arc<Version>,
-    unflushed: Option<Arc<[Batch]>>,
+    unflushed: Option<Arc<[UnflushedBatch]>>,
     pub(super) now: Timestamp,
 }
 
@@ -30,7 +30,7 @@ impl View {
     }
 
     /// What its manifest says.
-    pub fn head(&self) -> &Head {
+    pub fn meta(&self) -> &PartitionMeta {
         self.version.head.as_ref().expect("a view is of a published version")
     }
 
@@ -65,13 +65,13 @@ impl View {
     }
 
     /// The size of its indexes and filters, loaded or not.
-    pub fn metadata_bytes(&self) -> u64 {
-        self.version.objects().map(|file| u64::from(file.info.metadata_bytes)).sum()
+    pub fn index_filter_bytes(&self) -> u64 {
+        self.version.objects().map(|file| u64::from(file.info.index_filter_bytes)).sum()
     }
 
     /// The state with `batches` on top, oldest first, and rows expiring as of `stream_time`.
     #[must_use]
-    pub fn with_unflushed(&self, batches: Vec<Batch>, stream_time: Timestamp) -> Self {
+    pub fn with_unflushed(&self, batches: Vec<UnflushedBatch>, stream_time: Timestamp) -> Self {
         let unflushed = self.batches().iter().cloned().chain(batches).collect();
         let now = stream_time.max(self.now);
         Self { version: self.version.clone(), unflushed: Some(unflushed), now }
@@ -98,13 +98,13 @@ impl View {
         Ok(self.version.objects().count() as u64)
     }
 
-    pub(super) fn batches(&self) -> &[Batch] {
+    pub(super) fn batches(&self) -> &[UnflushedBatch] {
         self.unflushed.as_deref().unwrap_or_default()
     }
 
     /// Whether it is exactly its edition, with nothing on top.
     pub(super) fn is_durable(&self) -> bool {
-        self.batches().is_empty() && self.now == self.head().stream_time
+        self.batches().is_empty() && self.now == self.meta().stream_time
     }
 
     /// What `cached` makes of the cache's answer, or else the result of `read`.

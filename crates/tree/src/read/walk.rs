@@ -15,7 +15,7 @@ use crate::format::key;
 use crate::rows::{Answer, Question};
 
 /// A range of which it is known which runs may have rows in it.
-pub struct Walk<'a> {
+pub struct RangeRead<'a> {
     view: &'a View,
     range: &'a KeyRange,
     /// Of the prefix that the whole range shares, if it does.
@@ -32,17 +32,17 @@ impl View {
         max_rows: usize,
         max_bytes: usize,
     ) -> Result<Page, Error> {
-        let walk = self.walks([range]).next().expect("there is one for each range");
+        let walk = self.ranges([range]).next().expect("there is one for each range");
         let memory = ReadMemory::new(&self.version.home.forest.reads);
         walk.page(direction, max_rows, max_bytes, memory.allowance(true)).await
     }
 
     /// As [`View::gets`], for ranges.
-    pub fn walks<'a>(
+    pub fn ranges<'a>(
         &'a self,
         ranges: impl IntoIterator<Item = &'a KeyRange>,
-    ) -> impl Iterator<Item = Walk<'a>> {
-        let prefix = self.head().settings.prefix;
+    ) -> impl Iterator<Item = RangeRead<'a>> {
+        let prefix = self.meta().settings.prefix;
         let hashed = |range| (range, prefix.of_range(range).map(key::hash));
         let ranges: Several<_> = ranges.into_iter().map(hashed).collect();
         if !ranges.is_empty() {
@@ -58,12 +58,12 @@ impl View {
         let mut sets = sets.into_iter();
         ranges.into_iter().map(move |(range, prefix_hash)| {
             let runs = prefix_hash.and_then(|_| sets.next()).unwrap_or(RunSet::ALL);
-            Walk { view: self, range, prefix_hash, runs }
+            RangeRead { view: self, range, prefix_hash, runs }
         })
     }
 }
 
-impl Walk<'_> {
+impl RangeRead<'_> {
     /// See [`View::page`].
     pub async fn page(
         self,
@@ -77,7 +77,7 @@ impl Walk<'_> {
         if has_none || range.is_empty() || max_rows == 0 {
             return Ok(Page::default());
         }
-        let (settings, version) = (view.head().settings, &*view.version);
+        let (settings, version) = (view.meta().settings, &*view.version);
         let question = self.prefix_hash.filter(|_| view.is_durable());
         let question = question.map(|hash| Question::page(hash, direction));
         let read = pin!(async {
@@ -107,7 +107,7 @@ impl Walk<'_> {
         allowance: Allowance<'_>,
     ) -> Result<Page, Error> {
         let (view, version) = (self.view, &*self.view.version);
-        let query = Query::new(self.range, direction, view.head().settings, view.now, allowance);
+        let query = Query::new(self.range, direction, view.meta().settings, view.now, allowance);
         let query = query.limited(&version.runs, max_rows, max_bytes);
         let cursors = {
             let (runs, spacing) = (self.runs.of(&version.runs), self.runs.spacing(&version.runs));

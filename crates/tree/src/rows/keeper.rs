@@ -20,7 +20,7 @@ use crate::format::{Edition, Entry, FileInfo, Metadata};
 use crate::home::Home;
 use crate::tree::Local;
 use crate::version::Version;
-use crate::{Batch, Error};
+use crate::{Error, UnflushedBatch};
 
 /// Answers are given up if the runs that they lack are more than this many times as large.
 const MAX_BEHIND_RATIO: u64 = 256;
@@ -67,9 +67,9 @@ impl Drop for Move<'_> {
 }
 
 /// Applies the `batches` that made `version` out of the edition `before`. Says whether it could.
-pub async fn absorb(version: Arc<Version>, before: Edition, batches: Vec<Batch>) -> bool {
+pub async fn absorb(version: Arc<Version>, before: Edition, batches: Vec<UnflushedBatch>) -> bool {
     let env = version.home.forest.env.clone();
-    let is_small = batches.iter().map(Batch::size_bytes).sum::<u64>() <= SMALL_FLUSH_BYTES;
+    let is_small = batches.iter().map(UnflushedBatch::size_bytes).sum::<u64>() <= SMALL_FLUSH_BYTES;
     let Some(filling) = version.rows.fill() else { return false };
     let absorb = async move {
         let (_filling, forest, rows) = (filling, &version.home.forest, &version.rows);

@@ -11,7 +11,7 @@ use super::primary::ManifestWriter;
 use crate::format::{Edition, Manifest};
 use crate::tree::Local;
 use crate::version::Version;
-use crate::{Error, Head, Writer, warmer};
+use crate::{Error, PartitionMeta, Writer, warmer};
 
 type Permit<'a> = &'a (dyn Fn() -> bool + Sync);
 
@@ -40,7 +40,11 @@ pub async fn claim(tree: &Arc<Local>, permit: Permit<'_>) -> Result<Writer, Erro
     .await
 }
 
-pub async fn salvage(tree: &Arc<Local>, leap: u64, permit: Permit<'_>) -> Result<Writer, Error> {
+pub async fn drop_corrupt(
+    tree: &Arc<Local>,
+    leap: u64,
+    permit: Permit<'_>,
+) -> Result<Writer, Error> {
     let home = &tree.home;
     let found = match home.forest.storage.get(&home.manifest_path).await {
         Err(StorageError::NotFound) => None,
@@ -54,13 +58,13 @@ pub async fn salvage(tree: &Arc<Local>, leap: u64, permit: Permit<'_>) -> Result
         let (generation, version, head) =
             old.map(|old| (old.generation, old.version, old.head)).unwrap_or_default();
         let old = highest.raise(generation, head).unwrap_or_default();
-        let head = Head {
+        let head = PartitionMeta {
             incarnation: old.incarnation.max(Incarnation(leap)),
             epoch: old.epoch.max(Epoch(leap)),
             log_epoch: old.log_epoch,
             changelog: old.changelog,
             dropped: true,
-            ..Head::default()
+            ..PartitionMeta::default()
         };
         let version = version.max(leap);
         Ok(Manifest {

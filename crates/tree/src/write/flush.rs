@@ -15,7 +15,7 @@ use crate::forest::Urgency;
 use crate::format::Edition;
 use crate::rows::absorb;
 use crate::version::{Run, Version};
-use crate::{Batch, Error, Head};
+use crate::{Error, PartitionMeta, UnflushedBatch};
 
 /// How many spilled runs are compacted at once.
 const FAN_IN: usize = 16;
@@ -27,22 +27,22 @@ const SAMPLES_PER_PART: usize = 64;
 
 pub async fn spill(
     primary: Arc<ManifestWriter>,
-    batches: Vec<Batch>,
+    batches: Vec<UnflushedBatch>,
     keeps: bool,
-) -> Result<Batch, Error> {
+) -> Result<UnflushedBatch, Error> {
     // The head that it will be published under is not known, so no row can be dropped.
     let mut head = primary.version().head.clone().unwrap_or_default();
     head.stream_time = Timestamp::ZERO;
     let runs = write_runs(&primary, &batches, &Rules::new(&head, None)).await?;
-    let size_bytes = batches.iter().map(Batch::size_bytes).sum();
+    let size_bytes = batches.iter().map(UnflushedBatch::size_bytes).sum();
     let (generation, kept) = (primary.generation, keeps.then_some(batches));
-    Ok(Batch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept })))
+    Ok(UnflushedBatch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept })))
 }
 
 pub async fn publish(
     primary: &Arc<ManifestWriter>,
-    batches: Vec<Batch>,
-    head: Head,
+    batches: Vec<UnflushedBatch>,
+    head: PartitionMeta,
 ) -> Result<(), Error> {
     let (old, before) = (primary.version().head.clone(), primary.version().edition);
     let afresh = head.dropped || old.is_none_or(|old| old.incarnation != head.incarnation);
@@ -81,7 +81,7 @@ pub async fn publish(
     let swapped = primary.swap(change).await;
     primary.upkeep.lock().end_flush();
     swapped?;
-    let batches = batches.iter().flat_map(Batch::nearest).cloned().collect();
+    let batches = batches.iter().flat_map(UnflushedBatch::nearest).cloned().collect();
     if afresh || !absorb(primary.version(), before, batches).await {
         primary.tree.keep_rows(Urgency::Warming);
     }
@@ -94,7 +94,7 @@ fn is_same(absorbed: Option<&Arc<Run>>, run: &Arc<Run>) -> bool {
 }
 
 /// The runs of `base` without the files that have wholly expired.
-fn unexpired(primary: &ManifestWriter, base: &Version, head: &Head) -> Vec<Arc<Run>> {
+fn unexpired(primary: &ManifestWriter, base: &Version, head: &PartitionMeta) -> Vec<Arc<Run>> {
     let mut upkeep = primary.upkeep.lock();
     let mut runs = Vec::with_capacity(base.runs.len() + 1);
     for run in &base.runs {
@@ -115,7 +115,7 @@ fn unexpired(primary: &ManifestWriter, base: &Version, head: &Head) -> Vec<Arc<R
 async fn flush(
     primary: Arc<ManifestWriter>,
     under: Option<Arc<Run>>,
-    batches: Vec<Batch>,
+    batches: Vec<UnflushedBatch>,
     rules: Rules,
 ) -> Result<Option<Arc<Run>>, Error> {
     // A tombstone may hide a row in another part of the same flush.
@@ -142,7 +142,7 @@ async fn flush(
     Ok(runs.pop())
 }
 
-fn held(batch: &Batch) -> Option<&Held> {
+fn held(batch: &UnflushedBatch) -> Option<&Held> {
     match &*batch.0 {
         Contents::Held(held) => Some(held),
         Contents::Spilled { .. } => None,
@@ -152,7 +152,7 @@ fn held(batch: &Batch) -> Option<&Held> {
 /// A run for each stretch of batches in memory, between the runs that were spilled already.
 async fn write_runs(
     primary: &Arc<ManifestWriter>,
-    batches: &[Batch],
+    batches: &[UnflushedBatch],
     rules: &Rules,
 ) -> Result<Vec<Arc<Run>>, Error> {
     primary.prepare_for_uploads().await?;
@@ -176,10 +176,10 @@ async fn write_runs(
 /// A large run is written in parts by key, side by side, since its writer is probably waiting.
 async fn write_run(
     primary: &Arc<ManifestWriter>,
-    batches: Vec<Batch>,
+    batches: Vec<UnflushedBatch>,
     rules: &Rules,
 ) -> Result<Option<Arc<Run>>, Error> {
-    let size_bytes: u64 = batches.iter().map(Batch::size_bytes).sum();
+    let size_bytes: u64 = batches.iter().map(UnflushedBatch::size_bytes).sum();
     let part_bytes = PART_BYTES.min(2 * primary.home.forest.config.file_bytes as u64);
     let parts = (size_bytes / part_bytes).min(MOST_PARTS);
     if parts < 2 {
@@ -197,7 +197,7 @@ async fn write_run(
 }
 
 /// Ranges that cover all keys, each with about as many records of `batches`.
-fn split(batches: &[Batch], parts: usize) -> Vec<KeyRange> {
+fn split(batches: &[UnflushedBatch], parts: usize) -> Vec<KeyRange> {
     let held = || batches.iter().filter_map(held);
     let step = held().map(Held::records).sum::<usize>().div_ceil(parts * SAMPLES_PER_PART);
     let sample = held().flat_map(Held::entries).step_by(step).map(|(_, entry)| entry.key);
@@ -213,7 +213,7 @@ fn split(batches: &[Batch], parts: usize) -> Vec<KeyRange> {
 
 async fn write_part(
     primary: &Arc<ManifestWriter>,
-    batches: &[Batch],
+    batches: &[UnflushedBatch],
     keys: KeyRange,
     size_bytes: u64,
     rules: &Rules,

@@ -18,6 +18,6 @@ mod traffic;
 mod upkeep;
 mod writer;
 
-pub(crate) use self::claim::{claim, salvage};
+pub(crate) use self::claim::{claim, drop_corrupt};
 pub(crate) use self::policy::Shape;
 pub use self::writer::{ManifestUpdate, Writer};

@@ -12,7 +12,7 @@ use crate::forest::{BUFFERED_FILES, Charge, Counter, Purpose, Shared};
 use crate::format::{Built, Entry, FileBuilder, FileId, key};
 use crate::home::Home;
 use crate::version::Run;
-use crate::{Error, Head};
+use crate::{Error, PartitionMeta};
 
 const UPLOADS_AT_ONCE: usize = 3;
 /// Other work gets its turn after this many bytes of rows.
@@ -31,7 +31,7 @@ pub struct Rules {
 }
 
 impl Rules {
-    pub fn new(head: &Head, older: Option<&[Arc<Run>]>) -> Self {
+    pub fn new(head: &PartitionMeta, older: Option<&[Arc<Run>]>) -> Self {
         Self { settings: head.settings, now: head.stream_time, older: older.map(Vec::from) }
     }
 

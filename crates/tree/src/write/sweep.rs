@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_env::{Instant, Spawned};
 
 use super::primary::ManifestWriter;
-use crate::forest::LANDING;
+use crate::forest::LATE_PUT_WINDOW;
 use crate::format::FileId;
 use crate::home::Home;
 use crate::version::Version;
@@ -15,7 +15,7 @@ const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// An old primary may wake and upload at any time, though less likely as time passes. So a tree is
-/// swept again and again, ever more rarely: for [`LANDING`] after a claim, and then while it is
+/// swept again and again, ever more rarely: for [`LATE_PUT_WINDOW`] after a claim, and then while it is
 /// being written.
 pub struct Sweeps {
     due: Instant,
@@ -47,11 +47,12 @@ impl ManifestWriter {
             let forest = &primary.home.forest;
             let mut wait = forest.config.delete_grace;
             let (mut waited, mut interval) = (Duration::ZERO, first_interval(&primary.home));
-            while waited < LANDING {
+            while waited < LATE_PUT_WINDOW {
                 forest.env.sleep(wait).await;
                 primary.sweep().await;
                 waited += wait;
-                (wait, interval) = (interval.min(LANDING.saturating_sub(waited)), 2 * interval);
+                (wait, interval) =
+                    (interval.min(LATE_PUT_WINDOW.saturating_sub(waited)), 2 * interval);
             }
         }));
     }

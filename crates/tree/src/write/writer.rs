@@ -11,7 +11,7 @@ use super::{flush, policy};
 use crate::batch::{Contents, Held};
 use crate::forest::Purpose;
 use crate::format::MAX_RUNS;
-use crate::{Batch, Error, Head, View};
+use crate::{Error, PartitionMeta, UnflushedBatch, View};
 
 /// What a standby needs to keep up.
 #[derive(Clone, Debug, Default)]
@@ -46,35 +46,42 @@ impl Writer {
     }
 
     /// Wraps records that follow stream time `before`, and charges them to the memory budget.
-    pub fn batch(&self, records: Records, before: Timestamp) -> Batch {
+    pub fn batch(&self, records: Records, before: Timestamp) -> UnflushedBatch {
         let size_bytes = (size_of::<Contents>() + records.bytes().len()) as u64;
         let charge = self.0.home.forest.memory.charge(Purpose::Unflushed, size_bytes);
-        Batch(Arc::new(Contents::Held(Held::new(records, before, charge))))
+        UnflushedBatch(Arc::new(Contents::Held(Held::new(records, before, charge))))
     }
 
     /// Moves consecutive batches, oldest first, out of memory into files that no manifest names
     /// yet, so that a segment may be larger than memory. If the result is dropped unpublished, its
     /// files are deleted.
-    pub async fn spill(&self, batches: Vec<Batch>) -> Result<Batch, Error> {
+    pub async fn spill(&self, batches: Vec<UnflushedBatch>) -> Result<UnflushedBatch, Error> {
         let spill = flush::spill(self.0.clone(), batches, false);
         self.0.home.forest.env.spawn_on(Pool::Flush, spill).await
     }
 
     /// Starts to write the run of a later [`Writer::publish`], which then has only to swap it in.
     /// The head's settings and incarnation must not change in between.
-    pub fn write_ahead(&self, batches: Vec<Batch>) -> Spawned<Result<Batch, Error>> {
+    pub fn start_pipelined_flush(
+        &self,
+        batches: Vec<UnflushedBatch>,
+    ) -> Spawned<Result<UnflushedBatch, Error>> {
         self.0.home.forest.env.spawn_on(Pool::Flush, flush::spill(self.0.clone(), batches, true))
     }
 
     /// Whether two more runs would leave it short of its cap, where a flush is compacted into the last.
-    pub fn has_places_to_spare(&self) -> bool {
+    pub fn has_spare_run_slots(&self) -> bool {
         self.0.version().runs.len() + 2 < MAX_RUNS
     }
 
     /// Writes `batches`, oldest first, and swaps in a manifest with them and `head`. A head that is
     /// dropped, or of a new incarnation, starts from no files. Outlasts any storage outage, so it
     /// never returns `Unavailable`. One at a time; if it fails or is dropped, drop the writer.
-    pub async fn publish(&self, batches: Vec<Batch>, head: Head) -> Result<(), Error> {
+    pub async fn publish(
+        &self,
+        batches: Vec<UnflushedBatch>,
+        head: PartitionMeta,
+    ) -> Result<(), Error> {
         flush::publish(&self.0, batches, head).await?;
         self.0.plan_compactions();
         self.0.sweep_if_due();
@@ -82,7 +89,7 @@ impl Writer {
     }
 
     /// Queues the files that no manifest names, or ever will, for deletion after the grace period.
-    pub async fn sweep(&self) -> Result<(), Error> {
+    pub async fn scan_for_orphans(&self) -> Result<(), Error> {
         let has_no_manifest = self.0.version().number == 0;
         (has_no_manifest || self.0.sweep().await).then_some(()).ok_or(Error::Superseded)
     }

@@ -164,7 +164,7 @@ async fn escaped_prefixes_survive_in_the_manifest_and_spare_the_runs_that_lack_t
     let node = world.node(&Config::default(), None);
     let view = node.refresh().await;
     world.settle().await;
-    assert_eq!((view.head().settings, view.runs()), (settings, 3));
+    assert_eq!((view.meta().settings, view.runs()), (settings, 3));
     let range = KeyRange::prefix(&prefix(10));
     let page = view.page(&range, Direction::Forward, 10, usize::MAX).await.unwrap();
     assert_eq!((page.rows.len(), node.metric("miss_gets")), (1, 1));
@@ -223,7 +223,8 @@ async fn a_run_that_was_written_ahead_is_not_written_or_read_again_and_updates_c
     }
     world.settle().await;
     let change = records([(key(2).to_vec(), Some(value(7)), 0)].into_iter());
-    let ahead = writer.write_ahead(vec![writer.batch(change, Timestamp::ZERO)]).await.unwrap();
+    let ahead =
+        writer.start_pipelined_flush(vec![writer.batch(change, Timestamp::ZERO)]).await.unwrap();
     let before = node.requests();
     writer.publish(vec![ahead], head(Settings::default())).await.unwrap();
     for (number, expected) in [(0, 0), (2, 7)] {
@@ -302,7 +303,7 @@ async fn a_move_target_without_a_disk_loads_blocks_only_if_it_has_memory_to_spar
     for (memory_bytes, is_warm) in [(1 << 30, true), (2 << 20, false)] {
         let move_target = world.node(&Config { memory_bytes, ..Config::default() }, None);
         move_target.tree.follow(manifest_update.bytes.clone()).await.unwrap();
-        move_target.tree.inherit(manifest_update.bytes.clone()).await.unwrap();
+        move_target.tree.follow_as_move_target(manifest_update.bytes.clone()).await.unwrap();
         all_rows(&move_target.tree.view().unwrap()).await.unwrap();
         assert_eq!(move_target.metric("miss_gets") == 0, is_warm);
     }
@@ -363,7 +364,7 @@ async fn a_standby_loads_as_much_as_it_is_told() {
         let node = world.node(&Config { warmth, ..Config::default() }, Some(disk.clone()));
         node.tree.follow(manifest_update.bytes.clone()).await.unwrap();
         assert_eq!(
-            (node.metric("metadata_bytes") > 0, disk.files.lock().len()),
+            (node.metric("index_filter_bytes") > 0, disk.files.lock().len()),
             (has_metadata, files)
         );
     }
@@ -412,7 +413,9 @@ async fn metadata_that_does_not_fit_is_evicted_and_loaded_again() {
     let view = node.refresh().await;
     for number in (0..80_000).step_by(314).map(|number| number % 40_000) {
         assert_eq!(view.get(&key(number)).await.unwrap().unwrap().value, value(number));
-        assert!(node.metric("metadata_bytes") + node.metric("cache_bytes") <= config.memory_bytes);
+        assert!(
+            node.metric("index_filter_bytes") + node.metric("cache_bytes") <= config.memory_bytes
+        );
     }
     assert!(node.metric("index_filter_evictions") > 0);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_protocol::{Direction, KeyRange, PartitionId, Prefix, Settings, Timestamp};
-use tidemark_tree::{Config, Head, Writer};
+use tidemark_tree::{Config, PartitionMeta, Writer};
 
 use crate::world::{Disk, World, all_rows, head, key, put, records, value};
 
@@ -56,7 +56,7 @@ async fn expired_files_are_dropped_unread() {
     for time in 0..50 {
         let batch = records([(key(time).into(), Some(value(time)), time)]);
         let settings = Settings { retention_ms: 5, prefix: Prefix::NONE };
-        let head = Head { stream_time: Timestamp(time), ..head(settings) };
+        let head = PartitionMeta { stream_time: Timestamp(time), ..head(settings) };
         writer.publish(vec![writer.batch(batch, Timestamp::ZERO)], head).await.unwrap();
     }
     world.settle().await;
@@ -172,7 +172,7 @@ async fn ranges_over_expired_rows_bring_on_a_purge() {
     let settings = Settings { retention_ms: 20_000, prefix: Prefix::NONE };
     for (times, now) in [(0..20_000, 19_999), (0..0, 24_999)] {
         let batch = records(times.map(|time| (key(time).into(), Some(value(time)), time)));
-        let head = Head { stream_time: Timestamp(now), ..head(settings) };
+        let head = PartitionMeta { stream_time: Timestamp(now), ..head(settings) };
         writer.publish(vec![writer.batch(batch, Timestamp::ZERO)], head).await.unwrap();
     }
     for (reads, rows) in [(2, 20_000), (20, 15_000)] {

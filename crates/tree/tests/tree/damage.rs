@@ -4,7 +4,7 @@ use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use tidemark_protocol::{Generation, Incarnation, PartitionId, Settings, Timestamp};
 use tidemark_storage::Bucket;
-use tidemark_tree::{Config, Error, Head, Writer};
+use tidemark_tree::{Config, Error, PartitionMeta, Writer};
 
 use crate::world::{Disk, MANIFEST, World, all_rows, head, key, put, records, value};
 
@@ -78,8 +78,8 @@ async fn a_tree_that_lost_its_manifest_is_corrupt_until_it_is_salvaged() {
     assert!(names(&node.tree.refresh().await, MANIFEST));
     assert!(names(&node.tree.claim(&|| true).await, MANIFEST));
 
-    let writer = node.tree.salvage(1000, &|| true).await.unwrap();
-    let head = writer.view().unwrap().head().clone();
+    let writer = node.tree.drop_corrupt(1000, &|| true).await.unwrap();
+    let head = writer.view().unwrap().meta().clone();
     assert_eq!((writer.generation(), head.incarnation), (Generation(1000), Incarnation(1000)));
     assert!(head.dropped);
     world.settle().await;
@@ -92,7 +92,10 @@ async fn a_tree_that_lost_a_file_says_so_and_can_be_dropped() {
     world.cloud.delete(std::slice::from_ref(&path)).await.unwrap();
     let writer = world.node(&Config::default(), None).claim().await;
     assert!(names(&writer.view().unwrap().get(&key(3)).await, &path));
-    writer.publish(Vec::new(), Head { dropped: true, ..head(Settings::default()) }).await.unwrap();
+    writer
+        .publish(Vec::new(), PartitionMeta { dropped: true, ..head(Settings::default()) })
+        .await
+        .unwrap();
     assert_eq!(all_rows(&writer.view().unwrap()).await, Ok(Vec::new()));
 }
 

@@ -7,12 +7,12 @@ use tidemark_protocol::{
     ChangelogId, Direction, Epoch, Incarnation, KeyRange, LogEpoch, Offset, Prefix, Settings,
     Timestamp,
 };
-use tidemark_tree::{Config, Head};
+use tidemark_tree::{Config, PartitionMeta};
 
 use crate::world::{MANIFEST, World, all_rows, key};
 
-fn head() -> Head {
-    Head {
+fn head() -> PartitionMeta {
+    PartitionMeta {
         incarnation: Incarnation(2),
         dropped: false,
         epoch: Epoch(3),
@@ -48,7 +48,7 @@ async fn objects_of_format_1_can_be_read() {
         world.write(&path, std::fs::read(entry.path()).unwrap()).await;
     }
     let view = world.node(&Config::default(), None).refresh().await;
-    assert_eq!((view.head(), view.runs()), (&head(), 2));
+    assert_eq!((view.meta(), view.runs()), (&head(), 2));
     assert_eq!(view.verify().await, Ok(world.files().await.len() as u64));
 
     let rows = all_rows(&view).await.unwrap();

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
-use tidemark_tree::{Batch, Config, Error, Head, Row, View, Warmth, Writer};
+use tidemark_tree::{Config, Error, PartitionMeta, Row, UnflushedBatch, View, Warmth, Writer};
 
 use crate::world::{Disk, Node, Update, World, head, records};
 
 #[derive(Clone, Default)]
 struct Model {
     rows: BTreeMap<Bytes, Row>,
-    head: Head,
+    head: PartitionMeta,
 }
 
 impl Model {
@@ -126,7 +126,7 @@ struct History {
     node: Node,
     writer: Writer,
     standby: Node,
-    batches: Vec<Batch>,
+    batches: Vec<UnflushedBatch>,
     applied: Model,
     durable: Model,
     /// A view from some time ago, and what it held.
@@ -217,11 +217,11 @@ impl History {
 
     async fn make_anew(&mut self) {
         if self.dice.rng.bool() {
-            let tombstone = Head { dropped: true, ..self.durable.head.clone() };
+            let tombstone = PartitionMeta { dropped: true, ..self.durable.head.clone() };
             self.writer.publish(Vec::new(), tombstone).await.unwrap();
         }
         let incarnation = self.durable.head.incarnation.next();
-        let head = Head { incarnation, ..head(self.durable.head.settings) };
+        let head = PartitionMeta { incarnation, ..head(self.durable.head.settings) };
         (self.applied, self.batches) = (Model { head, ..Model::default() }, Vec::new());
         self.write();
         self.publish().await;
@@ -256,7 +256,7 @@ impl History {
 
     async fn read(&mut self) {
         let view = self.node.tree.view().unwrap();
-        assert_eq!(view.head(), &self.durable.head);
+        assert_eq!(view.meta(), &self.durable.head);
         assert!(view.runs() <= 12);
         self.dice.check(&view, &self.durable).await.unwrap();
         let applied = view.with_unflushed(self.batches.clone(), self.applied.head.stream_time);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_protocol::{Direction, Epoch, KeyRange, LogEpoch, Prefix, Settings, Timestamp};
 use tidemark_storage::Bucket;
-use tidemark_tree::{Config, Error, Head, View, Writer};
+use tidemark_tree::{Config, Error, PartitionMeta, View, Writer};
 
 use crate::world::{MANIFEST, Node, World, all_rows, head, put, records};
 
@@ -98,7 +98,7 @@ async fn claims_in_the_usual_way_keep_the_cached_rows() {
 
 async fn open(writer: &Writer, epoch: u64) {
     let (epoch, log_epoch) = (Epoch(epoch), Some(LogEpoch(10 * epoch)));
-    let head = Head { epoch, log_epoch, owned: true, ..head(settings()) };
+    let head = PartitionMeta { epoch, log_epoch, owned: true, ..head(settings()) };
     writer.publish(Vec::new(), head).await.unwrap();
 }
 
@@ -119,7 +119,7 @@ async fn no_generation_or_epoch_comes_again_if_the_fence_or_a_copy_remembers_it(
             world.write(FENCE, "corrupt").await;
         }
         let new = if keeps_fence { node(&world).claim().await } else { last.claim().await };
-        let head = new.view().unwrap().head().clone();
+        let head = new.view().unwrap().meta().clone();
         assert!(new.generation() > old.generation() && head.epoch > Epoch(3), "{head:?}");
         assert_eq!(head.exists(), keeps_manifest);
         assert_eq!(head.log_epoch, Some(LogEpoch(if keeps_manifest { 30 } else { 29 })));

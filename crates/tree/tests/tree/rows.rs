@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use tidemark_protocol::{Direction, Incarnation, KeyRange, Prefix, Settings, Timestamp};
-use tidemark_tree::{Config, Head, Row, View, Warmth, Writer};
+use tidemark_tree::{Config, PartitionMeta, Row, View, Warmth, Writer};
 
 use crate::world::{Node, World, head, key, put, records, value};
 
@@ -73,7 +73,9 @@ async fn scattered_hot_rows_outlast_compactions_and_a_scan_by_key() {
     assert!(node.metric("compacted_bytes") > 100 * ROWS);
     for first in (0..ROWS).step_by(100) {
         read(&node, first..first + 100).await;
-        assert!(node.metric("cache_bytes") + node.metric("metadata_bytes") <= small().memory_bytes);
+        assert!(
+            node.metric("cache_bytes") + node.metric("index_filter_bytes") <= small().memory_bytes
+        );
     }
     assert_eq!(read(&node, hot_rows()).await, 0);
 }
@@ -143,7 +145,7 @@ async fn a_standby_loads_it_if_it_is_told_to_or_is_woken_or_inherits() {
     }
     nodes[1].tree.wake();
     world.settle().await;
-    nodes[2].tree.inherit(manifest_update).await.unwrap();
+    nodes[2].tree.follow_as_move_target(manifest_update).await.unwrap();
     let gets = join_all(nodes.iter().map(|node| read(node, hot_rows()))).await;
     assert!(gets[..3] == [0; 3] && gets[3] > 100, "{gets:?}");
 }
@@ -180,7 +182,7 @@ async fn a_move_target_gets_the_rows_that_became_hot_since_the_last_save() {
     writer.save_hot_set().await;
     let (move_target, manifest_update) =
         (world.node(&small(), None), writer.manifest_update().borrow().bytes.clone());
-    move_target.tree.inherit(manifest_update).await.unwrap();
+    move_target.tree.follow_as_move_target(manifest_update).await.unwrap();
     assert_eq!(read(&move_target, hot_rows().chain(late_rows())).await, 0);
 }
 
@@ -228,7 +230,10 @@ async fn a_cold_primary_leaves_a_good_hot_set_alone_and_an_idle_one_saves_nothin
 #[tokio::test(start_paused = true)]
 async fn a_hot_set_goes_with_its_store() {
     let (world, _node, writer) = warm().await;
-    writer.publish(Vec::new(), Head { dropped: true, ..head(Settings::default()) }).await.unwrap();
+    writer
+        .publish(Vec::new(), PartitionMeta { dropped: true, ..head(Settings::default()) })
+        .await
+        .unwrap();
     world.settle().await;
     assert!(world.files().await.is_empty());
 }
@@ -237,7 +242,7 @@ type Model = BTreeMap<Vec<u8>, (Vec<u8>, Timestamp)>;
 
 /// Few keys, so that the same questions come again and again.
 async fn check(random: &mut Rng, view: &View, model: &Model) {
-    let head = view.head();
+    let head = view.meta();
     let live = |(key, (value, written)): (&Vec<u8>, &(Vec<u8>, Timestamp))| {
         let row = Row { key: key.clone().into(), value: value.clone().into(), written: *written };
         Some(row).filter(|row| !head.settings.expired(row.written, head.stream_time))
@@ -264,7 +269,7 @@ async fn check(random: &mut Rng, view: &View, model: &Model) {
 }
 
 /// Publishes a few changes, and now and then makes the store anew.
-async fn change(random: &mut Rng, writer: &Writer, head: &mut Head, model: &mut Model) {
+async fn change(random: &mut Rng, writer: &Writer, head: &mut PartitionMeta, model: &mut Model) {
     if random.u8(..40) == 0 {
         head.incarnation = Incarnation(head.incarnation.0 + 1);
         model.clear();

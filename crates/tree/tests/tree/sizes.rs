@@ -49,7 +49,7 @@ async fn metadata_takes_at_most_three_bytes_a_row() {
             )
             .await
             .unwrap();
-        let size_bytes = node.metric("metadata_bytes");
+        let size_bytes = node.metric("index_filter_bytes");
         assert!(size_bytes <= 3 * ROWS, "{size_bytes} bytes for rows of {row_bytes}");
     }
 }
@@ -67,7 +67,7 @@ async fn the_caches_give_way_to_what_the_process_holds_beside_them() {
     for number in (0..80_000).step_by(10) {
         writer.view().unwrap().get(&key(number)).await.unwrap();
     }
-    let counted_bytes = || node.metric("cache_bytes") + node.metric("metadata_bytes");
+    let counted_bytes = || node.metric("cache_bytes") + node.metric("index_filter_bytes");
     let uncounted_bytes = BUDGET / 4;
     assert!(counted_bytes() + uncounted_bytes > BUDGET);
     node.forest.fit_memory(counted_bytes() + uncounted_bytes, BUDGET);
@@ -90,7 +90,7 @@ async fn beside_a_disk_blocks_alone_make_way_for_it_well_below_the_limit() {
     for number in (0..40_000).map(|number| number * 7919 % 40_000) {
         writer.view().unwrap().get(&key(number)).await.unwrap();
     }
-    let counted_bytes = || node.metric("cache_bytes") + node.metric("metadata_bytes");
+    let counted_bytes = || node.metric("cache_bytes") + node.metric("index_filter_bytes");
     let room_bytes = node.forest.unflushed_room_bytes();
     assert!(counted_bytes() > BUDGET * 3 / 4);
     node.forest.fit_memory(counted_bytes() + BUDGET / 2, 2 * BUDGET);

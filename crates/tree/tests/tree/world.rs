@@ -14,7 +14,7 @@ use tidemark_protocol::{
     Timestamp,
 };
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
-use tidemark_tree::{Config, FileCache, Forest, Head, Row, Tree, View, Writer};
+use tidemark_tree::{Config, FileCache, Forest, PartitionMeta, Row, Tree, View, Writer};
 
 pub const MANIFEST: &str = "manifests/job/store/1";
 pub const LATENCY: Duration = Duration::from_millis(20);
@@ -224,8 +224,8 @@ pub fn partition() -> PartitionId {
     PartitionId::new("job", "store", 1).unwrap()
 }
 
-pub fn head(settings: Settings) -> Head {
-    Head { incarnation: Incarnation(1), settings, ..Head::default() }
+pub fn head(settings: Settings) -> PartitionMeta {
+    PartitionMeta { incarnation: Incarnation(1), settings, ..PartitionMeta::default() }
 }
 
 /// A key, its new value and a timestamp.

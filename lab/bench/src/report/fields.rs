@@ -195,7 +195,7 @@ impl Fields {
         self.set("state_to_memory", row_memory.map(|bytes| state_bytes as f64 / bytes as f64));
         self.set("peak_rss_bytes", span.peak(Second::rss_bytes));
         let gauge = |name| span.end.gauges.get(name) as f64;
-        self.set("metadata_bytes_per_row", gauge("metadata_bytes") / gauge("rows"));
+        self.set("index_filter_bytes_per_row", gauge("index_filter_bytes") / gauge("rows"));
         self.set("max_runs", span.peak(|second| second.end.gauges.get("max_runs")));
         let flushed = span.rise("flushed_bytes");
         self.set("write_amplification", (flushed + span.rise("compacted_bytes")) / flushed);

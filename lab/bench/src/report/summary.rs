@@ -43,7 +43,7 @@ const DETAIL: [Line; 8] = [
     ("sizes", "state {state_bytes}, rows in memory {row_memory_bytes}, resident {peak_rss_bytes}"),
     (
         "trees",
-        "at most {max_runs} runs, write amplification {write_amplification}, metadata {metadata_bytes_per_row} bytes a row",
+        "at most {max_runs} runs, write amplification {write_amplification}, metadata {index_filter_bytes_per_row} bytes a row",
     ),
     (
         "storage",

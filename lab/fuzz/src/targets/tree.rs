@@ -13,7 +13,7 @@ use tidemark_env::Env;
 use tidemark_protocol::{
     Direction, Incarnation, KeyRange, Offset, PartitionId, Prefix, Record, RecordsBuilder, Settings,
 };
-use tidemark_tree::{Config, Error, FileCache, Forest, Head, Tree, View, Writer};
+use tidemark_tree::{Config, Error, FileCache, Forest, PartitionMeta, Tree, View, Writer};
 
 use super::reseal;
 use crate::bucket::{Memory, Objects};
@@ -43,7 +43,8 @@ impl Sample {
             retention_ms: random.u64(..2) * 1000,
             prefix: Prefix::Bytes(random.u32(..3)),
         };
-        let mut head = Head { incarnation: Incarnation(1), settings, ..Head::default() };
+        let mut head =
+            PartitionMeta { incarnation: Incarnation(1), settings, ..PartitionMeta::default() };
         for count in [40, 12, 6, 3].into_iter().take(random.usize(1..=4)) {
             head = write(random, &writer, head, count, &mut rows).await.unwrap();
         }
@@ -85,10 +86,10 @@ fn key(random: &mut Rng) -> Bytes {
 async fn write(
     random: &mut Rng,
     writer: &Writer,
-    mut head: Head,
+    mut head: PartitionMeta,
     count: u64,
     rows: &mut Rows,
-) -> Result<Head, Error> {
+) -> Result<PartitionMeta, Error> {
     let (mut builder, before) = (RecordsBuilder::default(), head.stream_time);
     head.stream_time = before.next();
     head.offset = Offset(head.offset.0.saturating_add(count));
@@ -151,7 +152,7 @@ async fn read(random: &mut Rng, view: &View, rows: Option<&Rows>) -> Vec<Error> 
 /// As the primary: flushes until compactions have to read the sample's files.
 async fn hold(random: &mut Rng, env: &Env, tree: &Tree, rows: &mut Rows) -> Result<(), Error> {
     let writer = tree.claim(&|| true).await?;
-    let mut head = writer.view().map(|view| view.head().clone()).unwrap_or_default();
+    let mut head = writer.view().map(|view| view.meta().clone()).unwrap_or_default();
     for _ in 0..10 {
         head = write(random, &writer, head, 20, rows).await?;
         env.sleep(Duration::from_secs(2)).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_client::{Answer, Query, Range, Row, Store};
 use tidemark_protocol::{Direction, Generation, KeyRange};
 use tidemark_storage::{Object, Storage};
-use tidemark_tree::{Config, Error, Forest, Head, View};
+use tidemark_tree::{Config, Error, Forest, PartitionMeta, View};
 
 use crate::ambush::Moment;
 use crate::machine::{Clock, Executor, Host, Process};
@@ -19,7 +19,7 @@ const AUDIT_ONE_IN: u64 = 16;
 
 #[derive(Clone)]
 pub(crate) struct Manifest {
-    pub(crate) head: Head,
+    pub(crate) head: PartitionMeta,
     pub(crate) generation: Generation,
     path: String,
     files: Vec<String>,
@@ -40,7 +40,7 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
         return;
     };
     let read = inspect(world, partition, async |view| {
-        let (head, generation) = (view.head().clone(), view.generation());
+        let (head, generation) = (view.meta().clone(), view.generation());
         let files = view.files().map(str::to_owned).collect();
         let hot_set = view.hot_set_files().map(str::to_owned).collect();
         let (path, is_half_compacted) = (path.to_owned(), view.is_half_compacted());
@@ -106,7 +106,7 @@ impl Manifest {
     fn may_follow(&self, old: &Self) -> bool {
         let (new_head, old_head) = (&self.head, &old.head);
         let progress =
-            |head: &Head| (head.incarnation, head.dropped, head.offset, head.stream_time);
+            |head: &PartitionMeta| (head.incarnation, head.dropped, head.offset, head.stream_time);
         self.generation >= old.generation
             && new_head.epoch >= old_head.epoch
             && progress(new_head) >= progress(old_head)
@@ -189,7 +189,7 @@ pub(crate) fn is_orphan(world: &World, path: &str) -> bool {
 pub(crate) fn audit(world: &World, partition: Partition) {
     let read = inspect(world, partition, async |view| {
         let page = view.page(&KeyRange::all(), Direction::Forward, usize::MAX, usize::MAX).await?;
-        Ok((view.head().clone(), tidemark_tree::Row::all_of(&page)))
+        Ok((view.meta().clone(), tidemark_tree::Row::all_of(&page)))
     });
     let (head, rows) = match read {
         Ok(Some((head, rows))) if head.offset >= head.ready_at => (head, rows),
