@@ -28,12 +28,12 @@ reads in one call.
 One thread cannot carry a busy node, and no fixed number suits both a quiet node and a busy one. So
 the number follows the load:
 
-- A connection, with all the tasks that it starts, is one future (`rpc/threads`). It counts the time
+- A connection, with all the tasks that it starts, is one future (`rpc/serving_threads`). It counts the time
   for which it runs.
-- Twenty times a second a pure function (`rpc/packing`) deals the connections out, first fit. A thread
+- Twenty times a second a pure function (`rpc/thread_assignment`) deals the connections out, first fit. A thread
   takes connections up to 45% of its time, and sheds some above 60%. The rest is slack for bursts, and
   for the system calls, which are not counted.
-- A connection that moves registers its socket with the new thread (`access/roaming`). The caller
+- A connection that moves registers its socket with the new thread (`access/movable_stream`). The caller
   sees nothing.
 
 The time that is counted is the clock's, so a thread that the system keeps waiting looks busy, and its

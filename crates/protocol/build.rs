@@ -12,7 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         // It would double every result that may hold a refusal.
         .boxed(".tidemark.v1.Refusal.route")
         .message_attribute(".tidemark.v1.Health", "#[derive(serde::Serialize)]")
-        .codec_path("crate::codec::Codec")
+        .codec_path("crate::grpc_codec::Codec")
         .compile_fds(schema)?;
     Ok(())
 }

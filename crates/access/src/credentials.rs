@@ -8,7 +8,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 
-use crate::files::Files;
+use crate::file_contents::FileContents;
 use crate::{ClientTls, Error, Identity, Socket, Token};
 
 /// What a caller shows to nodes. The default is nothing, without TLS.
@@ -48,24 +48,24 @@ impl Credentials {
 
     /// Reads the files once, to tell of a mistake before anything is sent.
     pub fn check(&self) -> Result<(), Error> {
-        self.prepare(&Files::read(self.paths())).map(drop)
+        self.prepare(&FileContents::read(self.paths())).map(drop)
     }
 
     /// The token as it is now.
     pub fn current_token(&self) -> Result<Option<Token>, Error> {
-        self.token_in(&Files::read(self.token_file.iter().cloned().collect()))
+        self.token_in(&FileContents::read(self.token_file.iter().cloned().collect()))
     }
 
     fn paths(&self) -> Vec<PathBuf> {
         self.tls.iter().flat_map(ClientTls::paths).chain(self.token_file.clone()).collect()
     }
 
-    fn token_in(&self, files: &Files) -> Result<Option<Token>, Error> {
+    fn token_in(&self, files: &FileContents) -> Result<Option<Token>, Error> {
         let Some(path) = &self.token_file else { return Ok(self.token.clone()) };
         files.parse(path, |bytes| String::from_utf8_lossy(bytes).parse::<Token>()).map(Some)
     }
 
-    fn prepare(&self, files: &Files) -> Result<Prepared, Error> {
+    fn prepare(&self, files: &FileContents) -> Result<Prepared, Error> {
         let connector = self.tls.as_ref().map(|tls| tls.connector(files)).transpose()?;
         Ok(Prepared { token: self.token_in(files)?, connector })
     }
@@ -81,7 +81,7 @@ struct Prepared {
 #[derive(Default)]
 pub struct Dialer {
     credentials: Credentials,
-    last: Mutex<Option<(Files, Prepared)>>,
+    last: Mutex<Option<(FileContents, Prepared)>>,
 }
 
 impl Dialer {
@@ -113,7 +113,11 @@ impl Dialer {
 
     async fn prepared(&self) -> Result<Prepared, Error> {
         let paths = self.credentials.paths();
-        let files = if paths.is_empty() { Files::read(paths) } else { Files::fetch(paths).await };
+        let files = if paths.is_empty() {
+            FileContents::read(paths)
+        } else {
+            FileContents::fetch(paths).await
+        };
         let mut last = self.last.lock();
         let prepared = match (&*last, &files) {
             (Some((before, prepared)), now) if before == now => return Ok(prepared.clone()),

@@ -1,30 +1,32 @@
 //! Tokens, what they allow, and TLS.
 //!
-//! A caller shows its [`Credentials`]. Each of a node's ports stands behind a [`Gate`], which finds
-//! the caller's token in the [`Keyring`] and gives it a [`Pass`]. The pass's [`Grant`] then judges
+//! A caller shows its [`Credentials`]. Each of a node's ports stands behind a [`Authenticator`], which finds
+//! the caller's token in the [`Keyring`] and gives it a [`Login`]. The pass's [`Grant`] then judges
 //! each request. Both sides read their files again as they change, so nothing needs a restart.
-//! A port's [`Door`] takes its connections, and keeps them within limits.
+//! A port's [`ConnectionLimiter`] takes its connections, and keeps them within limits.
 
+mod authenticator;
+mod connection_limiter;
 mod credentials;
-mod door;
-mod files;
-mod fresh;
-mod gate;
+mod file_contents;
 mod grant;
 mod keyring;
-mod pass;
-mod roaming;
+mod login;
+mod movable_stream;
+mod reloading;
 mod tls;
 mod token;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use crate::authenticator::{AuthConfig, Authenticator, Unauthenticated};
+pub use crate::connection_limiter::{
+    Buffer, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Principal, Rejected,
+};
 pub use crate::credentials::{Credentials, Dialer};
-pub use crate::door::{Buffer, Capacity, Door, Party, TurnedAway, Visit};
-pub use crate::gate::{Gate, GateConfig, Unauthenticated};
 pub use crate::grant::{Grant, Jobs, Right};
 pub use crate::keyring::Keyring;
-pub use crate::pass::Pass;
+pub use crate::login::Login;
 pub use crate::tls::{ClientTls, Identity, ServerTls};
 pub use crate::token::Token;
 

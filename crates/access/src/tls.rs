@@ -12,7 +12,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Error;
-use crate::files::Files;
+use crate::file_contents::FileContents;
 
 /// A certificate and its private key.
 #[derive(Clone, Debug)]
@@ -48,7 +48,7 @@ impl Identity {
         [self.cert.clone(), self.key.clone()]
     }
 
-    fn resolver(&self, files: &Files) -> Result<Arc<SingleCertAndKey>, Error> {
+    fn resolver(&self, files: &FileContents) -> Result<Arc<SingleCertAndKey>, Error> {
         let chain = files.parse(&self.cert, certificates)?;
         let certified = files.parse(&self.key, |bytes| {
             let key =
@@ -70,7 +70,7 @@ impl ClientTls {
         self.identity.iter().flat_map(Identity::paths).chain([self.ca.clone()])
     }
 
-    pub(crate) fn connector(&self, files: &Files) -> Result<TlsConnector, Error> {
+    pub(crate) fn connector(&self, files: &FileContents) -> Result<TlsConnector, Error> {
         let builder = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .map_err(|error| Error(error.to_string()))?
@@ -89,7 +89,7 @@ impl ServerTls {
         self.identity.paths().into_iter().chain(self.client_ca.clone()).collect()
     }
 
-    pub(crate) fn acceptor(&self, files: &Files) -> Result<TlsAcceptor, Error> {
+    pub(crate) fn acceptor(&self, files: &FileContents) -> Result<TlsAcceptor, Error> {
         let verifier = match &self.client_ca {
             Some(ca) => {
                 WebPkiClientVerifier::builder_with_provider(authorities(files, ca)?, provider())
@@ -117,7 +117,7 @@ fn certificates(bytes: &[u8]) -> Result<Vec<CertificateDer<'static>>, &'static s
     all.ok().filter(|all| !all.is_empty()).ok_or("it holds no PEM certificate, or half of one")
 }
 
-fn authorities(files: &Files, path: &Path) -> Result<Arc<RootCertStore>, Error> {
+fn authorities(files: &FileContents, path: &Path) -> Result<Arc<RootCertStore>, Error> {
     files.parse(path, |bytes| {
         let mut roots = RootCertStore::empty();
         for certificate in certificates(bytes)? {

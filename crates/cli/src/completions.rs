@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap_complete::Shell;
 
-use crate::exit::unwritten;
+use crate::exit_code::unwritten;
 
 #[derive(clap::Args)]
 pub struct Args {

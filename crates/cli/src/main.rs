@@ -1,16 +1,16 @@
 //! The one binary, `tidemark`: arguments and printing.
 //!
 //! `node` runs a store node, `operate` has the commands for those who run a cluster, and `lab` those
-//! that start one to try it or to test it. `reach` has the flags that say where a cluster is.
+//! that start one to try it or to test it. `connect` has the flags that say where a cluster is.
 
 mod allocator;
 mod completions;
-mod exit;
+mod connect;
+mod exit_code;
 mod lab;
 mod logging;
 mod node;
 mod operate;
-mod reach;
 mod signals;
 mod terminal;
 
@@ -20,7 +20,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 /// A remote state store for stream processing jobs.
 #[derive(Parser)]
-#[command(name = "tidemark", version, max_term_width = 100, after_long_help = exit::HELP)]
+#[command(name = "tidemark", version, max_term_width = 100, after_long_help = exit_code::HELP)]
 struct Cli {
     /// How to write the log. The variable TIDEMARK_LOG sets its level, as in `tidemark=debug`
     #[arg(long, env = "TIDEMARK_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
@@ -48,7 +48,7 @@ enum Command {
 
 fn main() -> ExitCode {
     tidemark_harness::die_with_parent();
-    let cli: Cli = node::settings::parse();
+    let cli: Cli = node::config_sources::parse();
     logging::start(cli.log_format);
     // Each command starts the threads that suit it.
     let result = match cli.command {
@@ -59,5 +59,5 @@ fn main() -> ExitCode {
         Command::Lab(command) => lab::run(command),
         Command::Completions(args) => completions::run(args, Cli::command()),
     };
-    result.unwrap_or_else(exit::report)
+    result.unwrap_or_else(exit_code::report)
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
-use crate::exit::{Exit, unwritten};
+use crate::exit_code::{Exit, unwritten};
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Output {

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tidemark_tree::FileCache;
 
+use crate::file_name::Key;
 use crate::folder::{Folder, OpenError};
 use crate::index::{Entry, Index};
-use crate::name::Key;
 use crate::reader::{Reader, Way};
 use crate::writer::Writer;
 

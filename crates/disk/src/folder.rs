@@ -11,10 +11,10 @@ use quick_cache::sync::Cache;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
 use rustix::process::{Resource, getrlimit};
 
-use crate::buffer::{Buffer, PAGE_BYTES};
+use crate::aligned_buffer::{Buffer, PAGE_BYTES};
+use crate::direct_io::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
+use crate::file_name::Name;
 use crate::index::Entry;
-use crate::name::Name;
-use crate::system::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
 
 /// Larger writes cost less CPU, but reads wait behind them.
 const WRITE_BYTES: usize = 1 << 20;

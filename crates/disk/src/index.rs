@@ -8,8 +8,8 @@ use std::sync::{Arc, Weak};
 use indexmap::{IndexMap, IndexSet};
 use parking_lot::Mutex;
 
-use crate::buffer::PAGE_BYTES;
-use crate::name::{Key, Name};
+use crate::aligned_buffer::PAGE_BYTES;
+use crate::file_name::{Key, Name};
 
 /// The coldest of this many files is evicted.
 const SAMPLE: usize = 32;

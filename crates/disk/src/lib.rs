@@ -2,18 +2,18 @@
 //!
 //! The `index` knows what is cached and chooses what to evict. The `folder` is the only part that
 //! touches files. One `writer` thread adds and deletes them. The `reader` answers on the caller's
-//! thread if the folder is in memory, and through a `ring` or a pool of threads if it is not. A
+//! thread if the folder is in memory, and through a `uring` or a pool of threads if it is not. A
 //! `watchdog` on each side turns a disk that hangs into misses.
 
-mod buffer;
+mod aligned_buffer;
 mod cache;
+mod direct_io;
+mod file_name;
 mod folder;
 mod index;
-mod name;
 mod reader;
 #[cfg(target_os = "linux")]
-mod ring;
-mod system;
+mod uring;
 mod watchdog;
 mod writer;
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::buffer::{Buffer, PAGE_BYTES};
+use crate::aligned_buffer::{Buffer, PAGE_BYTES};
 use crate::cache::{Shelf, start_thread};
 use crate::index::Entry;
 use crate::watchdog::Watchdog;
@@ -48,7 +48,7 @@ pub(crate) struct Reader {
     /// `None` when reading inline.
     pool: Option<SyncSender<Request>>,
     #[cfg(target_os = "linux")]
-    rings: Option<crate::ring::Rings>,
+    rings: Option<crate::uring::Rings>,
 }
 
 pub(crate) struct Request {

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 
 use crate::cache::{Shelf, start_thread};
+use crate::file_name::{Key, Name};
 use crate::index::footprint_bytes;
-use crate::name::{Key, Name};
 use crate::watchdog::Watchdog;
 
 const DEADLINE: Duration = Duration::from_secs(1);

@@ -11,7 +11,7 @@ use tidemark_protocol::{Name, Offset, PartitionId, Settings, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::KafkaLog;
-use crate::mark::Mark;
+use crate::import_checkpoint::ImportCheckpoint;
 
 /// How often a follower looks for more records, and for an owner.
 const FOLLOW_PAUSE: Duration = Duration::from_secs(1);
@@ -220,7 +220,12 @@ impl Importer {
             } else {
                 let import = self.client.import(partition, settings, &extent, ceiling).await?;
                 let (incarnation, offset) = (import.incarnation().0, import.durable()?);
-                let fresh = Mark { incarnation, offset: offset.min(extent.end), time: now, kept };
+                let fresh = ImportCheckpoint {
+                    incarnation,
+                    offset: offset.min(extent.end),
+                    time: now,
+                    kept,
+                };
                 let mark = match kept {
                     _ if offset == Offset::ZERO => Some(fresh),
                     _ if !(extent.intact_from..=extent.end).contains(&offset) => None,
@@ -240,13 +245,15 @@ impl Importer {
         }
     }
 
-    async fn load(&self, partition: &PartitionId) -> Result<Option<Mark>, LogError> {
+    async fn load(&self, partition: &PartitionId) -> Result<Option<ImportCheckpoint>, LogError> {
         let (topic, marks) = (self.log.topic(partition).await?.name, self.marks.clone());
         let index = partition.task.index.cast_signed();
-        self.log.call(move |log| Mark::load(&marks, (&topic, index), log.config.timeout)).await
+        self.log
+            .call(move |log| ImportCheckpoint::load(&marks, (&topic, index), log.config.timeout))
+            .await
     }
 
-    async fn save(&self, partition: &PartitionId, mark: Mark) -> Result<(), LogError> {
+    async fn save(&self, partition: &PartitionId, mark: ImportCheckpoint) -> Result<(), LogError> {
         let (topic, marks) = (self.log.topic(partition).await?.name, self.marks.clone());
         let index = partition.task.index.cast_signed();
         self.log.call(move |log| mark.save(&marks, (&topic, index), log.config.timeout)).await
@@ -261,7 +268,7 @@ struct Filling<'a> {
     /// How long the log keeps deletes, unless for ever.
     kept: Option<Duration>,
     /// Holds for what has been read, durable or not.
-    mark: Mark,
+    mark: ImportCheckpoint,
 }
 
 impl Filling<'_> {
@@ -280,7 +287,7 @@ impl Filling<'_> {
             replayed = self.import.replay(&log, &extent) => replayed?,
             () = report => {}
         }
-        self.mark = Mark { offset: extent.end, time, kept: self.kept, ..self.mark };
+        self.mark = ImportCheckpoint { offset: extent.end, time, kept: self.kept, ..self.mark };
         Ok(())
     }
 }

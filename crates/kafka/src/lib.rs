@@ -1,23 +1,23 @@
 //! Kafka topics as Tidemark's changelogs.
 //!
-//! A [`KafkaLog`] reads the changelogs of Kafka Streams jobs as rows (`kind`), and reads and writes
+//! A [`KafkaLog`] reads the changelogs of Kafka Streams jobs as rows (`store_format`), and reads and writes
 //! those of jobs that use the Rust client (`producer`). An [`Importer`] fills the store from them,
-//! and keeps a `mark` of how recently it was in step, since a compacted topic forgets its deletes.
+//! and keeps a `import_checkpoint` of how recently it was in step, since a compacted topic forgets its deletes.
 
-mod calls;
-mod catalog;
+mod blocking_calls;
+mod changelog;
 mod config;
-mod cursor;
-mod group;
+mod consumer_pool;
+mod group_offsets;
 mod import;
-mod kind;
-mod log;
-mod mark;
-mod native;
+mod import_checkpoint;
+mod librdkafka_ffi;
 mod producer;
+mod store_format;
+mod topic_discovery;
 
-pub use crate::catalog::{Source, Wanted};
+pub use crate::changelog::KafkaLog;
 pub use crate::config::KafkaConfig;
 pub use crate::import::{Importer, Outcome, Progress};
-pub use crate::kind::Kind;
-pub use crate::log::KafkaLog;
+pub use crate::store_format::StoreFormat;
+pub use crate::topic_discovery::{Source, Wanted};

@@ -19,10 +19,10 @@ use rdkafka::{ClientContext, Message, TopicPartitionList};
 use tidemark_client::{LogError, Ownership, Producer};
 use tidemark_protocol::{Name, Offset, Records, TaskId};
 
-use crate::Kind;
-use crate::calls::{blocking, coded_error, invalid, log_error};
-use crate::group::{add_offset, committed};
-use crate::log::Shared;
+use crate::StoreFormat;
+use crate::blocking_calls::{blocking, coded_error, invalid, log_error};
+use crate::changelog::Shared;
+use crate::group_offsets::{add_offset, committed};
 
 /// Holds a record's timestamp, which may be any number. Kafka's own must be near the wall clock.
 pub(crate) const TIME_HEADER: &CStr = c"tidemark-time";
@@ -66,7 +66,7 @@ impl KafkaProducer {
     ) -> Result<Ownership, LogError> {
         let partitions: Vec<_> = stores.iter().map(|store| task.partition(store.clone())).collect();
         let name = |partition| match log.topic(partition, false)? {
-            topic if topic.kind == Kind::Plain => Ok(topic.name),
+            topic if topic.format == StoreFormat::Plain => Ok(topic.name),
             topic => Err(invalid(format!("only Kafka Streams may write to {}", topic.name))),
         };
         let topics = partitions.iter().map(name).collect::<Result<Vec<_>, _>>()?;

@@ -8,14 +8,14 @@ use tidemark_protocol::wire::{self, NodeReport, request};
 use tidemark_rpc::CallError;
 use tokio::net::TcpStream;
 
-use crate::Observer;
-use crate::survey::{cluster, members};
+use crate::AdminClient;
+use crate::collect_reports::{cluster, members};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// A node that may be drained.
 pub struct Drain<'a> {
-    observer: &'a Observer,
+    admin: &'a AdminClient,
     address: &'a str,
     before: NodeReport,
     has_move_target: bool,
@@ -29,13 +29,13 @@ fn placement_version(report: &NodeReport) -> Option<u64> {
     report.status.as_ref().map(|status| status.placement_version)
 }
 
-impl Observer {
+impl AdminClient {
     /// Looks at the node at `address`, and changes nothing yet.
     pub async fn plan_drain<'a>(&'a self, address: &'a str) -> Result<Drain<'a>, CallError> {
         let before = self.report(0, address, wire::Report::default()).await?;
         let stays = |other: &NodeReport| other.status.as_ref().is_some_and(|it| !it.draining);
         let has_move_target = self.others(&before).await.iter().any(stays);
-        Ok(Drain { observer: self, address, before, has_move_target })
+        Ok(Drain { admin: self, address, before, has_move_target })
     }
 
     /// The reports of the other members that `node` names, if they answer.
@@ -66,20 +66,17 @@ impl Drain<'_> {
     /// Asks the node to hand over all that it holds, and then to exit. That cannot be taken back.
     pub async fn begin(&self) -> Result<(), CallError> {
         let drain = request::Body::Drain(wire::Drain {});
-        self.observer
-            .call(cluster(&self.before), self.address, drain, Duration::ZERO)
-            .await
-            .map(drop)
+        self.admin.call(cluster(&self.before), self.address, drain, Duration::ZERO).await.map(drop)
     }
 
     /// Waits until the node has left. `progress` is told how many partitions it still holds.
-    /// It fails, with the node's last error, once no node has told anything for the observer's
+    /// It fails, with the node's last error, once no node has told anything for the admin's
     /// timeout. The drain may then be over or not.
     pub async fn finished(&self, progress: impl Fn(u32)) -> Result<(), CallError> {
-        let Observer { env, timeout, .. } = self.observer;
+        let AdminClient { env, timeout, .. } = self.admin;
         let (mut last, mut heard) = (self.before.clone(), env.now());
         loop {
-            match self.observer.report(0, self.address, wire::Report::default()).await {
+            match self.admin.report(0, self.address, wire::Report::default()).await {
                 // Whatever supervises it has started it again.
                 Ok(report) if report.uptime_s < last.uptime_s => return Ok(()),
                 Ok(report) => {
@@ -103,7 +100,7 @@ impl Drain<'_> {
 
     /// By the word of the others, if any answers that knows as much as its `last` report did.
     async fn is_seated(&self, last: &NodeReport) -> Option<bool> {
-        let mut others = self.observer.others(last).await;
+        let mut others = self.admin.others(last).await;
         others.retain(|other| placement_version(other) >= placement_version(last));
         let seats = |other: &NodeReport| members(other).any(|member| *member == last.address);
         (!others.is_empty()).then(|| others.iter().any(seats))
@@ -113,7 +110,7 @@ impl Drain<'_> {
     /// not count while some node was meant to stay.
     async fn all_have_exited(&self, last: &NodeReport) -> bool {
         let addresses = members(last).map(String::as_str).chain([self.address]);
-        let probes = addresses.map(|address| self.observer.is_vacant(address));
+        let probes = addresses.map(|address| self.admin.is_vacant(address));
         join_all(probes).await.into_iter().all(|is_vacant| is_vacant)
     }
 }

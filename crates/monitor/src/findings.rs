@@ -7,8 +7,8 @@ use serde::Serialize;
 use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 
 use crate::NodeState;
-use crate::survey::Survey;
-use crate::wording::{Names, percent, time};
+use crate::collect_reports::Survey;
+use crate::humanize::{Names, percent, time};
 
 /// A move or a slow request can hold segments back, or fill a tail, for less than this.
 const STALL_MS: u64 = 2000;

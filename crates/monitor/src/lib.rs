@@ -1,27 +1,27 @@
 //! What an operator sees of a cluster: status, metrics and the status page.
 //!
-//! An [`Observer`] asks every node for its report (`survey`). The reports make one [`Overview`],
+//! An [`AdminClient`] asks every node for its report (`collect_reports`). The reports make one [`Overview`],
 //! whose `findings` say in sentences what is wrong. `tidemark status` prints that, and each node's
-//! [`Port`] serves it to the page, beside the node's own `metrics`.
+//! [`HttpServer`] serves it to the page, beside the node's own `metrics`.
 
+mod admin_client;
+mod collect_reports;
 mod drain;
 mod findings;
-mod meanings;
+mod http;
+mod humanize;
+mod list_stores;
+mod metric_defs;
 mod metrics;
-mod observer;
+mod node_state;
 mod overview;
-mod port;
 mod rates;
-mod state;
-mod stores;
-mod survey;
-mod wording;
 
+pub use crate::admin_client::AdminClient;
 pub use crate::drain::Drain;
 pub use crate::findings::{Finding, Severity};
-pub use crate::observer::Observer;
+pub use crate::http::HttpServer;
+pub use crate::list_stores::StoreView;
+pub use crate::node_state::NodeState;
 pub use crate::overview::{Detail, Figures, JobView, NodeView, Overview, PartitionView};
-pub use crate::port::Port;
 pub use crate::rates::Rates;
-pub use crate::state::NodeState;
-pub use crate::stores::StoreView;

@@ -9,7 +9,7 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 
-use crate::meanings::{JOB_COUNTERS, JOB_GAUGES, NODE_VALUES, meaning};
+use crate::metric_defs::{JOB_COUNTERS, JOB_GAUGES, NODE_VALUES, meaning};
 
 /// Only this many jobs have series of their own on one node. No series is a store's or a partition's.
 const MAX_JOBS: usize = 50;

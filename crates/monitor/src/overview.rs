@@ -6,8 +6,8 @@ use serde::Serialize;
 use tidemark_protocol::Name;
 use tidemark_protocol::wire::{self, Activity, Health, NodeReport};
 
+use crate::collect_reports::Survey;
 use crate::findings::{Finding, findings, trouble};
-use crate::survey::Survey;
 use crate::{NodeState, Rates, Severity};
 
 /// What an overview should hold.

@@ -8,7 +8,7 @@ use tidemark_env::Env;
 use tidemark_protocol::wire::{reply, request};
 use tidemark_protocol::{Reason, Refusal, TaskId};
 use tidemark_rpc::{CallError, Lane, Peers};
-use tidemark_storage::Meter;
+use tidemark_storage::MeteredBucket;
 use tidemark_tree::Forest;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -38,7 +38,7 @@ pub(crate) struct Context {
     pub reporting: tokio::sync::Mutex<()>,
     pub counters: Counters,
     pub more_metrics: OnceLock<Box<Metrics>>,
-    pub meter: Arc<Meter>,
+    pub meter: Arc<MeteredBucket>,
     pub history: History,
     pub damage: Damage,
     /// Unflushed segments are filling their share of memory.

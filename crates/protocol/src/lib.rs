@@ -1,28 +1,28 @@
 //! The words that all of Tidemark shares, and the gRPC schema.
 
-mod activity;
-mod ceiling;
-mod codec;
-mod counters;
-mod health;
+mod activity_totals;
+mod grpc_codec;
+mod health_totals;
+mod ids;
+mod key_prefix;
+mod key_range;
 mod names;
-mod page;
-mod prefix;
-mod range;
+mod range_page;
 mod records;
 mod refusal;
-mod settings;
+mod store_settings;
+mod timestamp_ceiling;
 
-pub use crate::ceiling::Ceiling;
-pub use crate::codec::Parcel;
-pub use crate::counters::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};
+pub use crate::grpc_codec::Parcel;
+pub use crate::ids::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};
+pub use crate::key_prefix::Prefix;
+pub use crate::key_range::{Direction, KeyRange};
 pub use crate::names::{ChangelogId, Name, PartitionId, TaskId};
-pub use crate::page::{Page, lay_over};
-pub use crate::prefix::Prefix;
-pub use crate::range::{Direction, KeyRange};
+pub use crate::range_page::{Page, lay_over};
 pub use crate::records::{Record, Records, RecordsBuilder, Segment, check_key};
 pub use crate::refusal::{Invalid, Reason, Refusal};
-pub use crate::settings::Settings;
+pub use crate::store_settings::Settings;
+pub use crate::timestamp_ceiling::Ceiling;
 
 /// The messages and the service of `proto/tidemark/v1/tidemark.proto`.
 #[allow(missing_docs, clippy::all, clippy::pedantic)]

@@ -5,24 +5,24 @@
 //! [`Grpc`] in production, something crueller in the simulation. A [`Server`] learns who is calling
 //! once for each stream, and keeps what its callers hold within [`Limits`].
 //!
-//! - The caller's side: `peers` has a `connection` for each node and lane, which `grpc` carries.
-//! - The node's side: `server` takes a call to one of the `services`. An `exchange` starts each
-//!   request, and gathers the replies in an `outbox`.
-//! - What a `caller` holds is counted: its buffers in `bodies`, and what waits in its `share`.
-//! - Connections run on `threads`, as `packing` deals them out.
+//! - The caller's side: `connection_pool` has a `client_stream` for each node and lane, which `grpc_client` carries.
+//! - The node's side: `grpc_server` takes a call to one of the `grpc_services`. An `server_stream` starts each
+//!   request, and gathers the replies in an `reply_batcher`.
+//! - What a `principal` holds is counted: its buffers in `counted_bodies`, and what waits in its `quota`.
+//! - Connections run on `serving_threads`, as `thread_assignment` deals them out.
 
-mod bodies;
-mod caller;
-mod connection;
-mod exchange;
-mod grpc;
-mod outbox;
-mod packing;
-mod peers;
-mod server;
-mod services;
-mod share;
-mod threads;
+mod client_stream;
+mod connection_pool;
+mod counted_bodies;
+mod grpc_client;
+mod grpc_server;
+mod grpc_services;
+mod principal;
+mod quota;
+mod reply_batcher;
+mod server_stream;
+mod serving_threads;
+mod thread_assignment;
 
 use std::sync::Arc;
 
@@ -31,10 +31,10 @@ use futures::stream::BoxStream;
 use tidemark_protocol::Refusal;
 use tidemark_protocol::wire::{Replies, Requests, reply, request};
 
-pub use crate::exchange::exchange;
-pub use crate::grpc::Grpc;
-pub use crate::peers::{CallError, Lane, Peers};
-pub use crate::server::{Limits, Server, serve};
+pub use crate::connection_pool::{CallError, Lane, Peers};
+pub use crate::grpc_client::Grpc;
+pub use crate::grpc_server::{Limits, Server, serve};
+pub use crate::server_stream::exchange;
 
 /// Why a stream has ended.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -18,8 +18,8 @@ use object_store::{
 use tidemark_env::Env;
 use url::Url;
 
-use crate::credentials::Refreshing;
-use crate::profile::{self, variable};
+use crate::aws_profile::{self, variable};
+use crate::credential_refresh::Refreshing;
 use crate::{Bucket, Condition, Error, Listed, Object, Tag};
 
 /// A connection that has carried a long answer keeps a buffer of up to 400 kB. So ranges of over
@@ -105,7 +105,7 @@ fn connector<'a>(url: &'a Url, io: &Env) -> Result<(Connector, &'a str), AnyErro
     let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
     let connector: Connector = match url.scheme() {
         "s3" => {
-            let (builder, keys) = profile::apply(s3(once)?, io)?;
+            let (builder, keys) = aws_profile::apply(s3(once)?, io)?;
             s3_connector(builder.with_url(url.as_str()), keys, io)?
         }
         "gs" => {
@@ -134,7 +134,7 @@ fn connector<'a>(url: &'a Url, io: &Env) -> Result<(Connector, &'a str), AnyErro
                 .with_allow_http(true);
             // The default profile's keys are AWS's, and not for whatever server this is.
             let (builder, keys) = match variable("AWS_PROFILE") {
-                Some(_) => profile::apply(builder, io)?,
+                Some(_) => aws_profile::apply(builder, io)?,
                 None => (builder, None),
             };
             let anonymous = keys.is_none()

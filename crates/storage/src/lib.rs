@@ -2,17 +2,17 @@
 //!
 //! A [`Bucket`] makes single attempts. [`Storage`] is what the rest of the store uses.
 //!
-//! The buckets are a `cloud`, several of those `striped`, and a `meter` around either. A node starts
-//! with a `probe` of its storage, and the `gate` holds requests back while that is away. A cloud's
-//! `credentials` are refreshed in the background, and may come from an AWS `profile`.
+//! The buckets are a `cloud`, several of those `striped`, and a `metrics` around either. A node starts
+//! with a `conditional_write_probe` of its storage, and the `circuit_breaker` holds requests back while that is away. A cloud's
+//! `credential_refresh` are refreshed in the background, and may come from an AWS `aws_profile`.
 
+mod aws_profile;
 mod bucket;
+mod circuit_breaker;
 mod cloud;
-mod credentials;
-mod gate;
-mod meter;
-mod probe;
-mod profile;
+mod conditional_write_probe;
+mod credential_refresh;
+mod metrics;
 mod striped;
 
 use std::ops::Range;
@@ -24,10 +24,10 @@ use bytes::Bytes;
 use tidemark_env::{Backoff, Env};
 
 pub use crate::bucket::{Bucket, Condition, Error, Listed, Object, Tag};
+use crate::circuit_breaker::CircuitBreaker;
 pub use crate::cloud::{Cloud, OpenError};
-use crate::gate::Gate;
-pub use crate::meter::{Meter, Requests};
-pub use crate::probe::ProbeError;
+pub use crate::conditional_write_probe::ProbeError;
+pub use crate::metrics::{MeteredBucket, Requests};
 pub use crate::striped::Striped;
 
 /// An attempt is given up after this long, plus its size at [`SLOWEST_BYTES_PER_S`].
@@ -43,8 +43,8 @@ const ATTEMPTS: u32 = 4;
 pub struct Storage {
     env: Env,
     bucket: Arc<dyn Bucket>,
-    gate: Arc<Gate>,
-    is_gated: bool,
+    breaker: Arc<CircuitBreaker>,
+    uses_breaker: bool,
 }
 
 /// What an attempt moves.
@@ -67,13 +67,13 @@ pub enum Swap {
 impl Storage {
     /// Wraps a bucket.
     pub fn new(env: Env, bucket: Arc<dyn Bucket>) -> Self {
-        Self { env, bucket, gate: Arc::new(Gate::new()), is_gated: false }
+        Self { env, bucket, breaker: Arc::new(CircuitBreaker::new()), uses_breaker: false }
     }
 
     /// The same storage, for work that comes in thousands. While storage is away only a few of its
     /// attempts are sent, and the others wait until any request has an answer.
-    pub fn gated(&self) -> Self {
-        Self { is_gated: true, ..self.clone() }
+    pub fn with_circuit_breaker(&self) -> Self {
+        Self { uses_breaker: true, ..self.clone() }
     }
 
     /// A whole object.
@@ -205,14 +205,14 @@ impl Storage {
         let limit =
             ATTEMPT_LIMIT + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
         let timed_out = |_| Error::Unavailable(format!("no answer in {limit:.0?}"));
-        let _place = if self.is_gated {
-            let pass = self.gate.pass(matches!(load, Load::Write(_)));
+        let _place = if self.uses_breaker {
+            let pass = self.breaker.pass(matches!(load, Load::Write(_)));
             self.env.timeout(limit, pass).await.map_err(timed_out)?
         } else {
             None
         };
         let result = self.env.timeout(limit, attempt()).await.map_err(timed_out).flatten();
-        self.gate.note(!matches!(result, Err(Error::Unavailable(_))));
+        self.breaker.note(!matches!(result, Err(Error::Unavailable(_))));
         result
     }
 }

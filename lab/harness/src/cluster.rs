@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::future::{join_all, try_join, try_join_all};
 use tidemark_access::Credentials;
 use tidemark_env::Env;
-use tidemark_monitor::{Detail, Observer};
+use tidemark_monitor::{AdminClient, Detail};
 use tidemark_rpc::Grpc;
 use tidemark_s3::Control;
 use tidemark_storage::{Cloud, Storage};
@@ -176,8 +176,8 @@ impl Cluster {
     pub async fn pages(&self) -> Result<Vec<String>> {
         let addresses: Vec<_> = self.node_addresses().iter().map(ToString::to_string).collect();
         let network = Arc::new(Grpc::new(self.spec.credentials()));
-        let observer = Observer::new(Env::system(), network, addresses.clone(), REPORT_LIMIT);
-        let nodes = observer.overview(&Detail::default()).await?.nodes;
+        let admin = AdminClient::new(Env::system(), network, addresses.clone(), REPORT_LIMIT);
+        let nodes = admin.overview(&Detail::default()).await?.nodes;
         let page = |address: &String| nodes.iter().find(|node| node.address == *address);
         Ok(addresses
             .iter()

@@ -10,8 +10,8 @@ use clap::value_parser;
 use tidemark_bench::{Existing, Launch, Local, PeerComparison, Scenario};
 use tidemark_peers::Peer;
 
+use super::progress::watch;
 use super::report::{ReportFiles, verdict};
-use super::watch::watch;
 
 /// No time in a scenario may be longer.
 const DAY_S: u64 = 86_400;

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use tidemark_bench::Scenario;
 
 use super::bench::LocalArgs;
+use super::progress::watch;
 use super::report::{ReportFiles, verdict};
-use super::watch::watch;
 
 #[derive(clap::Args)]
 pub struct Args {

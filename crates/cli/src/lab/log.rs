@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use humantime::parse_duration;
 use tidemark_log::{Config, Server};
 
-use crate::exit::Exit;
+use crate::exit_code::Exit;
 
 #[derive(clap::Args)]
 pub struct Args {

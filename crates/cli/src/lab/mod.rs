@@ -8,9 +8,9 @@ mod chaos;
 pub mod demo;
 pub mod dev;
 mod log;
+mod progress;
 mod report;
 mod s3;
-mod watch;
 
 use std::process::ExitCode;
 

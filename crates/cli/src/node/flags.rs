@@ -12,8 +12,8 @@ use tidemark_node::Config;
 use tidemark_rpc::Limits;
 use tidemark_tree::Warmth;
 
-use super::gate::GateArgs;
-use super::{cores, resident};
+use super::auth_flags::AuthArgs;
+use super::{cores, memory_limit};
 
 /// So that saving hot sets adds little to the PUTs of flushes and compactions.
 const FLUSHES_PER_HOT_SET: u32 = 6;
@@ -90,7 +90,7 @@ pub struct Args {
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     request_memory: ByteSize,
     #[command(flatten)]
-    pub(super) gate: GateArgs,
+    pub(super) auth: AuthArgs,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -120,7 +120,7 @@ impl Args {
             self.request_memory >= ByteSize::mib(128),
             "--request-memory must be at least 128MiB"
         );
-        self.gate.check_exposure(self.listen).and(self.gate.check_exposure(self.http()))
+        self.auth.check_exposure(self.listen).and(self.auth.check_exposure(self.http()))
     }
 
     pub(super) fn http(&self) -> SocketAddr {
@@ -141,7 +141,7 @@ impl Args {
     }
 
     pub(super) fn memory_limit(&self) -> ByteSize {
-        self.memory_limit.unwrap_or_else(|| resident::default_limit(self.memory))
+        self.memory_limit.unwrap_or_else(|| memory_limit::default_limit(self.memory))
     }
 
     pub(super) fn limits(&self) -> Limits {

@@ -1,9 +1,9 @@
 //! `tidemark node`.
 
+mod auth_flags;
+pub mod config_sources;
 mod flags;
-mod gate;
-mod resident;
-pub mod settings;
+mod memory_limit;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -14,7 +14,7 @@ use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidemark_disk::{DiskCache, OpenError};
 use tidemark_env::Env;
-use tidemark_monitor::Port;
+use tidemark_monitor::HttpServer;
 use tidemark_node::{Config, Node};
 use tidemark_rpc::{Grpc, Server};
 use tidemark_storage::{ProbeError, Storage, Striped};
@@ -22,10 +22,10 @@ use tidemark_tree::FileCache;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
+use self::auth_flags::call_self;
 pub use self::flags::Args;
-use self::gate::call_self;
-use crate::exit::Exit;
-use crate::reach::buckets;
+use crate::connect::buckets;
+use crate::exit_code::Exit;
 use crate::signals::Signals;
 
 /// A node that starts during an outage waits this long for storage before it gives up.
@@ -109,14 +109,14 @@ async fn start(
 async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     // First of all: a container's first process gets no signal that it has not asked for.
     let (env, mut signals) = (Env::system(), Signals::new()?);
-    let (gate, credentials) = args.gate.load()?;
-    let _refresh = env.spawn(gate.clone().keep_fresh(env.clone()));
-    let server = Server::new(env.clone(), gate.clone(), args.limits());
+    let (auth, credentials) = args.auth.load()?;
+    let _refresh = env.spawn(auth.clone().reload_loop(env.clone()));
+    let server = Server::new(env.clone(), auth.clone(), args.limits());
     let network = Arc::new(Grpc::new(credentials));
     let (listener, http) = (bind(args.listen).await?, bind(args.http()).await?);
-    let (listening, page) = (listener.local_addr()?, args.page(http.local_addr()?, gate.has_tls()));
-    let port = Port::new(env.clone(), network.clone());
-    let _showing = env.spawn(port.clone().serve(gate.clone(), http));
+    let (listening, page) = (listener.local_addr()?, args.page(http.local_addr()?, auth.has_tls()));
+    let port = HttpServer::new(env.clone(), network.clone());
+    let _showing = env.spawn(port.clone().serve(auth.clone(), http));
     tracing::info!(%listening, page, version = env!("CARGO_PKG_VERSION"), "starting");
 
     let config = Config { page, ..args.config(listening) };
@@ -129,7 +129,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let _serving = env.spawn(server.clone().serve(node.clone(), listener));
     node.add_metrics(move || server.metrics());
     port.attach(node.clone());
-    let _checking = gate.has_tls().then(|| env.spawn(check));
+    let _checking = auth.has_tls().then(|| env.spawn(check));
     let announce = async {
         node.joined().await;
         println!("listening on {listening}");
@@ -146,7 +146,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         () = announce => {}
         () = node.drained() => {}
         () = obey => {}
-        never = resident::keep_within(args.memory, args.memory_limit(), &env, &node) => match never {},
+        never = memory_limit::keep_within(args.memory, args.memory_limit(), &env, &node) => match never {},
     }
     Ok(())
 }

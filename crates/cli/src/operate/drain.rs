@@ -7,8 +7,8 @@ use anyhow::Context;
 use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
-use crate::exit::Exit;
-use crate::reach::{CallerArgs, observer};
+use crate::connect::{CallerArgs, admin};
+use crate::exit_code::Exit;
 use crate::terminal::{Consent, Output, progress, some};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,8 +31,8 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { node, wait, consent, output, caller }: Args) -> anyhow::Result<ExitCode> {
-    let observer = observer(&caller, Vec::new(), TIMEOUT)?;
-    let drain = observer.plan_drain(&node).await?;
+    let admin = admin(&caller, Vec::new(), TIMEOUT)?;
+    let drain = admin.plan_drain(&node).await?;
     if !drain.has_move_target() {
         consent.ask("No other node can take over. Jobs will stall until one starts.", "drain")?;
     }

@@ -8,8 +8,8 @@ use serde_json::json;
 use tidemark_protocol::{Invalid, Name, PartitionId};
 
 use super::stores;
-use crate::exit::Exit;
-use crate::reach::NodeArgs;
+use crate::connect::NodeArgs;
+use crate::exit_code::Exit;
 use crate::terminal::{Consent, Output, progress, some};
 
 const DROPS_AT_ONCE: usize = 32;

@@ -7,9 +7,9 @@ use humantime::parse_duration;
 use serde_json::json;
 use tidemark_client::{At, Error, Offset, PartitionId, Reader};
 
-use super::spelling::Spelling;
-use crate::exit::Exit;
-use crate::reach::NodeArgs;
+use super::key_format::Spelling;
+use crate::connect::NodeArgs;
+use crate::exit_code::Exit;
 use crate::terminal::Output;
 
 #[derive(clap::Args)]

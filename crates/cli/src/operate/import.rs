@@ -15,9 +15,9 @@ use tidemark_kafka::{Importer, Outcome, Progress, Source, Wanted};
 use tidemark_protocol::Name;
 use tokio::task::JoinSet;
 
-use super::timestamps::TimestampArgs;
-use crate::exit::Exit;
-use crate::reach::{KafkaArgs, NodeArgs};
+use super::timestamp_flags::TimestampArgs;
+use crate::connect::{KafkaArgs, NodeArgs};
+use crate::exit_code::Exit;
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
@@ -109,14 +109,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn summary(Source { kind, partitions, settings }: &Source) -> String {
+fn summary(Source { format, partitions, settings }: &Source) -> String {
     let store = partitions.first().map_or("", |partition| partition.store.as_str());
     let kept = match Duration::from_millis(settings.retention_ms) {
         Duration::ZERO => "for ever".into(),
         retention => format!("for {}", humantime::format_duration(retention)),
     };
     format!(
-        "{store}: {} partitions of a {kind} store, whose rows are kept {kept}",
+        "{store}: {} partitions of a {format} store, whose rows are kept {kept}",
         partitions.len()
     )
 }

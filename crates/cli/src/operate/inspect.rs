@@ -7,8 +7,8 @@ use tidemark_env::Env;
 use tidemark_protocol::PartitionId;
 use tidemark_tree::{Config, FileSummary, Forest, ManifestSummary, partition_of};
 
-use crate::exit::Exit;
-use crate::reach::BucketArgs;
+use crate::connect::BucketArgs;
+use crate::exit_code::Exit;
 use crate::terminal::{Output, size, table};
 
 #[derive(clap::Args)]

@@ -5,13 +5,13 @@ mod drop;
 mod get;
 mod import;
 mod inspect;
+mod key_format;
 mod rebuild;
 mod reset_placement;
 mod scan;
-mod spelling;
 mod status;
 mod stores;
-mod timestamps;
+mod timestamp_flags;
 mod token;
 mod verify;
 

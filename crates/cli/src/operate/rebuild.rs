@@ -10,8 +10,8 @@ use serde_json::json;
 use tidemark_client::{Client, PartitionId, Prefix, Settings};
 use tidemark_kafka::{Importer, Outcome};
 
-use super::timestamps::TimestampArgs;
-use crate::reach::{Log, LogArgs, NodeArgs};
+use super::timestamp_flags::TimestampArgs;
+use crate::connect::{Log, LogArgs, NodeArgs};
 use crate::terminal::{Output, waiting};
 
 #[derive(clap::Args)]

@@ -9,7 +9,7 @@ use serde_json::json;
 use tidemark_cluster::{Config, Stored, examine_placement};
 use tidemark_env::Env;
 
-use crate::reach::BucketArgs;
+use crate::connect::BucketArgs;
 use crate::terminal::{Consent, Output, waiting};
 
 #[derive(clap::Args)]

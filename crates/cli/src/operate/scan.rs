@@ -9,8 +9,8 @@ use serde_json::json;
 use tidemark_client::{At, KeyRange, PartitionId, Range, Row};
 
 use super::get::Reading;
-use super::spelling::Spelling;
-use crate::exit::unwritten;
+use super::key_format::Spelling;
+use crate::exit_code::unwritten;
 use crate::terminal::{progress, some};
 
 #[derive(clap::Args)]

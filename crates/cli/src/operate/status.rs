@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidemark_monitor::{Detail, Figures, JobView, NodeState, NodeView, Overview, PartitionView};
 use tidemark_protocol::Name;
 
-use crate::exit::Exit;
-use crate::reach::NodeArgs;
+use crate::connect::NodeArgs;
+use crate::exit_code::Exit;
 use crate::terminal::{Output, size, some, table};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,7 +26,7 @@ pub struct Args {
 pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> {
     let partitions = if job.is_some() { usize::MAX } else { 0 };
     let detail = Detail { job, partitions, history: false };
-    let overview = nodes.observer(TIMEOUT)?.overview(&detail).await?;
+    let overview = nodes.admin(TIMEOUT)?.overview(&detail).await?;
     output.print(&overview, || text(&overview))?;
     Ok(match overview.is_well() {
         false => Exit::Unwell.into(),

@@ -7,8 +7,8 @@ use humantime::format_duration;
 use tidemark_monitor::StoreView;
 use tidemark_protocol::Name;
 
-use crate::exit::Exit;
-use crate::reach::{NodeArgs, TIMEOUT};
+use crate::connect::{NodeArgs, TIMEOUT};
+use crate::exit_code::Exit;
 use crate::terminal::{Output, progress, size, table};
 
 #[derive(clap::Args)]
@@ -41,7 +41,7 @@ pub async fn list(
         bar.set_length(all as u64);
         bar.set_position(done as u64);
     };
-    Ok(nodes.observer(TIMEOUT)?.stores(job, store, step).await?)
+    Ok(nodes.admin(TIMEOUT)?.stores(job, store, step).await?)
 }
 
 pub fn text(stores: &[StoreView]) -> String {

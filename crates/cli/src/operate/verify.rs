@@ -9,8 +9,8 @@ use serde_json::json;
 use tidemark_client::{Client, Error, PartitionId, Verified};
 use tidemark_protocol::Name;
 
-use crate::exit::Exit;
-use crate::reach::{Log, LogArgs, NodeArgs};
+use crate::connect::{Log, LogArgs, NodeArgs};
+use crate::exit_code::Exit;
 use crate::terminal::{Output, progress};
 
 #[derive(clap::Args)]

@@ -1,10 +1,10 @@
 //! Real nodes with TLS and tokens, and callers who do not belong or do not behave.
 
-mod hostile;
-mod raw;
+mod hostile_callers;
+mod raw_grpc;
 mod rights;
 mod rotation;
-mod secrecy;
+mod secret_leaks;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -17,7 +17,7 @@ use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
 use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 use tonic_reflection::pb::v1::{ServerReflectionRequest, ServerReflectionResponse};
 
-use crate::raw::{CALL, Connection};
+use crate::raw_grpc::{CALL, Connection};
 use crate::{STORE, TIMEOUT, World, eventually, partition, peers, read, reason, write};
 
 /// Each token is named for its right, with `-all` if it is for all jobs and not just for `job`.

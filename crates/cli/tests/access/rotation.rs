@@ -8,7 +8,7 @@ use tidemark_protocol::wire::{self, Replies, Reply, Request, request};
 use tidemark_rpc::Lane;
 use tonic::Code;
 
-use crate::raw::{CALL, Connection, EXCHANGE, framed};
+use crate::raw_grpc::{CALL, Connection, EXCHANGE, framed};
 use crate::{STORE, TIMEOUT, World, eventually, partition, peers, write};
 
 impl World {

@@ -1,8 +1,8 @@
 //! `tidemark bench`, small. These tests assert counts and never times.
 
-mod apart;
+mod corrupting_proxy;
+mod distributed;
 mod faults;
-mod liar;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -202,14 +202,14 @@ fn children(parent: u32) -> Vec<PathBuf> {
 }
 
 /// Starts every part on its own, as on separate machines, with a liar in front of the only node.
-async fn run_with(lie: liar::Lie) -> Ended {
+async fn run_with(lie: corrupting_proxy::Lie) -> Ended {
     let dir = TempDir::new().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let front = listener.local_addr().unwrap();
     let node_args = vec![format!("--advertise={front}"), "--flush-age=1s".into()];
     let spec = ClusterSpec { node_args, ..ClusterSpec::new(BINARY, dir.path()) };
     let cluster = Cluster::start(spec).await.unwrap();
-    let _liar = liar::serve(listener, cluster.nodes[0].address().to_string(), lie);
+    let _liar = corrupting_proxy::serve(listener, cluster.nodes[0].address().to_string(), lie);
     let (nodes, logs) =
         (format!("--nodes={front}"), format!("--logs={}", cluster.logs[0].address()));
     let mut bench = Bench::start(TINY, &["--seconds=2", "--listen=127.0.0.1:0", &nodes, &logs]);

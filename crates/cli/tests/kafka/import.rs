@@ -9,7 +9,7 @@ use tidemark_kafka::{Importer, Progress};
 use tidemark_protocol::wire::{self, open::Claim, request};
 use tidemark_rpc::{Grpc, Lane, Peers};
 
-use crate::world::{CLEANED_SOON, TIMEOUT, World, eventually, now_ms};
+use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually, now_ms};
 
 const COMPACTED: [(&str, &str); 1] = [("cleanup.policy", "compact")];
 

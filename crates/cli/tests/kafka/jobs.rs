@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_client::{Changelog, Error, PartitionId, Store, StoreSpec, TaskId, Timestamp};
 
-use crate::world::{TIMEOUT, World};
+use crate::fixture::{TIMEOUT, World};
 
 pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     let (cards, seen) = (Store(0), Store(1));

@@ -1,15 +1,15 @@
 //! Changelogs in a real Kafka broker. One test runs all the cases, so that they share the broker.
 
+mod fixture;
 mod import;
 mod jobs;
 mod reading;
-mod world;
 
 use std::sync::Arc;
 
 use tokio::task::JoinSet;
 
-use crate::world::World;
+use crate::fixture::World;
 
 macro_rules! run {
     ($world:ident: $($case:path),* $(,)?) => {{

@@ -6,7 +6,7 @@ use rdkafka::TopicPartitionList;
 use rdkafka::admin::AdminOptions;
 use tidemark_client::{Changelog, LogError, Offset, PartitionId};
 
-use crate::world::{CLEANED_SOON, World, eventually};
+use crate::fixture::{CLEANED_SOON, World, eventually};
 
 fn cards(job: &str) -> PartitionId {
     PartitionId::new(job, "cards", 0).unwrap()

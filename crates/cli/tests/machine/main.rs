@@ -1,13 +1,13 @@
 //! Real processes on this machine: the S3 stand-in, the harness, `dev`, and a foreign S3 server.
 
 mod config;
+mod credential_refresh;
 mod credentials;
 mod dev;
-mod example;
-mod formats;
 mod harness;
 mod job;
-mod refresh;
+mod old_formats;
+mod python_example;
 mod s3;
 mod storage;
 

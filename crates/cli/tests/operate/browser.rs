@@ -10,7 +10,7 @@ use tidemark_harness::Port;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-use crate::{eventually, http, tool};
+use crate::{eventually, http_client, tool};
 
 pub struct Browser {
     driver: Child,
@@ -59,7 +59,8 @@ impl Browser {
 
     async fn post(&self, path: &str, body: Value) -> Value {
         let (url, nothing) = (format!("{}/{path}", self.url), Credentials::default());
-        let (status, reply) = http::send("POST", &url, &nothing, body.to_string()).await.unwrap();
+        let (status, reply) =
+            http_client::send("POST", &url, &nothing, body.to_string()).await.unwrap();
         assert_eq!(status, 200, "{path}: {reply}");
         serde_json::from_str::<Value>(&reply).unwrap()["value"].take()
     }

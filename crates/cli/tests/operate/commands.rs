@@ -6,7 +6,7 @@ use tidemark_harness::Process;
 use tidemark_s3::Outage;
 use tokio::process::Command;
 
-use crate::load::{JOB, key};
+use crate::background_job::{JOB, key};
 use crate::{BINARY, CARD, World, eventually, run};
 
 /// Two tasks of two stores, with rows in `fraud/cards/0`, whose owner is returned.

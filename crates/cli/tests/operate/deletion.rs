@@ -3,7 +3,7 @@
 use tidemark_client::{Client, Store, Timestamp};
 use tidemark_s3::Faults;
 
-use crate::load::{JOB, key};
+use crate::background_job::{JOB, key};
 use crate::{TIMEOUT, World, eventually};
 
 impl World {

@@ -1,15 +1,15 @@
 //! What an operator sees and does, on clusters of real processes.
 
+mod background_job;
 mod browser;
 mod commands;
-mod copies;
+mod copied_bucket;
 mod deletion;
-mod http;
-mod load;
+mod http_client;
 mod metrics;
-mod page;
 mod restart;
 mod status;
+mod status_page;
 mod timestamps;
 
 use std::path::{Path, PathBuf};

@@ -8,8 +8,8 @@ use tidemark_access::Credentials;
 use tidemark_client::Client;
 use tokio::process::Command;
 
-use crate::load::Load;
-use crate::{CARD, World, eventually, http, root, run, tool};
+use crate::background_job::Load;
+use crate::{CARD, World, eventually, http_client, root, run, tool};
 
 const RULES: &str = "deploy/prometheus/alerts.yml";
 
@@ -18,7 +18,7 @@ impl World {
     async fn metrics(&self, wanted: &str) -> String {
         let url = format!("{}metrics", self.cluster.pages().await.unwrap()[0]);
         eventually(wanted, async || {
-            let (_, text) = http::get(&url, &self.cluster.spec.credentials()).await;
+            let (_, text) = http_client::get(&url, &self.cluster.spec.credentials()).await;
             if text.lines().any(|line| line.starts_with(wanted)) { Ok(text) } else { Err(text) }
         })
         .await
@@ -118,7 +118,8 @@ async fn probes_need_no_token_and_a_jobs_token_sees_only_that_job() {
         (world.cluster.spec.credentials(), &world.cluster.pages().await.unwrap()[0]);
     let nobody = Credentials { token_file: None, ..admin.clone() };
     let mine = Credentials { token_file: Some(file.clone()), ..admin.clone() };
-    let get = async |path, credentials| http::get(&format!("{page}{path}"), credentials).await;
+    let get =
+        async |path, credentials| http_client::get(&format!("{page}{path}"), credentials).await;
 
     let as_mine = async |args| world.run(&format!("{args} --token-file {}", file.display())).await;
     for node in 0..2 {
@@ -140,7 +141,7 @@ async fn probes_need_no_token_and_a_jobs_token_sees_only_that_job() {
             [get(path, &nobody).await.0, get(path, &mine).await.0, get(path, &admin).await.0];
         assert_eq!(found, statuses, "/{path}");
     }
-    assert_eq!(http::send("POST", page, &admin, String::new()).await.unwrap().0, 405);
+    assert_eq!(http_client::send("POST", page, &admin, String::new()).await.unwrap().0, 405);
     assert!(get("status.json", &admin).await.1.contains("theirs"));
     let seen = get("status.json", &mine).await.1;
     assert!(seen.contains("\"store\":\"cards\"") && !seen.contains("theirs"), "{seen}");

@@ -9,8 +9,8 @@ use tidemark_client::{Client, Offset, PartitionId, Range, Store, Timestamp};
 use tidemark_harness::Process;
 use tidemark_s3::Outage;
 
-use crate::load::{JOB, Load, key};
-use crate::{TIMEOUT, World, eventually, http};
+use crate::background_job::{JOB, Load, key};
+use crate::{TIMEOUT, World, eventually, http_client};
 
 const TASKS: u32 = 6;
 
@@ -81,7 +81,9 @@ async fn a_long_scan_outlasts_the_drain_of_its_primary() {
 async fn until_probes_say(page: &str, wanted: [u16; 2]) {
     let probe = async |path| {
         let url = format!("{page}{path}");
-        http::send("GET", &url, &Credentials::default(), String::new()).await.map_or(0, |it| it.0)
+        http_client::send("GET", &url, &Credentials::default(), String::new())
+            .await
+            .map_or(0, |it| it.0)
     };
     eventually("the probes agree", async || {
         let found = [probe("live").await, probe("ready").await];

@@ -3,7 +3,7 @@
 use tidemark_client::{Client, Config, Offset, PartitionId, Store, Timestamp};
 use tidemark_s3::{Faults, Outage};
 
-use crate::load::{JOB, Load, key};
+use crate::background_job::{JOB, Load, key};
 use crate::{CARD, TIMEOUT, World, eventually};
 
 const WELL: &str = "Nothing is wrong.";

@@ -87,7 +87,7 @@ impl Forest {
         config: Config,
     ) -> Self {
         let config = Config { file_bytes: lanes::fitting_file_bytes(&config), ..config };
-        let storage = storage.gated();
+        let storage = storage.with_circuit_breaker();
         let memory = Arc::new(Memory::new(config.memory_bytes, disk.is_some()));
         let rows = Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));
         let disk_room = DiskRoom::default();

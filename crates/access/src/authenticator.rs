@@ -1,0 +1,133 @@
+//! The node's side: TLS, and the look-up of tokens.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use tidemark_env::Env;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+
+use crate::file_contents::FileContents;
+use crate::movable_stream::MovableStream;
+use crate::reloading::Reloading;
+use crate::token::Digest;
+use crate::{Error, Keyring, Login, ServerTls, Socket};
+
+/// Who may come in. The default is anyone, without TLS.
+#[derive(Clone, Debug, Default)]
+pub struct AuthConfig {
+    /// The file of the tokens to accept. Without one, nobody needs a token.
+    pub keyring: Option<PathBuf>,
+    /// Whether and how to use TLS.
+    pub tls: Option<ServerTls>,
+}
+
+/// Guards a node's ports. Clones share it, and the default lets anyone in.
+#[derive(Clone, Default)]
+pub struct Authenticator(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    keyring: Option<Reloading<Keyring>>,
+    acceptor: Option<Reloading<TlsAcceptor>>,
+    unauthenticated_calls: AtomicU64,
+    failed_handshakes: AtomicU64,
+}
+
+/// Why a caller is not let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unauthenticated {
+    /// It showed no token.
+    #[error("this node needs a token, and was given none")]
+    Missing,
+    /// Its token is not in the keyring.
+    #[error("this node does not know the token")]
+    Unknown,
+}
+
+impl Authenticator {
+    /// Reads the files. [`Authenticator::reload_loop`] follows their changes.
+    pub fn load(AuthConfig { keyring, tls }: AuthConfig) -> Result<Self, Error> {
+        let keyring =
+            keyring.map(|path| Reloading::new(vec![path.clone()], move |it| parse(it, &path)));
+        let acceptor = tls.map(|tls| Reloading::new(tls.paths(), move |files| tls.acceptor(files)));
+        let (keyring, acceptor) = (keyring.transpose()?, acceptor.transpose()?);
+        Ok(Self(Arc::new(Shared { keyring, acceptor, ..Shared::default() })))
+    }
+
+    /// Takes in new tokens and certificates for as long as it is polled.
+    pub async fn reload_loop(self, env: Env) -> Infallible {
+        let Shared { keyring, acceptor, .. } = &*self.0;
+        tokio::join!(biased; follow(&env, keyring.as_ref()), follow(&env, acceptor.as_ref()));
+        std::future::pending().await
+    }
+
+    /// Whether connections use TLS.
+    pub fn has_tls(&self) -> bool {
+        self.0.acceptor.is_some()
+    }
+
+    /// Shakes hands, if there is TLS. The caller must bound how long that may take.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Socket> {
+        socket.set_nodelay(true)?;
+        let socket = MovableStream::new(socket);
+        let Some(acceptor) = &self.0.acceptor else { return Ok(Box::new(socket)) };
+        let handshake = acceptor.value.borrow().accept(socket);
+        let socket = handshake.await;
+        Ok(Box::new(socket.inspect_err(|_| _ = self.0.failed_handshakes.fetch_add(1, Relaxed))?))
+    }
+
+    /// Judges the value of an `authorization` header: `Bearer TOKEN`, or from a browser, `Basic`
+    /// with the token as the password.
+    pub fn check(&self, authorization: Option<&[u8]>) -> Result<Login, Unauthenticated> {
+        let Some(keyring) = &self.0.keyring else { return Ok(Login::FOR_ANYONE) };
+        let find = || {
+            let digest = authorization.and_then(digest).ok_or(Unauthenticated::Missing)?;
+            Login::find(digest, keyring.value.subscribe()).ok_or(Unauthenticated::Unknown)
+        };
+        find().inspect_err(|_| _ = self.0.unauthenticated_calls.fetch_add(1, Relaxed))
+    }
+
+    /// Counters and gauges, each name ending in its unit.
+    pub fn metrics(&self) -> Vec<(&'static str, u64)> {
+        let Shared { keyring, acceptor, unauthenticated_calls, failed_handshakes } = &*self.0;
+        let unusable = keyring.iter().map(Reloading::is_unusable);
+        let unusable = unusable.chain(acceptor.iter().map(Reloading::is_unusable));
+        vec![
+            ("unauthenticated_calls", unauthenticated_calls.load(Relaxed)),
+            ("failed_handshakes", failed_handshakes.load(Relaxed)),
+            ("unusable_access_files", unusable.map(u64::from).sum()),
+        ]
+    }
+}
+
+async fn follow<T>(env: &Env, fresh: Option<&Reloading<T>>) {
+    if let Some(fresh) = fresh {
+        fresh.follow(env).await;
+    }
+}
+
+fn parse(files: &FileContents, path: &Path) -> Result<Keyring, Error> {
+    files.parse(path, |bytes| {
+        let keyring: Keyring = String::from_utf8_lossy(bytes).parse()?;
+        // Far more likely an accident than a wish to stop every job.
+        if keyring.grants().len() == 0 {
+            Err(Error("it has no tokens".into()))
+        } else {
+            Ok(keyring)
+        }
+    })
+}
+
+fn digest(authorization: &[u8]) -> Option<Digest> {
+    let (scheme, rest) = str::from_utf8(authorization).ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("basic") {
+        let pair = String::from_utf8(BASE64_STANDARD.decode(rest.trim()).ok()?).ok()?;
+        return Some(Digest::of(pair.split_once(':')?.1.as_bytes()));
+    }
+    scheme.eq_ignore_ascii_case("bearer").then(|| Digest::of(rest.trim().as_bytes()))
+}

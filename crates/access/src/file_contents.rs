@@ -1,0 +1,39 @@
+//! FileContents that are replaced while the process runs.
+
+use std::path::{Path, PathBuf};
+
+use crate::Error;
+
+/// What some files held at one moment, or why they could not be read.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct FileContents(Vec<(PathBuf, Result<Vec<u8>, String>)>);
+
+impl FileContents {
+    pub(crate) fn read(paths: Vec<PathBuf>) -> Self {
+        let read = |path: PathBuf| {
+            let bytes = std::fs::read(&path).map_err(|error| error.to_string());
+            (path, bytes)
+        };
+        Self(paths.into_iter().map(read).collect())
+    }
+
+    /// As [`FileContents::read`], off the threads that serve: a mounted secret may be slow.
+    pub(crate) async fn fetch(paths: Vec<PathBuf>) -> Self {
+        let files = tokio::task::spawn_blocking(|| Self::read(paths)).await;
+        files.unwrap_or(Self(Vec::new()))
+    }
+
+    /// Makes something of one file. An error names the file.
+    pub(crate) fn parse<T, E: ToString>(
+        &self,
+        path: &Path,
+        parse: impl FnOnce(&[u8]) -> Result<T, E>,
+    ) -> Result<T, Error> {
+        let parsed = match self.0.iter().find(|(known, _)| known == path) {
+            Some((_, Ok(bytes))) => parse(bytes).map_err(|error| error.to_string()),
+            Some((_, Err(why))) => Err(why.clone()),
+            None => Err("it was not read".into()),
+        };
+        parsed.map_err(|why| Error(format!("cannot use {}: {why}", path.display())))
+    }
+}

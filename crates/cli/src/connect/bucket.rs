@@ -1,0 +1,35 @@
+//! How a command that needs no node reaches a cluster's objects.
+
+use std::sync::Arc;
+
+use tidemark_env::Env;
+use tidemark_storage::{Bucket, Cloud, ProbeError, Storage, Striped};
+
+use crate::exit_code::Exit;
+
+#[derive(clap::Args)]
+pub struct BucketArgs {
+    /// Where the cluster keeps everything, as its nodes are told
+    #[arg(long, env = "TIDEMARK_STORAGE", value_name = "URL")]
+    storage: String,
+}
+
+impl BucketArgs {
+    pub async fn open(&self, env: &Env) -> anyhow::Result<Storage> {
+        match Striped::find(env, buckets(&self.storage, env)?).await {
+            Ok(Some(bucket)) => Ok(Storage::new(env.clone(), Arc::new(bucket))),
+            Ok(None) => Err(Exit::Absent.because("no cluster keeps its objects at this URL")),
+            Err(ProbeError::Storage(error)) => Err(error.into()),
+            Err(other) => Err(other.into()),
+        }
+    }
+}
+
+/// One for each of `urls`, which has commas between them. Their requests run on `io`.
+pub fn buckets(urls: &str, io: &Env) -> anyhow::Result<Vec<Arc<dyn Bucket>>> {
+    let open = |url| match Cloud::open(url, io.clone()) {
+        Ok(cloud) => Ok(Arc::new(cloud) as _),
+        Err(error) => Err(Exit::Usage.because(error.to_string())),
+    };
+    urls.split(',').map(open).collect()
+}

@@ -1,0 +1,50 @@
+//! How a command reaches the nodes of a running cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use humantime::parse_duration;
+use tidemark_client::{Client, Config};
+use tidemark_env::Env;
+use tidemark_monitor::AdminClient;
+use tidemark_rpc::Grpc;
+
+use super::CallerArgs;
+
+/// How long a node has to answer, for a command that cannot go on without it.
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The addresses of any nodes
+    #[arg(long, env = "TIDEMARK_NODES", default_value = "127.0.0.1:7400")]
+    #[arg(value_delimiter = ',', value_name = "ADDR,...", help_heading = None::<&str>)]
+    nodes: Vec<String>,
+    /// How long to wait for a node to answer [default: 30s; for `status`, 3s]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME", help_heading = None::<&str>)]
+    timeout: Option<Duration>,
+    #[command(flatten)]
+    caller: CallerArgs,
+}
+
+impl NodeArgs {
+    pub fn config(&self) -> Result<Config> {
+        let config = Config { credentials: self.caller.credentials()?, ..Config::new(&self.nodes) };
+        Ok(Config { timeout: self.timeout.unwrap_or(config.timeout), ..config })
+    }
+
+    /// On the current Tokio runtime.
+    pub fn client(&self) -> Result<Client> {
+        self.config().map(Client::new)
+    }
+
+    /// On the current Tokio runtime.
+    pub fn admin(&self, usual_timeout: Duration) -> Result<AdminClient> {
+        admin(&self.caller, self.nodes.clone(), self.timeout.unwrap_or(usual_timeout))
+    }
+}
+
+pub fn admin(caller: &CallerArgs, seeds: Vec<String>, timeout: Duration) -> Result<AdminClient> {
+    Ok(AdminClient::new(Env::system(), Arc::new(Grpc::new(caller.credentials()?)), seeds, timeout))
+}

@@ -1,0 +1,82 @@
+//! A node's flags for tokens and TLS.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use tidemark_access::{AuthConfig, Authenticator, Credentials, ServerTls};
+use tidemark_env::Env;
+use tidemark_protocol::wire::{self, request};
+use tidemark_rpc::{Grpc, Lane, Peers};
+
+use crate::connect::CallerArgs;
+
+const CALL_LIMIT: Duration = Duration::from_secs(10);
+
+/// Whom a node lets in, and what it shows to other nodes. It has one certificate for both.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Access")]
+pub struct AuthArgs {
+    /// The tokens to accept, as `tidemark token` writes them [default: nobody needs a token]
+    #[arg(long, env = "TIDEMARK_KEYRING", value_name = "FILE")]
+    keyring: Option<PathBuf>,
+    #[command(flatten)]
+    caller: CallerArgs,
+    /// Require of every caller a certificate from these authorities (PEM)
+    #[arg(long, env = "TIDEMARK_TLS_CLIENT_CA", value_name = "FILE", requires = "tls_cert")]
+    tls_client_ca: Option<PathBuf>,
+    /// Listen beyond loopback even without TLS or without authentication
+    #[arg(long, env = "TIDEMARK_INSECURE")]
+    insecure: bool,
+}
+
+impl AuthArgs {
+    /// Refuses an address beyond this machine, unless what comes there is encrypted and checked.
+    pub fn check_exposure(&self, address: SocketAddr) -> anyhow::Result<()> {
+        if self.insecure || address.ip().to_canonical().is_loopback() {
+            return Ok(());
+        }
+        ensure!(
+            self.keyring.is_some() || self.tls_client_ca.is_some(),
+            "anyone who reaches {address} could read and change every job's state: give --keyring \
+             or --tls-client-ca, or else --insecure"
+        );
+        ensure!(
+            self.caller.identity().is_some(),
+            "tokens and rows would reach {address} unencrypted: give --tls-cert, --tls-key and \
+             --tls-ca, or else --insecure"
+        );
+        Ok(())
+    }
+
+    /// The auth for the node's ports, and its credentials for other nodes.
+    pub fn load(&self) -> anyhow::Result<(Authenticator, Credentials)> {
+        let (identity, client_ca) = (self.caller.identity(), self.tls_client_ca.clone());
+        ensure!(
+            identity.is_some() || !self.caller.has_tls(),
+            "a node that calls others with TLS serves with it too: give --tls-cert and --tls-key"
+        );
+        let tls = identity.map(|identity| ServerTls { identity, client_ca });
+        let auth = Authenticator::load(AuthConfig { keyring: self.keyring.clone(), tls })?;
+        let credentials = self.caller.credentials()?;
+        // Otherwise the cluster would run, but with no standbys.
+        let bearer = credentials.current_token()?.map(|it| format!("Bearer {}", it.reveal()));
+        let own = auth.check(bearer.as_ref().map(String::as_bytes));
+        ensure!(
+            own.is_ok_and(|login| login.is_node()),
+            "nodes call each other, so --token-file must hold a token that has the right `node` in \
+             the keyring"
+        );
+        Ok((auth, credentials))
+    }
+}
+
+/// A certificate that other nodes do not accept would otherwise show only as cold standbys.
+pub async fn call_self(env: Env, network: Arc<Grpc>, address: String) {
+    let (peers, status) = (Peers::new(env, network), request::Body::Status(wire::Status {}));
+    if let Err(error) = peers.call(&address, Lane::Quick, status, CALL_LIMIT).await {
+        tracing::warn!("this node cannot call itself, so others may not be able to: {error}");
+    }
+}

@@ -1,0 +1,271 @@
+//! Callers that are slow, greedy or malicious. In each test an honest job is served meanwhile.
+
+use std::iter::repeat_n;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tidemark_access::{Credentials, Dialer};
+use tidemark_protocol::wire::{self, Replies, reply, request};
+use tidemark_protocol::{MAX_MESSAGE_BYTES, Reason};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tonic::Code;
+use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
+
+use crate::raw_grpc::{Call, Connection, EXCHANGE, framed, header};
+use crate::{STORE, TIMEOUT, World, eventually, read, write};
+
+/// Each half of the least that `--request-memory` may be.
+const HALF_BYTES: u64 = 64 << 20;
+const VALUE_BYTES: usize = 1 << 20;
+
+/// One node, with the jobs `hostile` and `honest`.
+struct Siege {
+    world: World,
+    hostile: Credentials,
+    honest: Credentials,
+}
+
+impl Siege {
+    async fn start(node_args: &str) -> Self {
+        let world = World::start(1, &format!("--request-memory 128MiB {node_args}")).await;
+        let hostile = world.make_token("hostile", "hostile", "write").await;
+        let honest = world.token("honest", "honest", "write").await;
+        Self { world, hostile, honest }
+    }
+
+    async fn stream(&self) -> (Connection, Call) {
+        let connection = Connection::open(&self.world.address(), &self.hostile).await;
+        let call = connection.start(EXCHANGE).await;
+        (connection, call)
+    }
+
+    async fn expect_honest_job_served(&self) {
+        self.world.expect_served(&self.honest, "honest").await;
+    }
+
+    async fn until(&self, metric: &str, holds: impl Fn(u64) -> bool) {
+        eventually(metric, async || holds(self.world.metric(metric).await)).await;
+    }
+
+    /// The node has let go of all but what this very question needs.
+    async fn until_all_is_freed(&self) {
+        self.until("connection_buffer_bytes", |bytes| bytes < 1 << 20).await;
+        self.until("waiting_request_bytes", |bytes| bytes == 0).await;
+    }
+}
+
+async fn closed(mut socket: impl AsyncRead + Unpin) {
+    let ended = tokio::time::timeout(TIMEOUT, socket.read_to_end(&mut Vec::new())).await.is_ok();
+    assert!(ended, "the node kept the connection");
+}
+
+/// Reads this many replies, and counts those that say the node is busy.
+async fn count_busy(call: &mut Call, mut count: usize) -> usize {
+    let mut busy = 0;
+    while count > 0 {
+        for reply in call.next::<Replies>().await.unwrap().replies {
+            let is_busy =
+                matches!(reply.body, Some(reply::Body::Refusal(it)) if it.reason() == Reason::Busy);
+            (count, busy) = (count - 1, busy + usize::from(is_busy));
+        }
+    }
+    busy
+}
+
+fn get(key: &'static str, at_least: u64) -> request::Body {
+    let store = wire::StoreRead { keys: vec![key.into()], at_least, ..Default::default() };
+    read("hostile", store, 60_000)
+}
+
+#[tokio::test]
+async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
+    let siege = Siege::start("--max-connections 64").await;
+    let (address, stranger) = (siege.world.address(), siege.world.showing(None));
+    let mut task = siege.world.open(&siege.honest, "honest").await;
+    let mut sockets = Vec::<tidemark_access::Socket>::new();
+    for _ in 0..50 {
+        // One is silent, one stops within its handshake, and one after it.
+        sockets.push(Box::new(TcpStream::connect(&address).await.unwrap()));
+        sockets.push(Box::new(TcpStream::connect(&address).await.unwrap()));
+        sockets.last_mut().unwrap().write_all(&[0x16, 3, 1, 2, 0, 1]).await.unwrap();
+        sockets.push(Dialer::new(stranger.clone()).dial(&address).await.unwrap().0);
+    }
+    assert!(siege.world.metric("unauthenticated_connections").await <= 16);
+    write(&mut task, b"key", b"value").await;
+    siege.expect_honest_job_served().await;
+
+    let watcher = Connection::open(&address, &stranger).await;
+    let mut watches = Vec::new();
+    for _ in 0..20 {
+        let watch = watches.push_mut(watcher.start("/grpc.health.v1.Health/Watch").await);
+        watch.sending.send_data(framed(&HealthCheckRequest::default()), true).unwrap();
+    }
+    let answers = join_all(watches.iter_mut().map(Call::next::<HealthCheckResponse>)).await;
+    assert_eq!(answers.iter().filter(|answer| answer.is_ok()).count(), 4);
+    join_all(sockets.into_iter().map(closed)).await;
+    tokio::time::timeout(TIMEOUT, watcher.ended).await.expect("the node kept the connection");
+    assert_eq!(siege.world.metric("unauthenticated_connections").await, 0);
+}
+
+#[tokio::test]
+async fn a_token_that_has_taken_every_connection_gives_way_to_another() {
+    let siege = Siege::start("--max-connections 32").await;
+    siege.until("open_connections", |open| open == 1).await;
+    let (mut streams, mut refused) = (Vec::new(), 0);
+    for _ in 0..100 {
+        let (_, call) = streams.push_mut(siege.stream().await);
+        refused += usize::from(call.admitted().await.err() == Some(Code::ResourceExhausted));
+    }
+    assert!(refused >= 100 - 32, "{refused}");
+    siege.expect_honest_job_served().await;
+    let metrics = siege.world.metrics().await;
+    assert!(metrics["open_connections"] <= 32 && metrics["evicted_connections"] > 0);
+}
+
+#[tokio::test]
+async fn huge_messages_are_refused_and_unfinished_ones_cost_their_sender_its_connections() {
+    let siege = Siege::start("").await;
+    for len in [MAX_MESSAGE_BYTES as u32 + 1, u32::MAX] {
+        let (_connection, mut call) = siege.stream().await;
+        call.send(header(len));
+        assert_eq!(call.next::<Replies>().await, Err(Code::OutOfRange));
+    }
+    let mut task = siege.world.open(&siege.honest, "honest").await;
+    let (mut streams, most) = (Vec::new(), Bytes::from(vec![0; 15 << 20]));
+    for _ in 0..20 {
+        let (_, call) = streams.push_mut(siege.stream().await);
+        call.send(header(most.len() as u32 + 1));
+        call.send(most.clone());
+    }
+    // Four of them fit.
+    siege.until("evicted_connections", |count| count >= 16).await;
+    write(&mut task, b"key", &[1; VALUE_BYTES]).await;
+    assert!(siege.world.metric("connection_buffer_bytes").await <= HALF_BYTES);
+    assert!(siege.world.metric("evicted_connections").await <= 17);
+    drop((streams, task));
+    siege.until_all_is_freed().await;
+}
+
+#[tokio::test]
+async fn replies_that_are_never_read_do_not_pile_up() {
+    let siege = Siege::start("").await;
+    let mut task = siege.world.open(&siege.hostile, "hostile").await;
+    write(&mut task, b"big", &[1; VALUE_BYTES]).await;
+    let (next, before) = (task.offsets(STORE).committed.0 + 1, siege.world.metrics().await);
+    // These wait for an offset, and are then all answered at once: 2 GB of replies.
+    let (_connection, mut call) = siege.stream().await;
+    call.send_all(repeat_n(get("big", next), 2000));
+    siege.until("reads", |reads| reads == before["reads"] + 2000).await;
+    // These would be answered at once: 100 GB.
+    let mut streams = Vec::new();
+    for _ in 0..10 {
+        let (_, call) = streams.push_mut(siege.stream().await);
+        call.send_all(repeat_n(get("big", 0), 10_000));
+    }
+    siege.until("reads", |reads| reads >= before["reads"] + 2010).await;
+    task.put(STORE, b"small", b"value", Default::default()).unwrap();
+    task.commit(0).await.unwrap();
+    siege.until("crowded_requests", |count| count >= 1900).await;
+
+    siege.expect_honest_job_served().await;
+    let after = siege.world.metrics().await;
+    assert!(after["waiting_request_bytes"] <= HALF_BYTES, "{after:?}");
+    assert!(after["reads"] < before["reads"] + 2100, "{after:?}");
+    let grown_bytes = after.get("rss_bytes").map(|now| now.saturating_sub(before["rss_bytes"]));
+    assert!(grown_bytes < Some(500 << 20), "{grown_bytes:?}");
+    drop((streams, task));
+    assert!((1900..2000).contains(&count_busy(&mut call, 2000).await));
+}
+
+#[tokio::test]
+async fn small_messages_of_many_requests_count_for_what_they_take_in_memory() {
+    let siege = Siege::start("").await;
+    // Each is 130 kB on the wire and 10 MB decoded, and stays, since its replies are not read.
+    let mut streams = Vec::new();
+    for _ in 0..20 {
+        let (_, call) = streams.push_mut(siege.stream().await);
+        call.send_all(repeat_n(request::Body::Follow(Default::default()), 25_000));
+    }
+    siege.until("evicted_connections", |count| count >= 14).await;
+    siege.expect_honest_job_served().await;
+    drop(streams);
+    siege.until_all_is_freed().await;
+}
+
+#[tokio::test]
+async fn reads_that_wait_are_bounded_however_often_their_caller_comes_back() {
+    let siege = Siege::start("").await;
+    let mut task = siege.world.open(&siege.hostile, "hostile").await;
+    let next = task.offsets(STORE).committed.0 + 1;
+    for _ in 0..4 {
+        let (_connection, mut call) = siege.stream().await;
+        // The last is answered at once, after the node has taken in the others.
+        let last = request::Body::Unpin(Default::default());
+        call.send_all(repeat_n(get("key", next), 10_000).chain([last]));
+        while call.next::<Replies>().await.unwrap().replies.iter().all(|it| it.id <= 10_000) {}
+    }
+    let metrics = siege.world.metrics().await;
+    assert!(metrics["waiting_request_bytes"] <= HALF_BYTES, "{metrics:?}");
+    assert!(metrics["crowded_requests"] > 20_000, "{metrics:?}");
+    siege.expect_honest_job_served().await;
+
+    // The job's own token is locked out by now, and another ends the wait.
+    task.put(STORE, b"key", b"value", Default::default()).unwrap();
+    task.commit(0).await.unwrap();
+    drop(task);
+    siege.world.expect_served(&siege.world.admin(), "hostile").await;
+    siege.until_all_is_freed().await;
+    siege.world.expect_served(&siege.hostile, "hostile").await;
+}
+
+#[tokio::test]
+async fn open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs() {
+    let siege = Siege::start("").await;
+    // With this many ranges the pages are small, so each read leaves something out.
+    let empty = wire::Range { end: Some(Bytes::new()), ..Default::default() };
+    let ranges: Vec<_> = repeat_n(empty, 31).chain([wire::Range::default()]).collect();
+    let store = wire::StoreRead { ranges, pin: true, ..Default::default() };
+    let mut tasks = Vec::new();
+    for job in ["hostile", "honest"] {
+        let task = tasks.push_mut(siege.world.open(&siege.world.admin(), job).await);
+        write(task, b"a", &[1; 33 << 10]).await;
+        write(task, b"b", b"value").await;
+    }
+    let (mut streams, mut pinned) = (Vec::new(), Vec::new());
+    for _ in 0..5 {
+        let (_, call) = streams.push_mut(siege.stream().await);
+        call.send_all(repeat_n(read("hostile", store.clone(), 0), 300));
+        pinned.push(300 - count_busy(call, 300).await);
+    }
+    assert_eq!(pinned, [256, 256, 256, 0, 0]);
+    assert_eq!(siege.world.metric("pinned_views").await, 768);
+
+    let honest = Connection::open(&siege.world.address(), &siege.honest).await;
+    let mut call = honest.start(EXCHANGE).await;
+    call.send_all(repeat_n(read("honest", store, 0), 100));
+    assert_eq!(count_busy(&mut call, 100).await, 0);
+    drop((streams, honest, call));
+    siege.until("pinned_views", |count| count == 0).await;
+}
+
+#[tokio::test]
+async fn asking_about_countless_names_does_not_fill_a_node() {
+    let siege = Siege::start("").await;
+    let (_connection, mut call) = siege.stream().await;
+    // These are turned down as soon as the name is noted. Asking again keeps it from being forgotten.
+    let ask = |task| {
+        let store = wire::StoreRead { store: "rows".into(), view: 1, ..Default::default() };
+        let read =
+            wire::Read { job: "hostile".into(), task, stores: vec![store], ..Default::default() };
+        request::Body::Read(read)
+    };
+    eventually("names are refused", async || {
+        call.send_all((0..40_000).map(ask));
+        count_busy(&mut call, 40_000).await > 0
+    })
+    .await;
+    assert!(siege.world.metric("loaded_partitions").await <= 16_384);
+    siege.expect_honest_job_served().await;
+    siege.until("loaded_partitions", |count| count <= 1).await;
+}

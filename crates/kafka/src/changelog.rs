@@ -1,0 +1,227 @@
+//! The topics of one Kafka cluster, as a [`Changelog`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use rdkafka::admin::AdminClient;
+use rdkafka::client::DefaultClientContext;
+use tidemark_client::{Changelog, Extent, KeyTime, LogError, Ownership};
+use tidemark_protocol::{
+    ChangelogId, Invalid, Name, Offset, PartitionId, Record, RecordsBuilder, Segment, TaskId,
+    Timestamp,
+};
+
+use crate::blocking_calls::{blocking, invalid, retry_for};
+use crate::consumer_pool::{Cursors, Place};
+use crate::librdkafka_ffi::{Polled, describe_topic};
+use crate::producer::{KafkaProducer, TIME_HEADER};
+use crate::store_format::Scratch;
+use crate::{KafkaConfig, StoreFormat};
+
+/// How long a commit's markers may take to reach a partition.
+const MARKER_LIMIT: Duration = Duration::from_secs(10);
+const MARKER_PAUSE: Duration = Duration::from_millis(50);
+
+/// The changelogs in one Kafka cluster. Clones share the connections.
+///
+/// A store of the Rust client has the topic `JOB-STORE-tidemark`, which must exist, with a partition
+/// for each task. Those of Kafka Streams can only be read.
+///
+/// Kafka does not tell how far it has compacted. So a store must not stay behind its log for as long
+/// as the topic's `delete.retention.ms`. An [`Importer`](crate::Importer) sees to that.
+#[derive(Clone)]
+pub struct KafkaLog {
+    pub(crate) shared: Arc<Shared>,
+    /// What is read after this may lack deletes.
+    deadline: Option<SystemTime>,
+}
+
+pub(crate) struct Shared {
+    pub(crate) config: KafkaConfig,
+    pub(crate) admin: AdminClient<DefaultClientContext>,
+    pub(crate) cursors: Cursors,
+    /// By job and store, as they were last described.
+    topics: Mutex<BTreeMap<(Name, Name), Topic>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Topic {
+    pub(crate) name: String,
+    pub(crate) format: StoreFormat,
+    pub(crate) id: [u8; 16],
+    pub(crate) partitions: u32,
+}
+
+impl Topic {
+    pub(crate) fn place(&self, partition: u32, offset: Offset) -> Place {
+        Place {
+            topic: self.name.clone(),
+            topic_id: self.id,
+            partition: partition.cast_signed(),
+            offset,
+        }
+    }
+}
+
+impl Shared {
+    pub(crate) fn describe(
+        &self,
+        name: String,
+        format: StoreFormat,
+    ) -> Result<Option<Topic>, LogError> {
+        let found = describe_topic(self.admin.inner(), &name, self.config.timeout)?;
+        Ok(found.map(|(id, partitions)| Topic { name, format, id, partitions }))
+    }
+
+    /// The partition's topic, as it was last described unless `afresh`.
+    pub(crate) fn topic(&self, partition: &PartitionId, afresh: bool) -> Result<Topic, LogError> {
+        let (job, store) = (&partition.task.job, partition.store.as_str());
+        let key = (job.clone(), partition.store.clone());
+        let known = self.topics.lock().get(&key).cloned();
+        let kinds = match known {
+            Some(topic) if !afresh && partition.task.index < topic.partitions => return Ok(topic),
+            Some(topic) => vec![topic.format],
+            None => StoreFormat::ALL.into(),
+        };
+        for format in kinds {
+            let Some(own) = store.strip_suffix(format.store_ending()) else { continue };
+            let topic = self.describe(format.topic(job, own), format)?;
+            if let Some(topic) = topic.filter(|topic| partition.task.index < topic.partitions) {
+                self.topics.lock().insert(key, topic.clone());
+                return Ok(topic);
+            }
+        }
+        Err(LogError::Invalid(format!("Kafka has no changelog for {partition}")))
+    }
+
+    /// The first offset, and the end of what is decided.
+    pub(crate) fn bounds(&self, topic: &Topic, index: u32) -> Result<(Offset, Offset), LogError> {
+        let (admin, timeout) = (self.admin.inner(), self.config.timeout);
+        let ask = || admin.fetch_watermarks(&topic.name, index.cast_signed(), timeout);
+        // By itself, the client would believe for minutes that a new topic does not exist.
+        let refresh = || admin.fetch_metadata(Some(&topic.name), timeout);
+        let (start, end) = retry_for(timeout, || ask().or_else(|_| refresh().and_then(|_| ask())))?;
+        let silent = |_| LogError::Unavailable(format!("Kafka gave no offsets for {}", topic.name));
+        Ok((Offset(start.try_into().map_err(silent)?), Offset(end.try_into().map_err(silent)?)))
+    }
+
+    pub(crate) fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError> {
+        let topic = self.topic(partition, true)?;
+        let (start, end) = self.bounds(&topic, partition.task.index)?;
+        // Streams itself restores from wherever its changelog starts.
+        let is_whole = start == Offset::ZERO || topic.format != StoreFormat::Plain;
+        let id = ChangelogId::new(&topic.id).map_err(invalid)?;
+        Ok(Extent { id, intact_from: start, replay_from: is_whole.then_some(start), end })
+    }
+
+    fn read(
+        &self,
+        partition: &PartitionId,
+        (from, until): (Offset, Offset),
+        max_bytes: usize,
+    ) -> Result<Segment, LogError> {
+        let topic = self.topic(partition, false)?;
+        let (mut records, mut scratch) = (RecordsBuilder::default(), Scratch::default());
+        let take = |polled: &Polled<'_>| {
+            let pushed = match (polled.key(), topic.format) {
+                (None, _) => Ok(0),
+                (Some(key), StoreFormat::Plain) => {
+                    plain(key, polled).and_then(|row| records.push(row))
+                }
+                (Some(key), format) => format
+                    .row((key, polled.value(), polled.timestamp()), &mut scratch)
+                    .and_then(|row| records.push(row)),
+            };
+            let offset = polled.offset();
+            pushed.map_err(|why| LogError::Invalid(format!("{partition} at {offset}: {why}")))?;
+            Ok(records.len_bytes() < max_bytes)
+        };
+        let place = topic.place(partition.task.index, from);
+        let end = self.cursors.read(&self.config, place, until, take)?;
+        Ok(Segment { start: from, end, records: records.finish() })
+    }
+}
+
+fn plain<'a>(key: &'a [u8], polled: &'a Polled<'_>) -> Result<Record<'a>, Invalid> {
+    let time = polled.header(TIME_HEADER).and_then(|time| time.try_into().ok());
+    let time =
+        time.ok_or_else(|| Invalid::new("the record was not written by Tidemark's client"))?;
+    Ok(Record { key, value: polled.value(), timestamp: Timestamp(u64::from_be_bytes(time)) })
+}
+
+impl KafkaLog {
+    /// Connects on first use. Its calls need a Tokio runtime.
+    pub fn new(config: KafkaConfig) -> Result<Self, LogError> {
+        let admin = config.admin()?;
+        let shared =
+            Shared { config, admin, cursors: Cursors::default(), topics: Mutex::default() };
+        Ok(Self { shared: Arc::new(shared), deadline: None })
+    }
+
+    /// The same log, whose reads fail with [`LogError::Lost`] if they end after `deadline`.
+    pub(crate) fn until(&self, deadline: Option<SystemTime>) -> Self {
+        Self { shared: self.shared.clone(), deadline }
+    }
+
+    pub(crate) async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Shared) -> Result<T, LogError> + Send + 'static,
+    ) -> Result<T, LogError> {
+        let shared = self.shared.clone();
+        blocking(move || call(&shared)).await
+    }
+
+    pub(crate) async fn topic(&self, partition: &PartitionId) -> Result<Topic, LogError> {
+        let partition = partition.clone();
+        self.call(move |shared| shared.topic(&partition, false)).await
+    }
+}
+
+#[async_trait]
+impl Changelog for KafkaLog {
+    async fn fence(&self, task: &TaskId, stores: &[Name]) -> Result<Ownership, LogError> {
+        let (task, stores) = (task.clone(), stores.to_vec());
+        self.call(move |shared| KafkaProducer::fence(shared, &task, &stores)).await
+    }
+
+    async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError> {
+        let partition = partition.clone();
+        self.call(move |shared| shared.extent(&partition)).await
+    }
+
+    async fn extent_with(&self, partition: &PartitionId, end: Offset) -> Result<Extent, LogError> {
+        let since = Instant::now();
+        loop {
+            let extent = self.extent(partition).await?;
+            if extent.end >= end || since.elapsed() >= MARKER_LIMIT {
+                return Ok(extent);
+            }
+            tokio::time::sleep(MARKER_PAUSE).await;
+        }
+    }
+
+    async fn key_time(&self, partition: &PartitionId) -> Result<Option<KeyTime>, LogError> {
+        Ok(self.topic(partition).await?.format.key_time())
+    }
+
+    async fn read(
+        &self,
+        partition: &PartitionId,
+        from: Offset,
+        until: Offset,
+        max_bytes: usize,
+    ) -> Result<Segment, LogError> {
+        let id = partition.clone();
+        let segment = self.call(move |shared| shared.read(&id, (from, until), max_bytes)).await?;
+        if self.deadline.is_some_and(|deadline| SystemTime::now() > deadline) {
+            return Err(LogError::Lost(format!(
+                "{partition} has been behind for over half of its topic's delete.retention.ms, \
+                 so Kafka may have forgotten deletes"
+            )));
+        }
+        Ok(segment)
+    }
+}

@@ -1,0 +1,42 @@
+//! A consumer group's committed offsets, each with a little text. We keep our own facts there.
+
+use std::time::Duration;
+
+use rdkafka::TopicPartitionList;
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::KafkaError;
+use tidemark_client::LogError;
+
+use crate::blocking_calls::retry_for;
+
+/// Adds an offset to those that are to be committed.
+pub(crate) fn add_offset(
+    list: &mut TopicPartitionList,
+    (topic, partition): (&str, i32),
+    offset: u64,
+    metadata: &str,
+) -> Result<(), KafkaError> {
+    let mut entry = list.add_partition(topic, partition);
+    entry.set_metadata(metadata);
+    entry.set_offset(rdkafka::Offset::Offset(offset.cast_signed()))
+}
+
+/// The group's offsets and their metadata, for those of `topics` that have one in `partition`.
+pub(crate) fn committed(
+    group: &BaseConsumer,
+    topics: &[String],
+    partition: i32,
+    timeout: Duration,
+) -> Result<Vec<(u64, String)>, LogError> {
+    retry_for(timeout, || {
+        let (mut list, mut found) = (TopicPartitionList::new(), Vec::new());
+        topics.iter().for_each(|topic| _ = list.add_partition(topic, partition));
+        for entry in group.committed_offsets(list, timeout)?.elements() {
+            entry.error()?;
+            if let rdkafka::Offset::Offset(offset) = entry.offset() {
+                found.push((offset.cast_unsigned(), entry.metadata().into()));
+            }
+        }
+        Ok(found)
+    })
+}

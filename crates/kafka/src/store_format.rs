@@ -1,0 +1,198 @@
+//! How a changelog's records become rows: see `docs/kafka-rows.md`. No I/O.
+
+use std::fmt;
+use std::time::Duration;
+
+use tidemark_client::KeyTime;
+use tidemark_protocol::{Invalid, Name, Prefix, Record, Settings, Timestamp};
+
+const TIME_BYTES: usize = 8;
+/// Milliseconds since 1970 stay below this for some thousand years.
+const MAX_LIKELY_TIME: i64 = 1 << 47;
+const MIN_SESSION_SLACK_MS: u64 = 60_000;
+
+/// What wrote a changelog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreFormat {
+    /// The Rust client. Its records are the rows.
+    Plain,
+    /// A key-value store of Kafka Streams.
+    KeyValue,
+    /// A window store of Kafka Streams, with or without duplicates.
+    Window,
+    /// A session store of Kafka Streams.
+    Session,
+}
+
+/// Room for a row's key and value.
+#[derive(Default)]
+pub(crate) struct Scratch {
+    key: Vec<u8>,
+    value: Vec<u8>,
+}
+
+impl StoreFormat {
+    pub(crate) const ALL: [Self; 4] = [Self::Plain, Self::KeyValue, Self::Window, Self::Session];
+
+    /// What the store's name in Tidemark has after its name in the job.
+    pub(crate) fn store_ending(self) -> &'static str {
+        match self {
+            Self::Plain | Self::KeyValue => "",
+            Self::Window => ".window",
+            Self::Session => ".session",
+        }
+    }
+
+    pub(crate) fn topic_ending(self) -> &'static str {
+        if self == Self::Plain { "-tidemark" } else { "-changelog" }
+    }
+
+    /// The changelog of the store that has this name in the job.
+    pub(crate) fn topic(self, job: &Name, store: &str) -> String {
+        format!("{job}-{store}{}", self.topic_ending())
+    }
+
+    /// What the Java client would give a new store with this retention. `None`: rows never expire.
+    pub(crate) fn settings(self, retention: Option<Duration>) -> Settings {
+        let with_slack = |ms: u64| match self {
+            Self::Session => ms.saturating_add((ms / 2).max(MIN_SESSION_SLACK_MS)),
+            _ => ms.saturating_add(1),
+        };
+        let retention_ms = retention.and_then(|time| time.as_millis().try_into().ok());
+        match self.stamp_bytes() {
+            0 => Settings::default(),
+            _ => Settings {
+                retention_ms: retention_ms.map_or(0, with_slack),
+                prefix: Prefix::Escaped,
+            },
+        }
+    }
+
+    /// The length of the numbers with which a key ends. The first of them is the row's timestamp.
+    const fn stamp_bytes(self) -> usize {
+        match self {
+            Self::Plain | Self::KeyValue => 0,
+            Self::Window => TIME_BYTES + 4,
+            Self::Session => 2 * TIME_BYTES,
+        }
+    }
+
+    /// The time in a record's or a row's key, if it has one.
+    fn time(self, key: &[u8]) -> Option<i64> {
+        let stamp = &key[key.len().checked_sub(self.stamp_bytes())?..];
+        stamp.first_chunk().copied().map(i64::from_be_bytes)
+    }
+
+    /// Reads the timestamp from a row's key, if this format has it there.
+    pub(crate) fn key_time(self) -> Option<KeyTime> {
+        match self {
+            Self::Plain | Self::KeyValue => None,
+            Self::Window => Some(|key| timestamp(Self::Window.time(key).unwrap_or(0))),
+            Self::Session => Some(|key| timestamp(Self::Session.time(key).unwrap_or(0))),
+        }
+    }
+
+    /// Those of windows and sessions that would find dates in all of `keys`.
+    pub(crate) fn fitting(keys: &[Vec<u8>]) -> Vec<Self> {
+        let is_date = |time: Option<i64>| time.is_some_and(|ms| (0..MAX_LIKELY_TIME).contains(&ms));
+        let is_window = |key: &Vec<u8>| is_date(Self::Window.time(key));
+        let is_session = |key: &Vec<u8>| {
+            let start = key.last_chunk().copied().map(i64::from_be_bytes);
+            is_date(start) && is_date(Self::Session.time(key)) && start <= Self::Session.time(key)
+        };
+        let window = keys.iter().all(is_window).then_some(Self::Window);
+        window.into_iter().chain(keys.iter().all(is_session).then_some(Self::Session)).collect()
+    }
+
+    /// The row that a record of Kafka Streams stands for.
+    pub(crate) fn row<'a>(
+        self,
+        (key, value, mut time): (&'a [u8], Option<&[u8]>, i64),
+        scratch: &'a mut Scratch,
+    ) -> Result<Record<'a>, Invalid> {
+        scratch.value.clear();
+        scratch.value.extend(time.to_be_bytes());
+        scratch.value.extend(value.unwrap_or_default());
+        let value = value.map(|_| &scratch.value[..]);
+        if self.stamp_bytes() == 0 {
+            return Ok(Record { key, value, timestamp: timestamp(time) });
+        }
+        time = self
+            .time(key)
+            .ok_or_else(|| Invalid::new("a key is too short for its kind of store"))?;
+        let (own, stamp) = key.split_at(key.len() - self.stamp_bytes());
+        scratch.key.clear();
+        for &byte in own {
+            scratch.key.push(byte);
+            scratch.key.extend((byte == 0).then_some(0xff));
+        }
+        scratch.key.extend([0x00, 0x01]);
+        scratch.key.extend(stamp);
+        Ok(Record { key: &scratch.key, value, timestamp: timestamp(time) })
+    }
+}
+
+impl fmt::Display for StoreFormat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Plain => "plain",
+            Self::KeyValue => "key-value",
+            Self::Window => "window",
+            Self::Session => "session",
+        })
+    }
+}
+
+fn timestamp(time: i64) -> Timestamp {
+    Timestamp(time.try_into().unwrap_or(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bytes(word: &str) -> Option<Vec<u8>> {
+        let hex = if word == "empty" { "" } else { word };
+        let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+        (word != "none").then(|| (0..hex.len()).step_by(2).map(byte).collect())
+    }
+
+    #[test]
+    fn records_become_rows_as_the_shared_vectors_say() {
+        let vectors = include_str!("../../protocol/vectors/kafka-rows.txt");
+        for line in vectors.lines().filter(|line| !line.starts_with('#')) {
+            let words: Vec<_> = line.split(' ').collect();
+            let [format, key, value, time, "->", expected @ ..] = &words[..] else {
+                panic!("{line}")
+            };
+            let format = match *format {
+                "key-value" => StoreFormat::KeyValue,
+                "window" => StoreFormat::Window,
+                _ => StoreFormat::Session,
+            };
+            let (key, value, mut scratch) = (bytes(key).unwrap(), bytes(value), Scratch::default());
+            let row = format.row((&key, value.as_deref(), time.parse().unwrap()), &mut scratch);
+            let [key, value, time] = expected else {
+                assert!(row.is_err(), "{line}");
+                continue;
+            };
+            let (key, value) = (&bytes(key).unwrap()[..], bytes(value));
+            let timestamp = Timestamp(time.parse().unwrap());
+            assert_eq!(row.unwrap(), Record { key, value: value.as_deref(), timestamp }, "{line}");
+            assert_eq!(format.key_time().map_or(timestamp, |time| time(key)), timestamp);
+        }
+    }
+
+    #[test]
+    fn windows_are_told_from_sessions_unless_the_keys_could_be_either() {
+        let (now, zero) = (1_800_000_000_000i64.to_be_bytes(), [0; 8]);
+        let key = |parts: &[&[u8]]| [&b"card"[..], &parts.concat()].concat();
+        assert_eq!(StoreFormat::fitting(&[key(&[&now, &[0, 0, 0, 7]])]), [StoreFormat::Window]);
+        assert_eq!(StoreFormat::fitting(&[key(&[&now, &now])]), [StoreFormat::Session]);
+        assert_eq!(
+            StoreFormat::fitting(&[key(&[&zero, &zero])]),
+            [StoreFormat::Window, StoreFormat::Session]
+        );
+        assert_eq!(StoreFormat::fitting(&[key(&[&now, &now]), key(&[])]), []);
+    }
+}

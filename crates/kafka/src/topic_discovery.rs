@@ -1,0 +1,194 @@
+//! Finds a job's changelogs, and what format of store wrote each.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use rdkafka::admin::{AdminOptions, ResourceSpecifier};
+use tidemark_client::LogError;
+use tidemark_protocol::{Invalid, Name, PartitionId, Settings};
+
+use crate::blocking_calls::{coded_error, invalid, log_error};
+use crate::changelog::{Shared, Topic};
+use crate::{KafkaLog, StoreFormat};
+
+/// How many keys tell windows from sessions.
+const SAMPLE_KEYS: usize = 200;
+
+/// A store to import, as in `cards`, `seen.window` or `visits.session`. Without an ending, its format
+/// is found out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    name: Name,
+    /// How long a store of windows or sessions keeps its rows. By default, as long as its topic.
+    pub retention: Option<Duration>,
+}
+
+impl FromStr for Wanted {
+    type Err = Invalid;
+
+    fn from_str(name: &str) -> Result<Self, Invalid> {
+        Ok(Self { name: Name::new(name)?, retention: None })
+    }
+}
+
+/// A changelog that can be imported.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Source {
+    /// What wrote it.
+    pub format: StoreFormat,
+    /// One for each of the topic's partitions.
+    pub partitions: Vec<PartitionId>,
+    /// What those partitions are given, if they are new.
+    pub settings: Settings,
+}
+
+/// When Kafka removes a topic's records.
+pub(crate) struct Policy {
+    /// How long deletes are kept, if it is compacted.
+    pub(crate) deletes_kept: Option<Duration>,
+    /// Whether old records are removed, as those of windows and sessions are.
+    expires: bool,
+    retention: Option<Duration>,
+}
+
+impl KafkaLog {
+    pub(crate) async fn policy(&self, topic: &str) -> Result<Policy, LogError> {
+        let options = AdminOptions::new().request_timeout(Some(self.shared.config.timeout));
+        let resources = [ResourceSpecifier::Topic(topic)];
+        let asked = self.shared.admin.describe_configs(&resources, &options);
+        let silent = |what| LogError::Unavailable(format!("Kafka did not tell {what} of {topic}"));
+        let config = asked.await.map_err(log_error)?.pop().ok_or_else(|| silent("the settings"))?;
+        let config = config.map_err(|code| coded_error(code, format!("{topic}: {code}")))?;
+        let text = |name| {
+            config.get(name).and_then(|entry| entry.value.as_ref()).ok_or_else(|| silent(name))
+        };
+        // Below zero is for ever.
+        let time = |name| text(name).map(|ms| ms.parse().ok().map(Duration::from_millis));
+        let cleanup = text("cleanup.policy")?;
+        Ok(Policy {
+            deletes_kept: time("delete.retention.ms")?.filter(|_| cleanup.contains("compact")),
+            expires: cleanup.contains("delete"),
+            retention: time("retention.ms")?,
+        })
+    }
+
+    /// The names in the job of the stores whose topics are named as `format`'s are.
+    async fn stores(
+        &self,
+        job: &Name,
+        format: StoreFormat,
+    ) -> Result<Vec<(String, u32)>, LogError> {
+        let start = format!("{job}-");
+        self.call(move |shared| {
+            let metadata = shared.admin.inner().fetch_metadata(None, shared.config.timeout);
+            let metadata = metadata.map_err(log_error)?;
+            let stores = metadata.topics().iter().filter_map(|topic| {
+                let store =
+                    topic.name().strip_prefix(&start)?.strip_suffix(format.topic_ending())?;
+                Some((store.to_owned(), topic.partitions().len() as u32))
+            });
+            let mut stores: Vec<_> = stores.collect();
+            stores.sort();
+            Ok(stores)
+        })
+        .await
+    }
+
+    /// Every partition that the job's topics could be the changelogs of. A topic's name does not tell
+    /// its format, so most of them are not in the store.
+    pub async fn candidates(&self, job: &Name) -> Result<Vec<PartitionId>, LogError> {
+        let mut partitions = Vec::new();
+        for format in StoreFormat::ALL {
+            for (store, count) in self.stores(job, format).await? {
+                partitions.extend(numbered(job, &store, format, count).unwrap_or_default());
+            }
+        }
+        partitions.sort();
+        partitions.dedup();
+        Ok(partitions)
+    }
+
+    /// The changelogs of a Kafka Streams job: those that are `wanted`, or else all. One of windows
+    /// or sessions that is empty, and so cannot tell which, is left out.
+    pub async fn sources(&self, job: &Name, wanted: &[Wanted]) -> Result<Vec<Source>, LogError> {
+        let stores = self.stores(job, StoreFormat::KeyValue).await?;
+        let all = stores.iter().map(|(store, _)| store.parse().map_err(invalid));
+        let wanted =
+            if wanted.is_empty() { all.collect::<Result<_, _>>()? } else { wanted.to_vec() };
+        let mut sources = Vec::new();
+        for Wanted { name, retention } in wanted {
+            let find = |format: StoreFormat| {
+                let store = name.as_str().strip_suffix(format.store_ending())?;
+                Some((stores.iter().find(|(known, _)| known == store)?, format))
+            };
+            let found = [StoreFormat::KeyValue, StoreFormat::Window, StoreFormat::Session]
+                .into_iter()
+                .find_map(find);
+            let ((store, count), mut format) =
+                found.ok_or_else(|| invalid(format!("{job} has no changelog for {name}")))?;
+            let topic = format.topic(job, store);
+            let policy = self.policy(&topic).await?;
+            if format == StoreFormat::KeyValue && policy.expires {
+                let Some(guessed) = self.call(move |shared| guess(shared, topic)).await? else {
+                    continue;
+                };
+                format = guessed;
+            }
+            let settings =
+                format.settings(retention.or(policy.retention.filter(|_| policy.expires)));
+            let partitions = numbered(job, store, format, *count).map_err(invalid)?;
+            sources.push(Source { format, partitions, settings });
+        }
+        Ok(sources)
+    }
+}
+
+fn numbered(
+    job: &Name,
+    store: &str,
+    format: StoreFormat,
+    count: u32,
+) -> Result<Vec<PartitionId>, Invalid> {
+    let store = format!("{store}{}", format.store_ending());
+    (0..count).map(|index| PartitionId::new(job.as_str(), &store, index)).collect()
+}
+
+/// The format of a topic whose records expire, or `None` if it has none. Keys that fit neither windows
+/// nor sessions are a key-value store's. A wrong guess only fills a store that the job never opens.
+fn guess(shared: &Shared, name: String) -> Result<Option<StoreFormat>, LogError> {
+    let Some(topic) = shared.describe(name, StoreFormat::KeyValue)? else { return Ok(None) };
+    let keys = sample(shared, &topic)?;
+    if keys.is_empty() {
+        return Ok(None);
+    }
+    let unclear = || {
+        invalid(format!(
+            "the keys of {} do not tell what wrote it: name the stores, this one with .window or .session",
+            topic.name
+        ))
+    };
+    match StoreFormat::fitting(&keys)[..] {
+        [] => Ok(Some(StoreFormat::KeyValue)),
+        [format] => Ok(Some(format)),
+        _ => Err(unclear()),
+    }
+}
+
+fn sample(shared: &Shared, topic: &Topic) -> Result<Vec<Vec<u8>>, LogError> {
+    let (mut keys, since) = (Vec::new(), std::time::Instant::now());
+    for index in 0..topic.partitions {
+        let (mut from, end) = shared.bounds(topic, index)?;
+        while from < end && keys.len() < SAMPLE_KEYS {
+            if since.elapsed() >= shared.config.timeout {
+                return Err(LogError::Unavailable(format!("{} gives no records", topic.name)));
+            }
+            from =
+                shared.cursors.read(&shared.config, topic.place(index, from), end, |polled| {
+                    keys.extend(polled.key().map(Vec::from));
+                    Ok(keys.len() < SAMPLE_KEYS)
+                })?;
+        }
+    }
+    shared.cursors.rest();
+    Ok(keys)
+}

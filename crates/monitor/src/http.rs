@@ -1,0 +1,229 @@
+//! A node's HTTP port: the status page, metrics, liveness and readiness. Nothing here changes anything.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderValue};
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tidemark_access::{
+    Authenticator, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Jobs, Login, Rejected,
+    Socket,
+};
+use tidemark_env::{Env, Instant, Pool};
+use tidemark_node::Node;
+use tidemark_protocol::{Name, wire};
+use tidemark_rpc::{Network, Service};
+use tokio::net::TcpListener;
+
+use crate::metrics::Labels;
+use crate::{AdminClient, Detail, Overview};
+
+const CAPACITY: ConnectionLimits =
+    ConnectionLimits { connections: 64, unauthenticated: 64, buffer_bytes: 64 << 20 };
+const HEAD_BYTES: usize = 16 << 10;
+const MAX_STREAMS: u32 = 8;
+const SILENCE: Duration = Duration::from_secs(30);
+/// The page goes on without a node that has not reported by then.
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// Viewers share a survey for this long, so many of them cost the cluster no more than one.
+const SHARED_FOR: Duration = Duration::from_millis(500);
+const PARTITIONS_ON_THE_MAP: usize = 2048;
+/// The browser enforces that the page fetches nothing from elsewhere.
+const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
+const TEXT: &str = "text/plain; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const FILES: [(&str, &str, &str); 7] = [
+    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
+    ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
+    ("/main.js", SCRIPT, include_str!("../page/main.js")),
+    ("/map.js", SCRIPT, include_str!("../page/map.js")),
+    ("/plots.js", SCRIPT, include_str!("../page/plots.js")),
+    ("/text.js", SCRIPT, include_str!("../page/text.js")),
+];
+
+type Response = hyper::Response<Full<Bytes>>;
+type Content = (&'static str, Bytes);
+type Failure = (StatusCode, String);
+type Json = Shared<BoxFuture<'static, Result<Bytes, String>>>;
+
+/// A node's HTTP port. It answers from before the node has started, so that a node that waits for
+/// its storage is seen to be alive. Clones share it.
+#[derive(Clone)]
+pub struct HttpServer(Arc<Inner>);
+
+struct Inner {
+    env: Env,
+    admin: AdminClient,
+    node: OnceLock<Arc<Node>>,
+    labels: Mutex<Labels>,
+    surveys: Mutex<BTreeMap<Option<Name>, (Instant, Json)>>,
+}
+
+/// What the page polls.
+#[derive(Serialize)]
+struct Status {
+    served_by: String,
+    #[serde(flatten)]
+    overview: Overview,
+}
+
+impl HttpServer {
+    /// It reaches the other nodes through `network`.
+    pub fn new(env: Env, network: Arc<dyn Network>) -> Self {
+        let admin = AdminClient::new(env.clone(), network, Vec::new(), TIMEOUT);
+        let (node, labels, surveys) = Default::default();
+        Self(Arc::new(Inner { env, admin, node, labels, surveys }))
+    }
+
+    /// From now on it tells of `node`.
+    pub fn attach(&self, node: Arc<Node>) {
+        assert!(self.0.node.set(node).is_ok(), "a port has one node");
+    }
+
+    /// Serves on `listener` behind `auth`. Dropping the future stops new connections.
+    pub async fn serve(self, auth: Authenticator, listener: TcpListener) -> Infallible {
+        let env = self.0.env.clone();
+        let connection = move |socket, connection| self.clone().connection(socket, connection);
+        ConnectionLimiter::new(auth, CAPACITY).run(env, listener, connection).await
+    }
+
+    async fn connection(self, socket: Socket, connection: ConnectionHandle) {
+        let answer = service_fn(|request| {
+            let (port, connection) = (self.clone(), connection.clone());
+            async move { Ok::<_, Infallible>(response(port.answer(&connection, &request).await)) }
+        });
+        let mut http = auto::Builder::new(TokioExecutor::new());
+        http.http1().timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(HEAD_BYTES);
+        http.http2().timer(TokioTimer::new()).keep_alive_interval(SILENCE);
+        http.http2().max_concurrent_streams(MAX_STREAMS).max_header_list_size(HEAD_BYTES as u32);
+        if let Err(error) = http.serve_connection(TokioIo::new(socket), answer).await {
+            tracing::debug!("an HTTP connection has ended: {error}");
+        }
+    }
+
+    async fn answer(
+        &self,
+        connection: &ConnectionHandle,
+        request: &Request<Incoming>,
+    ) -> Result<Content, Failure> {
+        let (path, node) = (request.uri().path(), self.0.node.get());
+        let unavailable = |why: &str| (StatusCode::SERVICE_UNAVAILABLE, why.into());
+        if ![Method::GET, Method::HEAD].contains(request.method()) {
+            return Err((StatusCode::METHOD_NOT_ALLOWED, "this port is read-only".into()));
+        }
+        match path {
+            "/live" => return Ok((TEXT, "alive\n".into())),
+            "/ready" if node.is_some_and(|node| node.is_ready()) => {
+                return Ok((TEXT, "ready\n".into()));
+            }
+            "/ready" => return Err(unavailable("the node is starting or draining")),
+            _ => {}
+        }
+        let authorization = request.headers().get(header::AUTHORIZATION);
+        let login =
+            connection.admit(authorization.map(HeaderValue::as_bytes)).map_err(
+                |why| match why {
+                    Rejected::TooManyConnections => {
+                        (StatusCode::TOO_MANY_REQUESTS, why.to_string())
+                    }
+                    Rejected::Unauthenticated(_) => (StatusCode::UNAUTHORIZED, why.to_string()),
+                },
+            )?;
+        if let Some((_, kind, text)) = FILES.iter().find(|(name, ..)| *name == path) {
+            return Ok((kind, Bytes::from_static(text.as_bytes())));
+        }
+        let node =
+            || node.cloned().ok_or_else(|| unavailable("the node is waiting for its storage"));
+        match path {
+            "/metrics" if login.may_monitor() => Ok((OPEN_METRICS, self.metrics(node()?).await)),
+            "/metrics" => Err((StatusCode::FORBIDDEN, "metrics need a token for all jobs".into())),
+            "/status.json" => {
+                let status = self.status(node()?, job(&login, request.uri().query())?).await;
+                Ok(("application/json", status.map_err(|why| unavailable(&why))?))
+            }
+            _ => Err((StatusCode::NOT_FOUND, "there is no such page".into())),
+        }
+    }
+
+    async fn metrics(&self, node: Arc<Node>) -> Bytes {
+        let inner = self.0.clone();
+        let expose = async move {
+            let report = node.report(&wire::Report::default());
+            inner.labels.lock().expose(report)
+        };
+        self.0.env.spawn_on(Pool::Flush, expose).await.into()
+    }
+
+    fn status(&self, node: Arc<Node>, job: Option<Name>) -> Json {
+        let (inner, now) = (self.0.clone(), self.0.env.now());
+        let detail = Detail { job: job.clone(), partitions: PARTITIONS_ON_THE_MAP, history: true };
+        let mut surveys = self.0.surveys.lock();
+        surveys.retain(|_, (began, _)| now - *began < SHARED_FOR);
+        // Off the threads that answer reads, since a large cluster's overview takes milliseconds.
+        let start =
+            || self.0.env.spawn_on(Pool::Flush, inner.status(node, detail)).boxed().shared();
+        surveys.entry(job).or_insert_with(|| (now, start())).1.clone()
+    }
+}
+
+impl Inner {
+    async fn status(self: Arc<Self>, node: Arc<Node>, detail: Detail) -> Result<Bytes, String> {
+        let request = detail.to_wire();
+        let own = node.report(&request);
+        let served_by = own.address.clone();
+        let survey = self.admin.survey(&request, Some(own)).await.map_err(|it| it.to_string())?;
+        let status = Status { served_by, overview: Overview::new(&survey, &detail) };
+        serde_json::to_vec(&status).map(Bytes::from).map_err(|error| error.to_string())
+    }
+}
+
+/// The job to show: the one in `?job=`, or the only one that the token is for.
+fn job(login: &Login, query: Option<&str>) -> Result<Option<Name>, Failure> {
+    let asked = query.and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("job=")));
+    let asked = asked.map(Name::new).transpose();
+    let asked = asked.map_err(|invalid| (StatusCode::BAD_REQUEST, invalid.to_string()))?;
+    match login.grant().map(|grant| &grant.jobs) {
+        None | Some(Jobs::All) => Ok(asked),
+        Some(Jobs::One(own)) if asked.as_ref().is_none_or(|job| job == own) => {
+            Ok(Some(own.clone()))
+        }
+        Some(Jobs::One(own)) => Err((StatusCode::FORBIDDEN, format!("the token is for job {own}"))),
+    }
+}
+
+fn response(answer: Result<Content, Failure>) -> Response {
+    let (status, (kind, body)) = match answer {
+        Ok(content) => (StatusCode::OK, content),
+        Err((status, why)) => (status, (TEXT, format!("{why}\n").into())),
+    };
+    let mut response = Response::new(Full::new(body));
+    *response.status_mut() = status;
+    let challenge =
+        (header::WWW_AUTHENTICATE, "Basic realm=\"Tidemark: the token is the password\"");
+    let headers = [
+        (header::CONTENT_TYPE, kind),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    let headers =
+        headers.into_iter().chain((status == StatusCode::UNAUTHORIZED).then_some(challenge));
+    response
+        .headers_mut()
+        .extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}

@@ -1,0 +1,151 @@
+//! The gRPC services of a node: Tidemark's own, health and reflection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, future};
+use tidemark_env::Env;
+use tidemark_protocol::wire::tidemark_server::{SERVICE_NAME, Tidemark, TidemarkServer};
+use tidemark_protocol::wire::{Replies, Reply, Request, Requests, request};
+use tidemark_protocol::{MAX_MESSAGE_BYTES, SCHEMA};
+use tokio::sync::oneshot;
+use tonic::service::Routes;
+use tonic::{Response, Status, Streaming};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_server::{Health, HealthServer};
+use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
+
+use crate::Service;
+use crate::principal::PrincipalStream;
+use crate::server_stream::{answer, exchange_with, reply};
+
+pub(crate) const HEALTH_PATH: &str = "/grpc.health.v1.Health/";
+const HEALTH_EVERY: Duration = Duration::from_millis(500);
+/// A question about health or the schema is one name.
+const MAX_QUESTION_BYTES: usize = 1024;
+
+pub(crate) fn routes(env: &Env, service: Arc<dyn Service>) -> Routes {
+    let adapter = Adapter { env: env.clone(), service };
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(SCHEMA)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let sound = "the schema was compiled with the program";
+    let (v1, alpha) = (reflection().build_v1(), reflection().build_v1alpha());
+    Routes::new(TidemarkServer::new(adapter.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(HealthServer::new(adapter).max_decoding_message_size(MAX_QUESTION_BYTES))
+        .add_service(v1.expect(sound).max_decoding_message_size(MAX_QUESTION_BYTES))
+        .add_service(alpha.expect(sound).max_decoding_message_size(MAX_QUESTION_BYTES))
+        .prepare()
+}
+
+#[derive(Clone)]
+struct Adapter {
+    env: Env,
+    service: Arc<dyn Service>,
+}
+
+fn caller<T>(call: &tonic::Request<T>) -> Result<Arc<PrincipalStream>, Status> {
+    call.extensions().get().cloned().ok_or_else(|| Status::unauthenticated("nobody is calling"))
+}
+
+#[tonic::async_trait]
+impl Tidemark for Adapter {
+    type ExchangeStream = BoxStream<'static, Result<Replies, Status>>;
+
+    async fn exchange(
+        &self,
+        call: tonic::Request<Streaming<Requests>>,
+    ) -> Result<Response<Self::ExchangeStream>, Status> {
+        let caller = caller(&call)?;
+        // A malformed frame ends the requests. Its error follows the replies to those before it.
+        let (fail, failure) = oneshot::channel();
+        let requests = call.into_inner().scan(Some(fail), |fail, batch| {
+            future::ready(batch.map_err(|status| fail.take().map(|fail| fail.send(status))).ok())
+        });
+        let replies = exchange_with(
+            caller.env.clone(),
+            self.service.session(),
+            Some(caller),
+            shed_buffers(requests).boxed(),
+        );
+        let failure =
+            stream::once(failure).filter_map(|status| future::ready(status.ok().map(Err)));
+        Ok(Response::new(replies.map(Ok).chain(failure).boxed()))
+    }
+
+    async fn call(&self, call: tonic::Request<Request>) -> Result<Response<Reply>, Status> {
+        let (caller, request) = (caller(&call)?, call.into_inner());
+        // The caller may have held its request back since its token was checked.
+        if caller.login.clone().revoked().now_or_never().is_some() {
+            return Err(Status::unauthenticated("the token was revoked, or its rights changed"));
+        }
+        let (id, entries, (finish, finished)) = (request.id, request.entries(), oneshot::channel());
+        let answer = answer(self.service.session(), Some(&caller), request);
+        let charges = (caller.charge_message(), caller.charge_request(entries));
+        caller.env.detach(answer.map(|answer| drop((finish.send(answer), charges))));
+        let answer = finished.await.map_err(|_| Status::unavailable("the node is stopping"))?;
+        Ok(Response::new(reply(id, answer)))
+    }
+}
+
+impl Adapter {
+    fn health(&self, name: &str) -> HealthCheckResponse {
+        let status = match name {
+            "" | SERVICE_NAME if self.service.is_ready() => ServingStatus::Serving,
+            "" | SERVICE_NAME => ServingStatus::NotServing,
+            _ => ServingStatus::ServiceUnknown,
+        };
+        HealthCheckResponse { status: status.into() }
+    }
+}
+
+#[tonic::async_trait]
+impl Health for Adapter {
+    type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
+
+    async fn check(
+        &self,
+        call: tonic::Request<HealthCheckRequest>,
+    ) -> Result<Response<HealthCheckResponse>, Status> {
+        let health = self.health(&call.get_ref().service);
+        if health.status() == ServingStatus::ServiceUnknown {
+            return Err(Status::not_found("there is no such service"));
+        }
+        Ok(Response::new(health))
+    }
+
+    async fn watch(
+        &self,
+        call: tonic::Request<HealthCheckRequest>,
+    ) -> Result<Response<Self::WatchStream>, Status> {
+        // The whole call is kept, since what lets it in without a token is a part of it.
+        let changes =
+            stream::unfold((self.clone(), call, None), |(adapter, call, told)| async move {
+                loop {
+                    let health = adapter.health(&call.get_ref().service);
+                    if told != Some(health.status) {
+                        let told = Some(health.status);
+                        return Some((Ok(health), (adapter, call, told)));
+                    }
+                    adapter.env.sleep(HEALTH_EVERY).await;
+                }
+            });
+        Ok(Response::new(changes.boxed()))
+    }
+}
+
+/// The decoder uses its buffer again whenever nothing else has a part of it, so one large segment
+/// would cost its stream 2 MB for good. While the last segment is held, it makes a new one to size.
+fn shed_buffers(requests: impl Stream<Item = Requests>) -> impl Stream<Item = Requests> {
+    requests.scan(None, |held, batch| {
+        let last = batch.requests.iter().rev().find_map(|request| match &request.body {
+            Some(request::Body::Append(it)) if !it.records.is_empty() => Some(it.records.clone()),
+            _ => None,
+        });
+        *held = last.or(held.take());
+        future::ready(Some(batch))
+    })
+}

@@ -1,0 +1,88 @@
+//! Who is at the other end of a stream. It is settled once, as the stream opens.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use prost::Message;
+use tidemark_access::{Buffer, ConnectionHandle, Login};
+use tidemark_env::Env;
+use tidemark_protocol::wire::{Request, reply, request};
+use tidemark_protocol::{Reason, Refusal};
+
+use crate::quota::{Charge, Share};
+
+/// What a request holds while it waits, roughly, beside its message and its entries.
+const WAITING_BYTES: u64 = 4 << 10;
+/// What a request, and each of its stores, keys and ranges, takes once it is decoded, at most.
+const REQUEST_BYTES: u64 = 512;
+const ENTRY_BYTES: u64 = 256;
+
+pub(crate) type Answer = Result<reply::Body, Refusal>;
+
+#[derive(Default)]
+pub(crate) struct Refusals {
+    pub denied: AtomicU64,
+    pub crowded: AtomicU64,
+}
+
+pub(crate) struct PrincipalStream {
+    /// What is started by way of this runs on the connection's thread.
+    pub env: Env,
+    pub connection: ConnectionHandle,
+    pub login: Login,
+    pub share: Arc<Share>,
+    pub refusals: Arc<Refusals>,
+    /// The size of the last messages to arrive. A request that waits keeps them in memory.
+    pub message_bytes: AtomicU64,
+    pub was_denied: AtomicBool,
+}
+
+impl PrincipalStream {
+    /// Refuses what the token does not allow, and everything while the caller has too much waiting.
+    pub fn admit(&self, request: &request::Body) -> Result<(), Refusal> {
+        if let Some(Err(refusal)) = self.login.grant().map(|grant| grant.judge(request)) {
+            self.refusals.denied.fetch_add(1, Relaxed);
+            if !self.was_denied.swap(true, Relaxed) {
+                let token = self.login.name().map(|name| name.as_str());
+                tracing::info!(token, "a request is denied: {refusal}");
+            }
+            return Err(refusal);
+        }
+        self.check_room()
+    }
+
+    fn check_room(&self) -> Result<(), Refusal> {
+        if !self.share.is_full() {
+            return Ok(());
+        }
+        self.refusals.crowded.fetch_add(1, Relaxed);
+        Err(Refusal::new(Reason::Busy, "this caller has too many requests and replies waiting"))
+    }
+
+    pub fn charge_message(&self) -> Charge {
+        self.share.charge(self.message_bytes.load(Relaxed))
+    }
+
+    pub fn charge_request(&self, entries: usize) -> Charge {
+        self.share.charge(WAITING_BYTES + entries as u64 * ENTRY_BYTES)
+    }
+
+    /// Counts requests that are not yet started. Decoded, they may be far larger than their message.
+    pub fn hold(&self, requests: &[Request]) -> Buffer {
+        let size_bytes = |request: &Request| REQUEST_BYTES + request.entries() as u64 * ENTRY_BYTES;
+        self.connection.buffer(requests.iter().map(size_bytes).sum())
+    }
+
+    /// Counts an answer until the stream takes it. Rows that there is no room for are dropped,
+    /// since they can be read again.
+    pub fn keep(&self, answer: &mut Answer) -> Charge {
+        if matches!(answer, Ok(reply::Body::Answers(_)))
+            && let Err(refusal) = self.check_room()
+        {
+            *answer = Err(refusal);
+        }
+        let size_bytes =
+            answer.as_ref().map_or_else(Message::encoded_len, reply::Body::encoded_len);
+        self.share.charge(size_bytes as u64 + ENTRY_BYTES)
+    }
+}

@@ -1,0 +1,89 @@
+//! A bound on the memory of requests that wait, and of replies that wait to be taken.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tidemark_access::Principal;
+
+/// A principal may hold this many times what is left for all. So one alone gets three quarters, and
+/// however many are greedy, something is left for one that holds little.
+const FAIR_SHARE_FACTOR: u64 = 3;
+
+pub(crate) struct Pool {
+    capacity_bytes: u64,
+    used_bytes: AtomicU64,
+    shares: Mutex<BTreeMap<Principal, Weak<Share>>>,
+}
+
+/// One principal's part of a pool.
+pub(crate) struct Share {
+    pool: Arc<Pool>,
+    used_bytes: AtomicU64,
+}
+
+/// Memory that counts for a share until this is dropped.
+pub(crate) struct Charge {
+    share: Arc<Share>,
+    bytes: u64,
+}
+
+impl Pool {
+    pub fn new(capacity_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { capacity_bytes, used_bytes: AtomicU64::new(0), shares: Mutex::default() })
+    }
+
+    /// The principal's share, which outlasts its streams for as long as anything is charged to it.
+    pub fn share(self: &Arc<Self>, principal: Principal) -> Arc<Share> {
+        let mut shares = self.shares.lock();
+        shares.get(&principal).and_then(Weak::upgrade).unwrap_or_else(|| {
+            shares.retain(|_, share| share.strong_count() > 0);
+            let share = Arc::new(Share { pool: self.clone(), used_bytes: AtomicU64::new(0) });
+            shares.insert(principal, Arc::downgrade(&share));
+            share
+        })
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed)
+    }
+}
+
+impl Share {
+    pub fn is_full(&self) -> bool {
+        let left_bytes = self.pool.capacity_bytes.saturating_sub(self.pool.used_bytes());
+        self.used_bytes.load(Relaxed) > left_bytes.saturating_mul(FAIR_SHARE_FACTOR)
+    }
+
+    pub fn charge(self: &Arc<Self>, bytes: u64) -> Charge {
+        self.used_bytes.fetch_add(bytes, Relaxed);
+        self.pool.used_bytes.fetch_add(bytes, Relaxed);
+        Charge { share: self.clone(), bytes }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.share.used_bytes.fetch_sub(self.bytes, Relaxed);
+        self.share.pool.used_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_greedy_party_leaves_a_quarter_of_what_it_found() {
+        let pool = Pool::new(6400);
+        let fill = |host: u8| {
+            let share = pool.share(Principal::Host([host; 4].into()));
+            std::iter::from_fn(|| (!share.is_full()).then(|| share.charge(1))).collect::<Vec<_>>()
+        };
+        let held = [fill(1), fill(2), fill(1), fill(3)];
+        assert_eq!(held.each_ref().map(Vec::len), [4801, 1200, 0, 300]);
+        drop(held);
+        assert_eq!(pool.used_bytes(), 0);
+    }
+}

@@ -1,0 +1,190 @@
+//! The node's side of one stream.
+
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use tidemark_access::Buffer;
+use tidemark_env::Env;
+use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply};
+use tidemark_protocol::{Reason, Refusal};
+use tokio::sync::mpsc;
+
+use crate::Session;
+use crate::principal::{Answer, PrincipalStream};
+use crate::quota::Charge;
+use crate::reply_batcher::ReplyBatcher;
+
+/// The most requests or replies in one message.
+pub(crate) const MAX_BATCH_LEN: usize = 1024;
+/// With this many requests unanswered, a stream is not read any further.
+const MAX_UNANSWERED: usize = 16_384;
+
+/// Answers a stream of requests with a stream of replies, which ends after the last of them.
+///
+/// Requests are read only as fast as replies are taken, so a slow caller holds back only itself.
+pub fn exchange(
+    env: Env,
+    session: Arc<dyn Session>,
+    requests: BoxStream<'static, Requests>,
+) -> BoxStream<'static, Replies> {
+    exchange_with(env, session, None, requests)
+}
+
+/// As [`exchange`], held to the caller's rights and its share of memory.
+pub(crate) fn exchange_with(
+    env: Env,
+    session: Arc<dyn Session>,
+    caller: Option<Arc<PrincipalStream>>,
+    requests: BoxStream<'static, Requests>,
+) -> BoxStream<'static, Replies> {
+    let (finish, finished) = mpsc::unbounded_channel();
+    let (requests, unread, message) = (Some(requests), Vec::new().into_iter(), Weak::new());
+    let (held, unanswered, batcher) = (None, 0, ReplyBatcher::default());
+    Exchange {
+        env,
+        session,
+        caller,
+        requests,
+        unread,
+        held,
+        message,
+        unanswered,
+        finish,
+        finished,
+        batcher,
+    }
+    .boxed()
+}
+
+struct Exchange {
+    env: Env,
+    session: Arc<dyn Session>,
+    caller: Option<Arc<PrincipalStream>>,
+    requests: Option<BoxStream<'static, Requests>>,
+    /// What is left of the last message.
+    unread: std::vec::IntoIter<Request>,
+    /// Counts `unread` while the caller takes no replies.
+    held: Option<Buffer>,
+    /// Counts the last message's bytes, while any of its requests waits.
+    message: Weak<Charge>,
+    /// Bounds the channel.
+    unanswered: usize,
+    finish: mpsc::UnboundedSender<(Reply, Option<Charge>)>,
+    finished: mpsc::UnboundedReceiver<(Reply, Option<Charge>)>,
+    batcher: ReplyBatcher,
+}
+
+impl Exchange {
+    fn next_reply(&mut self, cx: &mut Context<'_>) -> Option<Reply> {
+        loop {
+            if let Poll::Ready(Some((reply, _))) = self.finished.poll_recv(cx) {
+                self.unanswered -= 1;
+                return Some(reply);
+            }
+            if self.unanswered == MAX_UNANSWERED {
+                return None;
+            }
+            let request = self.next_request(cx)?;
+            if let Some(reply) = self.start(request) {
+                return Some(reply);
+            }
+        }
+    }
+
+    fn next_request(&mut self, cx: &mut Context<'_>) -> Option<Request> {
+        loop {
+            if let Some(request) = self.unread.next() {
+                return Some(request);
+            }
+            (self.unread, self.held) = Default::default();
+            match self.requests.as_mut()?.poll_next_unpin(cx) {
+                Poll::Ready(Some(batch)) => {
+                    self.batcher.expect(&batch.requests);
+                    (self.unread, self.message) = (batch.requests.into_iter(), Weak::new());
+                }
+                Poll::Ready(None) => self.requests = None,
+                Poll::Pending => return None,
+            }
+        }
+    }
+
+    /// Most requests are answered from memory on the first poll, and never cost a task.
+    fn start(&mut self, request: Request) -> Option<Reply> {
+        let (id, entries) = (request.id, request.entries());
+        let mut answer = answer(self.session.clone(), self.caller.as_deref(), request);
+        if let Poll::Ready(answer) = answer.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+            return Some(reply(id, answer));
+        }
+        self.unanswered += 1;
+        let (finish, caller) = (self.finish.clone(), self.caller.clone());
+        let charges =
+            caller.as_ref().map(|it| (self.charge_message(it), it.charge_request(entries)));
+        self.env.detach(answer.map(move |mut answer| {
+            drop(charges);
+            let charge = caller.map(|caller| caller.keep(&mut answer));
+            drop(finish.send((reply(id, answer), charge)));
+        }));
+        None
+    }
+
+    fn charge_message(&mut self, caller: &PrincipalStream) -> Arc<Charge> {
+        let charge = self.message.upgrade().unwrap_or_else(|| Arc::new(caller.charge_message()));
+        self.message = Arc::downgrade(&charge);
+        charge
+    }
+}
+
+impl Stream for Exchange {
+    type Item = Replies;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Replies>> {
+        while !self.batcher.is_full()
+            && let Some(reply) = self.next_reply(cx)
+        {
+            self.batcher.push(reply);
+        }
+        if self.unread.len() > 0 && self.held.is_none() {
+            self.held = self.caller.as_ref().map(|caller| caller.hold(self.unread.as_slice()));
+        }
+        let Self { batcher, env, .. } = &mut *self;
+        if let Some(replies) = batcher.take(env, cx) {
+            Poll::Ready(Some(replies))
+        } else if self.requests.is_none() && self.unanswered == 0 {
+            Poll::Ready(None)
+        } else {
+            Poll::Pending
+        }
+    }
+}
+
+pub(crate) fn answer(
+    session: Arc<dyn Session>,
+    caller: Option<&PrincipalStream>,
+    request: Request,
+) -> BoxFuture<'static, Answer> {
+    let admit = |body| {
+        session.check_cluster(request.cluster)?;
+        caller.map_or(Ok(()), |caller| caller.admit(body))
+    };
+    match request.body {
+        Some(body) => match admit(&body) {
+            Ok(()) => session.answer(body),
+            Err(refusal) => std::future::ready(Err(refusal)).boxed(),
+        },
+        None => {
+            let refusal = Refusal::new(
+                Reason::Invalid,
+                "the request is empty, or of a kind that this node does not know",
+            );
+            std::future::ready(Err(refusal)).boxed()
+        }
+    }
+}
+
+pub(crate) fn reply(id: u64, answer: Answer) -> Reply {
+    Reply { id, body: Some(answer.unwrap_or_else(reply::Body::Refusal)) }
+}

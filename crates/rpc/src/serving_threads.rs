@@ -1,0 +1,235 @@
+//! The threads that serve connections.
+//!
+//! All that a connection starts, from its streams to the disk reads of its requests, runs on one
+//! thread, so that no other has to wake. It moves as a whole when [`pack`] says so.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::num::NonZeroUsize;
+use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::{mpsc, oneshot};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidemark_env::{Env, Instant, Platform, Pool, Spawned};
+use tokio::runtime::{Builder, Handle};
+
+use crate::thread_assignment::{Seat, pack};
+
+const PACK_EVERY: Duration = Duration::from_millis(50);
+/// The weight of the last period in a connection's load. One that is above the load counts for more.
+const FALLING_WEIGHT: f64 = 0.1;
+const RISING_WEIGHT: f64 = 0.3;
+
+type Job = BoxFuture<'static, ()>;
+
+/// Dropping it ends the threads, and all that runs on them.
+pub(crate) struct Threads {
+    env: Env,
+    runtimes: Arc<[Handle]>,
+    roster: Arc<Roster>,
+    _packer: Spawned<()>,
+    _alive: Vec<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+struct Roster {
+    arrivals: Mutex<Vec<Weak<Group>>>,
+    threads_in_use: AtomicU64,
+}
+
+/// A connection's tasks. It is also their [`Platform`], so that any task that they start joins them.
+struct Group {
+    env: Env,
+    new_jobs: mpsc::UnboundedSender<Job>,
+    /// Where it should run.
+    thread: AtomicUsize,
+    busy_ns: AtomicU64,
+}
+
+/// Runs a group until its last task ends, or it moves on.
+struct Stay {
+    group: Arc<Group>,
+    runtimes: Arc<[Handle]>,
+    thread: usize,
+    /// `None` once they have moved.
+    jobs: Option<(mpsc::UnboundedReceiver<Job>, FuturesUnordered<Job>)>,
+}
+
+impl Threads {
+    pub(crate) fn start(env: &Env, count: NonZeroUsize) -> io::Result<Self> {
+        let (mut runtimes, mut alive) = (Vec::new(), Vec::new());
+        for _ in 0..count.get() {
+            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let (sender, dropped) = oneshot::channel();
+            runtimes.push(runtime.handle().clone());
+            alive.push(sender);
+            std::thread::Builder::new()
+                .name("serve".into())
+                .spawn(move || runtime.block_on(dropped))?;
+        }
+        let roster = Arc::<Roster>::default();
+        let _packer = env.spawn(keep_packed(env.clone(), roster.clone(), count.get()));
+        Ok(Self { env: env.clone(), runtimes: runtimes.into(), roster, _packer, _alive: alive })
+    }
+
+    /// How many have a connection.
+    pub(crate) fn in_use(&self) -> u64 {
+        self.roster.threads_in_use.load(Relaxed)
+    }
+
+    /// Runs the future that `make` gives, together with all that it starts by way of its argument.
+    /// Dropping the result ends that future alone.
+    pub(crate) fn run<F>(&self, make: impl FnOnce(Env) -> F) -> Spawned<()>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (new_jobs, inbox) = mpsc::unbounded();
+        let (thread, busy_ns) = Default::default();
+        let group = Arc::new(Group { env: self.env.clone(), new_jobs, thread, busy_ns });
+        self.roster.arrivals.lock().push(Arc::downgrade(&group));
+        let env = Env::new(group.clone());
+        let first = env.spawn(make(env.clone()));
+        let (runtimes, jobs) = (self.runtimes.clone(), Some((inbox, FuturesUnordered::new())));
+        self.runtimes[0].spawn(Stay { group, runtimes, thread: 0, jobs });
+        first
+    }
+}
+
+async fn keep_packed(env: Env, roster: Arc<Roster>, threads: usize) {
+    let (mut groups, mut began) = (Vec::new(), env.now());
+    loop {
+        env.sleep(PACK_EVERY).await;
+        let period = env.now() - std::mem::replace(&mut began, env.now());
+        groups.extend(roster.arrivals.lock().drain(..).map(|group| (group, 0.0)));
+        let (mut live, mut seats) = (Vec::new(), Vec::new());
+        groups.retain_mut(|(group, load)| {
+            let Some(group) = group.upgrade() else { return false };
+            let busy = Duration::from_nanos(group.busy_ns.swap(0, Relaxed));
+            let change = busy.div_duration_f64(period.max(PACK_EVERY)).min(1.0) - *load;
+            *load += change * if change > 0.0 { RISING_WEIGHT } else { FALLING_WEIGHT };
+            seats.push(Seat { thread: group.thread.load(Relaxed), load: *load });
+            live.push(group);
+            true
+        });
+        pack(&mut seats, threads);
+        let in_use: BTreeSet<_> = seats.iter().map(|seat| seat.thread).collect();
+        roster.threads_in_use.store(in_use.len() as u64, Relaxed);
+        live.iter().zip(seats).for_each(|(group, seat)| group.thread.store(seat.thread, Relaxed));
+    }
+}
+
+impl Future for Stay {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let Self { group, runtimes, thread, jobs } = &mut *self;
+        let wanted = group.thread.load(Relaxed);
+        if wanted != *thread {
+            let (group, jobs) = (group.clone(), jobs.take());
+            runtimes[wanted].spawn(Self {
+                group,
+                runtimes: runtimes.clone(),
+                thread: wanted,
+                jobs,
+            });
+            return Poll::Ready(());
+        }
+        let (began, (inbox, running)) = (group.env.now(), jobs.as_mut().expect("it has not moved"));
+        let outcome = loop {
+            let polled = running.poll_next_unpin(cx);
+            let len_before = running.len();
+            while let Poll::Ready(Some(job)) = inbox.poll_next_unpin(cx) {
+                running.push(job);
+            }
+            match polled {
+                _ if running.len() > len_before => {}
+                Poll::Ready(Some(())) => {}
+                Poll::Ready(None) => break Poll::Ready(()),
+                Poll::Pending => break Poll::Pending,
+            }
+        };
+        group.busy_ns.fetch_add((group.env.now() - began).as_nanos() as u64, Relaxed);
+        outcome
+    }
+}
+
+impl Platform for Group {
+    fn now(&self) -> Instant {
+        self.env.now()
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        self.env.wall_clock_ms()
+    }
+
+    fn sleep(&self, duration: Duration) -> Job {
+        self.env.sleep(duration)
+    }
+
+    fn spawn(&self, _: Pool, task: Job) {
+        if let Err(ended) = self.new_jobs.unbounded_send(task) {
+            self.env.detach(ended.into_inner());
+        }
+    }
+
+    fn random(&self) -> u64 {
+        self.env.random()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread::ThreadId;
+
+    use tidemark_access::Authenticator;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// Writes back each byte, after keeping its thread for a while, and then says which thread that was.
+    #[expect(clippy::disallowed_methods, reason = "it stands for work")]
+    async fn echo(mut socket: tidemark_access::Socket, seen: mpsc::UnboundedSender<ThreadId>) {
+        while let Ok(byte) = socket.read_u8().await {
+            std::thread::sleep(Duration::from_millis(5));
+            seen.unbounded_send(std::thread::current().id()).unwrap();
+            socket.write_u8(byte).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn busy_connections_move_apart_and_lose_nothing() {
+        let threads = Threads::start(&Env::system(), 2.try_into().unwrap()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut connections = Vec::new();
+        for _ in 0..2 {
+            let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let far =
+                Authenticator::default().accept(listener.accept().await.unwrap().0).await.unwrap();
+            let (tell, seen) = mpsc::unbounded();
+            connections.push((near, seen, threads.run(|_| echo(far, tell))));
+        }
+        for round in 0..10_000_u32 {
+            let mut homes = Vec::new();
+            for (near, ..) in &mut connections {
+                near.write_u8(round as u8).await.unwrap();
+            }
+            for (near, seen, _) in &mut connections {
+                assert_eq!(near.read_u8().await.unwrap(), round as u8);
+                homes.push(seen.next().await.unwrap());
+            }
+            if homes[0] != homes[1] {
+                return;
+            }
+        }
+        panic!("two connections that never rest share a thread");
+    }
+}

@@ -1,0 +1,151 @@
+//! AWS's shared files, `~/.aws/config` and `~/.aws/credentials`: the one link of the usual chain of
+//! credentials that `object_store` lacks.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
+use serde::Deserialize;
+use tidemark_env::Env;
+use tokio::process::Command;
+
+use crate::credential_refresh::Refreshing;
+
+/// Other programs put new keys into the files.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(60);
+const RUN_AGAIN_AFTER: Duration = Duration::from_secs(3600);
+const SHORTEST_INTERVAL: Duration = Duration::from_secs(5);
+
+/// One profile's settings, from both files.
+struct Profile {
+    name: String,
+    settings: BTreeMap<String, String>,
+}
+
+/// What a `credential_process` prints.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Printed {
+    access_key_id: String,
+    secret_access_key: String,
+    session_token: Option<String>,
+    expiration: Option<String>,
+}
+
+pub(crate) fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+/// Fills in from the profile what the variables have left open. Gives its keys too, if they are
+/// the ones to use.
+pub(crate) fn apply(
+    mut builder: AmazonS3Builder,
+    io: &Env,
+) -> Result<(AmazonS3Builder, Option<AwsCredentialProvider>), String> {
+    use AmazonS3ConfigKey::{AccessKeyId, Endpoint, Region, WebIdentityTokenFile};
+    let named = variable("AWS_PROFILE");
+    let profile = Profile::read(named.as_deref().unwrap_or("default"));
+    if named.is_some() && profile.settings.is_empty() {
+        return Err(format!("AWS_PROFILE is {}, and there is no such profile", profile.name));
+    }
+    for (key, setting) in [(Region, "region"), (Endpoint, "endpoint_url")] {
+        if let (None, Some(value)) = (builder.get_config_value(&key), profile.get(setting)) {
+            builder = builder.with_config(key, value);
+        }
+    }
+    let is_set = |key| builder.get_config_value(&key).is_some();
+    let has_others = is_set(AccessKeyId) || (named.is_none() && is_set(WebIdentityTokenFile));
+    if has_others || (profile.get("aws_access_key_id").is_none() && profile.command().is_none()) {
+        return Ok((builder, None));
+    }
+    let fetch = move || fetch(profile.name.clone()).boxed();
+    Ok((builder, Some(Refreshing::provider(io, Arc::new(fetch)))))
+}
+
+async fn fetch(name: String) -> Result<(Arc<AwsCredential>, Duration), String> {
+    let no_keys = format!("the AWS profile {name} gives no keys");
+    let profile = tokio::task::spawn_blocking(move || Profile::read(&name)).await;
+    let keys = profile.map_err(|error| format!("{no_keys}: {error}"))?.keys().await;
+    keys.map(|(keys, lasts)| (Arc::new(keys), lasts)).map_err(|why| format!("{no_keys}: {why}"))
+}
+
+impl Profile {
+    fn read(name: &str) -> Self {
+        let text = |path: &str, file: &str| {
+            let usual = || Some(std::env::home_dir()?.join(".aws").join(file));
+            let path = variable(path).map(PathBuf::from).or_else(usual);
+            path.and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default()
+        };
+        let config = text("AWS_CONFIG_FILE", "config");
+        let credentials = text("AWS_SHARED_CREDENTIALS_FILE", "credentials");
+        let settings = section(&config, name).chain(section(&credentials, name)).collect();
+        Self { name: name.into(), settings }
+    }
+
+    fn get(&self, key: &str) -> Option<&str> {
+        self.settings.get(key).map(String::as_str)
+    }
+
+    /// What prints the keys. Roles and single sign-on are left to AWS's own command.
+    fn command(&self) -> Option<Command> {
+        if ["role_arn", "sso_session", "sso_start_url"].iter().any(|key| self.get(key).is_some()) {
+            let mut aws = Command::new("aws");
+            aws.args(["configure", "export-credentials", "--format", "process"]);
+            aws.args(["--profile", &self.name]);
+            return Some(aws);
+        }
+        let line =
+            self.get("credential_process").filter(|_| self.get("aws_access_key_id").is_none())?;
+        let mut shell = Command::new("sh");
+        shell.args(["-c", line]);
+        Some(shell)
+    }
+
+    /// The keys, and when to get them again. An error quotes nothing that was read.
+    async fn keys(&self) -> Result<(AwsCredential, Duration), String> {
+        let Some(mut command) = self.command() else {
+            let get =
+                |key| self.get(key).map(String::from).ok_or_else(|| format!("it has no {key}"));
+            let (key_id, secret_key) = (get("aws_access_key_id")?, get("aws_secret_access_key")?);
+            let token = get("aws_session_token").ok();
+            return Ok((AwsCredential { key_id, secret_key, token }, READ_AGAIN_AFTER));
+        };
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true);
+        let output = async { command.spawn()?.wait_with_output().await }.await;
+        let program = command.as_std().get_program().display();
+        let output = output.map_err(|error| format!("cannot run {program}: {error}"))?;
+        let printed: Printed = serde_json::from_slice(&output.stdout)
+            .map_err(|_| format!("its command printed no keys ({})", output.status))?;
+        let Printed {
+            access_key_id: key_id,
+            secret_access_key: secret_key,
+            session_token: token,
+            expiration,
+        } = printed;
+        let lasts = expiration.map_or(RUN_AGAIN_AFTER, |time| half_way_to(&time));
+        Ok((AwsCredential { key_id, secret_key, token }, lasts))
+    }
+}
+
+#[expect(clippy::disallowed_methods, reason = "AWS's keys expire by the wall clock")]
+fn half_way_to(time: &str) -> Duration {
+    let Ok(time) = humantime::parse_rfc3339_weak(time) else { return READ_AGAIN_AFTER };
+    (time.duration_since(SystemTime::now()).unwrap_or_default() / 2).max(SHORTEST_INTERVAL)
+}
+
+/// The settings under `[name]` or `[profile name]`. Indented ones belong to one service.
+fn section(text: &str, name: &str) -> impl Iterator<Item = (String, String)> {
+    let mut is_inside = false;
+    text.lines().filter_map(move |line| {
+        if let Some((title, _)) = line.strip_prefix('[').and_then(|rest| rest.split_once(']')) {
+            is_inside = title.strip_prefix("profile ").unwrap_or(title).trim() == name;
+        }
+        let is_setting = is_inside && line.starts_with(|first: char| first.is_ascii_alphabetic());
+        let (key, value) = line.split_once('=').filter(|_| is_setting)?;
+        Some((key.trim().to_lowercase(), value.trim().to_owned()))
+    })
+}

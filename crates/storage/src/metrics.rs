@@ -1,0 +1,239 @@
+//! Counts the requests to a bucket, and notices when they go unanswered.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_env::{Env, Instant};
+
+use crate::{ATTEMPT_LIMIT, Bucket, Condition, Error, Listed, Object, Storage, Tag};
+
+/// After this long without an attempt, nothing is known about the storage.
+const FORGET_AFTER: Duration = Duration::from_secs(5);
+/// A silence gets a line in the log once it has lasted this long.
+const WARN_AFTER: Duration = Duration::from_secs(2);
+
+/// How many attempts were made, by what they cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Requests {
+    /// GETs, whole or ranged.
+    pub gets: u64,
+    /// PUTs and listings.
+    pub puts: u64,
+    /// Those of them that failed or timed out.
+    pub failures: u64,
+}
+
+/// Gives the account that a request for this path is charged to.
+type AccountOf = fn(&str) -> Option<&str>;
+
+/// A bucket that counts.
+pub struct MeteredBucket {
+    env: Env,
+    bucket: Arc<dyn Bucket>,
+    account_of: AccountOf,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    accounts: BTreeMap<String, Requests>,
+    /// Apart, since reads may work while writes do not.
+    reads: Silence,
+    writes: Silence,
+    /// In no account and no silence: a bucket that refuses only deletes stops no job.
+    failed_deletes: u64,
+}
+
+#[derive(Default)]
+struct Silence {
+    /// When the first attempt since the last answer began.
+    since: Option<Instant>,
+    in_flight: u64,
+    last_ended: Instant,
+    is_logged: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Get,
+    Put,
+    List,
+}
+
+impl Storage {
+    /// The same storage, with all its requests counted by the meter.
+    pub fn metered(self, account_of: AccountOf) -> (Self, Arc<MeteredBucket>) {
+        let (env, bucket) = (self.env.clone(), self.bucket.clone());
+        let meter = Arc::new(MeteredBucket { env, bucket, account_of, state: Mutex::default() });
+        (Self { bucket: meter.clone(), ..self }, meter)
+    }
+}
+
+impl MeteredBucket {
+    /// Each account's requests since the last call. Those of no account have the empty name.
+    pub fn take_requests(&self) -> BTreeMap<String, Requests> {
+        std::mem::take(&mut self.state.lock().accounts)
+    }
+
+    /// For how long every read, or every write, has failed or been waiting.
+    pub fn silence(&self) -> Duration {
+        let (now, state) = (self.env.now(), self.state.lock());
+        state.reads.length(now).max(state.writes.length(now))
+    }
+
+    /// How many requests to delete have been answered with an error.
+    pub fn failed_deletes(&self) -> u64 {
+        self.state.lock().failed_deletes
+    }
+
+    async fn count<T>(
+        &self,
+        kind: Kind,
+        path: &str,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut attempt = Attempt::begin(self, kind, (self.account_of)(path).unwrap_or_default());
+        let result = request.await;
+        attempt.outcome = Some(match &result {
+            Err(Error::Unavailable(why)) => Err(why.clone()),
+            _ => Ok(()),
+        });
+        result
+    }
+}
+
+impl State {
+    fn account(&mut self, name: &str) -> &mut Requests {
+        self.accounts.entry(name.into()).or_default()
+    }
+
+    fn silence(&mut self, kind: Kind) -> &mut Silence {
+        if matches!(kind, Kind::Get | Kind::List) { &mut self.reads } else { &mut self.writes }
+    }
+}
+
+impl Silence {
+    fn length(&self, now: Instant) -> Duration {
+        let is_known = self.in_flight > 0 || now - self.last_ended < FORGET_AFTER;
+        self.since.filter(|_| is_known).map_or(Duration::ZERO, |since| now - since)
+    }
+}
+
+/// It is settled as it is dropped, which is how a timeout ends it.
+struct Attempt<'a> {
+    meter: &'a MeteredBucket,
+    kind: Kind,
+    account: &'a str,
+    began: Instant,
+    outcome: Option<Result<(), String>>,
+}
+
+impl<'a> Attempt<'a> {
+    fn begin(meter: &'a MeteredBucket, kind: Kind, account: &'a str) -> Self {
+        let (began, mut state) = (meter.env.now(), meter.state.lock());
+        let requests = state.account(account);
+        requests.gets += u64::from(kind == Kind::Get);
+        requests.puts += u64::from(matches!(kind, Kind::Put | Kind::List));
+        let silence = state.silence(kind);
+        if silence.length(began).is_zero() {
+            silence.since = Some(began);
+        }
+        silence.in_flight += 1;
+        Self { meter, kind, account, began, outcome: None }
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        let (now, mut state) = (self.meter.env.now(), self.meter.state.lock());
+        let timed_out = (now - self.began >= ATTEMPT_LIMIT).then(|| Err("no answer".into()));
+        let outcome = self.outcome.take().or(timed_out);
+        state.account(self.account).failures += u64::from(matches!(outcome, Some(Err(_))));
+        let silence = state.silence(self.kind);
+        (silence.in_flight, silence.last_ended) = (silence.in_flight - 1, now);
+        match outcome {
+            Some(Ok(())) => {
+                silence.since = None;
+                if std::mem::take(&mut silence.is_logged) {
+                    drop(state);
+                    tracing::info!("object storage answers again");
+                }
+            }
+            Some(Err(error)) if !silence.is_logged && silence.length(now) >= WARN_AFTER => {
+                silence.is_logged = true;
+                drop(state);
+                tracing::warn!(error, "object storage is failing");
+            }
+            _ => {}
+        }
+    }
+}
+
+#[async_trait]
+impl Bucket for MeteredBucket {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.count(Kind::Get, path, self.bucket.get(path, unless)).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.count(Kind::Get, path, self.bucket.get_range(path, range)).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.count(Kind::Put, path, self.bucket.put(path, bytes, condition)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.count(Kind::List, prefix, self.bucket.list(prefix)).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.bucket.delete(paths).await.inspect_err(|_| self.state.lock().failed_deletes += 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Cloud;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn metered() -> (Storage, Arc<MeteredBucket>) {
+        let env = Env::seeded(1);
+        let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env)));
+        storage.metered(|path| Some(path.split_once('/')?.0))
+    }
+
+    #[tokio::test]
+    async fn a_request_is_charged_to_its_account_once() {
+        let (storage, meter) = metered();
+        storage.put("a/1", Bytes::new()).await.unwrap();
+        storage.get("a/2").await.unwrap_err();
+        storage.list("b").await.unwrap();
+        let requests = |gets, puts| Requests { gets, puts, failures: 0 };
+        let expected = [("".into(), requests(0, 1)), ("a".into(), requests(1, 1))];
+        assert_eq!(meter.take_requests(), expected.into());
+        assert!(meter.take_requests().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writes_that_hang_are_a_silence_though_reads_work() {
+        let (storage, meter) = metered();
+        for _ in 0..3 {
+            let hanging = meter.count::<()>(Kind::Put, "a/1", std::future::pending());
+            meter.env.timeout(ATTEMPT_LIMIT, hanging).await.unwrap_err();
+            storage.list("a").await.unwrap();
+            meter.env.sleep(SECOND).await;
+        }
+        assert_eq!(meter.silence(), 3 * (ATTEMPT_LIMIT + SECOND));
+        assert_eq!(meter.take_requests()["a"].failures, 3);
+        storage.put("a/1", Bytes::new()).await.unwrap();
+        assert_eq!(meter.silence(), Duration::ZERO);
+    }
+}
