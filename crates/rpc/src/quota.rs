@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidemark_access::Principal;
+use tidemark_limits::FairShare;
 
 /// A principal may hold this many times what is left for all. So one alone gets three quarters, and
 /// however many are greedy, something is left for one that holds little.
@@ -53,7 +54,7 @@ impl Pool {
 impl Share {
     pub fn is_full(&self) -> bool {
         let left_bytes = self.pool.capacity_bytes.saturating_sub(self.pool.used_bytes());
-        self.used_bytes.load(Relaxed) > left_bytes.saturating_mul(FAIR_SHARE_FACTOR)
+        self.used_bytes.load(Relaxed) > FairShare::new(FAIR_SHARE_FACTOR).limit(left_bytes)
     }
 
     pub fn charge(self: &Arc<Self>, bytes: u64) -> Charge {

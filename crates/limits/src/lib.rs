@@ -1,0 +1,18 @@
+//! The mechanisms that bound work, one of each. No I/O, and no policy: callers bring the numbers.
+//!
+//! | to bound | use |
+//! | --- | --- |
+//! | a rate | [`TokenBucket`] |
+//! | the memory of work in progress | [`ByteSemaphore`] |
+//! | one user's part of a pool | [`FairShare`] |
+//! | duplicate requests | [`SingleFlight`] |
+
+mod byte_semaphore;
+mod fair_share;
+mod single_flight;
+mod token_bucket;
+
+pub use crate::byte_semaphore::{BytePermit, ByteSemaphore};
+pub use crate::fair_share::FairShare;
+pub use crate::single_flight::SingleFlight;
+pub use crate::token_bucket::TokenBucket;
