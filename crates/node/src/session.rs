@@ -185,11 +185,11 @@ async fn verify(context: Arc<Context>, verify: wire::Verify) -> Result<wire::Ver
         let view = partition.tree.refresh().await.map_err(refusal)?;
         let view = view
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
-        let files = view.verify().await.map_err(|error| context.refuse(error))?;
+        let sound = view.verify().await.map_err(|error| context.refuse(error))?;
         // The cache has moved on with the flushes that came meanwhile.
         let latest = partition.tree.view().unwrap_or_else(|| view.clone());
         latest.verify_cache().await.map_err(refusal)?;
-        Ok(wire::Verified { files, bytes: view.stored_bytes() })
+        Ok(wire::Verified { files: sound.files, bytes: sound.bytes })
     };
     // A check is larger than a waiting request counts for, so it is made only when its turn has come.
     let in_turn = async {

@@ -52,6 +52,8 @@ pub struct Home {
     pub counters: Arc<Counters>,
     /// The cache of the copy's present history. It is replaced when an older manifest is restored.
     pub rows: watch::Sender<Arc<RowCache>>,
+    /// The last part of a hot set that was found corrupt or missing. The primary drops that hot set.
+    pub lost_hot_part: watch::Sender<Option<FileId>>,
     /// Starts with a hash, since object storage limits the rate of requests to each prefix.
     folder: String,
 }
@@ -62,9 +64,20 @@ impl Home {
         let manifest_path = format!("{MANIFESTS}/{partition}");
         let folder = format!("files/{:03x}/{partition}", hash >> 52);
         let rows = watch::Sender::new(RowCache::new(&forest.rows));
-        let ((standing, waste), counters) =
+        let ((standing, waste, lost_hot_part), counters) =
             (Default::default(), forest.counters.of(&partition.task.job));
-        Self { forest, partition, hash, manifest_path, standing, waste, counters, rows, folder }
+        Self {
+            forest,
+            partition,
+            hash,
+            manifest_path,
+            standing,
+            waste,
+            counters,
+            rows,
+            lost_hot_part,
+            folder,
+        }
     }
 
     pub fn rows(&self) -> Arc<RowCache> {

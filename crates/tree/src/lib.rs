@@ -34,6 +34,6 @@ pub use crate::forest::{Allowance, FileCache, Forest, Hits, LATE_PUT_WINDOW, Rea
 pub use crate::head::PartitionMeta;
 pub use crate::home::{job_of, partition_of};
 pub use crate::outline::{FileSummary, ManifestSummary};
-pub use crate::read::{Get, RangeRead, Row, View};
+pub use crate::read::{Get, RangeRead, Row, SoundFiles, View};
 pub use crate::tree::Tree;
 pub use crate::write::{ManifestUpdate, Writer};

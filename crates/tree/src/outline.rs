@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use tidemark_protocol::{Generation, Name, PartitionId, Timestamp};
 
-use crate::format::{FileInfo, HotPart, Manifest, Metadata};
+use crate::format::{FileInfo, Manifest, verify_file};
 use crate::home::{Home, MANIFESTS, partition_of};
 use crate::{Error, Forest, PartitionMeta};
 
@@ -95,21 +94,13 @@ impl Forest {
         // One byte more shows an object that is too long.
         let read = self.0.storage.get_range(path, 0..info.size_bytes() + 1, || async { true });
         let bytes = read.await.map_err(|error| Error::from_storage(path, error))?;
-        check(info, &bytes).map_err(|problem| Error::corrupt(path, problem))?;
+        verify_file(info, &bytes).map_err(|problem| Error::corrupt(path, problem))?;
         Ok(Some(outline(&home, info)))
     }
 }
 
 async fn manifest(home: &Home) -> Result<Option<Manifest>, Error> {
     home.fetch_manifest().await?.map(|object| home.parse_manifest(&object.bytes)).transpose()
-}
-
-fn check(info: &FileInfo, bytes: &Bytes) -> Result<(), crate::error::Problem> {
-    if info.has_blocks() {
-        Metadata::verify(info, bytes)
-    } else {
-        HotPart::parse(info, bytes).map(drop)
-    }
 }
 
 fn outline(home: &Home, info: &FileInfo) -> FileSummary {

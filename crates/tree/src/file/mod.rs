@@ -24,7 +24,7 @@ pub use self::metadata::{Resident, keep_metadata_room};
 use self::misses::Misses;
 use crate::error::Problem;
 use crate::forest::{Counter, Part, Purpose, Urgency};
-use crate::format::{FileInfo, Metadata};
+use crate::format::{FileInfo, Metadata, verify_file};
 use crate::home::Home;
 use crate::{Error, warmer};
 
@@ -181,7 +181,7 @@ impl File {
         self.home.turn(Urgency::Background).await?;
         // One byte more shows an object that is too long.
         let bytes = self.get(0..size_bytes + 1, Urgency::Background).await?;
-        Metadata::verify(&self.info, &bytes).map_err(|problem| self.corrupt(problem))
+        verify_file(&self.info, &bytes).map_err(|problem| self.corrupt(problem))
     }
 
     async fn read<T>(

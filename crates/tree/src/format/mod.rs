@@ -18,6 +18,8 @@ mod seal;
 #[cfg(test)]
 mod tests;
 
+use bytes::Bytes;
+
 pub(crate) use self::block::{Block, Entry, Packed};
 pub(crate) use self::builder::{Built, FileBuilder};
 pub(crate) use self::fence::Fence;
@@ -29,3 +31,13 @@ pub(crate) use self::manifest::{
     Edition, HotSetInfo, MAX_RUNS, Manifest, RunInfo, StoredManifestUpdate,
 };
 pub(crate) use self::metadata::Metadata;
+use crate::error::Problem;
+
+/// Checks all the bytes of a run's file, or of a hot set's part.
+pub(crate) fn verify_file(info: &FileInfo, bytes: &Bytes) -> Result<(), Problem> {
+    if info.has_blocks() {
+        Metadata::verify(info, bytes)
+    } else {
+        HotPart::parse(info, bytes).map(drop)
+    }
+}

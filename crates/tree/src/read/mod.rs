@@ -17,7 +17,7 @@ use bytes::Bytes;
 use tidemark_protocol::{Page, Record, RecordsBuilder, Timestamp};
 
 pub use self::get::Get;
-pub use self::view::View;
+pub use self::view::{SoundFiles, View};
 pub use self::walk::RangeRead;
 pub(crate) use self::waste::Waste;
 

@@ -24,6 +24,15 @@ pub struct View {
     pub(super) now: Timestamp,
 }
 
+/// The files that [`View::verify`] has read and found sound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SoundFiles {
+    /// How many there are.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+}
+
 impl View {
     pub(crate) fn of(version: Arc<Version>) -> Option<Self> {
         Some(Self { now: version.head.as_ref()?.stream_time, version, unflushed: None })
@@ -77,25 +86,31 @@ impl View {
         Self { version: self.version.clone(), unflushed: Some(unflushed), now }
     }
 
-    /// Reads every file from object storage, past the caches, and checks all of it. Returns how many
-    /// there are. That includes the hot set's, which are not checked, since nothing depends on them.
-    pub async fn verify(&self) -> Result<u64, Error> {
-        let files: Vec<_> = self.version.files().cloned().collect();
+    /// Reads every file from object storage, past the caches, and checks all of it. A corrupt hot set
+    /// is no error, since nothing depends on it: it is not counted, and the primary drops it.
+    pub async fn verify(&self) -> Result<SoundFiles, Error> {
+        let (home, mut sound) = (&self.version.home, SoundFiles::default());
+        let files: Vec<_> = self.version.objects().cloned().collect();
         let start = |file: &Arc<File>| {
             let file = file.clone();
-            self.version
-                .home
-                .forest
-                .env
-                .spawn_on(Pool::Compaction, async move { file.verify().await })
+            home.forest.env.spawn_on(Pool::Compaction, async move { file.verify().await })
         };
         for some in files.chunks(FILES_VERIFIED_AT_ONCE) {
             let checks: Vec<_> = some.iter().map(start).collect();
-            if let Some(error) = join_all(checks).await.into_iter().find_map(Result::err) {
-                return Err(self.explain(error).await);
+            for (file, outcome) in some.iter().zip(join_all(checks).await) {
+                match outcome {
+                    Ok(()) => {
+                        sound.files += 1;
+                        sound.bytes += file.info.size_bytes();
+                    }
+                    Err(Error::Corrupt { .. }) if !file.info.has_blocks() => {
+                        home.lost_hot_part.send_replace(Some(file.info.id()));
+                    }
+                    Err(error) => return Err(self.explain(error).await),
+                }
             }
         }
-        Ok(self.version.objects().count() as u64)
+        Ok(sound)
     }
 
     pub(super) fn batches(&self) -> &[UnflushedBatch] {

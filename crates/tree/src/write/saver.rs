@@ -1,8 +1,9 @@
-//! Saves the hot set now and then, while it changes.
+//! Saves the hot set now and then, while it changes, and drops one that is corrupt or missing.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use tidemark_env::Pool;
 
 use super::primary::ManifestWriter;
@@ -18,8 +19,30 @@ const STEPS: u32 = 8;
 const MOVE_TARGET_WAIT: Duration = Duration::from_secs(5);
 
 impl ManifestWriter {
-    /// An idle tree has no timer.
     pub async fn keep_hot_set(self: Arc<Self>) {
+        let _ = join(self.save_hot_sets(), self.drop_lost_hot_sets()).await;
+    }
+
+    /// Otherwise an idle partition would name the lost files for ever.
+    async fn drop_lost_hot_sets(&self) -> Result<(), Error> {
+        let mut lost_part = self.home.lost_hot_part.subscribe();
+        loop {
+            let lost = *lost_part.borrow_and_update();
+            let change = |base: &Version| {
+                let parts = &base.hot_set.as_ref()?.parts;
+                let object = &parts.iter().find(|part| Some(part.info.id()) == lost)?.path;
+                tracing::info!(object, "dropping a hot set that is corrupt or missing");
+                Some(Version { hot_set: None, ..base.next(base.head.clone(), base.runs.clone()) })
+            };
+            if lost.is_some() {
+                self.swap(change).await?;
+            }
+            lost_part.changed().await.expect("the sender is a part of self");
+        }
+    }
+
+    /// An idle tree has no timer.
+    async fn save_hot_sets(self: &Arc<Self>) {
         let (home, forest) = (&self.home, &self.home.forest);
         loop {
             let is_time = async {

@@ -9,6 +9,7 @@ use super::primary::ManifestWriter;
 use crate::forest::LATE_PUT_WINDOW;
 use crate::format::FileId;
 use crate::home::Home;
+use crate::rows::HotSet;
 use crate::version::Version;
 
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -72,7 +73,13 @@ impl ManifestWriter {
     /// Whether it took place.
     pub async fn sweep(&self) -> bool {
         let mut is_swept = false;
+        // Taken before the listing, so that all of them had been uploaded by then.
+        let hot_parts = self.version().hot_set.as_ref().map(HotSet::to_info).unwrap_or_default();
         if let Ok(listed) = self.home.persist(|| self.home.list_files()).await {
+            let mut hot_parts = hot_parts.parts.iter().map(|part| part.id());
+            if let Some(missing) = hot_parts.find(|id| !listed.contains(id)) {
+                self.home.lost_hot_part.send_replace(Some(missing));
+            }
             self.when_settled(|version| {
                 self.doom_orphans(version, listed);
                 is_swept = true;

@@ -49,7 +49,7 @@ async fn objects_of_format_1_can_be_read() {
     }
     let view = world.node(&Config::default(), None).refresh().await;
     assert_eq!((view.meta(), view.runs()), (&head(), 2));
-    assert_eq!(view.verify().await, Ok(world.files().await.len() as u64));
+    assert_eq!(view.verify().await.map(|it| it.files), Ok(world.files().await.len() as u64));
 
     let rows = all_rows(&view).await.unwrap();
     let read = rows.iter().map(|row| (row.written.0, (row.key.to_vec(), row.value.to_vec())));

@@ -275,7 +275,10 @@ impl History {
         self.world.settle().await;
         let view = self.writer.view().unwrap();
         assert!(view.runs() <= 8);
-        assert_eq!(view.verify().await, Ok(self.world.files().await.len() as u64));
+        assert_eq!(
+            view.verify().await.map(|it| it.files),
+            Ok(self.world.files().await.len() as u64)
+        );
         assert_eq!(view.stored_bytes(), self.world.stored_bytes().await);
         assert_eq!(self.node.metric("compaction_debt_bytes"), 0);
     }

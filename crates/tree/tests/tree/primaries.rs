@@ -68,7 +68,7 @@ async fn an_old_primary_that_wakes_at_any_moment_deletes_nothing_live() {
         assert!(rows == 90 || rows == 80 && flushed.is_err());
         put(&writer, 0..0).await.unwrap();
         world.settle().await;
-        assert_eq!(view.verify().await, Ok(world.files().await.len() as u64));
+        assert_eq!(view.verify().await.map(|it| it.files), Ok(world.files().await.len() as u64));
     }
 }
 
@@ -161,7 +161,7 @@ async fn an_old_primary_does_not_sweep_away_the_files_of_a_new_one() {
     let writer = world.node(&Config::default(), None).claim().await;
     put(&writer, 5..9).await.unwrap();
     world.settle().await;
-    assert_eq!(writer.view().unwrap().verify().await, Ok(2));
+    assert_eq!(writer.view().unwrap().verify().await.map(|it| it.files), Ok(2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -175,7 +175,8 @@ async fn a_sweep_spares_the_files_of_an_abandoned_swap_that_landed() {
         node.link.state.lock().lost_answers_percent = 50;
         let outcome = world.env.timeout(LATENCY * steps, put(&writer, 5..9)).await;
         world.settle().await;
-        let files = world.node(&Config::default(), None).refresh().await.verify().await.unwrap();
+        let files =
+            world.node(&Config::default(), None).refresh().await.verify().await.unwrap().files;
         landed_unseen += u32::from(outcome.is_err() && files == 2);
     }
     assert!(landed_unseen > 0);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use tidemark_protocol::{Direction, Incarnation, KeyRange, Prefix, Settings, Timestamp};
+use tidemark_storage::Bucket;
 use tidemark_tree::{Config, PartitionMeta, Row, View, Warmth, Writer};
 
 use crate::world::{Node, World, head, key, put, records, value};
@@ -207,7 +208,29 @@ async fn a_corrupt_hot_set_is_only_a_cold_start() {
     let view = node.claim().await.view().unwrap();
     world.settle().await;
     assert!(read(&node, hot_rows()).await > 0);
-    assert_eq!(view.verify().await, Ok(files as u64));
+    assert_eq!(view.verify().await.map(|it| it.files), Ok(files as u64 - 1));
+}
+
+/// As after a restore, when the manifest names a hot set that has since been replaced and deleted.
+#[tokio::test(start_paused = true)]
+async fn a_hot_set_that_is_missing_or_corrupt_is_dropped_from_the_manifest() {
+    for is_missing in [true, false] {
+        let (world, node, writer) = warm().await;
+        let path = hot_set_part(&writer);
+        drop((node, writer));
+        match is_missing {
+            true => world.cloud.delete(&[path]).await.unwrap(),
+            false => world.write(&path, "noise").await,
+        }
+        let writer = world.node(&small(), None).claim().await;
+        if !is_missing {
+            writer.view().unwrap().verify().await.unwrap();
+        }
+        world.settle().await;
+        let view = world.node(&small(), None).refresh().await;
+        assert_eq!(view.hot_set_files().count(), 0);
+        assert_eq!(view.files().count(), world.files().await.len());
+    }
 }
 
 #[tokio::test(start_paused = true)]
