@@ -42,7 +42,7 @@ mod tests {
 
     #[test]
     fn an_object_over_4_mib_is_not_decoded() {
-        let decodes = |len| unseal::<String>(&seal(&"x".repeat(len))).is_ok();
+        let decodes = |len| decode::<String>(&encode(&"x".repeat(len))).is_ok();
         assert_eq!([decodes(4_000_000), decodes(4 << 20)], [true, false]);
     }
 
