@@ -1,4 +1,4 @@
-//! How much of its tail the owner may forget. No I/O.
+//! The floor: the offset below which the owner may drop its tail. No I/O.
 //!
 //! Any durable offset would be safe. Waiting for the standby keeps it able to serve the owner at
 //! once, should the primary die.
@@ -19,7 +19,7 @@ pub(crate) struct Floor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standby {
     /// It has loaded the durable offset.
-    Level,
+    CaughtUp,
     /// It has until then to load the next.
     Loading(Instant),
     /// There is none, or it is slow or silent.
@@ -43,23 +43,23 @@ impl Floor {
     pub fn deadline(&self) -> Option<Instant> {
         match self.standby {
             Standby::Loading(deadline) => Some(deadline),
-            Standby::Level | Standby::Lost => None,
+            Standby::CaughtUp | Standby::Lost => None,
         }
     }
 
-    /// A manifest was swapped in. After a drop its offset is lower than the last.
+    /// A manifest was committed. After a drop its offset is lower than the last.
     pub fn flushed(&mut self, durable: Offset, now: Instant) {
         self.durable = durable;
         if self.standby == Standby::Lost || durable < self.offset {
             self.offset = durable;
-        } else if self.standby == Standby::Level && durable > self.offset {
+        } else if self.standby == Standby::CaughtUp && durable > self.offset {
             self.standby = Standby::Loading(now + self.timeout);
         }
     }
 
     pub fn standby_loaded(&mut self, loaded: Offset, now: Instant) {
         if loaded >= self.durable {
-            (self.offset, self.standby) = (self.durable, Standby::Level);
+            (self.offset, self.standby) = (self.durable, Standby::CaughtUp);
         } else if loaded > self.offset {
             (self.offset, self.standby) = (loaded, Standby::Loading(now + self.timeout));
         }
@@ -76,7 +76,7 @@ mod tests {
 
     const NOW: Instant = Instant::at(Duration::ZERO);
 
-    fn level() -> Floor {
+    fn caught_up() -> Floor {
         let mut floor = Floor::new(Offset(10), Duration::from_secs(2));
         floor.standby_loaded(Offset(10), NOW);
         floor
@@ -84,7 +84,7 @@ mod tests {
 
     #[test]
     fn the_floor_waits_for_a_standby_that_keeps_up() {
-        let mut floor = level();
+        let mut floor = caught_up();
         floor.flushed(Offset(20), NOW);
         floor.flushed(Offset(30), NOW);
         assert_eq!(floor.offset(), Offset(10));
@@ -95,7 +95,7 @@ mod tests {
 
     #[test]
     fn without_a_standby_it_follows_the_durable_offset() {
-        let mut floor = level();
+        let mut floor = caught_up();
         floor.flushed(Offset(20), NOW);
         floor.standby_lost();
         floor.flushed(Offset(30), NOW);
@@ -104,8 +104,8 @@ mod tests {
     }
 
     #[test]
-    fn manifest_update_from_before_a_drop_cannot_lift_it_above_the_durable_offset() {
-        let mut floor = level();
+    fn a_manifest_update_from_before_a_drop_cannot_lift_it_above_the_durable_offset() {
+        let mut floor = caught_up();
         floor.flushed(Offset(0), NOW);
         floor.standby_loaded(Offset(10), NOW);
         assert_eq!(floor.offset(), Offset(0));
@@ -113,7 +113,7 @@ mod tests {
 
     #[test]
     fn a_standby_that_is_below_it_cannot_pull_it_down() {
-        let mut floor = level();
+        let mut floor = caught_up();
         floor.flushed(Offset(20), NOW);
         floor.standby_loaded(Offset(5), NOW);
         assert_eq!(floor.offset(), Offset(10));

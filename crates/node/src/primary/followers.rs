@@ -1,84 +1,84 @@
-//! Keeps a holding's standby, and the target of its move, up to date.
+//! Sends a primary's manifest updates to its followers: the standby and the move target.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_env::{Backoff, Instant};
+use tidemark_env::{Backoff, Env, Instant};
 use tidemark_protocol::wire::{Follow, reply, request};
-use tidemark_protocol::{Incarnation, Offset};
 use tidemark_rpc::Lane;
 use tidemark_tree::ManifestUpdate;
 
+use super::partition::Follower;
 use super::{PrimaryPartition, State};
+use crate::constants::{FOLLOW_BACKOFF, FOLLOW_POLL_INTERVAL, FOLLOW_TIMEOUT};
+use crate::counters::Counters;
+use crate::membership::Membership;
 
-/// How long a follower works on one request. A cold one needs several, and keeps what it has loaded.
-pub(crate) const FOLLOW_LIMIT: Duration = Duration::from_secs(30);
-/// A follower that is still downloading is asked this often, even if there is no news.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// Says whether the partition's task is idle, and so is not worth prewarming on another node.
+pub(crate) type IsIdle = Box<dyn Fn() -> bool + Send + Sync>;
 
-/// What a holding last heard from its standby, or from the target of its move.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Follower {
-    /// It is warm, and loads manifests about as fast as they come.
-    pub caught_up: bool,
-    /// Where the last manifest that it loaded stands.
-    pub loaded: Option<(Incarnation, Offset)>,
+pub(super) struct Followers {
+    pub env: Env,
+    pub member: Arc<Membership>,
+    pub counters: Arc<Counters>,
+    pub standby_timeout: Duration,
+    pub primary: Arc<PrimaryPartition>,
+    pub is_idle: IsIdle,
 }
 
-impl PrimaryPartition {
+impl Followers {
     /// Runs one feed for each follower that the placement names.
-    pub async fn keep_followers(self: &Arc<Self>) -> Infallible {
-        let context = &self.context;
-        let mut placement = context.member.placement_version();
-        let (mut feeds, mut named, mut named_move_target) = (BTreeMap::new(), Vec::new(), None);
+    pub async fn placement_loop(self: Arc<Self>) -> Infallible {
+        let (member, task) = (&self.member, &self.primary.id.task);
+        let mut placement = member.placement_version();
+        let (mut feeds, mut old_followers, mut old_target) = (BTreeMap::new(), Vec::new(), None);
         loop {
-            let followers = context.member.followers(&self.id.task);
-            let move_target = context.member.move_target(&self.id.task);
-            if followers != named || move_target != named_move_target {
-                // A standby that becomes the move target may have more to load. A target that becomes the
-                // standby is asked again, or on an idle partition it would never count as level.
+            let (followers, target) = (member.followers(task), member.move_target(task));
+            if followers != old_followers || target != old_target {
+                // A feed restarts when its follower changes roles. A new move target may have more to
+                // load, and a new standby of an idle partition would never count as caught up.
+                let is_target = |address: &String| target.as_ref() == Some(address);
                 let stays = |address: &String| {
                     followers.contains(address)
-                        && (followers.first() != Some(address) || named.first() == Some(address))
-                        && (move_target.as_ref() == Some(address))
-                            == (named_move_target.as_ref() == Some(address))
+                        && (followers.first() != Some(address)
+                            || old_followers.first() == Some(address))
+                        && is_target(address) == (old_target.as_ref() == Some(address))
                 };
                 feeds.retain(|address, _| stays(address));
-                self.state().followers.retain(|address, _| stays(address));
-                if followers.first() != named.first() {
-                    self.give_up_on_standby(&mut self.state());
+                self.primary.state().followers.retain(|address, _| stays(address));
+                if followers.first() != old_followers.first() {
+                    self.give_up_on_standby(&mut self.primary.state());
                 }
                 for address in &followers {
-                    let feed = || {
-                        self.clone().feed(address.clone(), move_target.as_ref() == Some(address))
-                    };
-                    feeds.entry(address.clone()).or_insert_with(|| context.env.spawn(feed()));
+                    let feed = || self.clone().feed(address.clone(), is_target(address));
+                    feeds.entry(address.clone()).or_insert_with(|| self.env.spawn(feed()));
                 }
-                (named, named_move_target) = (followers, move_target);
+                (old_followers, old_target) = (followers, target);
             }
             tokio::select! {
                 biased;
                 Ok(()) = placement.changed() => {}
-                never = self.limit_floor_wait() => match never {},
+                never = self.standby_timeout_loop() => match never {},
             }
         }
     }
 
-    async fn limit_floor_wait(&self) -> Infallible {
+    /// Lets the floor rise without a standby that misses its deadline.
+    async fn standby_timeout_loop(&self) -> Infallible {
         loop {
             match self.give_up_if_overdue() {
-                None => self.floor_waits.notified().await,
-                Some(deadline) => self.context.env.sleep_until(deadline).await,
+                None => self.primary.floor_waits.notified().await,
+                Some(deadline) => self.env.sleep_until(deadline).await,
             }
         }
     }
 
-    /// Gives the next deadline. It keeps the lock, or it could undo an answer that has just come.
+    /// Returns the next deadline. It checks and acts under one lock, so as not to undo a fresh answer.
     fn give_up_if_overdue(&self) -> Option<Instant> {
-        let mut state = self.state();
-        if state.floor.deadline()? <= self.context.env.now() {
+        let mut state = self.primary.state();
+        if state.floor.deadline()? <= self.env.now() {
             self.give_up_on_standby(&mut state);
         }
         state.floor.deadline()
@@ -86,101 +86,92 @@ impl PrimaryPartition {
 
     fn give_up_on_standby(&self, state: &mut State) {
         state.floor.standby_lost();
-        self.changed.notify_waiters();
+        self.primary.changed.notify_waiters();
     }
 
+    /// Sends the latest manifest whenever it changes, and polls a follower that is still warming.
     async fn feed(self: Arc<Self>, address: String, is_move_target: bool) {
-        let context = &self.context;
-        self.stay_behind(&address).await;
+        let Self { env, member, primary, .. } = &*self;
+        self.wait_while_idle(&address).await;
         if is_move_target {
-            self.writer.save_hot_set().await;
+            primary.writer.save_hot_set().await;
         }
-        let mut manifest_update = self.writer.manifest_update();
-        let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
+        let mut updates = primary.writer.manifest_update();
+        let mut backoff = Backoff::new(FOLLOW_BACKOFF[0], FOLLOW_BACKOFF[1]);
         loop {
-            let (latest, sent) = (manifest_update.borrow_and_update().clone(), context.env.now());
+            let (latest, sent) = (updates.borrow_and_update().clone(), env.now());
             let mut warm = true;
             if !latest.bytes.is_empty() {
                 let follow = request::Body::Follow(Follow {
-                    partition: Some(self.id.to_wire()),
+                    partition: Some(primary.id.to_wire()),
                     manifest_update: latest.bytes.clone(),
                     is_move_target,
                     last: false,
                 });
                 let reply = tokio::select! {
                     biased;
-                    reply = context.call_member(&address, Lane::Bulk, follow, FOLLOW_LIMIT * 2) => reply,
+                    reply = member.call(&address, Lane::Bulk, follow, FOLLOW_TIMEOUT * 2) => reply,
                     never = self.note_if_overdue(&address), if is_move_target => match never {},
                 };
                 let Ok(reply::Body::Followed(followed)) = reply else {
                     self.note_follower(&address, None, false);
-                    backoff.wait(&context.env).await;
+                    backoff.wait(env).await;
                     continue;
                 };
                 backoff.reset();
                 warm = followed.warm;
-                self.writer.note_followers_disk(followed.disk_percent);
-                let quick = context.env.now() - sent < context.config.standby_timeout;
-                let level = quick || !manifest_update.has_changed().unwrap_or(false);
-                self.note_follower(&address, Some(&latest), warm && level);
+                primary.writer.note_followers_disk(followed.disk_percent);
+                let quick = env.now() - sent < self.standby_timeout;
+                let keeps_up = quick || !updates.has_changed().unwrap_or(false);
+                self.note_follower(&address, Some(&latest), warm && keeps_up);
             }
             tokio::select! {
                 biased;
-                changed = manifest_update.changed() => if changed.is_err() { return },
-                () = context.env.sleep(ASK_AGAIN_AFTER), if !warm => {}
+                changed = updates.changed() => if changed.is_err() { return },
+                () = env.sleep(FOLLOW_POLL_INTERVAL), if !warm => {}
             }
         }
     }
 
-    /// Runs beside a request to a move target. One that is this slow no longer counts as warm.
+    /// Runs during a request to a move target, which stops counting as caught up if it is slow.
     async fn note_if_overdue(&self, move_target: &str) -> Infallible {
-        self.context.env.sleep(self.context.config.standby_timeout).await;
-        if let Some(follower) = self.state().followers.get_mut(move_target) {
+        self.env.sleep(self.standby_timeout).await;
+        if let Some(follower) = self.primary.state().followers.get_mut(move_target) {
             follower.caught_up = false;
         }
         std::future::pending().await
     }
 
-    /// Completes once the partition is not dormant. Until then, no move waits for it.
-    async fn stay_behind(&self, address: &str) {
-        let is_dormant = || self.context.partitions.is_dormant(&self.id);
-        if is_dormant() {
-            self.context.counters.left_behind.add(1);
-            let manifest_update = self.writer.manifest_update().borrow().clone();
-            let loaded = Some((manifest_update.incarnation, manifest_update.offset));
-            self.state().followers.insert(address.to_owned(), Follower { caught_up: true, loaded });
-            while is_dormant() {
-                self.context.env.sleep(ASK_AGAIN_AFTER).await;
+    /// Meanwhile the follower is reported as caught up, so that no move waits for an idle task.
+    async fn wait_while_idle(&self, address: &str) {
+        if (self.is_idle)() {
+            self.counters.idle_partitions_not_prewarmed.add(1);
+            let latest = self.primary.writer.manifest_update().borrow().clone();
+            let loaded = Some((latest.incarnation, latest.offset));
+            let follower = Follower { caught_up: true, loaded };
+            self.primary.state().followers.insert(address.to_owned(), follower);
+            while (self.is_idle)() {
+                self.env.sleep(FOLLOW_POLL_INTERVAL).await;
             }
-            self.state().followers.remove(address);
+            self.primary.state().followers.remove(address);
         }
     }
 
-    fn note_follower(
-        &self,
-        address: &str,
-        manifest_update: Option<&ManifestUpdate>,
-        caught_up: bool,
-    ) {
-        let followers = self.context.member.followers(&self.id.task);
+    /// Records the `update` that a follower has loaded, if any. The standby's answer moves the floor.
+    fn note_follower(&self, address: &str, update: Option<&ManifestUpdate>, caught_up: bool) {
+        let followers = self.member.followers(&self.primary.id.task);
         let Some(rank) = followers.iter().position(|follower| follower == address) else { return };
-        let (mut state, loaded) = (
-            self.state(),
-            manifest_update
-                .map(|manifest_update| (manifest_update.incarnation, manifest_update.offset)),
-        );
+        let loaded = update.map(|update| (update.incarnation, update.offset));
+        let mut state = self.primary.state();
         state.followers.insert(address.to_owned(), Follower { caught_up, loaded });
         if rank == 0 {
             // An offset from before a drop need not be the end of any segment since.
-            match manifest_update.filter(|manifest_update| {
-                manifest_update.incarnation >= state.ledger.durable().incarnation
-            }) {
-                Some(manifest_update) => {
-                    state.floor.standby_loaded(manifest_update.offset, self.context.env.now())
-                }
+            match update.filter(|update| update.incarnation >= state.offsets.durable().incarnation)
+            {
+                Some(update) => state.floor.standby_loaded(update.offset, self.env.now()),
                 None => state.floor.standby_lost(),
             }
-            self.changed.notify_waiters();
+            self.primary.changed.notify_waiters();
         }
     }
 }

@@ -1,29 +1,33 @@
-//! A segment's way into a holding.
+//! A segment's way into a primary: back-pressure, multipart uploads, and applying it.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_env::Instant;
+use parking_lot::MutexGuard;
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Records, Refusal, Timestamp, wire};
-use tidemark_tree::UnflushedBatch;
+use tidemark_tree::{Forest, UnflushedBatch};
+use tokio::sync::Notify;
 
 use super::{PrimaryPartition, State};
-use crate::context::refusal;
+use crate::constants::{
+    MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_SPILL_BYTES, UNFLUSHED_FAIR_SHARE_FACTOR,
+    UPLOAD_TIMEOUT,
+};
+use crate::counters::Counters;
+use crate::refusals::{refusal, with_storage_timeout};
 
-/// A segment is held back this long at most. If debt asks for more, it is refused as busy.
-const LONGEST_DELAY: Duration = Duration::from_millis(500);
-/// The parts of a segment are forgotten if the next one takes longer than this.
-const UPLOAD_LIMIT: Duration = Duration::from_secs(30);
-/// When memory is short, parts move to storage as soon as there is this much of them.
-const SMALLEST_SPILL_BYTES: u64 = 4 << 20;
-/// From this share of their memory on, unflushed segments are flushed early.
-pub(crate) const CROWDED_SHARE: f64 = 0.7;
-/// A partition may hold this many times the room that is still free. So those who hold the most
-/// are refused first, and leave some for the others.
-const GREED: f64 = 4.0;
+/// Signals that unflushed segments are running out of memory, for the parts that can free some.
+#[derive(Default)]
+pub(crate) struct MemoryPressure {
+    /// They have reached [`MEMORY_PRESSURE_FRACTION`] of their budget.
+    pub high: Notify,
+    /// A segment was refused.
+    pub exhausted: Notify,
+}
 
 /// A checked `wire::Append`: a whole segment, or one part of a large one.
-pub(crate) struct Delivery {
+pub(crate) struct CheckedAppend {
     epoch: Epoch,
     start: Offset,
     end: Offset,
@@ -32,9 +36,9 @@ pub(crate) struct Delivery {
     flush: bool,
 }
 
-impl Delivery {
+impl CheckedAppend {
     pub fn from_wire(append: &wire::Append) -> Result<Self, Invalid> {
-        // The copy lets go of the network's buffer, which may be many times as large.
+        // Copying frees the network's buffer, which may be many times as large.
         let records = Records::parse(Bytes::copy_from_slice(&append.records))?;
         if records.checksum() != append.checksum {
             return Err(Invalid::new("the segment does not match its checksum"));
@@ -54,9 +58,9 @@ impl Delivery {
 }
 
 /// The parts of one segment so far. Nothing reads them until the last has come.
-pub(crate) struct Upload {
+pub(super) struct Upload {
     /// The upload's id, and the segment's epoch and offsets.
-    name: (u64, Epoch, Offset, Offset),
+    key: (u64, Epoch, Offset, Offset),
     next_index: u32,
     record_count: u64,
     stream_time: Timestamp,
@@ -71,133 +75,162 @@ impl Upload {
     }
 }
 
-impl PrimaryPartition {
+/// Applies segments to any of the node's primaries, within the memory that they share.
+pub(crate) struct Ingest {
+    pub env: Env,
+    pub forest: Forest,
+    pub flush_bytes: u64,
+    pub pressure: Arc<MemoryPressure>,
+    pub counters: Arc<Counters>,
+}
+
+impl Ingest {
     /// Applies a segment whole, or not at all.
-    pub async fn append(&self, delivery: Delivery) -> Result<wire::Progress, Refusal> {
-        if delivery.part.index == 0 && !delivery.records.is_empty() {
-            self.admit(&delivery).await?;
+    pub async fn append(
+        &self,
+        primary: &PrimaryPartition,
+        append: CheckedAppend,
+    ) -> Result<wire::Progress, Refusal> {
+        if append.part.index == 0 && !append.records.is_empty() {
+            self.admit(primary, &append).await?;
         }
         let mut upload = {
-            let mut state = self.state_for(&delivery)?;
-            let upload = self.gather(&mut state, &delivery)?;
-            if delivery.part.last {
-                self.apply(&mut state, upload, &delivery);
-                return Ok(self.progress(&mut state));
+            let mut state = state_for(primary, &append)?;
+            let upload = add_part(primary, &mut state, &append)?;
+            if append.part.last {
+                self.apply(primary, &mut state, upload, &append);
+                return Ok(primary.progress(&mut state));
             }
             upload
         };
-        self.spill_if_large(&mut upload).await?;
-        let mut state = self.state_for(&delivery)?;
-        upload.expires = self.context.env.now() + UPLOAD_LIMIT;
+        self.spill_if_large(primary, &mut upload).await?;
+        let mut state = state_for(primary, &append)?;
+        upload.expires = self.env.now() + UPLOAD_TIMEOUT;
         // If the owner has started over meanwhile, its newer upload stays.
         state.upload.get_or_insert(upload);
-        self.flush_wanted.notify_one();
-        Ok(self.progress(&mut state))
+        primary.flush_wanted.notify_one();
+        Ok(primary.progress(&mut state))
     }
 
-    fn state_for(
+    /// Back-pressure: a write stall for the partition's compaction debt, and a fair share of memory.
+    async fn admit(
         &self,
-        delivery: &Delivery,
-    ) -> Result<parking_lot::MutexGuard<'_, State>, Refusal> {
-        let state = self.leased_state()?;
-        state.ledger.check_segment(delivery.epoch, delivery.start)?;
-        Ok(state)
-    }
-
-    /// Back-pressure: for the node's memory, and for this partition's compaction debt.
-    async fn admit(&self, delivery: &Delivery) -> Result<(), Refusal> {
-        let context = &self.context;
-        let (delay, own_bytes) = {
-            let state = self.state_for(delivery)?;
-            (state.not_before - context.env.now(), state.schedule.unflushed_bytes())
+        primary: &PrimaryPartition,
+        append: &CheckedAppend,
+    ) -> Result<(), Refusal> {
+        let (stall, own_bytes) = {
+            let state = state_for(primary, append)?;
+            (state.stalled_until - self.env.now(), state.schedule.unflushed_bytes())
         };
-        if !delay.is_zero() {
-            context.env.sleep(delay.min(LONGEST_DELAY)).await;
+        if !stall.is_zero() {
+            self.env.sleep(stall.min(MAX_WRITE_STALL)).await;
         }
-        let share = context.forest.unflushed_share();
-        if share >= CROWDED_SHARE {
-            context.memory_wanted.notify_one();
+        let share = self.forest.unflushed_share();
+        if share >= MEMORY_PRESSURE_FRACTION {
+            self.pressure.high.notify_one();
         }
-        let free_bytes = (1.0 - share) * context.forest.unflushed_room_bytes() as f64;
-        if own_bytes as f64 >= GREED * free_bytes {
-            context.memory_exhausted.notify_waiters();
-            return Err(Refusal::new(
-                Reason::Busy,
-                "the node's memory is full of unflushed segments",
-            ));
+        let free_bytes = (1.0 - share) * self.forest.unflushed_room_bytes() as f64;
+        if own_bytes as f64 >= UNFLUSHED_FAIR_SHARE_FACTOR * free_bytes {
+            self.pressure.exhausted.notify_waiters();
+            let message = "the node's memory is full of unflushed segments";
+            return Err(Refusal::new(Reason::Busy, message));
         }
-        if delay > LONGEST_DELAY {
+        if stall > MAX_WRITE_STALL {
             return Err(Refusal::new(Reason::Busy, "the partition's compactions are behind"));
         }
         Ok(())
     }
 
-    /// Joins the delivery to the parts before it.
-    fn gather(&self, state: &mut State, delivery: &Delivery) -> Result<Upload, Refusal> {
-        let (records, index) = (&delivery.records, delivery.part.index);
-        let name = (delivery.part.upload, delivery.epoch, delivery.start, delivery.end);
-        let mut upload = if index == 0 {
-            state.upload = None;
-            let (stream_time, expires) = (state.ledger.applied().stream_time, Instant::default());
-            Upload {
-                name,
-                next_index: 0,
-                record_count: 0,
-                stream_time,
-                spilled: vec![],
-                in_memory: vec![],
-                expires,
-            }
-        } else {
-            let earlier =
-                state.upload.take_if(|upload| (upload.name, upload.next_index) == (name, index));
-            earlier.ok_or_else(|| Refusal {
-                applied: delivery.start.0,
-                ..Refusal::new(
-                    Reason::WrongOffset,
-                    format!("the parts before part {index} are not here"),
-                )
-            })?
-        };
-        upload.next_index = index.saturating_add(1);
-        upload.record_count += records.len() as u64;
-        if upload.record_count > delivery.end.0 - delivery.start.0 {
-            return Err(Invalid::new("the segment holds more records than offsets").into());
-        }
-        if !records.is_empty() {
-            upload.in_memory.push(self.writer.batch(records.clone(), upload.stream_time));
-            upload.stream_time = upload.stream_time.max(records.latest());
-        }
-        Ok(upload)
-    }
-
-    async fn spill_if_large(&self, upload: &mut Upload) -> Result<(), Refusal> {
-        let (context, size_bytes) = (&self.context, upload.memory_bytes());
-        let crowded = context.forest.unflushed_share() >= CROWDED_SHARE;
-        if size_bytes >= context.config.flush_bytes
-            || (crowded && size_bytes >= SMALLEST_SPILL_BYTES)
-        {
+    /// Writes an upload's parts to object storage, so that a segment may be larger than memory.
+    async fn spill_if_large(
+        &self,
+        primary: &PrimaryPartition,
+        upload: &mut Upload,
+    ) -> Result<(), Refusal> {
+        let size_bytes = upload.memory_bytes();
+        let is_pressed = self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION;
+        if size_bytes >= self.flush_bytes || (is_pressed && size_bytes >= MIN_SPILL_BYTES) {
             let spill = async {
-                self.writer.spill(std::mem::take(&mut upload.in_memory)).await.map_err(refusal)
+                primary.writer.spill(std::mem::take(&mut upload.in_memory)).await.map_err(refusal)
             };
-            let spilled = context.within(UPLOAD_LIMIT, spill).await?;
+            let spilled = with_storage_timeout(&self.env, UPLOAD_TIMEOUT, spill).await?;
             upload.spilled.push(spilled);
         }
         Ok(())
     }
 
-    fn apply(&self, state: &mut State, upload: Upload, delivery: &Delivery) {
-        let context = &self.context;
+    fn apply(
+        &self,
+        primary: &PrimaryPartition,
+        state: &mut State,
+        upload: Upload,
+        append: &CheckedAppend,
+    ) {
         let batches = || upload.spilled.iter().chain(&upload.in_memory);
         let size_bytes = batches().map(UnflushedBatch::size_bytes).sum();
-        state.ledger.apply(batches().cloned(), delivery.end, upload.stream_time);
-        state.not_before = context.env.now() + self.writer.delay(size_bytes);
-        self.flush_in_time(state, size_bytes);
-        if delivery.flush {
-            self.flush_for_owner(state);
+        state.offsets.apply(batches().cloned(), append.end, upload.stream_time);
+        state.stalled_until = self.env.now() + primary.writer.delay(size_bytes);
+        if state.schedule.add(&self.env, size_bytes) {
+            primary.flush_wanted.notify_one();
         }
-        self.changed.notify_waiters();
-        context.counters.applied_segments.add(1);
-        context.counters.applied_records.add(upload.record_count as usize);
+        if append.flush {
+            primary.flush_for_owner(state);
+        }
+        primary.changed.notify_waiters();
+        self.counters.applied_segments.add(1);
+        self.counters.applied_records.add(upload.record_count as usize);
     }
+}
+
+/// The primary's state, if the lease runs and the segment has the right epoch and offset.
+fn state_for<'a>(
+    primary: &'a PrimaryPartition,
+    append: &CheckedAppend,
+) -> Result<MutexGuard<'a, State>, Refusal> {
+    let state = primary.leased_state()?;
+    state.offsets.check_segment(append.epoch, append.start)?;
+    Ok(state)
+}
+
+/// Takes the upload out of `state`, or starts one, and adds `append` to it.
+fn add_part(
+    primary: &PrimaryPartition,
+    state: &mut State,
+    append: &CheckedAppend,
+) -> Result<Upload, Refusal> {
+    let (records, index) = (&append.records, append.part.index);
+    let key = (append.part.upload, append.epoch, append.start, append.end);
+    let mut upload = if index == 0 {
+        state.upload = None;
+        let (stream_time, expires) = (state.offsets.applied().stream_time, Instant::default());
+        Upload {
+            key,
+            next_index: 0,
+            record_count: 0,
+            stream_time,
+            spilled: vec![],
+            in_memory: vec![],
+            expires,
+        }
+    } else {
+        let earlier =
+            state.upload.take_if(|upload| (upload.key, upload.next_index) == (key, index));
+        earlier.ok_or_else(|| Refusal {
+            applied: append.start.0,
+            ..Refusal::new(
+                Reason::WrongOffset,
+                format!("the parts before part {index} are missing"),
+            )
+        })?
+    };
+    upload.next_index = index.saturating_add(1);
+    upload.record_count += records.len() as u64;
+    if upload.record_count > append.end.0 - append.start.0 {
+        return Err(Invalid::new("the segment holds more records than offsets").into());
+    }
+    if !records.is_empty() {
+        upload.in_memory.push(primary.writer.batch(records.clone(), upload.stream_time));
+        upload.stream_time = upload.stream_time.max(records.latest());
+    }
+    Ok(upload)
 }

@@ -1,4 +1,4 @@
-//! What the node has done, in all and for each job, second by second.
+//! Samples the activity of the node and of each job once a second, and keeps the last three minutes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,14 +8,13 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::Name;
 use tidemark_protocol::wire::Activity;
-use tidemark_storage::Requests;
+use tidemark_storage::{MeteredBucket, Requests};
 use tidemark_tree::Hits;
 
-use super::Counter;
-use crate::context::Context;
-
-/// Long enough to span several flushes of every partition, so that their cost can be told.
-pub(crate) const KEPT_S: u64 = 180;
+use crate::constants::HISTORY_S;
+use crate::counters::Counter;
+use crate::membership::Membership;
+use crate::registry::Registry;
 
 pub(crate) struct History {
     began: Instant,
@@ -61,7 +60,7 @@ impl Series {
     fn push(&mut self, second: u64, activity: Activity) {
         self.total += &activity;
         self.max_runs = activity.max_runs;
-        while self.samples.pop_front_if(|(old, _)| *old + KEPT_S <= second).is_some() {}
+        while self.samples.pop_front_if(|(old, _)| *old + HISTORY_S <= second).is_some() {}
         if activity != (Activity { max_runs: activity.max_runs, ..Activity::default() }) {
             self.samples.push_back((second, activity));
         }
@@ -77,61 +76,72 @@ impl Series {
     pub fn seconds(&self, last: u64) -> Vec<Activity> {
         let mut samples = self.samples.iter().peekable();
         let mut at = |second| {
-            // A tree has the runs that it was left with until the next flush or compaction.
+            // The number of runs stays the same through idle seconds.
             let max_runs = samples.peek().map_or(self.max_runs, |(_, next)| next.max_runs);
             let found = samples.next_if(|(at, _)| *at <= second);
             found.map_or(Activity { max_runs, ..Activity::default() }, |(_, it)| it.clone())
         };
-        (last.saturating_sub(KEPT_S) + 1..=last).map(&mut at).collect()
+        (last.saturating_sub(HISTORY_S) + 1..=last).map(&mut at).collect()
     }
 }
 
-pub(crate) async fn keep_history(context: Arc<Context>) {
-    let (env, began) = (&context.env, context.history.began);
-    let mut second = 0;
-    loop {
-        env.sleep_until(began + Duration::from_secs(second + 1)).await;
-        second = (env.now() - began).as_secs().max(second + 1);
-        sample(&context, second);
-    }
+pub(crate) struct Sampler {
+    pub env: Env,
+    pub member: Arc<Membership>,
+    pub registry: Arc<Registry>,
+    pub meter: Arc<MeteredBucket>,
+    pub history: Arc<History>,
 }
 
-fn sample(context: &Context, second: u64) {
-    let mut jobs = BTreeMap::<Name, (Activity, Hits)>::new();
-    for partition in context.partitions.all() {
-        // Anyone can make up a name. Only those that exist are worth a history.
-        if partition.tree.view().is_none() {
-            continue;
+impl Sampler {
+    pub async fn sample_loop(self) {
+        let (env, began) = (&self.env, self.history.began);
+        let mut second = 0;
+        loop {
+            env.sleep_until(began + Duration::from_secs(second + 1)).await;
+            second = (env.now() - began).as_secs().max(second + 1);
+            self.sample(second);
         }
-        let job = jobs.entry(partition.id.task.job.clone());
-        let (activity, _) = job.or_insert_with(|| (Activity::default(), partition.tree.job_hits()));
-        let (reads, records) = partition.take_work();
-        let health = partition.examine(context).and_then(|report| report.health);
-        let max_runs = health.map_or(0, |health| health.max_runs);
-        *activity += &Activity { reads, records, max_runs, ..Activity::default() };
     }
-    let mut requests = context.meter.take_requests();
-    let (history, mut past) = (&context.history, context.history.past());
-    past.jobs.retain(|job, _| jobs.contains_key(job));
-    let mut all = Activity::default();
-    for (job, (mut activity, hits)) in jobs {
-        activity += &paid(requests.remove(job.as_str()).unwrap_or_default());
-        let series = past.jobs.entry(job).or_default();
-        let before = std::mem::replace(&mut series.hits, hits);
-        activity.memory_hits = hits.memory.saturating_sub(before.memory);
-        activity.disk_hits = hits.disk.saturating_sub(before.disk);
-        activity.misses = hits.misses.saturating_sub(before.misses);
-        all += &activity;
-        series.push(second, activity);
+
+    fn sample(&self, second: u64) {
+        let mut jobs = BTreeMap::<Name, (Activity, Hits)>::new();
+        for replica in self.registry.all() {
+            // A request can name any job, so only those with a manifest get a history.
+            if replica.tree.view().is_none() {
+                continue;
+            }
+            let job = jobs.entry(replica.id.task.job.clone());
+            let (activity, _) =
+                job.or_insert_with(|| (Activity::default(), replica.tree.job_hits()));
+            let (reads, records) = replica.health.take_work(&replica.work);
+            let health = replica.report(&self.env, &self.member).and_then(|report| report.health);
+            let max_runs = health.map_or(0, |health| health.max_runs);
+            *activity += &Activity { reads, records, max_runs, ..Activity::default() };
+        }
+        let mut requests = self.meter.take_requests();
+        let (history, mut past) = (&self.history, self.history.past());
+        past.jobs.retain(|job, _| jobs.contains_key(job));
+        let mut all = Activity::default();
+        for (job, (mut activity, hits)) in jobs {
+            activity += &storage_activity(requests.remove(job.as_str()).unwrap_or_default());
+            let series = past.jobs.entry(job).or_default();
+            let before = std::mem::replace(&mut series.hits, hits);
+            activity.memory_hits = hits.memory.saturating_sub(before.memory);
+            activity.disk_hits = hits.disk.saturating_sub(before.disk);
+            activity.misses = hits.misses.saturating_sub(before.misses);
+            all += &activity;
+            series.push(second, activity);
+        }
+        requests.into_values().for_each(|requests| all += &storage_activity(requests));
+        all.timed_reads = history.timed_reads.iter().map(Counter::take).collect();
+        all.timed_us = history.timed_us.take();
+        past.node.push(second, all);
+        past.second = second;
     }
-    requests.into_values().for_each(|requests| all += &paid(requests));
-    all.timed_reads = history.timed_reads.iter().map(Counter::take).collect();
-    all.timed_us = history.timed_us.take();
-    past.node.push(second, all);
-    past.second = second;
 }
 
-fn paid(Requests { gets, puts, failures }: Requests) -> Activity {
+fn storage_activity(Requests { gets, puts, failures }: Requests) -> Activity {
     Activity { gets, puts, failures, ..Activity::default() }
 }
 

@@ -1,22 +1,20 @@
-//! One round of a read: keys and ranges that are looked up side by side.
+//! Looks up many keys and ranges concurrently, on several threads if there are enough of them.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
+use tidemark_env::Env;
 use tidemark_protocol::{Direction, KeyRange, Page, wire};
-use tidemark_tree::{Error, ReadMemory, Row, View};
+use tidemark_tree::{Error, Forest, ReadMemory, Row, View};
+use tokio::sync::Semaphore;
 
 use super::source::Source;
-use crate::context::Context;
+use crate::constants::{
+    FAN_OUT_CHUNK_LOOKUPS, MAX_FAN_OUT_LOOKUPS, MAX_PAGE_ROWS, MIN_FAN_OUT_LOOKUPS,
+};
 
-const MAX_PAGE_ROWS: usize = 16_384;
-/// A round of this many lookups is worth waking other threads for, each with a share of them.
-const SPREAD_QUERIES: usize = 128;
-const SHARE_QUERIES: usize = 24;
-/// No more are shared out at once. Those threads also renew the lease, so reads must not queue there.
-pub(crate) const MAX_SPREAD_QUERIES: usize = 1024;
 /// What a row or a lookup takes on the wire beside its key and value, at most.
 const FRAMING_BYTES: usize = 24;
 
@@ -36,12 +34,12 @@ impl<'a> Query<'a> {
     }
 }
 
-/// How much a round's lookups may take.
+/// How much memory a multi-get's results may take.
 #[derive(Clone, Copy)]
 pub(super) struct Limits<'a> {
     pub page_bytes: usize,
     pub memory: &'a Arc<ReadMemory>,
-    /// The round begins with the request's first lookup, which must get its result.
+    /// It includes the request's first lookup, which gets its result even if memory is short.
     pub has_first: bool,
 }
 
@@ -50,22 +48,36 @@ pub(super) enum Found {
     Page(Page),
 }
 
-/// Gives a result for each query, up to the first that has no room. Each comes with the index of its store among the `sources`.
-pub(super) async fn run_round(
-    context: &Context,
-    sources: &[Source],
-    round: &[(usize, Query<'_>)],
-    limits: Limits<'_>,
-) -> Vec<Result<Found, Error>> {
-    let is_worth_it = round.len() >= SPREAD_QUERIES && !context.forest.disk_is_busy();
-    let count = round.len().min(MAX_SPREAD_QUERIES) as u32;
-    match is_worth_it.then(|| context.spreading.try_acquire_many(count)) {
-        Some(Ok(_room)) => Box::pin(spread(context, sources, round, limits)).await,
-        _ => find_all(|index| &sources[index].view, round, limits).await,
+pub(crate) struct MultiGet {
+    env: Env,
+    forest: Forest,
+    /// A permit for each lookup that may be fanned out to other threads.
+    fan_out: Semaphore,
+}
+
+impl MultiGet {
+    pub fn new(env: Env, forest: Forest) -> Self {
+        Self { env, forest, fan_out: Semaphore::new(MAX_FAN_OUT_LOOKUPS) }
+    }
+
+    /// Returns a result for each query, up to the first that memory has no room for. Each query comes
+    /// with the index of its store in `sources`.
+    pub(super) async fn run(
+        &self,
+        sources: &[Source],
+        queries: &[(usize, Query<'_>)],
+        limits: Limits<'_>,
+    ) -> Vec<Result<Found, Error>> {
+        let is_worth_it = queries.len() >= MIN_FAN_OUT_LOOKUPS && !self.forest.disk_is_busy();
+        let count = queries.len().min(MAX_FAN_OUT_LOOKUPS) as u32;
+        match is_worth_it.then(|| self.fan_out.try_acquire_many(count)) {
+            Some(Ok(_permits)) => Box::pin(fan_out(&self.env, sources, queries, limits)).await,
+            _ => find_all(|index| &sources[index].view, queries, limits).await,
+        }
     }
 }
 
-/// Runs `queries` side by side. A key that the filters rule out needs no future.
+/// Runs `queries` concurrently on this thread. A key that the filters rule out needs no future.
 async fn find_all<'a>(
     view: impl Fn(usize) -> &'a View,
     queries: &[(usize, Query<'a>)],
@@ -74,16 +86,15 @@ async fn find_all<'a>(
     let ranges: Vec<_> =
         queries.iter().filter_map(|(_, query)| query.range()).map(keys_of).collect();
     let Limits { page_bytes, memory, has_first } = limits;
-    let allowance =
-        |findings: &Findings| memory.allowance(has_first && findings.results.is_empty());
-    let (mut ranges, mut findings) = (ranges.iter(), Findings::with_capacity(queries.len()));
+    let allowance = |results: &Results| memory.allowance(has_first && results.ready.is_empty());
+    let (mut ranges, mut results) = (ranges.iter(), Results::with_capacity(queries.len()));
     for queries in queries.chunk_by(|left, right| left.0 == right.0) {
         let view = view(queries[0].0);
         for get in view.gets(queries.iter().filter_map(|(_, query)| query.key())) {
             if get.is_absent() {
-                findings.results.push(Ok(Found::ABSENT));
-            } else if !findings.start(get.row(allowance(&findings)).map_ok(Found::of_row)) {
-                return findings.finish().await;
+                results.ready.push(Ok(Found::ABSENT));
+            } else if !results.start(get.row(allowance(&results)).map_ok(Found::of_row)) {
+                return results.finish().await;
             }
         }
         let asked = queries.iter().filter_map(|(_, query)| query.range());
@@ -93,77 +104,79 @@ async fn find_all<'a>(
                 0 => MAX_PAGE_ROWS,
                 limit => MAX_PAGE_ROWS.min(limit as usize),
             };
-            let page = walk.page(direction, max_rows, page_bytes, allowance(&findings));
-            if !findings.start(page.map_ok(Found::Page)) {
-                return findings.finish().await;
+            let page = walk.page(direction, max_rows, page_bytes, allowance(&results));
+            if !results.start(page.map_ok(Found::Page)) {
+                return results.finish().await;
             }
         }
     }
-    findings.finish().await
+    results.finish().await
 }
 
 fn keys_of(range: &wire::Range) -> KeyRange {
     KeyRange { start: range.start.clone(), end: range.end.clone() }
 }
 
-/// The results of a round, in order.
-struct Findings<'a> {
-    results: Vec<Result<Found, Error>>,
-    /// Those that have yet to come, each with its place among the results.
+/// The results of a multi-get, in order.
+struct Results<'a> {
+    /// With a placeholder for each that is waiting.
+    ready: Vec<Result<Found, Error>>,
+    /// Those that have yet to come, each with its index in `ready`.
     waiting: Vec<(usize, BoxFuture<'a, Result<Found, Error>>)>,
 }
 
-impl<'a> Findings<'a> {
+impl<'a> Results<'a> {
     fn with_capacity(count: usize) -> Self {
-        Self { results: Vec::with_capacity(count), waiting: Vec::new() }
+        Self { ready: Vec::with_capacity(count), waiting: Vec::new() }
     }
 
-    /// These futures are large and mostly ready at once. So each is done, and its memory free for
-    /// the next, before that is made. Says whether the reply has room for more.
+    /// Polls `find` once. These futures are large and mostly ready at once, so each is freed before
+    /// the next is allocated. Returns whether the reply has room for more.
     fn start(&mut self, find: impl Future<Output = Result<Found, Error>> + Send + 'a) -> bool {
         let mut find = find.boxed();
         let found = find.as_mut().now_or_never();
         if found.is_none() {
-            self.waiting.push((self.results.len(), find));
+            self.waiting.push((self.ready.len(), find));
         }
-        !matches!(self.results.push_mut(found.unwrap_or(Ok(Found::ABSENT))), Err(Error::NoRoom))
+        !matches!(self.ready.push_mut(found.unwrap_or(Ok(Found::ABSENT))), Err(Error::NoRoom))
     }
 
     async fn finish(mut self) -> Vec<Result<Found, Error>> {
-        let (places, waiting): (Vec<_>, Vec<_>) = self.waiting.into_iter().unzip();
-        for (place, result) in places.into_iter().zip(join_all(waiting).await) {
-            self.results[place] = result;
+        let (indexes, waiting): (Vec<_>, Vec<_>) = self.waiting.into_iter().unzip();
+        for (index, result) in indexes.into_iter().zip(join_all(waiting).await) {
+            self.ready[index] = result;
         }
-        self.results
+        self.ready
     }
 }
 
-/// Shares a round out among the node's threads, or one thread's speed would bound a busy task's.
-async fn spread(
-    context: &Context,
+/// Splits a multi-get among the node's threads, so that one thread's speed does not bound a busy task.
+async fn fan_out(
+    env: &Env,
     sources: &[Source],
-    round: &[(usize, Query<'_>)],
+    queries: &[(usize, Query<'_>)],
     limits: Limits<'_>,
 ) -> Vec<Result<Found, Error>> {
-    let start = |(index, share): (usize, &[(usize, Query<'_>)])| {
+    let start = |(index, chunk): (usize, &[(usize, Query<'_>)])| {
         let (page_bytes, memory) = (limits.page_bytes, limits.memory.clone());
         let has_first = limits.has_first && index == 0;
-        let (view, mut store) = (sources[share[0].0].view.clone(), wire::StoreRead::default());
-        for (_, query) in share {
+        let (view, mut store) = (sources[chunk[0].0].view.clone(), wire::StoreRead::default());
+        for (_, query) in chunk {
             match *query {
                 Query::Key(key) => store.keys.push(key.clone()),
                 Query::Range(range) => store.ranges.push(range.clone()),
             }
         }
-        context.env.spawn(async move {
+        env.spawn(async move {
             let queries =
                 store.keys.iter().map(Query::Key).chain(store.ranges.iter().map(Query::Range));
             let queries: Vec<_> = queries.map(|query| (0, query)).collect();
             find_all(|_| &view, &queries, Limits { page_bytes, memory: &memory, has_first }).await
         })
     };
-    let shares = round.chunk_by(|a, b| a.0 == b.0).flat_map(|store| store.chunks(SHARE_QUERIES));
-    let started: Vec<_> = shares.enumerate().map(start).collect();
+    let chunks =
+        queries.chunk_by(|a, b| a.0 == b.0).flat_map(|store| store.chunks(FAN_OUT_CHUNK_LOOKUPS));
+    let started: Vec<_> = chunks.enumerate().map(start).collect();
     join_all(started).await.into_iter().flatten().collect()
 }
 

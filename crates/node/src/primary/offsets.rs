@@ -1,12 +1,15 @@
-//! Which segments a partition accepts, and what its next manifest must say. No I/O.
+//! A primary's applied and durable offsets: which segments it accepts, and what its next manifest
+//! must say. No I/O.
 
 use std::collections::VecDeque;
 
 use tidemark_protocol::{Epoch, Offset, Reason, Refusal, Timestamp};
 use tidemark_tree::PartitionMeta;
 
+use crate::refusals::unknown_store;
+
 /// A partition as its primary knows it. `B` is a batch of records.
-pub(crate) struct Ledger<B> {
+pub(crate) struct Offsets<B> {
     /// What the last manifest says.
     durable: PartitionMeta,
     /// What the next one will say. An open or a drop changes this first.
@@ -17,12 +20,8 @@ pub(crate) struct Ledger<B> {
     flushing: VecDeque<usize>,
 }
 
-pub(crate) fn unknown_store() -> Refusal {
-    Refusal::new(Reason::UnknownStore, "the partition was never opened, or was dropped")
-}
-
-impl<B: Clone> Ledger<B> {
-    /// A partition with no manifest has the default head.
+impl<B: Clone> Offsets<B> {
+    /// A partition with no manifest starts from the default.
     pub fn new(durable: PartitionMeta) -> Self {
         Self { applied: durable.clone(), durable, unflushed: Vec::new(), flushing: VecDeque::new() }
     }
@@ -41,7 +40,7 @@ impl<B: Clone> Ledger<B> {
 
     /// Whether no open or drop is waiting for its manifest.
     pub fn is_settled(&self) -> bool {
-        let ownership = |head: &PartitionMeta| (head.epoch, head.incarnation, head.ready_at);
+        let ownership = |meta: &PartitionMeta| (meta.epoch, meta.incarnation, meta.ready_at);
         ownership(&self.applied) == ownership(&self.durable)
     }
 
@@ -81,7 +80,7 @@ impl<B: Clone> Ledger<B> {
         Ok(())
     }
 
-    /// Applies a segment that passed [`Ledger::check_segment`].
+    /// Applies a segment that passed [`Offsets::check_segment`].
     pub fn apply(
         &mut self,
         batches: impl IntoIterator<Item = B>,
@@ -94,14 +93,14 @@ impl<B: Clone> Ledger<B> {
         self.applied.stream_time = stream_time;
     }
 
-    /// Begins an open or a drop. It counts only once [`Ledger::is_settled`].
-    pub fn begin(&mut self, head: PartitionMeta) {
-        assert!(head.epoch >= self.applied.epoch, "the epoch went back");
-        if head.dropped {
+    /// Begins an open or a drop. It counts only once [`Offsets::is_settled`].
+    pub fn begin(&mut self, meta: PartitionMeta) {
+        assert!(meta.epoch >= self.applied.epoch, "the epoch went back");
+        if meta.dropped {
             self.unflushed.clear();
             self.flushing.iter_mut().for_each(|count| *count = 0);
         }
-        self.applied = head;
+        self.applied = meta;
     }
 
     /// What to publish after the flushes that are under way, if anything has changed.
@@ -117,12 +116,12 @@ impl<B: Clone> Ledger<B> {
         })
     }
 
-    /// The oldest head from [`Ledger::start_flush`] is in the manifest.
-    pub fn finish_flush(&mut self, head: PartitionMeta) {
-        let made_anew = head.dropped || head.incarnation != self.durable.incarnation;
-        assert!(made_anew || head.offset >= self.durable.offset, "the durable offset went back");
+    /// The oldest flush from [`Offsets::start_flush`] is durable.
+    pub fn finish_flush(&mut self, meta: PartitionMeta) {
+        let is_recreated = meta.dropped || meta.incarnation != self.durable.incarnation;
+        assert!(is_recreated || meta.offset >= self.durable.offset, "the durable offset went back");
         self.unflushed.drain(..self.flushing.pop_front().expect("a flush is under way"));
-        self.durable = head;
+        self.durable = meta;
     }
 }
 
@@ -132,8 +131,8 @@ mod tests {
 
     use super::*;
 
-    fn ledger() -> Ledger<&'static str> {
-        Ledger::new(PartitionMeta {
+    fn offsets() -> Offsets<&'static str> {
+        Offsets::new(PartitionMeta {
             incarnation: Incarnation(1),
             epoch: Epoch(3),
             offset: Offset(10),
@@ -141,67 +140,71 @@ mod tests {
         })
     }
 
-    fn verdict(ledger: &Ledger<&str>, epoch: u64, start: u64) -> Option<Reason> {
-        ledger.check_segment(Epoch(epoch), Offset(start)).err().map(|refusal| refusal.reason())
+    fn verdict(offsets: &Offsets<&str>, epoch: u64, start: u64) -> Option<Reason> {
+        offsets.check_segment(Epoch(epoch), Offset(start)).err().map(|refusal| refusal.reason())
     }
 
     #[test]
     fn a_segment_at_the_wrong_offset_is_told_the_right_one() {
         for start in [9, 11] {
-            let refusal = ledger().check_segment(Epoch(3), Offset(start)).unwrap_err();
+            let refusal = offsets().check_segment(Epoch(3), Offset(start)).unwrap_err();
             assert_eq!((refusal.reason(), refusal.applied), (Reason::WrongOffset, 10));
         }
     }
 
     #[test]
     fn the_old_epoch_is_refused_once_an_open_begins_and_the_new_one_until_it_is_durable() {
-        let mut ledger = ledger();
-        assert_eq!(verdict(&ledger, 3, 10), None);
-        ledger.begin(PartitionMeta { epoch: Epoch(4), ..ledger.applied().clone() });
-        assert_eq!(verdict(&ledger, 3, 10), Some(Reason::Fenced));
-        assert_eq!(verdict(&ledger, 4, 10), Some(Reason::Unavailable));
-        let (_, head) = ledger.start_flush().unwrap();
-        ledger.finish_flush(head);
-        assert_eq!(verdict(&ledger, 4, 10), None);
-        assert_eq!(verdict(&ledger, 5, 10), Some(Reason::Fenced));
+        let mut offsets = offsets();
+        assert_eq!(verdict(&offsets, 3, 10), None);
+        offsets.begin(PartitionMeta { epoch: Epoch(4), ..offsets.applied().clone() });
+        assert_eq!(verdict(&offsets, 3, 10), Some(Reason::Fenced));
+        assert_eq!(verdict(&offsets, 4, 10), Some(Reason::Unavailable));
+        let (_, meta) = offsets.start_flush().unwrap();
+        offsets.finish_flush(meta);
+        assert_eq!(verdict(&offsets, 4, 10), None);
+        assert_eq!(verdict(&offsets, 5, 10), Some(Reason::Fenced));
     }
 
     #[test]
     fn a_segment_that_arrives_during_a_flush_waits_for_the_next() {
-        let mut ledger = ledger();
-        ledger.apply(["a"], Offset(12), Timestamp(1));
-        let (batches, head) = ledger.start_flush().unwrap();
-        ledger.apply(["b"], Offset(15), Timestamp(2));
-        ledger.finish_flush(head);
-        assert_eq!((batches, ledger.durable().offset), (vec!["a"], Offset(12)));
-        assert_eq!((ledger.unflushed(), ledger.applied().offset), (&["b"][..], Offset(15)));
+        let mut offsets = offsets();
+        offsets.apply(["a"], Offset(12), Timestamp(1));
+        let (batches, meta) = offsets.start_flush().unwrap();
+        offsets.apply(["b"], Offset(15), Timestamp(2));
+        offsets.finish_flush(meta);
+        assert_eq!((batches, offsets.durable().offset), (vec!["a"], Offset(12)));
+        assert_eq!((offsets.unflushed(), offsets.applied().offset), (&["b"][..], Offset(15)));
     }
 
     #[test]
     fn flushes_that_overlap_have_each_segment_once() {
-        let mut ledger = ledger();
-        ledger.apply(["a"], Offset(12), Timestamp(1));
-        let first = ledger.start_flush().unwrap();
-        ledger.apply(["b", "c"], Offset(15), Timestamp(2));
-        let second = ledger.start_flush().unwrap();
-        ledger.apply(["d"], Offset(16), Timestamp(2));
+        let mut offsets = offsets();
+        offsets.apply(["a"], Offset(12), Timestamp(1));
+        let first = offsets.start_flush().unwrap();
+        offsets.apply(["b", "c"], Offset(15), Timestamp(2));
+        let second = offsets.start_flush().unwrap();
+        offsets.apply(["d"], Offset(16), Timestamp(2));
         assert_eq!((first.0, second.0), (vec!["a"], vec!["b", "c"]));
-        ledger.finish_flush(first.1);
-        assert_eq!(ledger.unflushed(), ["b", "c", "d"]);
-        let third = ledger.start_flush().unwrap();
-        ledger.finish_flush(second.1);
-        assert_eq!((third.0, ledger.durable().offset), (vec!["d"], Offset(15)));
+        offsets.finish_flush(first.1);
+        assert_eq!(offsets.unflushed(), ["b", "c", "d"]);
+        let third = offsets.start_flush().unwrap();
+        offsets.finish_flush(second.1);
+        assert_eq!((third.0, offsets.durable().offset), (vec!["d"], Offset(15)));
     }
 
     #[test]
     fn a_drop_during_a_flush_leaves_no_records_for_the_next_incarnation() {
-        let mut ledger = ledger();
-        ledger.apply(["a"], Offset(12), Timestamp(1));
-        let (_, head) = ledger.start_flush().unwrap();
-        ledger.apply(["b"], Offset(15), Timestamp(2));
-        ledger.begin(PartitionMeta { dropped: true, epoch: Epoch(4), ..ledger.applied().clone() });
-        ledger.finish_flush(head);
-        assert_eq!(verdict(&ledger, 3, 15), Some(Reason::Fenced));
-        assert!(ledger.start_flush().unwrap().0.is_empty());
+        let mut offsets = offsets();
+        offsets.apply(["a"], Offset(12), Timestamp(1));
+        let (_, meta) = offsets.start_flush().unwrap();
+        offsets.apply(["b"], Offset(15), Timestamp(2));
+        offsets.begin(PartitionMeta {
+            dropped: true,
+            epoch: Epoch(4),
+            ..offsets.applied().clone()
+        });
+        offsets.finish_flush(meta);
+        assert_eq!(verdict(&offsets, 3, 15), Some(Reason::Fenced));
+        assert!(offsets.start_flush().unwrap().0.is_empty());
     }
 }

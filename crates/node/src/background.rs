@@ -1,0 +1,120 @@
+//! The node's background loops: promoting and evicting replicas, flushing early, and draining.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use tidemark_cluster::{Member, Role};
+use tidemark_env::Env;
+use tidemark_tree::Forest;
+
+use crate::constants::{
+    DRAIN_FLUSH_TIMEOUT, DRAIN_SCAN_TIMEOUT, EARLY_FLUSH_INTERVAL, EVICTION_INTERVAL,
+    MAX_CONCURRENT_PROMOTIONS, MEMORY_PRESSURE_FRACTION, PROMOTION_INTERVAL,
+};
+use crate::lifecycle::{Lifecycle, Phase};
+use crate::primary::MemoryPressure;
+use crate::read::ViewQuota;
+use crate::registry::{Claimer, IdleDetector, IfCorrupt, Registry, Replica, UnknownPartitions};
+
+/// Claims the replicas that the placement makes primaries, without waiting for their owners.
+pub(crate) async fn promotion_loop(
+    env: &Env,
+    member: &Member,
+    registry: &Registry,
+    claimer: &Claimer,
+) {
+    let mut placement = member.placement_version();
+    loop {
+        let mut due = registry.all();
+        due.retain(|replica| {
+            let is_given = matches!(member.role(&replica.id.task), Role::Primary(_));
+            let is_due = is_given && replica.primary().is_none() && !replica.is_idle();
+            is_due && replica.tree.view().is_some()
+        });
+        // A claim that fails is retried by the next request, or the next round.
+        let claim = |replica: Arc<Replica>| async move {
+            drop(claimer.primary(&replica, IfCorrupt::Refuse).await)
+        };
+        futures::stream::iter(due).for_each_concurrent(MAX_CONCURRENT_PROMOTIONS, claim).await;
+        let _ = env.timeout(PROMOTION_INTERVAL, placement.changed()).await;
+    }
+}
+
+/// Evicts unused replicas that are placed elsewhere now, or whose partitions do not exist.
+pub(crate) async fn eviction_loop(
+    env: &Env,
+    member: &Member,
+    registry: &Registry,
+    idle: &IdleDetector,
+) {
+    loop {
+        env.sleep(EVICTION_INTERVAL).await;
+        let mut unknown = UnknownPartitions::default();
+        for replica in registry.all() {
+            let is_wanted = match replica.primary() {
+                Some(primary) => {
+                    primary.writer.view().is_some() || primary.state().offsets.applied().exists()
+                }
+                None => {
+                    member.role(&replica.id.task) != Role::None && replica.tree.view().is_some()
+                }
+            };
+            let is_used = replica.take_used(env.now());
+            if !is_wanted && (is_used || !registry.evict(&replica)) {
+                unknown.add(&replica.id.task.job);
+            }
+        }
+        *registry.unknown.lock() = unknown;
+        idle.review(registry);
+    }
+}
+
+/// Under memory pressure, flushes the largest partitions first: they free the most for each PUT.
+pub(crate) async fn early_flush_loop(
+    env: &Env,
+    forest: &Forest,
+    registry: &Registry,
+    pressure: &MemoryPressure,
+) {
+    loop {
+        pressure.high.notified().await;
+        let (mut by_size, mut waiting_bytes) = (Vec::new(), 0);
+        for primary in registry.primaries() {
+            let size_bytes = primary.state().schedule.waiting_bytes;
+            waiting_bytes += size_bytes;
+            by_size.push((size_bytes, primary));
+        }
+        let budget_bytes = forest.unflushed_room_bytes() as f64;
+        by_size.sort_by_key(|(size_bytes, _)| Reverse(*size_bytes));
+        for (size_bytes, primary) in by_size {
+            if size_bytes == 0 || (waiting_bytes as f64) < budget_bytes * MEMORY_PRESSURE_FRACTION {
+                break;
+            }
+            primary.flush_now(&mut primary.state());
+            waiting_bytes -= size_bytes;
+        }
+        env.sleep(EARLY_FLUSH_INTERVAL).await;
+    }
+}
+
+/// Once a drain is asked for: flushes, hands all slots over, and lets open scans finish.
+pub(crate) async fn drain(
+    env: &Env,
+    lifecycle: &Lifecycle,
+    member: &Member,
+    registry: &Registry,
+    idle: &IdleDetector,
+    views: &ViewQuota,
+) {
+    lifecycle.reached(Phase::Draining).await;
+    tracing::info!("draining");
+    idle.review(registry);
+    let flushes =
+        registry.primaries().into_iter().map(|it| async move { it.flush_applied().await });
+    let _ = env.timeout(DRAIN_FLUSH_TIMEOUT, join_all(flushes)).await;
+    member.drain().await;
+    let _ = env.timeout(DRAIN_SCAN_TIMEOUT, views.all_unpinned()).await;
+    lifecycle.enter(Phase::Drained);
+}

@@ -1,0 +1,179 @@
+//! The node's tunable choices, with their reasons. What an operator can set is in `config`.
+
+use std::time::Duration;
+
+// Requests
+
+/// The cap on the wait that a request may ask for.
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(60);
+/// An open or a drop that is not durable by then is answered as unavailable, but is not cancelled.
+pub(crate) const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// For claiming a partition's manifest, which takes a few requests to object storage.
+pub(crate) const CLAIM_TIMEOUT: Duration = Duration::from_secs(20);
+/// For verifying a partition, which reads all its SSTs.
+pub(crate) const VERIFY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Partitions that are verified concurrently. Each holds buffers that no request quota counts.
+pub(crate) const MAX_CONCURRENT_VERIFIES: usize = 64;
+/// For listing the bucket's manifests, or reading one.
+pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(60);
+
+// Ingest and flushes
+
+/// The longest write stall of one segment. If compaction debt asks for more, it is refused as busy.
+pub(crate) const MAX_WRITE_STALL: Duration = Duration::from_millis(500);
+/// The parts of a multipart segment are discarded if the next one takes longer than this.
+pub(crate) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+/// Under memory pressure, a multipart segment spills to object storage at this size.
+pub(crate) const MIN_SPILL_BYTES: u64 = 4 << 20;
+/// Memory pressure begins when unflushed segments fill this fraction of their budget.
+pub(crate) const MEMORY_PRESSURE_FRACTION: f64 = 0.7;
+/// The pause between two rounds of early flushes. Each round visits every replica.
+pub(crate) const EARLY_FLUSH_INTERVAL: Duration = Duration::from_millis(20);
+/// A partition's unflushed segments may take this many times the memory that is still free. So the
+/// largest partitions are refused first, and leave some for the others.
+pub(crate) const UNFLUSHED_FAIR_SHARE_FACTOR: f64 = 4.0;
+/// A flush is pipelined behind a running one once it is this many times `Config::flush_bytes`.
+pub(crate) const PIPELINED_FLUSH_RATIO: u64 = 2;
+
+// Followers and moves
+
+/// How long a follower works on one manifest update. A cold one needs several, and keeps its progress.
+pub(crate) const FOLLOW_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a primary polls a follower that is still warming, and checks whether its task is idle.
+pub(crate) const FOLLOW_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The first and the longest backoff after a manifest update has failed.
+pub(crate) const FOLLOW_BACKOFF: [Duration; 2] =
+    [Duration::from_millis(100), Duration::from_secs(2)];
+/// A move target answers within 2 s, warm or not, so only a dead or unreachable one takes this long.
+pub(crate) const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A task is idle once it has had no request for this many times `Config::flush_age`.
+pub(crate) const IDLE_AFTER_FLUSH_AGES: u32 = 6;
+/// How often failed promotions are retried, if the placement does not change first.
+pub(crate) const PROMOTION_INTERVAL: Duration = Duration::from_secs(10);
+/// Replicas that are promoted concurrently. Each takes a few requests to object storage.
+pub(crate) const MAX_CONCURRENT_PROMOTIONS: usize = 64;
+/// How long a drain waits for its flushes. Owners still have the rest in their tails.
+pub(crate) const DRAIN_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node that has left the cluster waits for open scans to finish.
+pub(crate) const DRAIN_SCAN_TIMEOUT: Duration = Duration::from_secs(20);
+
+// The registry
+
+/// A replica that has moved away keeps its memory and disk for up to two of these intervals.
+pub(crate) const EVICTION_INTERVAL: Duration = Duration::from_secs(3);
+/// Replicas of one job whose partitions are not known to exist.
+pub(crate) const MAX_UNKNOWN_PARTITIONS_PER_JOB: usize = 16_384;
+/// The same for the node, so that a few jobs at their limit still leave room for others.
+pub(crate) const MAX_UNKNOWN_PARTITIONS: usize = 4 * MAX_UNKNOWN_PARTITIONS_PER_JOB;
+/// The planner may fill 1/n of memory with indexes and filters. More would squeeze out the caches
+/// and the unflushed segments.
+pub(crate) const INDEX_FILTER_MEMORY_DIVISOR: u64 = 2;
+
+// Reads
+
+/// A read's timeout, on top of the wait that it asked for.
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// A read that has run this long starts no more lookups, and returns a partial answer.
+pub(crate) const PARTIAL_ANSWER_AFTER: Duration = Duration::from_secs(1);
+/// The pause before a read whose SSTs were deleted is retried on the newer manifest.
+pub(crate) const OUTDATED_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// Each store of a read takes a view, so their number is bounded too.
+pub(crate) const MAX_STORES_PER_READ: usize = 256;
+/// A read's ranges share the reply's size evenly, but each may return at least this much.
+pub(crate) const MIN_PAGE_BYTES: usize = 32 << 10;
+/// The rows in one page, whatever limit the range names.
+pub(crate) const MAX_PAGE_ROWS: usize = 16_384;
+/// The lookups in a read's first multi-get, before anything is known of their sizes.
+pub(crate) const FIRST_MULTI_GET_LOOKUPS: usize = 64;
+/// Each further multi-get is at most this many times as large as the one before.
+pub(crate) const MULTI_GET_GROWTH: usize = 4;
+/// A multi-get of this many lookups is worth waking other threads for.
+pub(crate) const MIN_FAN_OUT_LOOKUPS: usize = 128;
+/// The lookups in each task of such a fan-out.
+pub(crate) const FAN_OUT_CHUNK_LOOKUPS: usize = 24;
+/// The lookups that are fanned out at once. Those threads also renew the lease, so reads must not
+/// queue there.
+pub(crate) const MAX_FAN_OUT_LOOKUPS: usize = 1024;
+
+// The miss limiter
+
+/// Lookups that take longer than this count as misses, unless the disk cache is busy. Rejecting them
+/// then would waste the disk's work just when it is scarce.
+pub(crate) const MISS_GRACE: Duration = Duration::from_millis(50);
+/// How many such periods a busy disk cache can grant: 2 s in all.
+pub(crate) const MAX_MISS_GRACES: u32 = 40;
+/// Roughly the memory that one lookup takes while it waits.
+pub(crate) const WAITING_LOOKUP_BYTES: u64 = 4 << 10;
+/// Waiting lookups may take 1/n of the node's memory.
+pub(crate) const MISS_MEMORY_DIVISOR: u64 = 4;
+/// A multi-get of this many lookups needs start permits, or nothing would bound those that are still
+/// in their grace period.
+pub(crate) const LARGE_MULTI_GET_LOOKUPS: usize = 48;
+/// Start permits for each lookup: normally, and once misses fill half of the limit.
+pub(crate) const START_PERMITS_PER_LOOKUP: [u32; 2] = [2, 8];
+
+// Pinned views
+
+/// Views that one stream may pin.
+pub(crate) const MAX_VIEWS_PER_STREAM: usize = 256;
+/// Views that all streams together may pin.
+pub(crate) const MAX_VIEWS: usize = 1024;
+/// A job may pin this many times as many views as are still free, so it leaves some for others.
+pub(crate) const VIEW_FAIR_SHARE_FACTOR: usize = 3;
+/// A view that is not read for this long is unpinned.
+pub(crate) const VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A view this old is unpinned if it keeps segments in memory while writers are refused for lack of it.
+pub(crate) const VIEW_EVICTABLE_AFTER: Duration = Duration::from_secs(20);
+
+// A standby's probes of its primary
+
+/// A primary answers a probe from memory, so one that takes this long is presumed dead.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same, while a read waits for the outcome.
+pub(crate) const READ_PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+/// The pause between two rounds of probes.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Reads do not probe a silent primary again for this long. By then its standbys are awake.
+pub(crate) const SILENT_PRIMARY_TTL: Duration = Duration::from_millis(700);
+/// A primary that has answered a probe late is overloaded, and cold reads elsewhere would only add to
+/// the load. So its probes get this many times the timeout.
+pub(crate) const SLOW_PRIMARY_TIMEOUT_FACTOR: u32 = 8;
+/// How long a primary counts as slow after such an answer.
+pub(crate) const SLOW_PRIMARY_TTL: Duration = Duration::from_secs(5);
+/// An owner that retries on a standby for this long cannot reach the primary, even if the standby can.
+pub(crate) const OWNER_CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+/// An owner that needs an answer never waits longer than this between retries.
+pub(crate) const MAX_OWNER_RETRY_GAP: Duration = Duration::from_secs(1);
+
+// The scan for orphans
+
+/// When slots are scanned after a member has left. By the first time, owners have claimed the
+/// partitions that are in use. By the second, that member's last uploads have finished.
+pub(crate) const ORPHAN_SCAN_DELAYS: [Duration; 2] =
+    [Duration::from_secs(10), tidemark_tree::LATE_PUT_WINDOW];
+/// Partitions that are scanned concurrently. Each takes a listing.
+pub(crate) const MAX_CONCURRENT_ORPHAN_SCANS: usize = 8;
+/// For a primary to list one partition's files and queue its orphans.
+pub(crate) const ORPHAN_SCAN_TIMEOUT: Duration = Duration::from_secs(30);
+/// The first and the longest backoff after a scan has failed.
+pub(crate) const ORPHAN_SCAN_BACKOFF: [Duration; 2] =
+    [Duration::from_secs(1), Duration::from_secs(30)];
+
+// Reports
+
+/// One in this many reads of a stream is timed, so that the rest need not read the clock.
+pub(crate) const READ_TIMING_INTERVAL: u64 = 16;
+/// The history spans several flushes of every partition, so that their cost can be estimated.
+pub(crate) const HISTORY_S: u64 = 180;
+/// The window of a report's current rates.
+pub(crate) const RECENT_S: u64 = 5;
+/// Partitions in one report. With the longest names, they still fit a message.
+pub(crate) const MAX_REPORTED_PARTITIONS: usize = 8192;
+/// Jobs in one report, for the same reason.
+pub(crate) const MAX_REPORTED_JOBS: usize = 8192;
+/// An owner with a tail calls every few seconds, so a backlog that it reported this long ago is stale.
+pub(crate) const OWNER_BACKLOG_TTL: Duration = Duration::from_secs(20);
+/// Corrupt partitions that a node remembers and reports.
+pub(crate) const MAX_CORRUPT_PARTITIONS: usize = 64;
+/// Corruption that no request has met for this long may have been repaired by hand.
+pub(crate) const CORRUPTION_TTL: Duration = Duration::from_secs(900);

@@ -1,0 +1,49 @@
+//! The corrupt objects that requests have met lately, kept for operators to see.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use tidemark_env::{Env, Instant};
+use tidemark_protocol::{PartitionId, Refusal};
+use tidemark_tree::Error;
+
+use crate::constants::{CORRUPTION_TTL, MAX_CORRUPT_PARTITIONS};
+use crate::refusals::refusal;
+
+pub(crate) struct CorruptionLog {
+    env: Env,
+    /// Each partition's latest corrupt object, and when it was met.
+    latest: Mutex<BTreeMap<PartitionId, (Instant, String)>>,
+}
+
+impl CorruptionLog {
+    pub fn new(env: Env) -> Self {
+        Self { env, latest: Mutex::default() }
+    }
+
+    /// As [`refusal`], and records the object if it is corrupt.
+    pub fn refuse(&self, error: Error) -> Refusal {
+        if let Error::Corrupt { object, problem } = &error
+            && let Some(partition) = tidemark_tree::partition_of(object)
+        {
+            let (now, mut latest) = (self.env.now(), self.latest.lock());
+            latest.retain(|_, (met, _)| now - *met < CORRUPTION_TTL);
+            if (latest.len() < MAX_CORRUPT_PARTITIONS || latest.contains_key(&partition))
+                && latest.insert(partition, (now, object.clone())).is_none()
+            {
+                tracing::error!(object, problem, "an object is corrupt");
+            }
+        }
+        refusal(error)
+    }
+
+    pub fn forget(&self, partition: &PartitionId) {
+        self.latest.lock().remove(partition);
+    }
+
+    pub fn recent_objects(&self) -> Vec<String> {
+        let (now, latest) = (self.env.now(), self.latest.lock());
+        let recent = latest.values().filter(|(met, _)| now - *met < CORRUPTION_TTL);
+        recent.map(|(_, object)| object.clone()).collect()
+    }
+}

@@ -1,0 +1,40 @@
+//! The node's event counters. `report/metrics` gives them their names.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    /// Returns the previous count.
+    pub fn add(&self, amount: usize) -> u64 {
+        self.0.fetch_add(amount as u64, Relaxed)
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    /// Returns the count, and resets it.
+    pub fn take(&self) -> u64 {
+        self.0.swap(0, Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub applied_segments: Counter,
+    pub applied_records: Counter,
+    pub fenced_segments: Counter,
+    pub rejected_segments: Counter,
+    pub reads: Counter,
+    pub rejected_reads: Counter,
+    pub reads_behind: Counter,
+    pub opens: Counter,
+    pub claims: Counter,
+    pub corrupt_manifests_dropped: Counter,
+    pub flushes: Counter,
+    pub idle_partitions_not_prewarmed: Counter,
+    pub late_probes: Counter,
+    pub pipelined_flushes: Counter,
+}

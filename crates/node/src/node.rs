@@ -1,0 +1,83 @@
+//! The public handle of a running node.
+
+use std::sync::Arc;
+
+use tidemark_env::{Env, Spawned};
+use tidemark_protocol::wire;
+use tidemark_rpc::{Network, Service};
+use tidemark_storage::{ProbeError, Storage};
+use tidemark_tree::FileCache;
+
+use crate::Config;
+use crate::lifecycle::Phase;
+use crate::service::{Handlers, Session};
+use crate::wiring::Wiring;
+
+/// A store node. Dropping it stops it, as a crash would.
+pub struct Node {
+    handlers: Arc<Handlers>,
+    _background: Spawned<()>,
+}
+
+impl Node {
+    /// Proves that `storage` honours conditional writes, then starts to join the cluster there.
+    pub async fn start(
+        env: Env,
+        storage: Storage,
+        disk: Option<Arc<dyn FileCache>>,
+        network: Arc<dyn Network>,
+        config: Config,
+    ) -> Result<Self, ProbeError> {
+        storage.probe().await?;
+        let wiring = Wiring::new(env.clone(), storage, disk, network, config);
+        let handlers = Arc::new(wiring.handlers());
+        Ok(Self { handlers, _background: env.spawn(wiring.run_background()) })
+    }
+
+    /// Completes once the node has a lease and is in the placement.
+    pub async fn joined(&self) {
+        self.handlers.member.joined().await;
+    }
+
+    /// What it would answer to that request.
+    pub fn report(&self, request: &wire::Report) -> wire::NodeReport {
+        self.handlers.reporter.report(request)
+    }
+
+    /// Adds the metrics of the server around the node to its own. Only the first call counts.
+    pub fn add_metrics(&self, more: impl Fn() -> Vec<(&'static str, u64)> + Send + Sync + 'static) {
+        let _ = self.handlers.metrics.added.set(Box::new(more));
+    }
+
+    /// Shrinks the caches, and then the writers' budget, so that the process takes `aim_bytes`.
+    pub fn fit_memory(&self, resident_bytes: u64, aim_bytes: u64) {
+        self.handlers.forest.fit_memory(resident_bytes, aim_bytes);
+    }
+
+    /// Starts to hand all its partitions over to other nodes.
+    pub fn drain(&self) {
+        self.handlers.lifecycle.enter(Phase::Draining);
+    }
+
+    /// Completes once a drain has finished, whoever asked for it.
+    pub async fn drained(&self) {
+        self.handlers.lifecycle.reached(Phase::Drained).await;
+    }
+}
+
+impl Service for Node {
+    fn session(&self) -> Arc<dyn tidemark_rpc::Session> {
+        Arc::new(Session::new(&self.handlers))
+    }
+
+    /// It stays ready through an outage of storage, since owners can still read from it.
+    fn is_ready(&self) -> bool {
+        self.handlers.lifecycle.is_serving() && self.handlers.member.is_admitted()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.handlers.lifecycle.enter(Phase::Stopped);
+    }
+}

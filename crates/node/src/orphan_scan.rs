@@ -1,0 +1,123 @@
+//! Finds orphaned files in partitions that no node has loaded.
+//!
+//! A node's deletion queue is in memory, and ends with its process. A primary scans each partition
+//! that it claims, but nobody claims one that was dropped or is no longer used. So when a member
+//! leaves, each node scans the partitions of the slots that it has gained since the last one left.
+//! The scan only reads. Where it finds orphans it asks the primary to delete them, so every delete
+//! still follows from a claim of a valid manifest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidemark_cluster::{Role, Term};
+use tidemark_env::{Backoff, Env};
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{PartitionId, Reason, Refusal};
+use tidemark_rpc::{CallError, Lane};
+use tidemark_tree::Forest;
+use tokio::sync::Mutex;
+
+use crate::constants::{
+    MAX_CONCURRENT_ORPHAN_SCANS, ORPHAN_SCAN_BACKOFF, ORPHAN_SCAN_DELAYS, ORPHAN_SCAN_TIMEOUT,
+};
+use crate::membership::Membership;
+use crate::refusals::{refusal, with_storage_timeout};
+use crate::registry::{Claimer, IfCorrupt, Registry};
+
+pub(crate) struct OrphanScanner {
+    pub env: Env,
+    pub member: Arc<Membership>,
+    pub forest: Forest,
+    pub registry: Arc<Registry>,
+    pub claimer: Arc<Claimer>,
+}
+
+impl OrphanScanner {
+    pub async fn scan_loop(&self) {
+        let (member, one_at_a_time) = (&self.member, Mutex::new(()));
+        let (mut placement, mut scans) = (member.placement_version(), FuturesUnordered::new());
+        let (mut last_departure, mut scanned) = (None, BTreeMap::<u32, Term>::new());
+        loop {
+            // Joining counts as a departure too: the placement may be new, and the files older.
+            if let Some(departure) = member.last_departure()
+                && last_departure.replace(departure) != Some(departure)
+            {
+                let slots = member.primary_slots();
+                let gained = slots.iter().filter(|(slot, term)| scanned.get(slot) != Some(term));
+                let gained: BTreeSet<_> = gained.map(|(&slot, _)| slot).collect();
+                scanned = slots;
+                if !gained.is_empty() {
+                    scans.push(self.scan_slots(gained, &one_at_a_time));
+                }
+            }
+            tokio::select! {
+                biased;
+                changed = placement.changed() => changed.expect("the scanner keeps its member alive"),
+                Some(()) = scans.next() => {}
+            }
+        }
+    }
+
+    /// Goes on with slots that move away meanwhile, since their next primary has seen nobody leave.
+    async fn scan_slots(&self, slots: BTreeSet<u32>, one_at_a_time: &Mutex<()>) {
+        let (env, began) = (&self.env, self.env.now());
+        for delay in ORPHAN_SCAN_DELAYS {
+            env.sleep_until(began + delay).await;
+            let _one_at_a_time = one_at_a_time.lock().await;
+            let list = || async { self.forest.partitions(None).await.map_err(refusal) };
+            let mut partitions = retry(env, list).await.unwrap_or_default();
+            partitions
+                .retain(|id| self.member.slot(&id.task).is_some_and(|it| slots.contains(&it)));
+            let scan = |id| async move {
+                if let Err(error) = retry(env, || self.scan_partition(&id)).await {
+                    tracing::warn!(partition = %id, %error, "cannot scan for orphaned files");
+                }
+            };
+            let partitions = futures::stream::iter(partitions);
+            partitions.for_each_concurrent(MAX_CONCURRENT_ORPHAN_SCANS, scan).await;
+        }
+    }
+
+    async fn scan_partition(&self, id: &PartitionId) -> Result<(), Refusal> {
+        let is_scanned_by_its_claim = self.registry.is_primary(id);
+        if is_scanned_by_its_claim || !self.forest.has_orphans(id.clone()).await.map_err(refusal)? {
+            return Ok(());
+        }
+        let request = wire::Sweep { partition: Some(id.to_wire()) };
+        if matches!(self.member.role(&id.task), Role::Primary(_)) {
+            return self.delete_orphans(request).await;
+        }
+        let (primary, body) = (self.member.route(&id.task).primary, request::Body::Sweep(request));
+        match self.member.call(&primary, Lane::Bulk, body, 2 * ORPHAN_SCAN_TIMEOUT).await {
+            Ok(_) => Ok(()),
+            Err(CallError::Refused(refusal)) => Err(*refusal),
+            Err(error) => Err(Refusal::new(Reason::Unavailable, error.to_string())),
+        }
+    }
+
+    /// Claims the partition, and queues its orphans for deletion.
+    pub async fn delete_orphans(&self, request: wire::Sweep) -> Result<(), Refusal> {
+        let replica = self.registry.named(request.partition.as_ref())?;
+        let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+        let queue = async { primary.writer.scan_for_orphans().await.map_err(refusal) };
+        with_storage_timeout(&self.env, ORPHAN_SCAN_TIMEOUT, queue).await
+    }
+}
+
+/// Repeats `attempt` with backoff until it succeeds, or fails with an error that is not transient.
+async fn retry<T, F>(env: &Env, attempt: impl Fn() -> F) -> Result<T, Refusal>
+where
+    F: Future<Output = Result<T, Refusal>>,
+{
+    const TRANSIENT: [Reason; 3] = [Reason::Unavailable, Reason::NotPrimary, Reason::Busy];
+    let mut backoff = Backoff::new(ORPHAN_SCAN_BACKOFF[0], ORPHAN_SCAN_BACKOFF[1]);
+    loop {
+        match attempt().await {
+            Err(refusal) if TRANSIENT.contains(&refusal.reason()) => {}
+            other => return other,
+        }
+        backoff.wait(env).await;
+    }
+}

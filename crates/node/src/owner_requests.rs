@@ -1,0 +1,82 @@
+//! Routes the requests of a partition's owner to its primary: open, append, watch, describe and drop.
+
+use std::sync::Arc;
+
+use tidemark_env::Env;
+use tidemark_protocol::{Incarnation, Reason, Refusal, wire};
+
+use crate::corruption::CorruptionLog;
+use crate::counters::Counters;
+use crate::primary::{CheckedAppend, CheckedOpen, Ingest, PrimaryPartition, ownership};
+use crate::registry::{Claimer, IfCorrupt, Registry};
+
+pub(crate) struct OwnerRequests {
+    pub env: Env,
+    pub registry: Arc<Registry>,
+    pub claimer: Arc<Claimer>,
+    pub ingest: Ingest,
+    pub corruption: Arc<CorruptionLog>,
+    pub counters: Arc<Counters>,
+}
+
+impl OwnerRequests {
+    pub async fn open(&self, request: wire::Open) -> Result<wire::Description, Refusal> {
+        let open = CheckedOpen::from_wire(&request)?;
+        let primary = self.primary(request.partition.as_ref()).await?;
+        ownership::open(&primary, &self.counters, &open).await
+    }
+
+    pub async fn append(&self, request: wire::Append) -> Result<wire::Progress, Refusal> {
+        let append = CheckedAppend::from_wire(&request)?;
+        let replica = self.registry.named(request.partition.as_ref())?;
+        let (end, backlog, record_count) = (request.end, request.backlog, append.records.len());
+        drop(request);
+        let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+        let progress = self.ingest.append(&primary, append).await;
+        replica.health.note_owner(&self.env, end, backlog, &progress);
+        match progress.as_ref().map_err(Refusal::reason) {
+            Ok(_) => {
+                replica.health.records.add(record_count);
+                replica.work.add(record_count)
+            }
+            Err(Reason::Fenced) => self.counters.fenced_segments.add(1),
+            Err(Reason::Busy) => self.counters.rejected_segments.add(1),
+            Err(_) => 0,
+        };
+        progress
+    }
+
+    pub async fn watch(&self, request: wire::Watch) -> Result<wire::Progress, Refusal> {
+        let replica = self.registry.named(request.partition.as_ref())?;
+        let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+        let health = replica.health.clone();
+        // A watch lasts long, and the replica could not be evicted while it had a reference.
+        drop(replica);
+        let progress = primary.watch(&request).await;
+        health.note_owner(&self.env, request.applied, request.backlog, &progress);
+        progress
+    }
+
+    pub async fn describe(&self, request: wire::Describe) -> Result<wire::Description, Refusal> {
+        ownership::describe(&*self.primary(request.partition.as_ref()).await?)
+    }
+
+    pub async fn drop_store(&self, request: wire::DropStore) -> Result<(), Refusal> {
+        let wire::DropStore { partition, incarnation, unless_owned, ceiling } = request;
+        let replica = self.registry.named(partition.as_ref())?;
+        // A corrupt manifest cannot show that the partition has no owner.
+        let if_corrupt = if unless_owned { IfCorrupt::Refuse } else { IfCorrupt::Drop };
+        let primary = self.claimer.primary(&replica, if_corrupt).await?;
+        let (incarnation, ceiling) = (Incarnation(incarnation), ceiling.map(Into::into));
+        ownership::drop_store(&primary, incarnation, unless_owned, ceiling).await?;
+        self.corruption.forget(&replica.id);
+        Ok(())
+    }
+
+    async fn primary(
+        &self,
+        partition: Option<&wire::Partition>,
+    ) -> Result<Arc<PrimaryPartition>, Refusal> {
+        self.claimer.primary(&*self.registry.named(partition)?, IfCorrupt::Refuse).await
+    }
+}

@@ -1,0 +1,94 @@
+//! When a primary's next flush is due: by size, or by age at a random phase. No I/O.
+
+use std::time::Duration;
+
+use tidemark_env::{Env, Instant};
+
+use crate::constants::PIPELINED_FLUSH_RATIO;
+
+#[derive(Debug, Default)]
+pub(crate) struct FlushSchedule {
+    flush_bytes: u64,
+    flush_age: Duration,
+    /// When the next flush starts. `None` while there is nothing new.
+    pub(super) due: Option<Instant>,
+    /// Applied, and waiting for the next flush.
+    pub waiting_bytes: u64,
+    /// The size of the flushes that are under way.
+    pub(super) flushing_bytes: Option<u64>,
+    /// When the last flush started.
+    pub(super) began: Option<Instant>,
+    /// Where in each period of `flush_age` the partition flushes, from 0 to 1. It is random, so that
+    /// partitions do not flush together.
+    phase: f64,
+}
+
+impl FlushSchedule {
+    pub(super) fn new(env: &Env, flush_bytes: u64, flush_age: Duration) -> Self {
+        let phase = env.random() as f64 / u64::MAX as f64;
+        Self { flush_bytes, flush_age, phase, ..Self::default() }
+    }
+
+    /// Notes an applied segment. Returns whether the flush loop must look at the schedule again.
+    pub(super) fn add(&mut self, env: &Env, size_bytes: u64) -> bool {
+        self.waiting_bytes += size_bytes;
+        if self.waiting_bytes >= self.flush_bytes {
+            self.make_due();
+        } else if self.due.is_none() {
+            self.due = Some(self.deadline(env.now(), env.jitter(self.flush_age)));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub(super) fn make_due(&mut self) {
+        self.due = Some(Instant::default());
+    }
+
+    /// When to flush a segment that comes `now`: at the partition's phase, so that partitions spread
+    /// out again after an outage. But not within `min_gap` of the last flush, which would make a tiny run.
+    fn deadline(&self, now: Instant, min_gap: Duration) -> Instant {
+        let age = self.flush_age;
+        let periods = (now - Instant::default()).div_duration_f64(age.max(Duration::from_nanos(1)));
+        let moment = now + age.mul_f64((self.phase - periods.fract()).rem_euclid(1.0));
+        self.began.map_or(moment, |began| moment.max(began + min_gap))
+    }
+
+    /// Whether so much is waiting that the next flush should not wait for the running one.
+    pub(super) fn wants_pipelining(&self) -> bool {
+        self.waiting_bytes >= self.flush_bytes.saturating_mul(PIPELINED_FLUSH_RATIO)
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        self.flushing_bytes.is_some()
+    }
+
+    pub(super) fn unflushed_bytes(&self) -> u64 {
+        self.waiting_bytes + self.flushing_bytes.unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AGE: Duration = Duration::from_secs(60);
+
+    #[tokio::test(start_paused = true)]
+    async fn partitions_that_were_flushed_together_spread_out_again() {
+        let (env, mut tenths) = (Env::seeded(1), [0; 10]);
+        for _ in 0..1000 {
+            let (mut schedule, mut now) =
+                (FlushSchedule::new(&env, u64::MAX, AGE), Instant::at(AGE));
+            for _ in 0..4 {
+                schedule.began = Some(now);
+                let due = schedule.deadline(now + AGE / 100, env.jitter(AGE));
+                assert!((now + AGE / 2..=now + AGE / 100 + AGE).contains(&due));
+                now = due;
+            }
+            tenths[(now - Instant::default()).as_secs() as usize % 60 / 6] += 1;
+        }
+        assert!(tenths.iter().all(|count| (60..140).contains(count)), "{tenths:?}");
+    }
+}

@@ -1,0 +1,210 @@
+//! Who may open a partition, and how an open or a drop changes its metadata. No I/O.
+
+use tidemark_protocol::{
+    Ceiling, ChangelogId, Epoch, Incarnation, Invalid, LogEpoch, Offset, Reason, Refusal, Settings,
+    wire,
+};
+use tidemark_tree::PartitionMeta;
+
+/// A checked `wire::Open`.
+#[derive(Clone, Debug)]
+pub(crate) struct CheckedOpen {
+    settings: Settings,
+    changelog: ChangelogId,
+    pub log_end: Offset,
+    claim: Claim,
+    ceiling: Option<Ceiling>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Claim {
+    Log(LogEpoch),
+    After(Epoch),
+    Import,
+}
+
+impl CheckedOpen {
+    pub fn from_wire(open: &wire::Open) -> Result<Self, Invalid> {
+        let claim =
+            match open.claim.as_ref().ok_or_else(|| Invalid::new("the open makes no claim"))? {
+                wire::open::Claim::LogEpoch(epoch) => Claim::Log(LogEpoch(*epoch)),
+                wire::open::Claim::AfterEpoch(epoch) => Claim::After(Epoch(*epoch)),
+                wire::open::Claim::Import(_) => Claim::Import,
+            };
+        Ok(Self {
+            settings: open.settings.unwrap_or_default().into(),
+            changelog: ChangelogId::new(&open.changelog_id)?,
+            log_end: Offset(open.log_end),
+            claim,
+            ceiling: open.ceiling.map(Ceiling::from),
+        })
+    }
+
+    /// Rule 1: the partition's metadata after this open.
+    pub fn decide(&self, before: &PartitionMeta) -> Result<PartitionMeta, Refusal> {
+        let mut meta = if before.exists() {
+            self.check_compatible(before)?.clone()
+        } else {
+            self.create(before)
+        };
+        let fenced = |why: String| Err(Refusal::new(Reason::Fenced, why));
+        match (self.claim, meta.log_epoch) {
+            // The same owner again, after a lost reply.
+            (Claim::Log(epoch), Some(last)) if epoch == last && meta.owned => {}
+            (Claim::Log(epoch), Some(last)) if epoch <= last => {
+                return fenced(format!("log epoch {epoch} is not above {last}, which has opened"));
+            }
+            (Claim::After(epoch), _) if epoch != meta.epoch => {
+                return fenced(format!("the epoch is now {}, not {epoch}", meta.epoch));
+            }
+            (Claim::Import, _) if meta.owned => {
+                return fenced("an owner has opened the partition".into());
+            }
+            (Claim::Import, _) => {}
+            (Claim::Log(epoch), _) => take_over(&mut meta, Some(epoch)),
+            (Claim::After(_), _) => take_over(&mut meta, None),
+        }
+        // Until a replay from empty reaches the log's end, log compaction may make it show a state
+        // that never existed.
+        if meta.offset == Offset::ZERO || meta.offset < meta.ready_at {
+            meta.ready_at = self.log_end;
+        }
+        Ok(meta)
+    }
+
+    fn check_compatible<'a>(&self, meta: &'a PartitionMeta) -> Result<&'a PartitionMeta, Refusal> {
+        let by_log = matches!(self.claim, Claim::Log(_));
+        let problem = if meta.changelog != self.changelog {
+            format!("it was built from changelog {}, not {}", meta.changelog, self.changelog)
+        } else if meta.settings != self.settings {
+            format!("it was made with {:?}, not {:?}", meta.settings, self.settings)
+        } else if meta.owned && self.claim != Claim::Import && by_log != meta.log_epoch.is_some() {
+            // Log epochs and store epochs cannot be compared, so neither could fence the other.
+            "its owners disagree on whether the log issues epochs".to_owned()
+        } else {
+            return Ok(meta);
+        };
+        Err(Refusal::new(Reason::Mismatch, format!("{problem}; to start over, drop the store")))
+    }
+
+    /// Epochs continue from the tombstone's, so that no owner from before the drop can come back. Each
+    /// drop raises the epoch and no restore lowers it, so it also keeps incarnations from repeating.
+    fn create(&self, tombstone: &PartitionMeta) -> PartitionMeta {
+        let inherited = tombstone.ceiling.filter(|_| tombstone.changelog == self.changelog);
+        // An owner does not apply the ceiling to its own writes, so it must end below them.
+        let within_log = |it: Ceiling| Ceiling { end: it.end.min(self.log_end), ..it };
+        PartitionMeta {
+            incarnation: tombstone.incarnation.max(Incarnation(tombstone.epoch.0)).next(),
+            epoch: tombstone.epoch,
+            log_epoch: tombstone.log_epoch.filter(|_| tombstone.changelog == self.changelog),
+            changelog: self.changelog.clone(),
+            settings: self.settings,
+            ceiling: self.ceiling.or(inherited).map(within_log),
+            ..PartitionMeta::default()
+        }
+    }
+}
+
+fn take_over(meta: &mut PartitionMeta, log_epoch: Option<LogEpoch>) {
+    meta.epoch = meta.epoch.next();
+    meta.log_epoch = log_epoch;
+    meta.owned = true;
+}
+
+/// The partition's metadata after a drop. The new epoch fences the owner, or the import.
+pub(crate) fn tombstone(meta: &PartitionMeta) -> PartitionMeta {
+    PartitionMeta {
+        dropped: true,
+        incarnation: meta.incarnation,
+        epoch: meta.epoch.next(),
+        log_epoch: meta.log_epoch,
+        changelog: meta.changelog.clone(),
+        ceiling: meta.ceiling,
+        ..PartitionMeta::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_protocol::{Prefix, Timestamp};
+
+    use super::*;
+
+    fn open(claim: Claim) -> CheckedOpen {
+        let changelog = ChangelogId::new(b"log").unwrap();
+        let (settings, log_end) = (Settings::default(), Offset(7));
+        CheckedOpen { settings, changelog, log_end, claim, ceiling: None }
+    }
+
+    fn log(epoch: u64) -> CheckedOpen {
+        open(Claim::Log(LogEpoch(epoch)))
+    }
+
+    fn reason(open: CheckedOpen, meta: &PartitionMeta) -> Reason {
+        open.decide(meta).unwrap_err().reason()
+    }
+
+    #[test]
+    fn an_older_log_epoch_is_refused_and_the_same_one_changes_nothing() {
+        let meta = log(5).decide(&PartitionMeta::default()).unwrap();
+        assert_eq!(reason(log(4), &meta), Reason::Fenced);
+        assert_eq!(log(5).decide(&meta).unwrap(), meta);
+        assert_eq!(log(9).decide(&meta).unwrap().epoch, meta.epoch.next());
+    }
+
+    #[test]
+    fn of_two_that_read_the_same_epoch_only_the_first_opens() {
+        let meta = open(Claim::After(Epoch(0))).decide(&PartitionMeta::default()).unwrap();
+        assert_eq!(reason(open(Claim::After(Epoch(0))), &meta), Reason::Fenced);
+    }
+
+    #[test]
+    fn an_import_yields_to_the_first_owner() {
+        let imported = open(Claim::Import).decide(&PartitionMeta::default()).unwrap();
+        assert_eq!((imported.epoch, imported.ready_at), (Epoch(0), Offset(7)));
+        let owned = log(1).decide(&imported).unwrap();
+        assert_eq!(reason(open(Claim::Import), &owned), Reason::Fenced);
+    }
+
+    #[test]
+    fn no_owner_from_before_a_drop_opens_again_even_after_an_import() {
+        let owned = log(5).decide(&PartitionMeta::default()).unwrap();
+        let dropped = tombstone(&owned);
+        let imported = open(Claim::Import).decide(&dropped).unwrap();
+        for meta in [dropped, imported] {
+            assert_eq!(reason(log(5), &meta), Reason::Fenced);
+            let anew = log(6).decide(&meta).unwrap();
+            assert!(anew.epoch > owned.epoch.next() && anew.incarnation > owned.incarnation);
+        }
+    }
+
+    #[test]
+    fn another_log_needs_a_drop_and_may_then_start_its_epochs_over() {
+        let meta = log(5).decide(&PartitionMeta::default()).unwrap();
+        let other = CheckedOpen { changelog: ChangelogId::new(b"other").unwrap(), ..log(1) };
+        assert_eq!(reason(other.clone(), &meta), Reason::Mismatch);
+        assert!(other.decide(&tombstone(&meta)).unwrap().epoch > meta.epoch);
+    }
+
+    #[test]
+    fn a_ceiling_outlives_opens_and_drops_but_not_its_log() {
+        let ending = |end| Some(Ceiling { max: Timestamp(100), end: Offset(end) });
+        let import = CheckedOpen { ceiling: ending(7), ..open(Claim::Import) };
+        let imported = import.decide(&PartitionMeta::default()).unwrap();
+        let owned = CheckedOpen { ceiling: ending(1), ..log(1) }.decide(&imported).unwrap();
+        assert_eq!(owned.ceiling, ending(7));
+        let after_drop = |open: CheckedOpen| open.decide(&tombstone(&owned)).unwrap().ceiling;
+        assert_eq!(after_drop(CheckedOpen { log_end: Offset(9), ..log(2) }), ending(7));
+        assert_eq!(after_drop(CheckedOpen { log_end: Offset(5), ..log(2) }), ending(5));
+        let changelog = ChangelogId::new(b"other").unwrap();
+        assert_eq!(after_drop(CheckedOpen { changelog, ..log(2) }), None);
+    }
+
+    #[test]
+    fn other_settings_or_another_kind_of_claim_are_refused() {
+        let meta = log(5).decide(&PartitionMeta::default()).unwrap();
+        let settings = Settings { retention_ms: 1, prefix: Prefix::NONE };
+        assert_eq!(reason(CheckedOpen { settings, ..log(6) }, &meta), Reason::Mismatch);
+        assert_eq!(reason(open(Claim::After(meta.epoch)), &meta), Reason::Mismatch);
+    }
+}

@@ -1,0 +1,99 @@
+//! Opens, drops and describes a partition on its primary. `open_rules` decides; this makes it durable.
+
+use tidemark_protocol::{Ceiling, Incarnation, Reason, Refusal, wire};
+use tidemark_tree::{PartitionMeta, View};
+
+use super::open_rules::{CheckedOpen, tombstone};
+use super::{PrimaryPartition, State};
+use crate::constants::OPEN_TIMEOUT;
+use crate::counters::Counters;
+
+/// Rule 1: flushes what is applied and writes the new epoch in the same manifest, then answers.
+pub(crate) async fn open(
+    primary: &PrimaryPartition,
+    counters: &Counters,
+    open: &CheckedOpen,
+) -> Result<wire::Description, Refusal> {
+    let (epoch, offset) = {
+        let mut state = primary.leased_state()?;
+        let meta = open.decide(state.offsets.applied())?;
+        let opened = (meta.epoch, meta.offset);
+        state.replay_end = open.log_end;
+        begin(primary, &mut state, meta);
+        opened
+    };
+    let opened = |state: &mut State, late: bool| match state.offsets.check_epoch(epoch) {
+        Ok(()) if state.offsets.durable().offset >= offset => Ok(Some(description(primary, state))),
+        Err(refusal) if refusal.reason() != Reason::Unavailable => Err(refusal),
+        _ if late => Err(Refusal::new(Reason::Unavailable, "the open is not durable yet")),
+        _ => Ok(None),
+    };
+    counters.opens.add(1);
+    primary.wait_for(OPEN_TIMEOUT, opened).await
+}
+
+/// Writes a tombstone manifest. Does nothing to any other incarnation, so a late retry is harmless.
+pub(crate) async fn drop_store(
+    primary: &PrimaryPartition,
+    incarnation: Incarnation,
+    unless_owned: bool,
+    ceiling: Option<Ceiling>,
+) -> Result<(), Refusal> {
+    {
+        let mut state = primary.leased_state()?;
+        let meta = state.offsets.applied().clone();
+        if meta.exists() && meta.incarnation == incarnation {
+            if unless_owned && meta.owned {
+                return Err(Refusal::new(Reason::Fenced, "an owner has opened the partition"));
+            }
+            let ceiling = ceiling.or(meta.ceiling);
+            begin(primary, &mut state, tombstone(&PartitionMeta { ceiling, ..meta }));
+        }
+    }
+    let gone = |state: &mut State, late| {
+        let durable = state.offsets.durable();
+        match (durable.exists() && durable.incarnation == incarnation, late) {
+            (false, _) => Ok(Some(())),
+            (true, false) => Ok(None),
+            (true, true) => Err(Refusal::new(Reason::Unavailable, "the drop is not durable yet")),
+        }
+    };
+    primary.wait_for(OPEN_TIMEOUT, gone).await
+}
+
+pub(crate) fn describe(primary: &PrimaryPartition) -> Result<wire::Description, Refusal> {
+    Ok(description(primary, &*primary.leased_state()?))
+}
+
+fn begin(primary: &PrimaryPartition, state: &mut State, meta: PartitionMeta) {
+    if meta != *state.offsets.applied() {
+        state.offsets.begin(meta);
+        state.upload = None;
+        primary.changed.notify_waiters();
+    }
+    primary.flush_now(state);
+}
+
+/// Reports only the durable epoch. After a crash, an epoch that was not durable is issued again, and
+/// an `AfterEpoch` claim made from it would fence an owner that is really newer.
+fn description(primary: &PrimaryPartition, state: &State) -> wire::Description {
+    let (durable, applied) = (state.offsets.durable(), state.offsets.applied());
+    let is_same_store = applied.incarnation == durable.incarnation && !applied.dropped;
+    let applied = if is_same_store { applied } else { durable };
+    let view = primary.writer.view();
+    wire::Description {
+        exists: durable.exists(),
+        epoch: durable.epoch.0,
+        incarnation: durable.incarnation.0,
+        applied: applied.offset.0,
+        durable: durable.offset.0,
+        stream_time_ms: applied.stream_time.0,
+        settings: Some(durable.settings.into()),
+        changelog_id: durable.changelog.bytes().clone(),
+        generation: primary.writer.generation().0,
+        runs: view.as_ref().map_or(0, |view| view.runs() as u32),
+        stored_bytes: view.as_ref().map_or(0, View::stored_bytes),
+        owned: durable.exists() && durable.owned,
+        ceiling: durable.ceiling.map(Ceiling::into),
+    }
+}

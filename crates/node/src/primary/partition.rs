@@ -1,0 +1,211 @@
+//! A primary's state, which its requests and its loops share under one lock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_cluster::{Role, Term};
+use tidemark_env::{Env, Instant};
+use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, Refusal, wire};
+use tidemark_tree::{PartitionMeta, UnflushedBatch, Writer};
+use tokio::sync::Notify;
+
+use super::floor::Floor;
+use super::flush_schedule::FlushSchedule;
+use super::ingest::Upload;
+use super::offsets::Offsets;
+use crate::Config;
+use crate::constants::MAX_WAIT;
+use crate::membership::Membership;
+
+pub(crate) struct PrimaryPartition {
+    pub id: PartitionId,
+    pub term: Term,
+    pub writer: Writer,
+    /// The replica's work counter when the term began. The planner is told only of later work.
+    pub work_before: u64,
+    env: Env,
+    member: Arc<Membership>,
+    state: Mutex<State>,
+    /// Wakes requests that wait for an offset.
+    pub(super) changed: Notify,
+    /// Wakes the flush loop.
+    pub(super) flush_wanted: Notify,
+    /// Wakes the loop that times out a slow standby.
+    pub(super) floor_waits: Notify,
+    pub(super) end_wanted: Notify,
+}
+
+pub(crate) struct State {
+    pub offsets: Offsets<UnflushedBatch>,
+    pub floor: Floor,
+    pub schedule: FlushSchedule,
+    /// The floor in the last reply to the owner.
+    pub(super) floor_told: Offset,
+    /// The end of the log at the last open.
+    pub(super) replay_end: Offset,
+    /// The parts of a multipart segment that have come so far.
+    pub(super) upload: Option<Upload>,
+    /// Compaction debt stalls the next segment until then.
+    pub(super) stalled_until: Instant,
+    /// By their addresses.
+    pub followers: BTreeMap<String, Follower>,
+    pub ended: bool,
+    /// The term has ended with a release, and the move target has yet to load the last manifest.
+    pub(super) hands_over: bool,
+}
+
+/// What a primary last heard from its standby or its move target.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Follower {
+    /// It is warm, and loads manifests about as fast as they come.
+    pub caught_up: bool,
+    /// The position of the last manifest that it loaded.
+    pub loaded: Option<(Incarnation, Offset)>,
+}
+
+impl State {
+    /// `durable` is what the claimed manifest says.
+    pub(super) fn new(env: &Env, config: &Config, durable: PartitionMeta) -> Self {
+        Self {
+            floor: Floor::new(durable.offset, config.standby_timeout),
+            schedule: FlushSchedule::new(env, config.flush_bytes, config.flush_age),
+            floor_told: durable.offset,
+            offsets: Offsets::new(durable),
+            replay_end: Offset::ZERO,
+            upload: None,
+            stalled_until: Instant::default(),
+            followers: BTreeMap::new(),
+            ended: false,
+            hands_over: false,
+        }
+    }
+}
+
+impl PrimaryPartition {
+    pub(super) fn new(
+        env: Env,
+        member: Arc<Membership>,
+        id: PartitionId,
+        term: Term,
+        writer: Writer,
+        work_before: u64,
+        state: State,
+    ) -> Self {
+        let [changed, flush_wanted, floor_waits, end_wanted] = Default::default();
+        Self {
+            id,
+            term,
+            writer,
+            work_before,
+            env,
+            member,
+            state: Mutex::new(state),
+            changed,
+            flush_wanted,
+            floor_waits,
+            end_wanted,
+        }
+    }
+
+    /// Ends the term early, though the placement still names this node.
+    pub fn end(&self) {
+        self.end_wanted.notify_one();
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    /// Rule 5: the state, but only while the lease runs, by the clock at this moment.
+    pub(super) fn leased_state(&self) -> Result<MutexGuard<'_, State>, Refusal> {
+        let state = self.state();
+        if state.ended || !self.member.may_write(&self.id.task, self.term) {
+            return Err(self.member.not_primary(&self.id.task));
+        }
+        Ok(state)
+    }
+
+    /// Calls `check` after each change until it has a result. Its second argument says that `timeout`
+    /// has passed, and then it must return one.
+    pub async fn wait_for<T>(
+        &self,
+        timeout: Duration,
+        mut check: impl FnMut(&mut State, bool) -> Result<Option<T>, Refusal>,
+    ) -> Result<T, Refusal> {
+        let deadline = self.env.now() + timeout.min(MAX_WAIT);
+        loop {
+            let (changed, left) = (self.changed.notified(), deadline - self.env.now());
+            if let Some(result) = check(&mut *self.leased_state()?, left.is_zero())? {
+                return Ok(result);
+            }
+            let _ = self.env.timeout(left, changed).await;
+        }
+    }
+
+    /// A long poll: answers once the floor or the applied offset differs from what the owner knows.
+    pub async fn watch(&self, watch: &wire::Watch) -> Result<wire::Progress, Refusal> {
+        let moved = |state: &mut State, late| {
+            state.offsets.check_epoch(Epoch(watch.epoch))?;
+            if late
+                || state.floor.offset().0 > watch.floor
+                || state.offsets.applied().offset.0 != watch.applied
+            {
+                return Ok(Some(self.progress(state)));
+            }
+            if watch.flush {
+                self.flush_for_owner(state);
+            }
+            Ok(None)
+        };
+        self.wait_for(Duration::from_millis(watch.wait_ms.into()), moved).await
+    }
+
+    pub(super) fn progress(&self, state: &mut State) -> wire::Progress {
+        state.floor_told = state.floor.offset();
+        wire::Progress {
+            applied: state.offsets.applied().offset.0,
+            durable: state.offsets.durable().offset.0,
+            floor: state.floor.offset().0,
+            placement_version: self.member.current_placement_version(),
+        }
+    }
+
+    pub fn flush_now(&self, state: &mut State) {
+        state.schedule.make_due();
+        self.flush_wanted.notify_one();
+    }
+
+    /// An owner asks for a flush with every request while its tail is long. That is ignored while a
+    /// flush runs or the owner has not heard of the last one: another would only make a tiny run.
+    pub(super) fn flush_for_owner(&self, state: &mut State) {
+        if !state.schedule.is_flushing() && state.floor_told == state.offsets.durable().offset {
+            self.flush_now(state);
+        }
+    }
+
+    /// Completes once all that is applied now is durable, or the term has ended.
+    pub async fn flush_applied(&self) {
+        let applied = {
+            let mut state = self.state();
+            self.flush_now(&mut state);
+            state.offsets.applied().offset
+        };
+        let durable = |state: &mut State, late| {
+            Ok((late || state.offsets.durable().offset >= applied).then_some(()))
+        };
+        let _ = self.wait_for(MAX_WAIT, durable).await;
+    }
+
+    /// The followers that a move need not wait for. `None` once the term and its handover are over.
+    pub fn ready_followers(&self) -> Option<Vec<String>> {
+        // From the placement, since the term's own task may not have seen the release yet.
+        let is_released = self.member.role(&self.id.task) != Role::Primary(self.term);
+        let state = self.state();
+        let durable = state.offsets.durable();
+        let least = is_released.then_some((durable.incarnation, durable.offset));
+        let ready = state.followers.iter().filter(|(_, it)| it.caught_up && it.loaded >= least);
+        (!state.ended || state.hands_over).then(|| ready.map(|(at, _)| at.clone()).collect())
+    }
+}

@@ -1,0 +1,106 @@
+//! Limits the memory of reads that wait for object storage, with two semaphores.
+//!
+//! A caller that times out and retries does not cancel its first request, so on a cold node such reads
+//! pile up. A read that memory or the disk cache answers needs no miss permit, and is never refused.
+//! Large reads queue for start permits, and meanwhile count only against their caller's quota.
+
+use std::pin::pin;
+
+use futures::FutureExt;
+use tidemark_env::Env;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::constants::{
+    LARGE_MULTI_GET_LOOKUPS, MAX_MISS_GRACES, MISS_GRACE, MISS_MEMORY_DIVISOR,
+    START_PERMITS_PER_LOOKUP, WAITING_LOOKUP_BYTES,
+};
+
+pub(crate) struct MissLimiter {
+    /// A permit for each lookup that waits beyond its grace period.
+    misses: Semaphore,
+    /// Taken by a large multi-get until it ends or gets its miss permits.
+    starts: Semaphore,
+    limit: u32,
+}
+
+impl MissLimiter {
+    pub fn new(memory_bytes: u64) -> Self {
+        let limit =
+            (memory_bytes / MISS_MEMORY_DIVISOR / WAITING_LOOKUP_BYTES).clamp(1, 1 << 24) as u32;
+        Self {
+            misses: Semaphore::new(limit as usize),
+            starts: Semaphore::new(limit as usize),
+            limit,
+        }
+    }
+
+    /// Runs `count` lookups, or returns `None` if they miss while the limit is reached.
+    pub async fn run<F: Future>(
+        &self,
+        env: &Env,
+        count: usize,
+        disk_is_busy: impl Fn() -> bool,
+        lookups: F,
+    ) -> Option<F::Output> {
+        let mut lookups = pin!(lookups);
+        let start =
+            if count < LARGE_MULTI_GET_LOOKUPS { None } else { self.start_permits(count).await };
+        if let Some(found) = lookups.as_mut().now_or_never() {
+            return Some(found);
+        }
+        for _ in 0..MAX_MISS_GRACES {
+            if let Ok(found) = env.timeout(MISS_GRACE, lookups.as_mut()).await {
+                return Some(found);
+            }
+            if !disk_is_busy() {
+                break;
+            }
+        }
+        let _misses = self.misses.try_acquire_many(self.limit.min(count as u32)).ok()?;
+        drop(start);
+        Some(lookups.await)
+    }
+
+    async fn start_permits(&self, count: usize) -> Option<SemaphorePermit<'_>> {
+        let is_half_full = self.misses.available_permits() < self.limit as usize / 2;
+        let permits = count as u32 * START_PERMITS_PER_LOOKUP[usize::from(is_half_full)];
+        self.starts.acquire_many(permits.min(self.limit)).await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_limiter_rejects_only_lookups_that_wait_long() {
+        let (env, limiter) =
+            (Env::seeded(1), MissLimiter::new(100 * MISS_MEMORY_DIVISOR * WAITING_LOOKUP_BYTES));
+        let run =
+            |count, graces| limiter.run(&env, count, || false, env.sleep(MISS_GRACE * graces / 2));
+        let outcomes = tokio::join!(biased; run(70, 9), run(70, 9), run(30, 9), run(70, 1));
+        assert_eq!(outcomes, (Some(()), None, Some(()), Some(())));
+        assert_eq!(run(1000, 9).await, Some(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lookups_that_wait_for_a_busy_disk_queue_and_are_not_rejected() {
+        let (env, limiter) =
+            (Env::seeded(1), MissLimiter::new(100 * MISS_MEMORY_DIVISOR * WAITING_LOOKUP_BYTES));
+        let run = |_| limiter.run(&env, 70, || true, async { env.sleep(MISS_GRACE * 9).await });
+        assert_eq!(futures::future::join_all((0..5).map(run)).await, [Some(()); 5]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_large_reads_starts_no_more_than_the_limit_and_half_again() {
+        let (env, limiter) =
+            (Env::seeded(1), MissLimiter::new(1000 * MISS_MEMORY_DIVISOR * WAITING_LOOKUP_BYTES));
+        let started = Semaphore::new(1500);
+        let lookups = || async {
+            let _memory = started.try_acquire_many(50).expect("too many have started");
+            env.sleep(MISS_GRACE * 20).await;
+        };
+        futures::future::join_all((0..200).map(|_| limiter.run(&env, 50, || false, lookups())))
+            .await;
+    }
+}

@@ -1,0 +1,100 @@
+//! Makes a replica the primary, by claiming its manifest under a new generation.
+
+use std::sync::Arc;
+
+use tidemark_cluster::{Role, Term};
+use tidemark_env::Env;
+use tidemark_protocol::Refusal;
+use tidemark_tree::Error;
+
+use super::{Registry, Replica};
+use crate::constants::CLAIM_TIMEOUT;
+use crate::corruption::CorruptionLog;
+use crate::counters::Counters;
+use crate::membership::Membership;
+use crate::primary::{PrimaryPartition, TermRunner};
+use crate::refusals::with_storage_timeout;
+
+/// What to do about a manifest that is corrupt or missing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfCorrupt {
+    Refuse,
+    /// Replace it with a tombstone.
+    Drop,
+}
+
+pub(crate) struct Claimer {
+    pub env: Env,
+    pub member: Arc<Membership>,
+    pub registry: Arc<Registry>,
+    pub terms: Arc<TermRunner>,
+    pub corruption: Arc<CorruptionLog>,
+    pub counters: Arc<Counters>,
+}
+
+impl Claimer {
+    /// The replica's primary, if the placement gives it to this node. Claims the manifest if need be.
+    pub async fn primary(
+        &self,
+        replica: &Replica,
+        if_corrupt: IfCorrupt,
+    ) -> Result<Arc<PrimaryPartition>, Refusal> {
+        if let (_, Some(primary)) = self.current_term(replica)? {
+            return Ok(primary);
+        }
+        // Boxed, to keep this rare path out of the future of every segment.
+        Box::pin(with_storage_timeout(&self.env, CLAIM_TIMEOUT, self.claim(replica, if_corrupt)))
+            .await
+    }
+
+    /// The term that the placement gives this node, and its primary if that has started.
+    fn current_term(
+        &self,
+        replica: &Replica,
+    ) -> Result<(Term, Option<Arc<PrimaryPartition>>), Refusal> {
+        let Role::Primary(term) = self.member.role(&replica.id.task) else {
+            return Err(self.member.not_primary(&replica.id.task));
+        };
+        Ok((term, replica.primary().filter(|primary| primary.term == term)))
+    }
+
+    async fn claim(
+        &self,
+        replica: &Replica,
+        if_corrupt: IfCorrupt,
+    ) -> Result<Arc<PrimaryPartition>, Refusal> {
+        let Replica { id, tree, .. } = replica;
+        let _one_at_a_time = replica.claiming.lock().await;
+        let term = match self.current_term(replica)? {
+            (_, Some(primary)) => return Ok(primary),
+            (term, None) => term,
+        };
+        let may_write = || self.member.may_write(&id.task, term);
+        let claimed =
+            if may_write() { tree.claim(&may_write).await } else { Err(Error::Superseded) };
+        let claimed = match claimed {
+            Err(Error::Corrupt { .. }) if if_corrupt == IfCorrupt::Drop => {
+                tree.drop_corrupt(self.restart_counters_at(), &may_write).await
+            }
+            other => other,
+        };
+        let writer = claimed.map_err(|error| match error {
+            Error::Superseded => self.member.not_primary(&id.task),
+            other => self.corruption.refuse(other),
+        })?;
+        let (registry, task) = (self.registry.clone(), id.task.clone());
+        let is_idle = Box::new(move || registry.is_idle(&task));
+        let primary = self.terms.start(id.clone(), term, writer, replica.work.get(), is_idle);
+        *replica.primary.lock() = Arc::downgrade(&primary);
+        self.counters.claims.add(1);
+        Ok(primary)
+    }
+
+    /// A value above any epoch or generation that a lost manifest can have had. From the top, its bits
+    /// are the placement version, which orders it after other nodes' restarts; a count of this node's
+    /// restarts (14 bits); and room for ordinary increments (24 bits).
+    fn restart_counters_at(&self) -> u64 {
+        let restarts = self.counters.corrupt_manifests_dropped.add(1) + 1;
+        (self.member.current_placement_version() << 38) + (restarts << 24)
+    }
+}

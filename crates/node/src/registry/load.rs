@@ -1,0 +1,65 @@
+//! Reports each task's work, size and warm followers to the planner, at every lease renewal.
+
+use std::sync::Arc;
+
+use tidemark_cluster::{Host, NODE_CAPACITY, TaskReport};
+use tidemark_tree::View;
+
+use super::Registry;
+use crate::Config;
+use crate::constants::INDEX_FILTER_MEMORY_DIVISOR;
+
+pub(crate) struct LoadReporter {
+    registry: Arc<Registry>,
+    /// The memory that indexes and filters may take.
+    index_filter_bytes: u64,
+    disk_bytes: Option<u64>,
+}
+
+impl LoadReporter {
+    pub fn new(registry: Arc<Registry>, config: &Config) -> Self {
+        let index_filter_bytes = config.tree.memory_bytes / INDEX_FILTER_MEMORY_DIVISOR;
+        Self { registry, index_filter_bytes, disk_bytes: config.disk_bytes }
+    }
+
+    /// The memory and the disk that a replica needs, each as a part of [`NODE_CAPACITY`].
+    fn needs(&self, view: &View) -> [u64; 2] {
+        let part =
+            |bytes: u64, capacity: u64| bytes.saturating_mul(NODE_CAPACITY) / capacity.max(1);
+        let of_disk = self.disk_bytes.map_or(0, |capacity| part(view.stored_bytes(), capacity));
+        [part(view.index_filter_bytes(), self.index_filter_bytes), of_disk]
+    }
+}
+
+impl Host for LoadReporter {
+    fn report(&self) -> Vec<TaskReport> {
+        let mut reports: Vec<TaskReport> = Vec::new();
+        let mut task_needs = [0; 2];
+        for replica in self.registry.all() {
+            let Some(primary) = replica.last_primary() else { continue };
+            let Some(ready) = primary.ready_followers() else { continue };
+            let Some(view) = primary.writer.view() else { continue };
+            let needs = self.needs(&view);
+            let work = replica.work.get().saturating_sub(primary.work_before);
+            match reports.last_mut().filter(|report| report.task == replica.id.task) {
+                Some(report) => {
+                    report.work += work;
+                    task_needs = [task_needs[0] + needs[0], task_needs[1] + needs[1]];
+                    report.size = task_needs[0].max(task_needs[1]);
+                    report.warm_on.retain(|address| ready.contains(address));
+                }
+                None => {
+                    task_needs = needs;
+                    reports.push(TaskReport {
+                        task: replica.id.task.clone(),
+                        work,
+                        size: needs[0].max(needs[1]),
+                        storage_gets_queued: replica.tree.gets_are_queued(),
+                        warm_on: ready,
+                    });
+                }
+            }
+        }
+        reports
+    }
+}

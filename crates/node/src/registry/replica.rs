@@ -1,0 +1,72 @@
+//! A node's replica of one partition.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tidemark_cluster::Member;
+use tidemark_env::{Env, Instant};
+use tidemark_protocol::{PartitionId, wire};
+use tidemark_tree::Tree;
+
+use super::cold_reads::ColdReads;
+use super::health::HealthTracker;
+use crate::counters::Counter;
+use crate::primary::PrimaryPartition;
+
+pub(crate) struct Replica {
+    pub id: PartitionId,
+    pub tree: Tree,
+    /// Rows read and written, for the planner.
+    pub work: Counter,
+    pub health: Arc<HealthTracker>,
+    pub cold_reads: Mutex<ColdReads>,
+    /// Set by each request, and cleared by [`Replica::take_used`].
+    used: AtomicBool,
+    /// When `used` was last found set.
+    pub(super) last_used: Mutex<Instant>,
+    /// As of the idle detector's last review.
+    pub(super) idle: AtomicBool,
+    /// Weak, since a primary is kept alive by its own task.
+    pub(super) primary: Mutex<Weak<PrimaryPartition>>,
+    pub(super) claiming: tokio::sync::Mutex<()>,
+}
+
+impl Replica {
+    pub(super) fn new(id: PartitionId, tree: Tree) -> Self {
+        let (work, health, cold_reads, used, last_used, idle, primary, claiming) =
+            Default::default();
+        Self { id, tree, work, health, cold_reads, used, last_used, idle, primary, claiming }
+    }
+
+    pub(super) fn note_use(&self) {
+        self.used.store(true, Relaxed);
+    }
+
+    /// Whether a request has named it since the last call.
+    pub fn take_used(&self, now: Instant) -> bool {
+        let used = self.used.swap(false, Relaxed);
+        if used {
+            *self.last_used.lock() = now;
+        }
+        used
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.idle.load(Relaxed) && !self.used.load(Relaxed)
+    }
+
+    pub fn primary(&self) -> Option<Arc<PrimaryPartition>> {
+        self.last_primary().filter(|primary| !primary.state().ended)
+    }
+
+    /// The partition's health, if this is its primary.
+    pub fn report(&self, env: &Env, member: &Member) -> Option<wire::PartitionReport> {
+        self.health.report(env, member, &*self.primary()?)
+    }
+
+    /// Even one whose term has ended, and that may still be handing over.
+    pub(super) fn last_primary(&self) -> Option<Arc<PrimaryPartition>> {
+        self.primary.lock().upgrade()
+    }
+}

@@ -1,0 +1,45 @@
+//! Limits the replicas of partitions that may not exist at all. A request can name any partition,
+//! and its replica takes memory until the eviction loop finds it empty and unused.
+
+use std::collections::BTreeMap;
+
+use tidemark_protocol::{Name, Reason, Refusal};
+
+use crate::constants::{MAX_UNKNOWN_PARTITIONS, MAX_UNKNOWN_PARTITIONS_PER_JOB};
+
+/// Counts those that the eviction loop last found in use, and every replica that was made since.
+#[derive(Default)]
+pub(crate) struct UnknownPartitions {
+    by_job: BTreeMap<Name, usize>,
+    total: usize,
+}
+
+impl UnknownPartitions {
+    pub fn check_limit(&self, job: &Name) -> Result<(), Refusal> {
+        if self.total < MAX_UNKNOWN_PARTITIONS
+            && self.by_job.get(job).is_none_or(|&count| count < MAX_UNKNOWN_PARTITIONS_PER_JOB)
+        {
+            return Ok(());
+        }
+        Err(Refusal::new(Reason::Busy, "too many new partitions have been named at once"))
+    }
+
+    pub fn add(&mut self, job: &Name) {
+        *self.by_job.entry(job.clone()).or_default() += 1;
+        self.total += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_jobs_get_no_further_than_a_few() {
+        let mut unknown = UnknownPartitions::default();
+        let jobs =
+            (0..2 * MAX_UNKNOWN_PARTITIONS).map(|number| Name::new(&number.to_string()).unwrap());
+        let added = jobs.filter(|job| unknown.check_limit(job).map(|()| unknown.add(job)).is_ok());
+        assert_eq!(added.count(), MAX_UNKNOWN_PARTITIONS);
+    }
+}

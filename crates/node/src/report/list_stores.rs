@@ -1,0 +1,68 @@
+//! Lists the stores in object storage and describes their manifests, without loading any replica.
+
+use std::sync::Arc;
+
+use futures::TryFutureExt;
+use tidemark_env::Env;
+use tidemark_protocol::{Name, PartitionId, Refusal, wire};
+use tidemark_tree::Forest;
+use tokio::sync::Mutex;
+
+use crate::constants::LIST_TIMEOUT;
+use crate::corruption::CorruptionLog;
+use crate::refusals::{refusal, with_storage_timeout};
+
+pub(crate) struct StoreLister {
+    env: Env,
+    forest: Forest,
+    corruption: Arc<CorruptionLog>,
+    /// One listing runs at a time, since the limit on the rate of GETs does not cover them.
+    listing: Mutex<()>,
+}
+
+impl StoreLister {
+    pub fn new(env: Env, forest: Forest, corruption: Arc<CorruptionLog>) -> Self {
+        Self { env, forest, corruption, listing: Mutex::default() }
+    }
+
+    pub async fn list(&self, list: wire::List) -> Result<wire::Listing, Refusal> {
+        let job = (!list.job.is_empty()).then(|| Name::new(&list.job)).transpose()?;
+        let listed = async {
+            let _one_at_a_time = self.listing.lock().await;
+            self.forest.partitions(job.as_ref()).await.map_err(refusal)
+        };
+        let mut partitions = with_storage_timeout(&self.env, LIST_TIMEOUT, listed).await?;
+        let store = |id: &PartitionId| (id.task.job.clone(), id.store.clone());
+        partitions.sort_by_key(|id| (store(id), id.task.index));
+        let stores =
+            partitions.chunk_by(|a, b| store(a) == store(b)).map(|ids| wire::ListedStore {
+                job: ids[0].task.job.as_str().into(),
+                store: ids[0].store.as_str().into(),
+                tasks: ids.iter().map(|id| id.task.index).collect(),
+            });
+        Ok(wire::Listing { stores: stores.collect() })
+    }
+
+    pub async fn peek(&self, peek: wire::Peek) -> Result<wire::Description, Refusal> {
+        let partition = PartitionId::from_wire(peek.partition.as_ref())?;
+        let reading = self.forest.inspect(partition).map_err(|error| self.corruption.refuse(error));
+        let summary =
+            with_storage_timeout(&self.env, LIST_TIMEOUT, reading).await?.unwrap_or_default();
+        let meta = summary.meta.clone().unwrap_or_default();
+        Ok(wire::Description {
+            exists: meta.exists(),
+            epoch: meta.epoch.0,
+            incarnation: meta.incarnation.0,
+            applied: meta.offset.0,
+            durable: meta.offset.0,
+            stream_time_ms: meta.stream_time.0,
+            settings: Some(meta.settings.into()),
+            changelog_id: meta.changelog.bytes().clone(),
+            generation: summary.generation.0,
+            runs: summary.runs.len() as u32,
+            stored_bytes: summary.files().map(|file| file.size_bytes).sum(),
+            owned: meta.exists() && meta.owned,
+            ceiling: meta.ceiling.map(Into::into),
+        })
+    }
+}

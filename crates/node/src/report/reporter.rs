@@ -1,0 +1,128 @@
+//! Assembles a node's report: its status, and the health and the activity of each job.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_env::{Env, Pool};
+use tidemark_protocol::{Name, Refusal, wire};
+use tidemark_storage::MeteredBucket;
+use tidemark_tree::{Forest, job_of};
+use tokio::sync::Mutex;
+
+use super::history::Series;
+use super::{History, Metrics};
+use crate::Config;
+use crate::constants::{HISTORY_S, MAX_REPORTED_JOBS, MAX_REPORTED_PARTITIONS, RECENT_S};
+use crate::corruption::CorruptionLog;
+use crate::membership::Membership;
+use crate::registry::Registry;
+
+pub(crate) struct Reporter {
+    pub env: Env,
+    pub config: Arc<Config>,
+    pub member: Arc<Membership>,
+    pub forest: Forest,
+    pub registry: Arc<Registry>,
+    pub meter: Arc<MeteredBucket>,
+    pub metrics: Arc<Metrics>,
+    pub history: Arc<History>,
+    pub corruption: Arc<CorruptionLog>,
+    /// Requests for reports are answered one at a time, so that they cannot starve flushes.
+    pub answering: Mutex<()>,
+}
+
+impl Reporter {
+    /// Reports from the flush pool: it visits every replica, and reads on this thread would wait.
+    pub async fn answer(
+        self: Arc<Self>,
+        request: wire::Report,
+    ) -> Result<wire::NodeReport, Refusal> {
+        (!request.job.is_empty()).then(|| Name::new(&request.job)).transpose()?;
+        let (_one_at_a_time, reporter) = (self.answering.lock().await, self.clone());
+        Ok(self.env.spawn_on(Pool::Flush, async move { reporter.report(&request) }).await)
+    }
+
+    /// A request that names a job learns nothing about any other.
+    pub fn report(&self, request: &wire::Report) -> wire::NodeReport {
+        let is_asked = |job: &str| request.job.is_empty() || request.job == job;
+        let (mut jobs, mut partitions) = (BTreeMap::<Name, wire::JobReport>::new(), Vec::new());
+        for replica in self.registry.all() {
+            let id = &replica.id;
+            let report =
+                is_asked(id.task.job.as_str()).then(|| replica.report(&self.env, &self.member));
+            let Some(report) = report.flatten() else { continue };
+            let job = jobs.entry(id.task.job.clone()).or_default();
+            let (sum, health) =
+                (job.health.get_or_insert_default(), report.health.unwrap_or_default());
+            if health.stream_time_ms > sum.stream_time_ms {
+                job.latest = Some(id.to_wire());
+            }
+            *sum += &health;
+            if request.partitions && partitions.len() < MAX_REPORTED_PARTITIONS {
+                partitions.push(wire::PartitionReport { partition: Some(id.to_wire()), ..report });
+            }
+        }
+        let mut corrupt = self.corruption.recent_objects();
+        corrupt.retain(|object| job_of(object).is_some_and(is_asked));
+        let status = if request.job.is_empty() {
+            self.metrics.status(self.metrics.read_added())
+        } else {
+            self.member.status()
+        };
+        let mut report = wire::NodeReport {
+            status: Some(status),
+            address: self.config.cluster.address.clone(),
+            page: self.config.page.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            memory_bytes: self.config.tree.memory_bytes,
+            memory_is_full: self.forest.unflushed_share() >= 1.0,
+            storage_silence_ms: self.meter.silence().as_millis() as u64,
+            deletes_failing_ms: self.forest.deletes_failing_for().as_millis() as u64,
+            placement_is_lost: self.member.placement_is_lost(),
+            corrupt,
+            partitions,
+            ..wire::NodeReport::default()
+        };
+        self.add_history(request, jobs, &mut report);
+        report
+    }
+
+    fn add_history(
+        &self,
+        request: &wire::Report,
+        mut jobs: BTreeMap<Name, wire::JobReport>,
+        report: &mut wire::NodeReport,
+    ) {
+        let past = self.history.past();
+        let (recent_s, kept_s) = (past.second.min(RECENT_S), past.second.min(HISTORY_S));
+        let usage = |series: &Series| wire::Usage {
+            total: Some(series.total.clone()),
+            recent: Some(series.after(past.second - recent_s)),
+            kept: Some(series.after(past.second - kept_s)),
+        };
+        // A node with only standbys of a job still has reads and storage requests to report.
+        for job in past.jobs.keys().filter(|job| ["", job.as_str()].contains(&&*request.job)) {
+            jobs.entry(job.clone()).or_default();
+        }
+        let job = |(job, of_primaries): (Name, wire::JobReport)| wire::JobReport {
+            job: job.as_str().into(),
+            health: Some(of_primaries.health.unwrap_or_default()),
+            latest: of_primaries.latest,
+            usage: past.jobs.get(&job).map(usage),
+        };
+        report.jobs = jobs.into_iter().take(MAX_REPORTED_JOBS).map(job).collect();
+        (report.uptime_s, report.recent_s, report.kept_s) = (past.second, recent_s, kept_s);
+        let series = match request.job.as_str() {
+            "" => Some(&past.node),
+            job => past.jobs.get(job),
+        };
+        report.usage = series.map(usage);
+        if let Some(series) = series.filter(|_| request.history) {
+            report.history = series.seconds(past.second);
+            // Reads are timed for the node as a whole.
+            for (second, whole) in report.history.iter_mut().zip(past.node.seconds(past.second)) {
+                second.timed_reads = whole.timed_reads;
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Where requests enter a node: each stream's session hands them to the part that answers them.
+
+use std::sync::{Arc, Weak};
+
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, TryFutureExt};
+use tidemark_cluster::ClusterId;
+use tidemark_env::{Env, Pool, Spawned};
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Reason, Refusal, TaskId};
+use tidemark_tree::Forest;
+
+use crate::constants::READ_TIMING_INTERVAL;
+use crate::counters::Counter;
+use crate::lifecycle::{Lifecycle, Phase};
+use crate::membership::Membership;
+use crate::orphan_scan::OrphanScanner;
+use crate::owner_requests::OwnerRequests;
+use crate::read::{Reader, StreamViews};
+use crate::registry::Registry;
+use crate::report::{History, Metrics, Reporter, StoreLister};
+use crate::standby::follow;
+use crate::verify::Verifier;
+
+const DONE: reply::Body = reply::Body::Done(wire::Done {});
+
+type PendingReply = BoxFuture<'static, Result<reply::Body, Refusal>>;
+
+/// The parts that answer requests. None of them knows this type.
+pub(crate) struct Handlers {
+    pub env: Env,
+    pub lifecycle: Lifecycle,
+    pub member: Arc<Membership>,
+    pub forest: Forest,
+    pub registry: Arc<Registry>,
+    pub reader: Reader,
+    pub owner: OwnerRequests,
+    pub verifier: Verifier,
+    pub orphans: OrphanScanner,
+    pub lister: StoreLister,
+    pub metrics: Arc<Metrics>,
+    pub history: Arc<History>,
+    pub reporter: Arc<Reporter>,
+}
+
+pub(crate) struct Session {
+    /// Weak, since a stream that outlives the node must not keep its lease running.
+    handlers: Weak<Handlers>,
+    cluster: ClusterId,
+    views: Arc<StreamViews>,
+    reads: Counter,
+}
+
+impl Session {
+    pub fn new(handlers: &Arc<Handlers>) -> Self {
+        let (cluster, (views, reads)) = (handlers.member.cluster().clone(), Default::default());
+        Self { handlers: Arc::downgrade(handlers), cluster, views, reads }
+    }
+
+    async fn read(
+        self: Arc<Self>,
+        node: Arc<Handlers>,
+        request: wire::Read,
+    ) -> Result<wire::Answers, Refusal> {
+        let began = self.is_timed(&request).then(|| node.env.now());
+        let answers = node.reader.read(&self.views, &request).await;
+        began.inspect(|&began| node.history.note_read(node.env.now() - began));
+        answers
+    }
+
+    /// Samples reads for the latency histogram. One that may wait for an offset would distort it.
+    fn is_timed(&self, read: &wire::Read) -> bool {
+        let is_owners = |store: &wire::StoreRead| store.incarnation != 0;
+        self.reads.add(1).is_multiple_of(READ_TIMING_INTERVAL)
+            && read.stores.iter().all(|store| is_owners(store) || store.at_least == 0)
+    }
+}
+
+impl tidemark_rpc::Session for Session {
+    fn check_cluster(&self, cluster: u64) -> Result<(), Refusal> {
+        match self.cluster.get() {
+            own if cluster == own || cluster == 0 => Ok(()),
+            0 => Err(not_joined()),
+            own => {
+                let message = format!("this node is of cluster {own:016x}, not {cluster:016x}");
+                Err(Refusal::new(Reason::WrongCluster, message))
+            }
+        }
+    }
+
+    fn answer(self: Arc<Self>, request: request::Body) -> PendingReply {
+        use reply::Body as Reply;
+        use request::Body as Request;
+        let Some(node) = self.handlers.upgrade() else {
+            return ready(Err(Refusal::new(Reason::Unavailable, "the node has stopped"))).boxed();
+        };
+        match request {
+            Request::Read(it) => reply(Reply::Answers, self.read(node, it)),
+            Request::Append(it) => {
+                reply(Reply::Progress, async move { node.owner.append(it).await })
+            }
+            Request::Watch(it) => reply(Reply::Progress, async move { node.owner.watch(it).await }),
+            Request::Open(it) => {
+                reply(Reply::Description, async move { node.owner.open(it).await })
+            }
+            Request::Describe(it) => {
+                reply(Reply::Description, async move { node.owner.describe(it).await })
+            }
+            Request::DropStore(it) => {
+                reply(|()| DONE, async move { node.owner.drop_store(it).await })
+            }
+            Request::Verify(it) => {
+                reply(Reply::Verified, async move { node.verifier.verify(it).await })
+            }
+            Request::Follow(it) => reply(Reply::Followed, async move {
+                follow(&node.env, &node.forest, &node.registry, it).await
+            }),
+            Request::Sweep(it) => {
+                reply(|()| DONE, async move { node.orphans.delete_orphans(it).await })
+            }
+            Request::List(it) => reply(Reply::Listing, async move { node.lister.list(it).await }),
+            Request::Peek(it) => {
+                reply(Reply::Description, async move { node.lister.peek(it).await })
+            }
+            Request::Report(it) => reply(
+                |it: wire::NodeReport| Reply::Report(it.into()),
+                node.reporter.clone().answer(it),
+            ),
+            Request::Status(_) => reply(Reply::Status, status(&node.env, node.metrics.clone())),
+            Request::Locate(it) => reply(Reply::Route, ready(locate(&node.member, &it))),
+            Request::Unpin(it) => {
+                self.views.unpin(it.view);
+                ready(Ok(DONE)).boxed()
+            }
+            Request::Drain(_) => {
+                node.lifecycle.enter(Phase::Draining);
+                ready(Ok(DONE)).boxed()
+            }
+            Request::LimitCompactions(it) => {
+                node.forest.limit_compactions(it.bytes_per_s);
+                ready(Ok(DONE)).boxed()
+            }
+        }
+    }
+}
+
+fn reply<T>(
+    wrap: impl FnOnce(T) -> reply::Body + Send + 'static,
+    work: impl Future<Output = Result<T, Refusal>> + Send + 'static,
+) -> PendingReply {
+    work.map_ok(wrap).boxed()
+}
+
+/// Runs on the flush pool: it visits every replica, and reads on this thread would wait.
+fn status(env: &Env, metrics: Arc<Metrics>) -> Spawned<Result<wire::NodeStatus, Refusal>> {
+    // The RPC server's gauges are read first, or they would count this request as waiting.
+    let added = metrics.read_added();
+    env.spawn_on(Pool::Flush, async move { Ok(metrics.status(added)) })
+}
+
+fn locate(member: &Membership, locate: &wire::Locate) -> Result<wire::Route, Refusal> {
+    let route = member.route(&TaskId::new(&locate.job, locate.task)?);
+    if route.version == 0 { Err(not_joined()) } else { Ok(route) }
+}
+
+fn not_joined() -> Refusal {
+    Refusal::new(Reason::Unavailable, "this node has not joined a cluster yet")
+}

@@ -1,0 +1,29 @@
+//! Loads a manifest update from the primary, as its standby or its move target.
+
+use futures::TryFutureExt;
+use tidemark_env::Env;
+use tidemark_protocol::{Refusal, wire};
+use tidemark_tree::Forest;
+
+use crate::constants::FOLLOW_TIMEOUT;
+use crate::refusals::{refusal, with_storage_timeout};
+use crate::registry::Registry;
+
+pub(crate) async fn follow(
+    env: &Env,
+    forest: &Forest,
+    registry: &Registry,
+    follow: wire::Follow,
+) -> Result<wire::Followed, Refusal> {
+    let replica = registry.named(follow.partition.as_ref())?;
+    let (tree, update) = (&replica.tree, follow.manifest_update);
+    let load = async {
+        match (follow.is_move_target, follow.last) {
+            (false, _) => tree.follow(update).await,
+            (true, false) => tree.follow_as_move_target(update).await,
+            (true, true) => tree.follow_handover(update).await,
+        }
+    };
+    with_storage_timeout(env, FOLLOW_TIMEOUT, load.map_err(refusal)).await?;
+    Ok(wire::Followed { warm: tree.is_warm(), disk_percent: forest.disk_percent() })
+}

@@ -1,0 +1,240 @@
+//! Builds a node's parts, and gives each the few others that it needs.
+
+use std::sync::Arc;
+
+use tidemark_cluster::Member;
+use tidemark_env::{Env, Pool};
+use tidemark_rpc::{Network, Peers};
+use tidemark_storage::{MeteredBucket, Storage};
+use tidemark_tree::{FileCache, Forest};
+
+use crate::Config;
+use crate::background::{drain, early_flush_loop, eviction_loop, promotion_loop};
+use crate::corruption::CorruptionLog;
+use crate::counters::Counters;
+use crate::lifecycle::Lifecycle;
+use crate::membership::Membership;
+use crate::orphan_scan::OrphanScanner;
+use crate::owner_requests::OwnerRequests;
+use crate::primary::{Ingest, MemoryPressure, TermRunner};
+use crate::read::{MissLimiter, MultiGet, Reader, Sources, StandbyGate, ViewQuota};
+use crate::registry::{Claimer, IdleDetector, LoadReporter, Registry};
+use crate::report::{History, Metrics, Reporter, Sampler, StoreLister};
+use crate::service::Handlers;
+use crate::standby::{PrimaryProbe, StandbyWaker};
+use crate::verify::Verifier;
+
+/// The parts that more than one other part needs. Its fields never leave this file.
+pub(crate) struct Wiring {
+    env: Env,
+    config: Arc<Config>,
+    lifecycle: Lifecycle,
+    counters: Arc<Counters>,
+    corruption: Arc<CorruptionLog>,
+    meter: Arc<MeteredBucket>,
+    forest: Forest,
+    member: Arc<Membership>,
+    registry: Arc<Registry>,
+    claimer: Arc<Claimer>,
+    pressure: Arc<MemoryPressure>,
+    probe: Arc<PrimaryProbe>,
+    waker: Arc<StandbyWaker>,
+    view_quota: Arc<ViewQuota>,
+    history: Arc<History>,
+}
+
+impl Wiring {
+    pub fn new(
+        env: Env,
+        storage: Storage,
+        disk: Option<Arc<dyn FileCache>>,
+        network: Arc<dyn Network>,
+        config: Config,
+    ) -> Self {
+        let (storage, meter) = storage.metered(tidemark_tree::job_of);
+        let forest = Forest::new(env.clone(), storage.clone(), disk, config.tree.clone());
+        let registry = Arc::new(Registry::new(forest.clone()));
+        let load = Arc::new(LoadReporter::new(registry.clone(), &config));
+        let member = Member::join(env.clone(), storage, config.cluster.clone(), load);
+        let member = Arc::new(Membership::new(member, Peers::new(env.clone(), network)));
+        let (config, lifecycle) = (Arc::new(config), Lifecycle::default());
+        let (counters, pressure) = <(Arc<Counters>, Arc<MemoryPressure>)>::default();
+        let corruption = Arc::new(CorruptionLog::new(env.clone()));
+        let terms = Arc::new(TermRunner {
+            env: env.clone(),
+            config: config.clone(),
+            member: member.clone(),
+            lifecycle: lifecycle.clone(),
+            counters: counters.clone(),
+        });
+        let claimer = Arc::new(Claimer {
+            env: env.clone(),
+            member: member.clone(),
+            registry: registry.clone(),
+            terms,
+            corruption: corruption.clone(),
+            counters: counters.clone(),
+        });
+        let probe = Arc::new(PrimaryProbe::new(env.clone(), member.clone(), counters.clone()));
+        Self {
+            waker: Arc::new(StandbyWaker::new(env.clone(), member.clone(), probe.clone())),
+            view_quota: Arc::new(ViewQuota::new(env.clone(), pressure.clone())),
+            history: Arc::new(History::new(&env)),
+            env,
+            config,
+            lifecycle,
+            counters,
+            corruption,
+            meter,
+            forest,
+            member,
+            registry,
+            claimer,
+            pressure,
+            probe,
+        }
+    }
+
+    pub fn handlers(&self) -> Handlers {
+        let Self { env, forest, registry, claimer, corruption, .. } = self;
+        let metrics = Arc::new(self.metrics());
+        Handlers {
+            env: env.clone(),
+            lifecycle: self.lifecycle.clone(),
+            member: self.member.clone(),
+            forest: forest.clone(),
+            registry: registry.clone(),
+            reader: self.reader(),
+            owner: self.owner_requests(),
+            verifier: Verifier::new(
+                env.clone(),
+                registry.clone(),
+                claimer.clone(),
+                corruption.clone(),
+            ),
+            orphans: self.orphan_scanner(),
+            lister: StoreLister::new(env.clone(), forest.clone(), corruption.clone()),
+            history: self.history.clone(),
+            reporter: Arc::new(self.reporter(metrics.clone())),
+            metrics,
+        }
+    }
+
+    pub async fn run_background(self) {
+        let Self { env, lifecycle, member, registry, .. } = &self;
+        let (idle, orphans) = (self.idle_detector(), self.orphan_scanner());
+        tokio::join!(
+            biased;
+            promotion_loop(env, member, registry, &self.claimer),
+            self.waker.wake_loop(registry),
+            eviction_loop(env, member, registry, &idle),
+            orphans.scan_loop(),
+            early_flush_loop(env, &self.forest, registry, &self.pressure),
+            drain(env, lifecycle, member, registry, &idle, &self.view_quota),
+            // Off the threads that answer reads: a sample of many partitions takes milliseconds.
+            env.spawn_on(Pool::Flush, self.sampler().sample_loop()),
+        );
+    }
+
+    fn reader(&self) -> Reader {
+        let Self { env, config, member, probe, waker, .. } = self;
+        let sources = Sources {
+            env: self.env.clone(),
+            registry: self.registry.clone(),
+            claimer: self.claimer.clone(),
+            gate: StandbyGate::new(
+                env.clone(),
+                config,
+                member.clone(),
+                probe.clone(),
+                waker.clone(),
+            ),
+            counters: self.counters.clone(),
+        };
+        Reader {
+            env: self.env.clone(),
+            forest: self.forest.clone(),
+            sources,
+            multi_get: MultiGet::new(env.clone(), self.forest.clone()),
+            miss_limiter: MissLimiter::new(config.tree.memory_bytes),
+            view_quota: self.view_quota.clone(),
+            corruption: self.corruption.clone(),
+            counters: self.counters.clone(),
+        }
+    }
+
+    fn owner_requests(&self) -> OwnerRequests {
+        let ingest = Ingest {
+            env: self.env.clone(),
+            forest: self.forest.clone(),
+            flush_bytes: self.config.flush_bytes,
+            pressure: self.pressure.clone(),
+            counters: self.counters.clone(),
+        };
+        OwnerRequests {
+            env: self.env.clone(),
+            registry: self.registry.clone(),
+            claimer: self.claimer.clone(),
+            ingest,
+            corruption: self.corruption.clone(),
+            counters: self.counters.clone(),
+        }
+    }
+
+    fn orphan_scanner(&self) -> OrphanScanner {
+        OrphanScanner {
+            env: self.env.clone(),
+            member: self.member.clone(),
+            forest: self.forest.clone(),
+            registry: self.registry.clone(),
+            claimer: self.claimer.clone(),
+        }
+    }
+
+    fn idle_detector(&self) -> IdleDetector {
+        IdleDetector {
+            env: self.env.clone(),
+            member: self.member.clone(),
+            lifecycle: self.lifecycle.clone(),
+            flush_age: self.config.flush_age,
+        }
+    }
+
+    fn sampler(&self) -> Sampler {
+        Sampler {
+            env: self.env.clone(),
+            member: self.member.clone(),
+            registry: self.registry.clone(),
+            meter: self.meter.clone(),
+            history: self.history.clone(),
+        }
+    }
+
+    fn metrics(&self) -> Metrics {
+        Metrics {
+            env: self.env.clone(),
+            member: self.member.clone(),
+            forest: self.forest.clone(),
+            registry: self.registry.clone(),
+            meter: self.meter.clone(),
+            view_quota: self.view_quota.clone(),
+            counters: self.counters.clone(),
+            added: Default::default(),
+        }
+    }
+
+    fn reporter(&self, metrics: Arc<Metrics>) -> Reporter {
+        Reporter {
+            env: self.env.clone(),
+            config: self.config.clone(),
+            member: self.member.clone(),
+            forest: self.forest.clone(),
+            registry: self.registry.clone(),
+            meter: self.meter.clone(),
+            metrics,
+            history: self.history.clone(),
+            corruption: self.corruption.clone(),
+            answering: Default::default(),
+        }
+    }
+}
