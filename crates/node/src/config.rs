@@ -1,3 +1,5 @@
+//! The settings that an operator chooses for a node.
+
 use std::time::Duration;
 
 /// How a node behaves.
@@ -15,7 +17,7 @@ pub struct Config {
     pub flush_age: Duration,
     /// How long the floor waits for the standby before it follows the durable offset.
     pub standby_timeout: Duration,
-    /// The URL of its status page, if it has one. It only passes this on.
+    /// The URL of its status page, if it has one. The node only includes it in its reports.
     pub page: String,
 }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidemark_limits::FairShare;
+
 // Requests
 
 /// The cap on the wait that a request may ask for.
@@ -31,7 +33,7 @@ pub(crate) const MEMORY_PRESSURE_FRACTION: f64 = 0.7;
 pub(crate) const EARLY_FLUSH_INTERVAL: Duration = Duration::from_millis(20);
 /// A partition's unflushed segments may take this many times the memory that is still free. So the
 /// largest partitions are refused first, and leave some for the others.
-pub(crate) const UNFLUSHED_FAIR_SHARE_FACTOR: f64 = 4.0;
+pub(crate) const UNFLUSHED_FAIR_SHARE: FairShare = FairShare::new(4);
 /// A flush is pipelined behind a running one once it is this many times `Config::flush_bytes`.
 pub(crate) const PIPELINED_FLUSH_RATIO: u64 = 2;
 
@@ -119,7 +121,7 @@ pub(crate) const MAX_VIEWS_PER_STREAM: usize = 256;
 /// Views that all streams together may pin.
 pub(crate) const MAX_VIEWS: usize = 1024;
 /// A job may pin this many times as many views as are still free, so it leaves some for others.
-pub(crate) const VIEW_FAIR_SHARE_FACTOR: usize = 3;
+pub(crate) const VIEW_FAIR_SHARE: FairShare = FairShare::new(3);
 /// A view that is not read for this long is unpinned.
 pub(crate) const VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A view this old is unpinned if it keeps segments in memory while writers are refused for lack of it.

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use super::{PrimaryPartition, State};
 use crate::constants::{
-    MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_SPILL_BYTES, UNFLUSHED_FAIR_SHARE_FACTOR,
+    MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_SPILL_BYTES, UNFLUSHED_FAIR_SHARE,
     UPLOAD_TIMEOUT,
 };
 use crate::counters::Counters;
@@ -130,7 +130,7 @@ impl Ingest {
             self.pressure.high.notify_one();
         }
         let free_bytes = (1.0 - share) * self.forest.unflushed_room_bytes() as f64;
-        if own_bytes as f64 >= UNFLUSHED_FAIR_SHARE_FACTOR * free_bytes {
+        if own_bytes >= UNFLUSHED_FAIR_SHARE.limit(free_bytes as u64) {
             self.pressure.exhausted.notify_waiters();
             let message = "the node's memory is full of unflushed segments";
             return Err(Refusal::new(Reason::Busy, message));

@@ -98,13 +98,13 @@ async fn find_all<'a>(
             }
         }
         let asked = queries.iter().filter_map(|(_, query)| query.range());
-        for (walk, range) in view.ranges(ranges.by_ref().take(asked.clone().count())).zip(asked) {
+        for (read, range) in view.ranges(ranges.by_ref().take(asked.clone().count())).zip(asked) {
             let direction = if range.reverse { Direction::Reverse } else { Direction::Forward };
             let max_rows = match range.limit {
                 0 => MAX_PAGE_ROWS,
                 limit => MAX_PAGE_ROWS.min(limit as usize),
             };
-            let page = walk.page(direction, max_rows, page_bytes, allowance(&results));
+            let page = read.page(direction, max_rows, page_bytes, allowance(&results));
             if !results.start(page.map_ok(Found::Page)) {
                 return results.finish().await;
             }

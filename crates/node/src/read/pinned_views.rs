@@ -10,8 +10,7 @@ use tokio::sync::watch;
 
 use super::source::Source;
 use crate::constants::{
-    MAX_VIEWS, MAX_VIEWS_PER_STREAM, VIEW_EVICTABLE_AFTER, VIEW_FAIR_SHARE_FACTOR,
-    VIEW_IDLE_TIMEOUT,
+    MAX_VIEWS, MAX_VIEWS_PER_STREAM, VIEW_EVICTABLE_AFTER, VIEW_FAIR_SHARE, VIEW_IDLE_TIMEOUT,
 };
 use crate::primary::MemoryPressure;
 
@@ -55,7 +54,7 @@ impl ViewQuota {
         let (free, mut jobs) = (MAX_VIEWS.saturating_sub(self.count()), self.by_job.lock());
         jobs.retain(|_, permit| Arc::strong_count(permit) > 1);
         let permit = jobs.entry(job.clone()).or_default();
-        if Arc::strong_count(permit) > free * VIEW_FAIR_SHARE_FACTOR {
+        if Arc::strong_count(permit) as u64 > VIEW_FAIR_SHARE.limit(free as u64) {
             let message = format!("job {job} has its share of this node's open scans already");
             return Err(Refusal::new(Reason::Busy, message));
         }
