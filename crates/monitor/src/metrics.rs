@@ -62,11 +62,7 @@ impl Collector for Exposition {
         for (name, kind, help, of) in NODE_VALUES {
             put(encoder.encode_descriptor(name, help, None, kind)?, kind, of(report, &total))?;
         }
-        let listed: BTreeMap<_, _> = report.status.iter().flat_map(|it| &it.metrics).collect();
-        for (name, &value) in listed {
-            let ((kind, help), (name, value)) = (meaning(name), in_seconds(name, value));
-            put(encoder.encode_descriptor(&name, help, None, kind)?, kind, value)?;
-        }
+        self.status_metrics(&mut encoder)?;
         for (name, help, of) in JOB_GAUGES {
             self.by_job(&mut encoder, (name, Gauge, help), |job| Some(of(job.health.as_ref()?)))?;
         }
@@ -79,6 +75,29 @@ impl Collector for Exposition {
 }
 
 impl Exposition {
+    /// Those that the node's status lists. There, `NAME.REASON` is a series of `NAME` with a label.
+    fn status_metrics(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let mut families = BTreeMap::<&str, BTreeMap<Option<&str>, u64>>::new();
+        for (name, &value) in self.0.status.iter().flat_map(|it| &it.metrics) {
+            let (name, reason) =
+                name.split_once('.').map_or((&**name, None), |it| (it.0, Some(it.1)));
+            families.entry(name).or_default().insert(reason, value);
+        }
+        for (name, series) in families {
+            let ((kind, help), (name, per_unit)) = (meaning(name), in_seconds(name));
+            let mut family = encoder.encode_descriptor(&name, help, None, kind)?;
+            if let Some(&value) = series.get(&None) {
+                put(family, kind, value as f64 / per_unit)?;
+                continue;
+            }
+            for (reason, value) in series {
+                let labels = [("reason", reason.unwrap_or_default())];
+                put(family.encode_family(&labels)?, kind, value as f64 / per_unit)?;
+            }
+        }
+        Ok(())
+    }
+
     fn by_job(
         &self,
         encoder: &mut DescriptorEncoder,
@@ -100,11 +119,12 @@ fn put(mut metric: MetricEncoder, kind: MetricType, value: f64) -> fmt::Result {
     }
 }
 
-fn in_seconds(name: &str, value: u64) -> (String, f64) {
+/// The name with times in seconds, as Prometheus wants them, and what to divide the value by.
+fn in_seconds(name: &str) -> (String, f64) {
     match name.rsplit_once('_') {
-        Some((stem, "us")) => (format!("{stem}_seconds"), value as f64 / 1e6),
-        Some((stem, "ms")) => (format!("{stem}_seconds"), value as f64 / 1e3),
-        _ => (name.into(), value as f64),
+        Some((stem, "us")) => (format!("{stem}_seconds"), 1e6),
+        Some((stem, "ms")) => (format!("{stem}_seconds"), 1e3),
+        _ => (name.into(), 1.0),
     }
 }
 

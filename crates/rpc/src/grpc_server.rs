@@ -117,7 +117,7 @@ impl Server {
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         let own = vec![
             ("denied_requests", self.refusals.denied.load(Relaxed)),
-            ("crowded_requests", self.refusals.crowded.load(Relaxed)),
+            ("rejected_requests.request_memory", self.refusals.over_quota.load(Relaxed)),
             ("busy_threads", self.threads.as_ref().map_or(0, |threads| threads.in_use())),
             ("waiting_request_bytes", self.waiting.used_bytes()),
         ];

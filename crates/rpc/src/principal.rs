@@ -22,7 +22,7 @@ pub(crate) type Answer = Result<reply::Body, Refusal>;
 #[derive(Default)]
 pub(crate) struct Refusals {
     pub denied: AtomicU64,
-    pub crowded: AtomicU64,
+    pub over_quota: AtomicU64,
 }
 
 pub(crate) struct PrincipalStream {
@@ -55,7 +55,7 @@ impl PrincipalStream {
         if !self.share.is_full() {
             return Ok(());
         }
-        self.refusals.crowded.fetch_add(1, Relaxed);
+        self.refusals.over_quota.fetch_add(1, Relaxed);
         Err(Refusal::new(Reason::Busy, "this caller has too many requests and replies waiting"))
     }
 

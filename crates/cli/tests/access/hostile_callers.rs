@@ -166,7 +166,7 @@ async fn replies_that_are_never_read_do_not_pile_up() {
     siege.until("reads", |reads| reads >= before["reads"] + 2010).await;
     task.put(STORE, b"small", b"value", Default::default()).unwrap();
     task.commit(0).await.unwrap();
-    siege.until("crowded_requests", |count| count >= 1900).await;
+    siege.until("rejected_requests.request_memory", |count| count >= 1900).await;
 
     siege.expect_honest_job_served().await;
     let after = siege.world.metrics().await;
@@ -207,7 +207,7 @@ async fn reads_that_wait_are_bounded_however_often_their_caller_comes_back() {
     }
     let metrics = siege.world.metrics().await;
     assert!(metrics["waiting_request_bytes"] <= HALF_BYTES, "{metrics:?}");
-    assert!(metrics["crowded_requests"] > 20_000, "{metrics:?}");
+    assert!(metrics["rejected_requests.request_memory"] > 20_000, "{metrics:?}");
     siege.expect_honest_job_served().await;
 
     // The job's own token is locked out by now, and another ends the wait.

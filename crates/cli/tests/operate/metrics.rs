@@ -64,6 +64,10 @@ async fn a_real_node_has_every_metric_that_a_rule_or_a_runbook_names() {
         assert!(!named.is_empty());
         assert_eq!(Vec::from_iter(named.difference(&names)), [&""; 0], "in {path}");
     }
+    for reason in ["miss_limit", "request_memory", "write_stall"] {
+        let wanted = format!("tidemark_rejected_requests_total{{reason=\"{reason}\"}} 0");
+        assert!(series(&metrics).any(|line| line.starts_with(&wanted)), "{wanted} in {metrics}");
+    }
     assert!(!metrics.contains(CARD));
     let unexplained: Vec<_> = metrics.lines().filter(|line| line.ends_with(" unknown")).collect();
     assert_eq!(unexplained, [""; 0], "each metric needs a line in meanings.rs");

@@ -54,7 +54,7 @@ final class ExternalReader implements AutoCloseable {
           "flushes",
           "compacted_bytes",
           "fenced_segments",
-          "busy_segments");
+          "rejected_requests.write_stall");
 
   private final Map<String, Long> seen = new HashMap<>();
   private final List<ManagedChannel> nodes = new ArrayList<>();
