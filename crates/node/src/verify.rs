@@ -48,6 +48,8 @@ impl Verifier {
 
     async fn check(&self, replica: &Replica, cache_only: bool) -> Result<wire::Verified, Refusal> {
         if cache_only {
+            // A standby is asked once its primary has found every object sound.
+            self.corruption.forget(&replica.id);
             let Some(view) = replica.tree.view() else { return Ok(Default::default()) };
             return view.verify_cache().await.map(|()| Default::default()).map_err(refusal);
         }
@@ -56,6 +58,7 @@ impl Verifier {
         let view = view
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
         let checked = view.verify().await.map_err(|error| self.corruption.refuse(error))?;
+        self.corruption.forget(&replica.id);
         // The cache has moved on with the flushes that came meanwhile.
         let latest = replica.tree.view().unwrap_or_else(|| view.clone());
         latest.verify_cache().await.map_err(refusal)?;

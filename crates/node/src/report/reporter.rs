@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidemark_cluster::Role;
 use tidemark_env::{Env, Pool};
-use tidemark_protocol::{Name, Refusal, wire};
+use tidemark_protocol::{Name, PartitionId, Refusal, wire};
 use tidemark_storage::MeteredBucket;
-use tidemark_tree::{Forest, job_of};
+use tidemark_tree::{Forest, job_of, partition_of};
 use tokio::sync::Mutex;
 
 use super::history::Series;
@@ -64,6 +65,9 @@ impl Reporter {
         }
         let mut corrupt = self.corruption.recent_objects();
         corrupt.retain(|object| job_of(object).is_some_and(is_asked));
+        // Only a partition's replicas hear of its repair.
+        let is_replica = |id: PartitionId| self.member.role(&id.task) != Role::None;
+        corrupt.retain(|object| partition_of(object).is_some_and(is_replica));
         let status = if request.job.is_empty() {
             self.metrics.status(self.metrics.read_added())
         } else {
