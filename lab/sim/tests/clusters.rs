@@ -230,6 +230,8 @@ async fn a_task_gets_an_error_if_only_another_cluster_answers_and_at_no_seed() {
     world.start_in_turn(&["b"], &storage).await;
     let Err(Error::Reopen(why)) = world.overfill(&mut task).await else { panic!("no error") };
     assert!(why.contains("the node at b belongs to another cluster"), "{why}");
+    let reader = worker.reader(partition(), Offset::ZERO, Duration::ZERO);
+    assert!(matches!(reader.get(b"key").await, Err(Error::Retry(_))));
 
     world.start_in_turn(&["a"], &storage).await;
     assert!(worker.describe(&partition()).await.unwrap().exists);
