@@ -65,7 +65,7 @@ impl Shared {
         &self,
         partition: &PartitionId,
     ) -> Result<wire::Description, Error> {
-        let describe = wire::Describe { partition: Some(partition.to_wire()) };
+        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: false };
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 
@@ -129,6 +129,13 @@ impl Client {
         self.0.describe(partition).await
     }
 
+    /// As [`Client::describe`], but the primary first reads the manifest from storage, where an
+    /// operator may have restored another.
+    pub async fn refresh(&self, partition: &PartitionId) -> Result<wire::Description, Error> {
+        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: true };
+        self.0.description(&partition.task, request::Body::Describe(describe)).await
+    }
+
     /// Deletes the partition's rows and fences its owner.
     pub async fn drop_store(&self, partition: &PartitionId) -> Result<(), Error> {
         self.drop_with_ceiling(partition, None).await
@@ -140,7 +147,7 @@ impl Client {
         partition: &PartitionId,
         ceiling: Option<Ceiling>,
     ) -> Result<(), Error> {
-        let incarnation = match self.0.describe(partition).await {
+        let incarnation = match self.refresh(partition).await {
             Ok(description) if !description.exists => return Ok(()),
             Ok(description) => description.incarnation,
             Err(Error::Corrupt(_)) => 0,

@@ -206,7 +206,7 @@ impl Importer {
         let ceiling = self.ceiling.filter(|_| is_timed);
         loop {
             let (now, extent) = (SystemTime::now(), self.log.extent(partition).await?);
-            let store = self.client.describe(partition).await?;
+            let store = self.client.refresh(partition).await?;
             if store.owned {
                 return Ok(None);
             }

@@ -58,7 +58,12 @@ impl OwnerRequests {
     }
 
     pub async fn describe(&self, request: wire::Describe) -> Result<wire::Description, Refusal> {
-        ownership::describe(&*self.primary(request.partition.as_ref()).await?)
+        let replica = self.registry.named(request.partition.as_ref())?;
+        let primary = match request.refresh {
+            true => Box::pin(self.claimer.refreshed_primary(&replica)).await?,
+            false => self.claimer.primary(&replica, IfCorrupt::Refuse).await?,
+        };
+        ownership::describe(&primary)
     }
 
     pub async fn drop_store(&self, request: wire::DropStore) -> Result<(), Refusal> {

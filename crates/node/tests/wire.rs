@@ -102,7 +102,11 @@ impl Rig {
     }
 
     async fn describe(&self) -> Result<wire::Description, Refusal> {
-        self.description(request::Body::Describe(wire::Describe { partition: partition() })).await
+        self.description(request::Body::Describe(wire::Describe {
+            partition: partition(),
+            refresh: false,
+        }))
+        .await
     }
 
     async fn open(&self, log_epoch: u64, log_end: u64) -> wire::Description {

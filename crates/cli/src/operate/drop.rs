@@ -51,7 +51,7 @@ pub async fn run(Args { target, consent, output, nodes }: Args) -> anyhow::Resul
     let client = nodes.client()?;
     let (name, listing, partitions) = match target {
         Target::Partition(partition) => {
-            let is_absent = client.describe(&partition).await.is_ok_and(|it| !it.exists);
+            let is_absent = client.refresh(&partition).await.is_ok_and(|it| !it.exists);
             (
                 partition.to_string(),
                 String::new(),

@@ -45,11 +45,16 @@ impl Reading {
     pub async fn read<T>(
         &self,
         partition: &PartitionId,
-        read: impl AsyncFnOnce(Reader) -> Result<T, Error>,
+        read: impl AsyncFn(Reader) -> Result<T, Error>,
     ) -> anyhow::Result<T> {
         let client = self.nodes.client()?;
-        match read(client.reader(partition.clone(), Offset(self.at_least), self.wait)).await {
-            Err(Error::Invalid(_)) if !client.describe(partition).await?.exists => {
+        let reader = || client.reader(partition.clone(), Offset(self.at_least), self.wait);
+        match read(reader()).await {
+            // The primary may not have seen that a dropped partition was restored.
+            Err(Error::Invalid(_)) if client.refresh(partition).await?.exists => {
+                Ok(read(reader()).await?)
+            }
+            Err(Error::Invalid(_)) => {
                 Err(Exit::Absent.because(format!("{partition} was never opened, or was dropped")))
             }
             other => Ok(other?),

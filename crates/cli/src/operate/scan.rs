@@ -53,7 +53,7 @@ impl Args {
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Reading { spelling, output, .. } = args.reading;
     let range = args.range(spelling)?;
-    let scan = args.reading.read(&args.partition, async |reader| reader.scan(range).await);
+    let scan = args.reading.read(&args.partition, async |reader| reader.scan(range.clone()).await);
     let At { offset, value: mut rows } = scan.await?;
     // On a terminal the rows are their own progress.
     let bar =

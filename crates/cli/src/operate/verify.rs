@@ -84,7 +84,7 @@ async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Ve
         Log::Kafka(log) => {
             for partition in log.candidates(job).await? {
                 // One that is too corrupt to describe is checked too, and so its error is shown.
-                match client.describe(&partition).await {
+                match client.refresh(&partition).await {
                     Ok(store) if !store.exists => {}
                     Ok(_) | Err(Error::Corrupt(_)) => found.push(partition),
                     Err(error) => return Err(error.into()),

@@ -41,7 +41,9 @@ impl World {
         let mut command = Command::new(BINARY);
         command.args(args.split(' '));
         command.args(["--nodes", &self.cluster.nodes[0].address().to_string()]);
-        command.args(["--logs", &self.cluster.logs[0].address().to_string()]);
+        if args.starts_with("verify") || args.starts_with("rebuild") {
+            command.args(["--logs", &self.cluster.logs[0].address().to_string()]);
+        }
         let output = command.output().await.unwrap();
         let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(output.status.success() == success && printed.contains(text), "{args}: {printed}");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_client::{Client, Config, Error, Store, StoreSpec, Task, Timestamp};
 use tidemark_env::Env;
-use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, Records};
 use tidemark_rpc::{CallError, Grpc, Lane, Peers};
 
@@ -130,4 +130,62 @@ async fn earlier_owners_stay_fenced_even_if_no_node_remembers_them() {
     let after = client.describe(&partition("rows")).await.unwrap();
     assert!(epoch > before.epoch && after.generation > before.generation, "{after:?}");
     assert_eq!(world.send_segment(&client, epoch).await, Ok(()));
+}
+
+/// The primary has no reason of its own to look at storage, so it still believes its tombstone.
+#[tokio::test]
+async fn each_command_acts_on_a_manifest_that_was_put_back_after_a_drop() {
+    let world = World::start(1, NODE_ARGS).await;
+    let client = client(&world);
+    write(&mut world.open_rows(&client).await, "first").await.unwrap();
+    let saved = world.save_manifest().await;
+    for (command, text) in [
+        ("verify job", "job/rows/0 ok: 1 rows"),
+        ("get job/rows/0 key", "first"),
+        ("rebuild job/rows/0", "is rebuilt"),
+        ("drop job/rows/0 --yes", "dropped 1 partition"),
+        ("drop job --yes", "dropped 1 partition"),
+    ] {
+        client.drop_store(&partition("rows")).await.unwrap();
+        world.restore_manifest(saved.clone()).await;
+        world.expect(command, true, text).await;
+    }
+    world.cluster.nodes[0].kill().await;
+    world.cluster.nodes[0].restart().await.unwrap();
+    world.expect("get job/rows/0 key", false, "was dropped").await;
+}
+
+#[tokio::test]
+async fn a_drop_replaces_a_tombstone_that_has_become_corrupt() {
+    let world = World::start(1, NODE_ARGS).await;
+    let client = client(&world);
+    write(&mut world.open_rows(&client).await, "first").await.unwrap();
+    client.drop_store(&partition("rows")).await.unwrap();
+    world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
+    world.expect("drop job/rows/0 --yes", true, "dropped 1 partition").await;
+    assert_ne!(world.save_manifest().await, "corrupt");
+}
+
+#[tokio::test]
+async fn status_stops_naming_an_object_once_it_is_put_back_and_verified() {
+    let world = World::start(3, NODE_ARGS).await;
+    let client = client(&world);
+    write(&mut world.open_rows(&client).await, "first").await.unwrap();
+    let saved = world.save_manifest().await;
+    world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
+    // Any node answers this, and remembers what it met.
+    let peers = Peers::new(Env::system(), Arc::new(Grpc::default()));
+    for node in &world.config().seeds {
+        let peek = request::Body::Peek(wire::Peek { partition: Some(partition("rows").to_wire()) });
+        assert!(peers.call(node, Lane::Bulk, peek, TIMEOUT).await.is_err());
+    }
+    world.expect("status", false, MANIFEST).await;
+    world.restore_manifest(saved).await;
+    world.expect("verify job", true, "job/rows/0 ok").await;
+    for node in &world.config().seeds {
+        let report = request::Body::Report(wire::Report::default());
+        let reply = peers.call(node, Lane::Bulk, report, TIMEOUT).await;
+        let Ok(reply::Body::Report(report)) = reply else { panic!("{reply:?}") };
+        assert_eq!(report.corrupt, [""; 0]);
+    }
 }

@@ -40,7 +40,7 @@ impl Client {
 
     /// Drops a partition, unless an owner has opened it.
     pub async fn drop_import(&self, partition: &PartitionId) -> Result<(), Error> {
-        let store = self.describe(partition).await?;
+        let store = self.refresh(partition).await?;
         if store.exists {
             self.0.drop_partition(partition, store.incarnation, true, None).await?;
         }

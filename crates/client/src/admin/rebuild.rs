@@ -49,7 +49,7 @@ impl Client {
         settings: Option<Settings>,
         ceiling: Option<Timestamp>,
     ) -> Result<Settings, Error> {
-        let found = match self.describe(partition).await {
+        let found = match self.refresh(partition).await {
             Ok(description) => Some(description),
             Err(Error::Corrupt(_)) => None,
             Err(error) => return Err(error),

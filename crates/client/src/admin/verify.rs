@@ -85,7 +85,7 @@ impl Client {
         memory_bytes: u64,
     ) -> Result<Verified, Error> {
         // Described first, so that a cluster that is away is not waited for as long as the files are.
-        let description = self.describe(partition).await?;
+        let description = self.refresh(partition).await?;
         if !description.exists {
             return Err(Error::Invalid(format!("{partition} was never opened, or was dropped")));
         }

@@ -114,6 +114,17 @@ impl PrimaryPartition {
         self.end_wanted.notify_one();
     }
 
+    pub async fn end_and_wait(&self) {
+        self.end();
+        loop {
+            let changed = self.changed.notified();
+            if self.state().ended {
+                return;
+            }
+            changed.await;
+        }
+    }
+
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock()
     }

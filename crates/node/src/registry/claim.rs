@@ -47,6 +47,26 @@ impl Claimer {
             .await
     }
 
+    /// As [`Claimer::primary`], but of the manifest that is in storage now. Otherwise a primary learns
+    /// of a restore only when it next writes.
+    pub async fn refreshed_primary(
+        &self,
+        replica: &Replica,
+    ) -> Result<Arc<PrimaryPartition>, Refusal> {
+        let primary = self.primary(replica, IfCorrupt::Refuse).await?;
+        let check = async { Ok(primary.writer.check_manifest().await) };
+        match with_storage_timeout(&self.env, CLAIM_TIMEOUT, check).await? {
+            Ok(()) => return Ok(primary),
+            // It can still tell a rebuild the settings. The drop's swap then meets the corruption.
+            Err(Error::Corrupt { .. }) if primary.state().offsets.durable().exists() => {
+                return Ok(primary);
+            }
+            Err(Error::Corrupt { .. } | Error::Superseded) => primary.end_and_wait().await,
+            Err(other) => return Err(self.corruption.refuse(other)),
+        }
+        self.primary(replica, IfCorrupt::Refuse).await
+    }
+
     /// The term that the placement gives this node, and its primary if that has started.
     fn current_term(
         &self,

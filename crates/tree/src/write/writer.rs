@@ -11,7 +11,8 @@ use super::{flush, policy};
 use crate::batch::{Contents, Held};
 use crate::forest::Purpose;
 use crate::format::MAX_RUNS;
-use crate::{Error, PartitionMeta, UnflushedBatch, View};
+use crate::version::Version;
+use crate::{Error, PartitionMeta, Tree, UnflushedBatch, View};
 
 /// What a standby needs to keep up.
 #[derive(Clone, Debug, Default)]
@@ -92,6 +93,15 @@ impl Writer {
     pub async fn scan_for_orphans(&self) -> Result<(), Error> {
         let has_no_manifest = self.0.version().number == 0;
         (has_no_manifest || self.0.sweep().await).then_some(()).ok_or(Error::Superseded)
+    }
+
+    /// Reads the manifest in storage. `Superseded` if this writer did not write it, as after a restore.
+    pub async fn check_manifest(&self) -> Result<(), Error> {
+        Tree::of(&self.0.version()).refresh().await?;
+        // In this order, since a swap moves the tree on first.
+        let (own, stored) = (self.0.version(), self.0.tree.version());
+        let is_own = |it: Arc<Version>| it.generation == own.generation && it.descends_from(&own);
+        stored.is_none_or(is_own).then_some(()).ok_or(Error::Superseded)
     }
 
     /// Before a planned move. Without a disk cache, the move target will be only as warm as the hot set.

@@ -71,7 +71,10 @@ impl Victim {
     }
 
     async fn describe(&self, store: &str) -> wire::Description {
-        match self.call(Body::Describe(wire::Describe { partition: partition(store) })).await {
+        match self
+            .call(Body::Describe(wire::Describe { partition: partition(store), refresh: false }))
+            .await
+        {
             Ok(reply::Body::Description(description)) => description,
             _ => wire::Description::default(),
         }
@@ -116,7 +119,7 @@ impl Victim {
                 ceiling: None,
             }),
             31 => Body::Verify(wire::Verify { partition, cache_only: random.bool() }),
-            32 => Body::Describe(wire::Describe { partition }),
+            32 => Body::Describe(wire::Describe { partition, refresh: true }),
             33 => Body::Locate(wire::Locate { job: "job".into(), task: 1 }),
             34 => Body::Unpin(wire::Unpin { view: self.view }),
             35 => Body::Status(wire::Status {}),
