@@ -233,12 +233,16 @@ pub fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
 }
 
 impl Folders {
-    /// The stand-ins go on tmpfs if it has room. Fails if something fits nowhere.
     fn make(local: &Local, scenario: &Scenario) -> Result<Self> {
+        let cache_bytes = scenario.nodes.disk_cache.map_or(0, |size| size.0);
+        Self::with_room(local, scenario.state_bytes(), cache_bytes)
+    }
+
+    /// The stand-ins go on tmpfs if it has room. Fails if something fits nowhere.
+    pub fn with_room(local: &Local, state_bytes: u64, cache_bytes: u64) -> Result<Self> {
         let (disk, tmpfs) = (local.dir.as_path(), Path::new(TMPFS));
         // Files that compactions have replaced and the untrimmed log come on top of the state.
-        let stand_in_bytes = scenario.state_bytes() * 3 / 2 + ByteSize::mib(256).0;
-        let cache_bytes = scenario.nodes.disk_cache.map_or(0, |size| size.0);
+        let stand_in_bytes = state_bytes * 3 / 2 + ByteSize::mib(256).0;
         let caches = if local.cache_on_tmpfs { tmpfs } else { disk };
         let caches_in = |parent| if parent == caches { cache_bytes } else { 0 };
         let fits = check_room(tmpfs, stand_in_bytes + caches_in(tmpfs)).is_ok();
@@ -251,6 +255,14 @@ impl Folders {
         };
         let keep_logs = local.keep_logs.clone();
         Ok(Self { stand_ins: make(stand_ins)?, caches: make(caches)?, keep_logs })
+    }
+
+    pub fn stand_ins(&self) -> &Path {
+        self.stand_ins.path()
+    }
+
+    pub fn caches(&self) -> &Path {
+        self.caches.path()
     }
 
     pub fn cache_of(&self, node: &ProcessSpec) -> PathBuf {

@@ -2,7 +2,8 @@
 //!
 //! A [`Peer`] starts one [`Host`] in each worker, which holds what its tasks share. The host opens a
 //! [`Database`] for each task. [`Embedded`] adds transactions and the log, in the same way for any
-//! engine. The engines are built only with the feature `engines`.
+//! engine. [`EmbeddedStores`] does the same for the workloads of `bench shapes`. The engines are
+//! built only with the feature `engines`.
 
 mod answers;
 mod database;
@@ -15,6 +16,7 @@ mod rocksdb;
 #[cfg(feature = "engines")]
 mod row_format;
 mod scan;
+mod shapes;
 #[cfg(feature = "engines")]
 mod slatedb;
 mod transaction;
@@ -24,3 +26,4 @@ pub use crate::database::{Database, Host, Lookup, Update, Visitor, oldest_kept_m
 pub use crate::embedded::Embedded;
 pub use crate::peer::{Peer, RESTORE_SETTINGS, Setup};
 pub use crate::scan::scan;
+pub use crate::shapes::{EmbeddedStores, OpenStores, Stores, start_rocksdb};

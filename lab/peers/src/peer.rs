@@ -11,7 +11,7 @@ use crate::Host;
 /// RocksDB's settings while it is restored from the log, in the form of [`Peer::settings`].
 pub const RESTORE_SETTINGS: &str = include_str!("../settings/rocksdb-restore.toml");
 
-const NOT_BUILT: &str = "this program was built without the peers: run scripts/build-peers, \
+pub(crate) const NOT_BUILT: &str = "this program was built without the peers: run scripts/build-peers, \
     which is `cargo build --release --features peers` with what that needs";
 
 /// An embedded engine.

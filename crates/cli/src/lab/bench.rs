@@ -10,6 +10,7 @@ use clap::value_parser;
 use tidemark_bench::{Existing, Launch, Local, PeerComparison, Scenario};
 use tidemark_peers::Peer;
 
+use super::bench_shapes;
 use super::progress::watch;
 use super::report::{ReportFiles, verdict};
 
@@ -17,9 +18,14 @@ use super::report::{ReportFiles, verdict};
 const DAY_S: u64 = 86_400;
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+#[command(disable_help_subcommand = true)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// A built-in scenario (peak, failover and others), or the path of a TOML file
-    scenario: String,
+    #[arg(required = true)]
+    scenario: Option<String>,
     /// Multiplies tasks, workers, nodes, data, memory and rate together
     #[arg(long, default_value = "1", value_name = "X")]
     scale: f64,
@@ -52,6 +58,12 @@ pub struct Args {
     comparison: PeerArgs,
     #[command(flatten, next_help_heading = "On a cluster that is running already")]
     existing: ExistingArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Run random workloads, or your own, check every answer and list the worst
+    Shapes(bench_shapes::Args),
 }
 
 #[derive(clap::Args)]
@@ -105,13 +117,17 @@ struct ExistingArgs {
 
 impl LocalArgs {
     pub fn launch(self) -> Result<Launch> {
-        Ok(Launch::Local(Local {
+        self.local().map(Launch::Local)
+    }
+
+    pub fn local(self) -> Result<Local> {
+        Ok(Local {
             binary: std::env::current_exe().context("cannot find this program")?,
             dir: self.dir.unwrap_or_else(std::env::temp_dir),
             cache_on_tmpfs: self.cache_on_tmpfs,
             secure: self.secure,
             keep_logs: self.keep_logs,
-        }))
+        })
     }
 }
 
@@ -129,7 +145,10 @@ pub fn peer_settings(file: Option<PathBuf>, default: &str) -> Result<String> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let mut scenario = Scenario::find(&args.scenario)?.scaled(args.scale)?;
+    if let Some(Command::Shapes(args)) = args.command {
+        return bench_shapes::run(args);
+    }
+    let mut scenario = Scenario::find(&args.scenario.unwrap_or_default())?.scaled(args.scale)?;
     args.seconds.inspect(|&seconds| scenario.last(Duration::from_secs(seconds)));
     args.tasks.inspect(|&tasks| scenario.spread(tasks));
     scenario.warm_up = args.warm_up.map_or(scenario.warm_up, Duration::from_secs);

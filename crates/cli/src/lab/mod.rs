@@ -3,6 +3,7 @@
 mod bench;
 mod bench_checker;
 mod bench_restore;
+mod bench_shapes;
 mod bench_worker;
 mod chaos;
 pub mod demo;
@@ -24,6 +25,8 @@ pub enum Command {
     BenchWorker(bench_worker::Args),
     /// Run one checker of a benchmark that is spread over several machines
     BenchChecker(bench_checker::Args),
+    #[command(hide = true)]
+    BenchShapesWorker,
     /// Run a cluster under load and faults, and check each promise
     Chaos(chaos::Args),
     #[command(hide = true)]
@@ -40,6 +43,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::BenchRestore(args) => bench_restore::run(args),
         Command::BenchWorker(args) => bench_worker::run(args),
         Command::BenchChecker(args) => bench_checker::run(args),
+        Command::BenchShapesWorker => bench_shapes::work(),
         Command::Chaos(args) => chaos::run(args),
         Command::ChaosWorker => chaos::work(),
         Command::S3(args) => s3::run(args),

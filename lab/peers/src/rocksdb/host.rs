@@ -99,7 +99,7 @@ impl RocksHost {
     }
 }
 
-fn amend(mut options: Options, text: &str) -> Result<Options> {
+pub(super) fn amend(mut options: Options, text: &str) -> Result<Options> {
     let text: String = text.split_whitespace().collect();
     options.get_options_from_string(text).context("in the settings")
 }

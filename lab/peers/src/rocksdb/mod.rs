@@ -1,6 +1,7 @@
 //! RocksDB: a database for each task, with a column family for each table.
 
 mod host;
+mod shapes;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,6 +15,7 @@ use tidemark_payments::Table;
 use tokio::task::{block_in_place, spawn_blocking};
 
 pub(crate) use self::host::RocksHost;
+pub(crate) use self::shapes::ShapesHost;
 use crate::read_pool::ReadPool;
 use crate::row_format::{StoredKey, live_value, pack_value};
 use crate::{Database, Lookup, Rows, Tables, Update, Visitor};

@@ -1,0 +1,300 @@
+//! One workload on one side: starts the processes, preloads, runs the load and has it checked.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::{select_all, try_join_all};
+use serde::de::DeserializeOwned;
+use tidemark_client::{Client, Config};
+use tidemark_harness::{Cluster, ClusterSpec, Pipes, Process, ProcessSpec};
+use tidemark_log::LogClient;
+use tidemark_protocol::Name;
+use tidemark_s3::Faults;
+use tidemark_shapes::Workload;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::task_loop::TaskResult;
+use super::worker::{FINISH_LIMIT, WorkerConfig, WorkerResult};
+use crate::deployment::Folders;
+use crate::timeline::Metrics;
+use crate::{Local, transport};
+
+const JOBS: [&str; 2] = ["shapes", "neighbour"];
+const POLL: Duration = Duration::from_millis(250);
+const TRIM_EVERY: Duration = Duration::from_secs(2);
+/// For each of the preload, the compaction after it, and the check.
+const PHASE_LIMIT: Duration = Duration::from_secs(180);
+/// A node's disk cache, as a multiple of the state. Each of the two has a replica of all of it.
+const DISK_TO_STATE: u64 = 3;
+const LEAST_DISK_BYTES: u64 = 256 << 20;
+const STORAGE_LATENCY: &str = "20ms..200ms";
+const STORAGE_BYTES_PER_S: u64 = 100_000_000;
+
+/// What can hold rows, but for the tails.
+#[derive(Clone, Copy)]
+pub(super) struct Memory {
+    pub node_bytes: u64,
+    /// Of all workers together.
+    pub caches_bytes: u64,
+}
+
+impl Memory {
+    /// A primary and a standby for every task.
+    pub const NODES: u64 = 2;
+
+    pub fn nodes_bytes(self) -> u64 {
+        self.node_bytes * Self::NODES
+    }
+
+    pub fn total_bytes(self) -> u64 {
+        self.nodes_bytes() + self.caches_bytes
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Side {
+    Tidemark { memory: Memory, disk_cache: bool },
+    RocksDb { memory_bytes: u64 },
+}
+
+pub(super) struct Trial<'a> {
+    pub local: &'a Local,
+    pub workload: &'a Workload,
+    pub state_bytes: u64,
+    pub side: Side,
+    /// Records a second. `None` for as many as the tasks can take.
+    pub rate: Option<f64>,
+    /// The preload ends with a minute's records, reads included.
+    pub rehearse: bool,
+    pub warm_up: Duration,
+    pub duration: Duration,
+}
+
+/// What a trial measured. A neighbour counts in all but the records and the latencies.
+#[derive(Debug, Default)]
+pub(super) struct Measured {
+    pub tasks: TaskResult,
+    pub seconds: f64,
+    pub worker_cpu_s: f64,
+    pub node_cpu_s: f64,
+    pub tail_bytes: u64,
+    pub row_memory_bytes: u64,
+    pub miss_gets: u64,
+    pub max_runs: u64,
+    pub node_rss_to_budget: f64,
+}
+
+impl Measured {
+    pub fn records_per_s(&self) -> f64 {
+        self.tasks.records as f64 / self.seconds
+    }
+
+    pub fn records_per_core_s(&self) -> f64 {
+        self.tasks.records as f64 / (self.worker_cpu_s + self.node_cpu_s)
+    }
+}
+
+impl Trial<'_> {
+    /// Dropping the future ends every process that it started and deletes their files.
+    pub async fn run(&self) -> Result<Measured> {
+        let disk_bytes = (self.state_bytes * DISK_TO_STATE).max(LEAST_DISK_BYTES);
+        let folders = Folders::with_room(self.local, self.state_bytes, disk_bytes)?;
+        let spec = ClusterSpec {
+            node_count: 0,
+            ..ClusterSpec::new(&self.local.binary, folders.stand_ins())
+        };
+        let mut cluster =
+            Cluster::start(if self.local.secure { spec.secured()? } else { spec }).await?;
+        if let Side::Tidemark { memory, disk_cache } = self.side {
+            let nodes = (0..Memory::NODES as usize).map(|index| {
+                let mut node = cluster.spec.node(index, &cluster.storage_url());
+                node.args.push(format!("--memory={}", memory.node_bytes));
+                if disk_cache {
+                    node.args.push(format!("--cache-dir={}", folders.cache_of(&node).display()));
+                    node.args.push(format!("--cache-size={disk_bytes}"));
+                }
+                Process::start(node)
+            });
+            cluster.nodes = try_join_all(nodes).await?;
+        }
+        let configs = self.worker_configs(&cluster, folders.caches());
+        let workers = try_join_all(configs.iter().map(|config| {
+            let name = format!("{}-{}", config.job, config.worker);
+            let spec = cluster.spec.process(&name, ["bench-shapes-worker"]);
+            Process::start(ProcessSpec { piped: true, ..spec })
+        }));
+        let workers = workers.await?;
+        let pipes = workers.iter().filter_map(Process::take_pipes).collect();
+        let exits = cluster.processes().chain(&workers).map(|it| Box::pin(ended(it)));
+        tokio::select! {
+            measured = self.drive(&cluster, pipes, &configs) => measured,
+            (error, ..) = select_all(exits) => error,
+            never = trim_log(&cluster) => never,
+        }
+    }
+
+    /// A neighbour's worker gets as much memory as each of the others.
+    fn worker_configs(&self, cluster: &Cluster, dir: &Path) -> Vec<WorkerConfig> {
+        let text = |all: Vec<std::net::SocketAddr>| all.iter().map(ToString::to_string).collect();
+        let workers: u32 = self.workload.jobs().map(|job| job.workers).sum();
+        let (memory_bytes, rocksdb_dir) = match self.side {
+            Side::Tidemark { memory, .. } => (memory.caches_bytes, None),
+            Side::RocksDb { memory_bytes } => (memory_bytes, Some(dir.to_path_buf())),
+        };
+        let mut configs = Vec::new();
+        for (name, job) in JOBS.into_iter().zip(self.workload.jobs()) {
+            let is_main = name == JOBS[0];
+            configs.extend((0..job.workers).map(|worker| WorkerConfig {
+                job: name.into(),
+                workload: job.to_toml(),
+                worker,
+                records_per_s: if is_main { self.rate } else { Some(job.records_per_s) },
+                rehearse: self.rehearse && is_main,
+                warm_up: self.warm_up,
+                duration: self.duration,
+                memory_bytes: memory_bytes / u64::from(workers),
+                nodes: text(cluster.node_addresses()),
+                logs: text(cluster.log_addresses()),
+                rocksdb_dir: rocksdb_dir.clone(),
+            }));
+        }
+        configs
+    }
+
+    async fn drive(
+        &self,
+        cluster: &Cluster,
+        mut workers: Vec<Pipes>,
+        configs: &[WorkerConfig],
+    ) -> Result<Measured> {
+        let nodes = Nodes::new(cluster);
+        timeout(PHASE_LIMIT, nodes.formed()).await.context("the nodes do not form a cluster")??;
+        for (pipes, config) in workers.iter_mut().zip(configs) {
+            transport::send(&mut pipes.stdin, config).await?;
+        }
+        replies::<()>(&mut workers, PHASE_LIMIT).await.context("in the preload")?;
+        timeout(PHASE_LIMIT, nodes.settled()).await.context("compaction does not settle")??;
+        let latency = STORAGE_LATENCY.parse().map_err(anyhow::Error::msg)?;
+        let slow = Faults { latency, bytes_per_s: Some(STORAGE_BYTES_PER_S), ..Faults::default() };
+        cluster.control().set_faults(&slow).await?;
+        proceed(&mut workers).await?;
+        let mut measured = self.sample(&nodes).await?;
+        replies::<()>(&mut workers, FINISH_LIMIT + PHASE_LIMIT).await.context("under load")?;
+        cluster.control().set_faults(&Faults::default()).await?;
+        proceed(&mut workers).await?;
+        let results = replies::<WorkerResult>(&mut workers, PHASE_LIMIT).await;
+        for (result, config) in results.context("in the check")?.iter().zip(configs) {
+            let add = if config.job == JOBS[0] { TaskResult::add } else { TaskResult::add_checks };
+            add(&mut measured.tasks, &result.tasks);
+            measured.worker_cpu_s += result.cpu.as_secs_f64();
+            measured.tail_bytes += result.tail_bytes;
+            measured.row_memory_bytes += result.tail_bytes + result.cache_bytes;
+        }
+        Ok(measured)
+    }
+
+    /// Reads the nodes' metrics each second, from the warm-up's end to the load's.
+    async fn sample(&self, nodes: &Nodes) -> Result<Measured> {
+        let mut at = Instant::now() + self.warm_up;
+        let end = at + self.duration;
+        let mut measured = Measured { seconds: self.duration.as_secs_f64(), ..Measured::default() };
+        sleep_until(at).await;
+        let first = nodes.metrics().await?;
+        while at < end {
+            at = end.min(at + Duration::from_secs(1));
+            sleep_until(at).await;
+            let now = nodes.metrics().await?;
+            let rise = |name| now.get(name) - first.get(name);
+            (measured.node_cpu_s, measured.miss_gets) =
+                (rise("cpu_us") as f64 / 1e6, rise("miss_gets"));
+            measured.max_runs = measured.max_runs.max(now.get("max_runs"));
+            let row_bytes = now.get("cache_bytes") + now.get("unflushed_bytes");
+            measured.row_memory_bytes = measured.row_memory_bytes.max(row_bytes);
+            if let Side::Tidemark { memory, .. } = self.side {
+                let ratio = now.get("max_rss_bytes") as f64 / memory.node_bytes as f64;
+                measured.node_rss_to_budget = measured.node_rss_to_budget.max(ratio);
+            }
+        }
+        Ok(measured)
+    }
+}
+
+struct Nodes {
+    client: Client,
+    addresses: Vec<String>,
+}
+
+impl Nodes {
+    fn new(cluster: &Cluster) -> Self {
+        let addresses: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+        let config = Config { credentials: cluster.spec.credentials(), ..Config::new(&addresses) };
+        Self { client: Client::new(config), addresses }
+    }
+
+    async fn metrics(&self) -> Result<Metrics> {
+        let mut total = Metrics::default();
+        for status in try_join_all(self.addresses.iter().map(|it| self.client.status(it))).await? {
+            let mut metrics: Metrics = status.metrics.into_iter().collect();
+            metrics.0.insert("max_rss_bytes".into(), metrics.get("rss_bytes"));
+            total.add(&metrics);
+        }
+        Ok(total)
+    }
+
+    /// Waits until every node knows of all, so that tasks are spread from the start.
+    async fn formed(&self) -> Result<()> {
+        for address in &self.addresses {
+            while self.client.status(address).await?.members.len() < self.addresses.len() {
+                sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn settled(&self) -> Result<()> {
+        while self.metrics().await?.get("compaction_debt_bytes") > 0 {
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+}
+
+async fn proceed(workers: &mut [Pipes]) -> Result<()> {
+    for pipes in workers {
+        transport::send(&mut pipes.stdin, &()).await?;
+        pipes.stdin.flush().await?;
+    }
+    Ok(())
+}
+
+async fn replies<T: DeserializeOwned>(workers: &mut [Pipes], limit: Duration) -> Result<Vec<T>> {
+    let replies = try_join_all(workers.iter_mut().map(|it| transport::receive(&mut it.stdout)));
+    let replies = timeout(limit, replies).await.context("a worker is stuck")?;
+    if replies.is_err() {
+        // The end of its log explains more than a closed pipe.
+        sleep(POLL).await;
+    }
+    replies
+}
+
+async fn ended<T>(process: &Process) -> Result<T> {
+    let status = process.wait().await;
+    bail!("{} ended ({status}). Its log:\n{}", process.spec().name, process.log_end())
+}
+
+/// No task is opened twice, so nothing is ever replayed.
+async fn trim_log<T>(cluster: &Cluster) -> Result<T> {
+    let log = LogClient::new(cluster.log_addresses().iter().map(ToString::to_string));
+    loop {
+        sleep(TRIM_EVERY).await;
+        for job in JOBS {
+            for (partition, extent) in log.partitions(&Name::new(job)?).await? {
+                if extent.intact_from < extent.end {
+                    log.trim(&partition, extent.end).await?;
+                }
+            }
+        }
+    }
+}
