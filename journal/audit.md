@@ -29,7 +29,7 @@ The price is that Streams' own record cache must be off, and the changelogs are 
 
 ## That it can fail
 
-`AuditTest` spoils a small history in nine ways, and each must break only its own promise. We also
+`FaultAuditTest` spoils a small history in nine ways, and each must break only its own promise. We also
 built a client that takes a failed commit for a good one. In 15 s and two aborts, it gave 113 wrong
 answers, to tasks and to external readers.
 

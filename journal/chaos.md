@@ -324,7 +324,7 @@ the earlier ones had found weaker:
 | The benchmark's liar spoils one row each time that it is read, and not just once. | Almost. It is still one byte of one row, but a check that looked at only some reads could now pass. The reason, that a slow answer is dropped unseen, was never traced. |
 | In an outage that hangs, the S3 stand-in reads a request's body first, and drops it if its caller gives up. | Almost. Such puts used to land after the outage. Late puts remain a fault of their own, in chaos and in the simulation. |
 | The disks of the tree's tests and of the simulation evict unwanted files first. | Yes. The real one does too, and the simulation must now reach seven more situations. |
-| `OracleTest` flushes Streams' own cache before it reads backwards, and leaves out prefixes that end in `ff`. | No, but Kafka's own stores fail those cases. The audit has both, with that cache off. |
+| `RocksDbComparisonTest` flushes Streams' own cache before it reads backwards, and leaves out prefixes that end in `ff`. | No, but Kafka's own stores fail those cases. The audit has both, with that cache off. |
 | `reads_that_wait_are_bounded_however_often_their_caller_comes_back` waits for a last reply, and not for counters. | Stricter: over 20,000 must be refused, where one did. |
 | The Java tests' input producer has one request in flight. | Yes. No store takes part in that. |
 | `FaultTest` gained a restart of the broker, and lost it again after it hung. A kill had failed before that. | No. It is as strict as at first, but nothing replaces that step. Its author saw the lone broker lose markers with RocksDB alone after a kill, but ran no such control for a clean restart, and knows no cause. The audit only pauses the broker. |
@@ -341,7 +341,7 @@ A fourth review read the changes from 85c9bc4 to 440b83e, and the broker's resta
 | change | as strict? |
 | --- | --- |
 | `FaultTest` lost its restart of the broker. | No. Nothing replaces it, so no test restarts a broker under a job. But the step was wrong, since no store could pass it reliably: see below. A restart while no transaction is ending might replace it. |
-| `RevivalTest` ends its faults after three timeouts and a commit, and then runs calmly to 8,000 events. It had no note. | Almost. The comparison is the same, but fewer commits may fail. The old form was wrong: in one run of two, even RocksDB's output was too short to compare. With the guard taken out, the new form failed in only one run of two, so it is a weak test. |
+| `CommitTimeoutTest` ends its faults after three timeouts and a commit, and then runs calmly to 8,000 events. It had no note. | Almost. The comparison is the same, but fewer commits may fail. The old form was wrong: in one run of two, even RocksDB's output was too short to compare. With the guard taken out, the new form failed in only one run of two, so it is a weak test. |
 | Three checks were put back, and the audit's nodes got small files. | Yes, or stricter. |
 
 The missing control was run with 16 plain producers that commit and abort in turn, on Kafka's own

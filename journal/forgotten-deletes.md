@@ -9,7 +9,7 @@ Compaction forgets a delete after `delete.retention.ms`, so a store that has bee
 replayed from empty. The client asked Kafka for the first offset with a recent timestamp, and took all after it
 for whole. That search was meant to find a transaction's marker, which bears the broker's time. It finds records too.
 
-`CompactionTest` shows it on a real broker. A job writes one record dated 30 minutes ahead, moves to RocksDB, deletes
+`LogCompactionTest` shows it on a real broker. A job writes one record dated 30 minutes ahead, moves to RocksDB, deletes
 another row, and comes back once the delete is forgotten. The deleted row was there again.
 
 ## The options

@@ -18,7 +18,7 @@ A client that was changed to send after a failed commit fails the test.
   to go back to its committed offsets once it is restored. If a rebalance ends in the very next poll, it
   closes that task and makes a new one, which reads on from where the consumer is. With a rebalance forced
   after each of 10 timeouts, a job on RocksDB wrote 19,187 of its 24,212 records. The client now gives up the
-  thread's tasks after any failed transaction, at the price of a rebalance. `RevivalTest` at first only
+  thread's tasks after any failed transaction, at the price of a rebalance. `CommitTimeoutTest` at first only
   made that sequence likely: without the guard it stalled in five runs, gave a wrong output in one, and passed in two. Its
   rebalance now ends within the one poll, and without the guard the output was wrong in six runs of six. The one stall
   that we looked into was the test's own: its producer had committed behind Streams' back, and then never closed.

@@ -157,7 +157,7 @@ removed, no scenario changed, and all mutants still apply.
 
 | change | as strict? |
 | --- | --- |
-| In `RevivalTest`, the forced rebalance ends within one poll. | Stricter. That is the sequence that skips input. With the guard taken out it gave wrong output in 6 runs of 6 for its author, and in the reviewer's one run. |
+| In `CommitTimeoutTest`, the forced rebalance ends within one poll. | Stricter. That is the sequence that skips input. With the guard taken out it gave wrong output in 6 runs of 6 for its author, and in the reviewer's one run. |
 | Two tests of a node's death share their ending. | Yes. The seeds, times and bounds are the same. |
 | The Java tests' `Instance` can replace a dead thread. | Yes. Only one new test asks for that. |
 | All the others | Yes. They add cases, or follow a move or a change of an interface. |

@@ -124,7 +124,7 @@
         </executions>
       </plugin>
       <plugin>
-        <!-- For VersionTest: the versions that Spring Boot 4.0 and 4.1 bring. -->
+        <!-- For StreamsVersionTest: the versions that Spring Boot 4.0 and 4.1 bring. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
         <executions>

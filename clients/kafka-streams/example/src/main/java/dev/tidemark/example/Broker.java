@@ -25,7 +25,8 @@ final class Broker {
     String listeners =
         "PLAINTEXT://" + address + options.find("also-listen").map(more -> "," + more).orElse("");
     var given = options.find("controllers");
-    var controllers = List.of((given.isPresent() ? given.get() : Addresses.reserve()).split(","));
+    var controllers =
+        List.of((given.isPresent() ? given.get() : PortReservations.reserve()).split(","));
     Properties properties =
         properties(dir.resolve("logs"), listeners, options.number("id", 1), controllers);
     properties.putAll(options.properties());

@@ -14,49 +14,51 @@ final class Demo {
 
   static void run(List<String> words) throws Exception {
     var options = new Options(words, "dir");
-    try (var site = new Site(Site.folder(options), Site.Plan.small(1, "", ""))) {
-      System.out.printf("Kafka is at %s, and Tidemark at %s.%n", site.kafka, site.nodeAddresses());
-      System.out.printf("The processes' logs are in %s.%n", site.dir);
-      site.create(Instance.INPUT, PARTITIONS, Map.of());
-      site.create(Fraud.output(JOB), PARTITIONS, Map.of());
-      try (var feed =
-          new Feed(
-              site.kafka,
-              Instance.INPUT,
-              new Feed.Shape(100_000, false, EVENTS_PER_SECOND),
+    try (var cluster =
+        new LocalCluster(LocalCluster.folder(options), LocalCluster.Plan.small(1, "", ""))) {
+      System.out.printf(
+          "Kafka is at %s, and Tidemark at %s.%n", cluster.kafka, cluster.nodeAddresses());
+      System.out.printf("The processes' logs are in %s.%n", cluster.dir);
+      cluster.create(JobInstance.INPUT, PARTITIONS, Map.of());
+      cluster.create(FraudTopology.output(JOB), PARTITIONS, Map.of());
+      try (var generator =
+          new EventGenerator(
+              cluster.kafka,
+              JobInstance.INPUT,
+              new EventGenerator.Shape(100_000, false, EVENTS_PER_SECOND),
               System.nanoTime())) {
-        feed.flow(EVENTS_PER_SECOND);
-        tour(site);
+        generator.flow(EVENTS_PER_SECOND);
+        tour(cluster);
       }
       System.out.print(
-          "\n$ tidemark verify " + JOB + "\n" + site.operate("verify " + JOB).result());
+          "\n$ tidemark verify " + JOB + "\n" + cluster.operate("verify " + JOB).result());
     }
   }
 
-  private static void tour(Site site) throws Exception {
+  private static void tour(LocalCluster cluster) throws Exception {
     step("The job starts on RocksDB.");
-    Child old = site.instance("rocksdb", JOB, false, "");
-    watch(site);
+    ChildProcess old = cluster.instance("rocksdb", JOB, false, "");
+    watch(cluster);
 
     step("Its state is imported while it runs.");
-    Child importer = site.operate("import " + JOB + " --follow");
+    ChildProcess importer = cluster.operate("import " + JOB + " --follow");
     importer.await("in step");
     System.out.print("$ tidemark import " + JOB + " --follow\n" + importer.output());
 
     step("It is restarted with Tidemark.configure, and an empty disk.");
     old.stop();
-    Child first = site.instance("first", JOB, true, "");
-    watch(site);
+    ChildProcess first = cluster.instance("first", JOB, true, "");
+    watch(cluster);
     System.out.println("  the import ends: " + importer.result().lines().reduce("", (a, b) -> b));
 
     step("The instance is killed. Another takes its tasks, once Kafka has noticed.");
     first.kill();
-    Child second = site.instance("second", JOB, true, "");
-    watch(site);
+    ChildProcess second = cluster.instance("second", JOB, true, "");
+    watch(cluster);
 
     step("A store node is killed.");
-    site.nodes.get(0).kill();
-    watch(site);
+    cluster.nodes.get(0).kill();
+    watch(cluster);
     second.stop();
   }
 
@@ -64,10 +66,10 @@ final class Demo {
     System.out.println("\n" + text);
   }
 
-  private static void watch(Site site) throws Exception {
-    site.await(JOB, site.committed(JOB) + EVENTS_PER_SECOND);
+  private static void watch(LocalCluster cluster) throws Exception {
+    cluster.await(JOB, cluster.committed(JOB) + EVENTS_PER_SECOND);
     for (int second = 0; second < 3; second++) {
-      System.out.printf("  %,d events are committed%n", site.committed(JOB));
+      System.out.printf("  %,d events are committed%n", cluster.committed(JOB));
       Wait.pause(Duration.ofSeconds(1));
     }
   }

@@ -3,7 +3,7 @@ package dev.tidemark.example;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.tidemark.client.Wire;
-import dev.tidemark.example.Call.Store;
+import dev.tidemark.example.StoreCall.Store;
 import io.grpc.CallOptions;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
-/** Reads the probe's stores from outside the job, with nothing but the schema. */
+/** Reads the audit's stores from outside the job, using only the gRPC schema. */
 final class ExternalReader implements AutoCloseable {
   /** A page from {@code start} on, or from just before it backwards, and what came back. */
   record Read(
@@ -69,13 +69,13 @@ final class ExternalReader implements AutoCloseable {
   Optional<Read> read(
       Store store, int task, long atLeast, String start, boolean isReverse, int limit) {
     var range = Wire.Range.newBuilder().setReverse(isReverse).setLimit(limit);
-    var bound = ByteString.copyFrom(Call.bytes(start));
+    var bound = ByteString.copyFrom(StoreCall.bytes(start));
     var wanted =
         Wire.StoreRead.newBuilder()
             .setStore(store.title + store.suffix)
             .setAtLeast(atLeast)
             .addRanges(isReverse ? range.setEnd(bound) : range.setStart(bound));
-    var read = Wire.Read.newBuilder().setJob(Probe.JOB).setTask(task).setWaitMs(200);
+    var read = Wire.Read.newBuilder().setJob(RecordingProcessor.JOB).setTask(task).setWaitMs(200);
     return ask(Wire.Request.newBuilder().setRead(read.addStores(wanted)))
         .map(reply -> reply.getAnswers().getStores(0))
         .map(
@@ -83,7 +83,7 @@ final class ExternalReader implements AutoCloseable {
               var rows = new LinkedHashMap<String, String>();
               for (var row : answer.getPages(0).getRowsList()) {
                 String value = row.getValue().substring(Long.BYTES).toStringUtf8();
-                rows.put(Call.hex(row.getKey().toByteArray()), Model.brief(value));
+                rows.put(StoreCall.hex(row.getKey().toByteArray()), StoreModel.brief(value));
               }
               boolean hasMore = answer.getPages(0).getMore();
               return new Read(
@@ -94,7 +94,7 @@ final class ExternalReader implements AutoCloseable {
   Optional<Long> durable(Store store, int task) {
     var partition =
         Wire.Partition.newBuilder()
-            .setJob(Probe.JOB)
+            .setJob(RecordingProcessor.JOB)
             .setStore(store.title + store.suffix)
             .setTask(task);
     var describe = Wire.Describe.newBuilder().setPartition(partition);
@@ -102,20 +102,20 @@ final class ExternalReader implements AutoCloseable {
         .map(reply -> reply.getDescription().getDurable());
   }
 
-  /** Counts how far some of the nodes' counters have risen since the last look. */
-  void watch(Verdict verdict) {
+  /** Adds the increase in some of the nodes' counters since the last call to the verdict. */
+  void watch(AuditResult result) {
     var status = Wire.Request.newBuilder().setStatus(Wire.Status.getDefaultInstance());
     for (ManagedChannel node : nodes) {
       var metrics = ask(node, status).map(it -> it.getStatus().getMetricsMap()).orElse(Map.of());
       for (String name : COUNTERS.stream().filter(metrics::containsKey).toList()) {
         Long before = seen.put(node.authority() + name, metrics.get(name));
-        verdict.count(
+        result.count(
             "node " + name, Math.max(0, metrics.get(name) - (before == null ? 0 : before)));
       }
     }
   }
 
-  /** Asks every node in turn, so that one which only thinks that it is the primary may answer. */
+  /** Asks every node in turn, so that a stale primary gets the chance to answer. */
   private Optional<Wire.Reply> ask(Wire.Request.Builder request) {
     Collections.shuffle(nodes);
     return nodes.stream().flatMap(node -> ask(node, request).stream()).findFirst();

@@ -40,10 +40,10 @@ public final class Main {
     try {
       switch (words.get(0)) {
         case "demo" -> Demo.run(rest);
-        case "throughput" -> Throughput.run(rest);
-        case "move" -> Move.run(rest);
-        case "audit" -> Audit.run(rest);
-        case "instance" -> Instance.run(rest);
+        case "throughput" -> ThroughputBenchmark.run(rest);
+        case "move" -> MoveBenchmark.run(rest);
+        case "audit" -> FaultAudit.run(rest);
+        case "instance" -> JobInstance.run(rest);
         case "broker" -> Broker.run(rest);
         case "help", "--help" -> System.out.print(HELP);
         default -> throw new IllegalArgumentException("the commands are:\n" + HELP);

@@ -12,7 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 
-/** Strikes with one fault after another, and ends each before the next. Two of these overlap. */
+/** Injects one fault after another, and undoes each before the next. Two of these run at once. */
 final class Nemesis {
   enum Fault {
     INSTANCE_KILL,
@@ -36,18 +36,18 @@ final class Nemesis {
     }
   }
 
-  private final Site site;
-  private final List<Child> instances;
+  private final LocalCluster cluster;
+  private final List<ChildProcess> instances;
   private final Random random;
 
-  Nemesis(Site site, List<Child> instances, long seed) {
-    this.site = site;
+  Nemesis(LocalCluster cluster, List<ChildProcess> instances, long seed) {
+    this.cluster = cluster;
     this.instances = instances;
     this.random = new Random(seed);
   }
 
-  /** Goes through the kinds in a random order, again and again. */
-  void strike(List<Fault> kinds, long untilNanos, Verdict verdict) throws Exception {
+  /** Injects the kinds in a random order, round after round. */
+  void inject(List<Fault> kinds, long untilNanos, AuditResult result) throws Exception {
     var deck = new ArrayList<Fault>();
     while (System.nanoTime() < untilNanos && !kinds.isEmpty()) {
       if (deck.isEmpty()) {
@@ -55,10 +55,10 @@ final class Nemesis {
         Collections.shuffle(deck, random);
       }
       Fault fault = deck.remove(0);
-      int victim = random.nextInt((fault.isOfInstances() ? instances : site.nodes).size());
+      int victim = random.nextInt((fault.isOfInstances() ? instances : cluster.nodes).size());
       System.out.printf("%tT.%<tL %s %d%n", System.currentTimeMillis(), fault, victim);
-      strike(fault, victim);
-      verdict.count("fault " + fault, 1);
+      inject(fault, victim);
+      result.count("fault " + fault, 1);
       if (System.nanoTime() < untilNanos) {
         // A task takes longer to move than a partition does.
         pause(fault.isOfInstances() ? 6 : 1, fault.isOfInstances() ? 14 : 6);
@@ -66,8 +66,8 @@ final class Nemesis {
     }
   }
 
-  private void strike(Fault fault, int index) throws Exception {
-    Child victim = (fault.isOfInstances() ? instances : site.nodes).get(index);
+  private void inject(Fault fault, int index) throws Exception {
+    ChildProcess victim = (fault.isOfInstances() ? instances : cluster.nodes).get(index);
     String name = (fault.isOfInstances() ? "instance-" : "node-") + index;
     switch (fault) {
       case INSTANCE_KILL, NODE_KILL -> {
@@ -77,7 +77,7 @@ final class Nemesis {
       }
       case INSTANCE_WIPED, NODE_WIPED -> {
         victim.kill();
-        site.wipe(name);
+        cluster.wipe(name);
         victim.start();
       }
       case INSTANCE_LEAVES_AND_JOINS, NODE_DRAIN -> {
@@ -89,55 +89,56 @@ final class Nemesis {
       case INSTANCE_STOP -> freeze(List.of(victim), 5, 25);
       case NODE_STOP -> freeze(List.of(victim), 1, 6);
       // Mostly for longer than a read will wait.
-      case EVERY_NODE_STOP -> freeze(site.nodes, 3, 10);
-      case STORAGE_STOP -> freeze(List.of(site.storage), 1, 8);
-      case BROKER_STOP -> freeze(site.brokers, 1, 4);
+      case EVERY_NODE_STOP -> freeze(cluster.nodes, 3, 10);
+      case STORAGE_STOP -> freeze(List.of(cluster.storage), 1, 8);
+      case BROKER_STOP -> freeze(cluster.brokers, 1, 4);
       case NODE_OLD_DISK -> restoreOldDisk(victim, name);
-      case EVERY_NODE_WIPED -> wipeNodes(site);
+      case EVERY_NODE_WIPED -> wipeNodes(cluster);
       case STORAGE_DOWN -> failStorage(1);
       case STORAGE_FAILS_AT_RANDOM -> failStorage(0.3);
     }
     if (!fault.isOfInstances()) {
       // A node refuses to start while storage is away, and that may be the next fault.
-      awaitNodes(site);
+      awaitNodes(cluster);
     }
   }
 
-  static void wipeNodes(Site site) throws Exception {
-    site.nodes.forEach(Child::kill);
-    for (int i = 0; i < site.nodes.size(); i++) {
-      site.wipe("node-" + i);
-      site.nodes.get(i).start();
+  static void wipeNodes(LocalCluster cluster) throws Exception {
+    cluster.nodes.forEach(ChildProcess::kill);
+    for (int i = 0; i < cluster.nodes.size(); i++) {
+      cluster.wipe("node-" + i);
+      cluster.nodes.get(i).start();
     }
-    awaitNodes(site);
+    awaitNodes(cluster);
   }
 
-  /** Fails if one has ended by itself. */
-  private static void awaitNodes(Site site) throws Exception {
-    for (Child node : site.nodes) {
-      node.await(Site.LISTENING, node.starts() - 1);
+  /** Fails if a node has exited by itself. */
+  private static void awaitNodes(LocalCluster cluster) throws Exception {
+    for (ChildProcess node : cluster.nodes) {
+      node.await(LocalCluster.LISTENING, node.starts() - 1);
       if (!node.isAlive()) {
-        throw new IllegalStateException("a node has ended by itself; see " + site.dir);
+        throw new IllegalStateException("a node has ended by itself; see " + cluster.dir);
       }
     }
   }
 
-  private void restoreOldDisk(Child node, String name) throws Exception {
-    String disk = site.dir.resolve(name).toString();
+  private void restoreOldDisk(ChildProcess node, String name) throws Exception {
+    String disk = cluster.dir.resolve(name).toString();
     new ProcessBuilder("cp", "-a", disk, disk + ".old").start().waitFor();
     pause(2, 5);
     node.kill();
-    site.wipe(name);
+    cluster.wipe(name);
     Files.move(Path.of(disk + ".old"), Path.of(disk));
     node.start();
   }
 
-  private void freeze(List<Child> victims, int leastSeconds, int mostSeconds) throws Exception {
-    for (Child victim : victims) {
+  private void freeze(List<ChildProcess> victims, int leastSeconds, int mostSeconds)
+      throws Exception {
+    for (ChildProcess victim : victims) {
       victim.signal("STOP");
     }
     pause(leastSeconds, mostSeconds);
-    for (Child victim : victims) {
+    for (ChildProcess victim : victims) {
       victim.signal("CONT");
     }
   }
@@ -149,8 +150,9 @@ final class Nemesis {
   }
 
   private void setErrorRate(double rate) throws Exception {
-    var faults = URI.create("http://" + site.storage.await(Site.LISTENING) + "/_control/faults");
-    String json = "{\"latency\": \"%s\", \"error_rate\": %s}".formatted(Audit.LATENCY, rate);
+    var faults =
+        URI.create("http://" + cluster.storage.await(LocalCluster.LISTENING) + "/_control/faults");
+    String json = "{\"latency\": \"%s\", \"error_rate\": %s}".formatted(FaultAudit.LATENCY, rate);
     var request = HttpRequest.newBuilder(faults).PUT(HttpRequest.BodyPublishers.ofString(json));
     var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     var reply = client.send(request.build(), BodyHandlers.ofString());

@@ -1,13 +1,16 @@
 /**
- * An example job, and what runs it. Start at {@link dev.tidemark.example.Main}.
+ * An example job, with its benchmarks and fault tests. Start at {@link dev.tidemark.example.Main}.
  *
  * <ul>
- *   <li>The job: {@code Fraud} is its topology, and {@code Instance} puts it on Tidemark.
- *   <li>Its surroundings: a {@code Site} has a {@code Broker}, nodes and instances, each a {@code
- *       Child}. {@code Feed} makes up events, and {@code Clients} makes commits fail.
- *   <li>The tour and the benchmarks: {@code Demo}, {@code Throughput} and {@code Move}.
- *   <li>The {@code Audit}: a {@code Probe} and an {@code ExternalReader} record their calls while a
- *       {@code Nemesis} strikes, and that {@code History} is checked against a {@code Model}.
+ *   <li>The job: {@code FraudTopology} is its topology, and {@code JobInstance} puts it on
+ *       Tidemark.
+ *   <li>Its environment: a {@code LocalCluster} has brokers, nodes and instances, each a {@code
+ *       ChildProcess}. {@code EventGenerator} generates input, and {@code FaultyClientSupplier}
+ *       makes commits fail.
+ *   <li>{@code Demo} is a tour. {@code ThroughputBenchmark} and {@code MoveBenchmark} measure.
+ *   <li>The {@code FaultAudit}: a {@code RecordingProcessor} and an {@code ExternalReader} record
+ *       their calls while a {@code Nemesis} injects faults, and that {@code HistoryChecker} is
+ *       checked against a {@code StoreModel}.
  * </ul>
  */
 package dev.tidemark.example;

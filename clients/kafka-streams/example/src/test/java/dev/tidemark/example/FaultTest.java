@@ -19,80 +19,83 @@ class FaultTest {
 
   @Test
   void theOutputIsRocksDbsWhileInstancesCommitsNodesAndBrokersFail() throws Exception {
-    try (var trial = new Trial(BROKERS)) {
-      List<Child> nodes = trial.site.nodes;
-      Child killed = trial.start("killed", true, FAULTY);
-      Child stopped = trial.join("stopped", true, FAULTY);
+    try (var run = new ComparedRun(BROKERS)) {
+      List<ChildProcess> nodes = run.cluster.nodes;
+      ChildProcess killed = run.start("killed", true, FAULTY);
+      ChildProcess stopped = run.join("stopped", true, FAULTY);
       killed.await(Deduplicator.READY);
-      trial.catchUp("the start");
+      run.catchUp("the start");
 
       stopped.signal("STOP");
       long stoppedAt = System.nanoTime();
-      trial.catchUp("an instance was stopped");
+      run.catchUp("an instance was stopped");
 
       nodes.get(0).kill();
-      trial.catchUp("a node was killed");
+      run.catchUp("a node was killed");
       nodes.get(0).start();
 
-      Child added = trial.start("added", true, FAULTY + " num.stream.threads=2");
+      ChildProcess added = run.start("added", true, FAULTY + " num.stream.threads=2");
       nodes.get(1).kill();
       killed.kill();
-      trial.catchUp("an instance and a node were killed together");
+      run.catchUp("an instance and a node were killed together");
       nodes.get(1).start();
 
       Wait.until("30 s", () -> System.nanoTime() - stoppedAt >= STOP.toNanos());
       int tasksBefore = stopped.said(Deduplicator.READY).size();
       stopped.signal("CONT");
       stopped.await(Deduplicator.READY, tasksBefore);
-      trial.catchUp("the stopped instance woke");
+      run.catchUp("the stopped instance woke");
 
-      nodes.forEach(Child::kill);
+      nodes.forEach(ChildProcess::kill);
       Wait.pause(Duration.ofSeconds(1));
-      for (Child node : nodes) {
+      for (ChildProcess node : nodes) {
         node.start();
       }
-      trial.catchUp("all nodes were killed");
+      run.catchUp("all nodes were killed");
 
-      restartBrokers(trial);
+      restartBrokers(run);
 
-      leaveWithAFailedCommit(trial, added);
-      trial.catchUp("a commit failed at close");
-      var failures = Stream.of(FailingCommits.Failure.values()).map(Enum::name).toList();
+      leaveWithAFailedCommit(run, added);
+      run.catchUp("a commit failed at close");
+      var failures = Stream.of(FailingCommitProducer.Failure.values()).map(Enum::name).toList();
       Wait.until(
           "each kind of failed commit",
-          () -> trial.said(FailingCommits.SAYS).containsAll(failures));
+          () -> run.said(FailingCommitProducer.SAYS).containsAll(failures));
 
-      List<Scores> scores = trial.finish();
+      List<JobOutput> scores = run.finish();
       scores.get(1).assertSameAs(scores.get(0));
-      trial.assertVerified();
-      var deaths = trial.said(Instance.DIED).stream().filter(why -> why.contains("Tidemark"));
+      run.assertVerified();
+      var deaths = run.said(JobInstance.DIED).stream().filter(why -> why.contains("Tidemark"));
       assertEquals(List.of(), deaths.toList());
-      trial.site.isKept = false;
+      run.cluster.isKept = false;
     }
   }
 
-  /** Each in turn, so every leader and both coordinators move. The first is killed. */
-  private static void restartBrokers(Trial trial) throws Exception {
-    for (Child broker : trial.site.brokers) {
-      trial.site.awaitReplicas(BROKERS);
-      if (broker == trial.site.brokers.get(0)) {
+  /** A rolling restart, so that every leader and both coordinators move. The first is killed. */
+  private static void restartBrokers(ComparedRun run) throws Exception {
+    for (ChildProcess broker : run.cluster.brokers) {
+      run.cluster.awaitReplicas(BROKERS);
+      if (broker == run.cluster.brokers.get(0)) {
         broker.kill();
       } else {
         broker.stop();
       }
-      trial.site.awaitReplicas(BROKERS - 1);
+      run.cluster.awaitReplicas(BROKERS - 1);
       broker.start();
-      broker.await(Site.LISTENING, 1);
-      trial.catchUp("a broker was restarted");
+      broker.await(LocalCluster.LISTENING, 1);
+      run.catchUp("a broker was restarted");
     }
   }
 
   /** An instance may have no transaction open when it is told to stop. Then another is tried. */
-  private static void leaveWithAFailedCommit(Trial trial, Child instance) throws Exception {
-    String failure = FailingCommits.Failure.ABORTED_AT_CLOSE.name();
+  private static void leaveWithAFailedCommit(ComparedRun run, ChildProcess instance)
+      throws Exception {
+    String failure = FailingCommitProducer.Failure.ABORTED_AT_CLOSE.name();
     instance.stop();
-    for (int tries = 0; tries < 10 && !trial.said(FailingCommits.SAYS).contains(failure); tries++) {
-      trial.join("leaving-" + tries, true, FAULTY + " commit.interval.ms=3000").stop();
+    for (int tries = 0;
+        tries < 10 && !run.said(FailingCommitProducer.SAYS).contains(failure);
+        tries++) {
+      run.join("leaving-" + tries, true, FAULTY + " commit.interval.ms=3000").stop();
     }
   }
 }

@@ -13,43 +13,46 @@ class MigrationTest {
 
   @Test
   void aRunningJobMovesToTidemarkAndBackByRollingRestarts() throws Exception {
-    try (var trial = new Trial()) {
+    try (var run = new ComparedRun()) {
       // An instance keeps its name, and so its disk.
-      Child[] instances = {trial.start("a", false, EAGER), trial.join("b", false, EAGER)};
-      trial.catchUp("the start on RocksDB");
-      trial.site.await(Trial.JOB, 2000);
+      ChildProcess[] instances = {run.start("a", false, EAGER), run.join("b", false, EAGER)};
+      run.catchUp("the start on RocksDB");
+      run.cluster.await(ComparedRun.JOB, 2000);
 
-      Child importer = trial.site.operate("import " + Trial.JOB + " --follow");
+      ChildProcess importer = run.cluster.operate("import " + ComparedRun.JOB + " --follow");
       importer.await("in step");
-      trial.assertVerified();
-      roll(trial, instances, true);
+      run.assertVerified();
+      roll(run, instances, true);
       String imported = importer.result();
-      assertTrue(imported.contains(Fraud.STORES * Trial.TASKS + " opened by the job"), imported);
-      trial.assertVerified();
+      assertTrue(
+          imported.contains(FraudTopology.STORES * ComparedRun.TASKS + " opened by the job"),
+          imported);
+      run.assertVerified();
 
-      roll(trial, instances, false);
+      roll(run, instances, false);
       // The store is behind now, and has had an owner.
-      roll(trial, instances, true);
+      roll(run, instances, true);
 
-      List<Scores> scores = trial.finish();
+      List<JobOutput> scores = run.finish();
       scores.get(1).settled().assertSameAs(scores.get(0).settled());
-      trial.assertVerified();
-      assertEquals(List.of(), trial.said(Instance.DIED));
-      for (Child instance : instances) {
+      run.assertVerified();
+      assertEquals(List.of(), run.said(JobInstance.DIED));
+      for (ChildProcess instance : instances) {
         assertFalse(instance.output().contains("It is dropped"), "an import was thrown away");
       }
-      trial.site.isKept = false;
+      run.cluster.isKept = false;
     }
   }
 
-  private static void roll(Trial trial, Child[] instances, boolean toTidemark) throws Exception {
+  private static void roll(ComparedRun run, ChildProcess[] instances, boolean toTidemark)
+      throws Exception {
     for (int index = 0; index < instances.length; index++) {
       String name = List.of("a", "b").get(index);
       instances[index].stop();
       int tasksBefore = instances[index].said(Deduplicator.READY).size();
-      instances[index] = trial.start(name, toTidemark, EAGER);
+      instances[index] = run.start(name, toTidemark, EAGER);
       instances[index].await(Deduplicator.READY, tasksBefore);
-      trial.catchUp(name + " went to " + (toTidemark ? "Tidemark" : "RocksDB"));
+      run.catchUp(name + " went to " + (toTidemark ? "Tidemark" : "RocksDB"));
     }
   }
 }

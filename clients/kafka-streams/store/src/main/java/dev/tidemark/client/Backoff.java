@@ -2,7 +2,7 @@ package dev.tidemark.client;
 
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Waits that double, with jitter. */
+/** Exponential backoff with jitter. */
 public final class Backoff {
   private static final long FIRST_MS = 4;
   private static final long LONGEST_MS = 500;

@@ -60,7 +60,7 @@ final class CallError extends Exception {
     return reason() == Reason.WRONG_CLUSTER;
   }
 
-  /** Whether sending the same request again cannot help. */
+  /** Whether a retry cannot help. */
   boolean isFinal() {
     return kind() != Kind.RETRY;
   }

@@ -12,23 +12,23 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** One worker's connections and memory. Calls wait for their answers, and throw {@link Failure}. */
 public final class Client implements AutoCloseable {
-  final Config config;
-  final Memory memory;
-  private final Nodes nodes;
+  final ClientConfig config;
+  final MemoryBudget memory;
+  private final NodeDirectory nodes;
   private final Map<Locate, Router> routers = new ConcurrentHashMap<>();
 
   /** Connects to nothing yet. */
-  public Client(Config config) {
+  public Client(ClientConfig config) {
     this.config = config;
-    memory = new Memory(config.memoryBytes());
-    nodes = new Nodes(config);
+    memory = new MemoryBudget(config.memoryBytes());
+    nodes = new NodeDirectory(config);
   }
 
-  public Config config() {
+  public ClientConfig config() {
     return config;
   }
 
-  public Memory memory() {
+  public MemoryBudget memory() {
     return memory;
   }
 
@@ -39,7 +39,7 @@ public final class Client implements AutoCloseable {
   }
 
   /** Makes the caller the owner. It must then replay the log from the partition's offset. */
-  public Partition open(Open open, Counters counters) {
+  public Partition open(Open open, PartitionCounters counters) {
     var opened = description(open.getPartition(), Request.newBuilder().setOpen(open));
     if (opened.getApplied() != opened.getDurable() || opened.getIncarnation() == 0) {
       throw Failure.malformed("it does not describe a store that has just been opened");
@@ -49,7 +49,7 @@ public final class Client implements AutoCloseable {
     return partition;
   }
 
-  /** Deletes the partition's rows, unless it has been made anew since {@code incarnation}. */
+  /** Deletes the partition's rows, unless it has been recreated since {@code incarnation}. */
   public void drop(Wire.Partition id, long incarnation, boolean unlessOwned) {
     var drop = DropStore.newBuilder().setPartition(id).setIncarnation(incarnation);
     request(id, Request.newBuilder().setDropStore(drop.setUnlessOwned(unlessOwned)));
@@ -75,7 +75,7 @@ public final class Client implements AutoCloseable {
 
   private Reply request(Wire.Partition id, Request.Builder request) {
     var router = router(id);
-    return router.persist(config.timeout(), left -> router.call(request, left));
+    return router.retryFor(config.timeout(), left -> router.call(request, left));
   }
 
   @Override

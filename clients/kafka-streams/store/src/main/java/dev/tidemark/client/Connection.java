@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 
-/** The caller's side of one stream. Once broken it stays so, and is replaced. */
+/** The client side of one gRPC stream. A broken one is replaced, not reconnected. */
 final class Connection extends ClientCall.Listener<Replies> {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int WINDOW_BYTES = 4 << 20;
@@ -41,7 +41,7 @@ final class Connection extends ClientCall.Listener<Replies> {
   private final ClientCall<Requests, Replies> stream;
   private final Map<Long, CompletableFuture<Reply>> waiting = new ConcurrentHashMap<>();
 
-  /** gRPC buffers all that it is given, so requests wait here, where they can be taken back. */
+  /** gRPC buffers without limit, so requests queue here, where they can be cancelled. */
   private final NavigableMap<Long, Request> unsent = new ConcurrentSkipListMap<>();
 
   private volatile CallError broken;
@@ -76,7 +76,7 @@ final class Connection extends ClientCall.Listener<Replies> {
   }
 
   /**
-   * The reply fails with a {@link CallError}. Cancelling it takes back a request that has not left.
+   * The reply fails with a {@link CallError}. Cancelling it removes a request that is still queued.
    */
   CompletableFuture<Reply> call(Request.Builder request) {
     var reply = new CompletableFuture<Reply>();
@@ -134,7 +134,7 @@ final class Connection extends ClientCall.Listener<Replies> {
   public void onClose(Status status, Metadata trailers) {
     var why = status.getCause() == null ? status.getDescription() : status.getCause().getMessage();
     var message = address + ": " + (why == null ? "it closed the stream" : why);
-    // A token that is revoked later leaves calls under way, and the next stream may have a new one.
+    // Calls in flight on a revoked token can be retried: the next stream may have a new token.
     boolean denied = status.getCode() == Status.Code.UNAUTHENTICATED && !admitted;
     var refusal = Refusal.newBuilder().setReason(Refusal.Reason.DENIED).setMessage(message);
     broken = denied ? new CallError(refusal.build()) : new CallError(message);

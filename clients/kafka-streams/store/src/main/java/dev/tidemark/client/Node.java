@@ -13,22 +13,25 @@ import java.util.function.LongSupplier;
 
 /** One node: the connections to it, and whether it seems alive. */
 final class Node {
-  /** Each has its own connection, so that a small read never queues behind a segment. */
+  /**
+   * A class of traffic. Each has its own connection, to avoid head-of-line blocking behind
+   * segments.
+   */
   enum Lane {
     QUICK,
     BULK
   }
 
   final String address;
-  final Trust trust = new Trust();
+  final HedgeDelay hedgeDelay = new HedgeDelay();
 
-  /** A request is out only to see whether it answers. */
+  /** A liveness probe is in flight. */
   final AtomicBoolean probed = new AtomicBoolean();
 
   /** It was silent or unreachable, and has answered nothing since. */
   volatile boolean suspect;
 
-  /** Its last route came with a lapsed lease. */
+  /** Its last route said that its lease had expired. */
   volatile boolean lapsed;
 
   private final Credentials credentials;
@@ -43,17 +46,17 @@ final class Node {
     this.cluster = cluster;
   }
 
-  /** How many replies have come over the quick lane. */
+  /** How many replies have arrived on the connection for small requests. */
   long replies() {
     return replies.get();
   }
 
-  /** Sends one request once. A node of another cluster than the client's refuses it. */
+  /** Sends one request, without retries. A node of a different cluster refuses it. */
   CompletableFuture<Reply> call(Lane lane, Request.Builder request, long limitNanos) {
     return callAnyCluster(lane, request.setCluster(cluster.getAsLong()), limitNanos);
   }
 
-  /** Sends the request as it is. */
+  /** Sends the request without the cluster's id. */
   CompletableFuture<Reply> callAnyCluster(Lane lane, Request.Builder request, long limitNanos) {
     CompletableFuture<Reply> reply;
     try {

@@ -9,41 +9,42 @@ import java.util.Map;
 import java.util.TreeSet;
 
 /**
- * The rows that an owner has in memory: its own writes above the floor, which must stay, and its
- * cache, which may go. They are the same spans, so a write that becomes durable is cached. No I/O.
+ * The rows that an owner has in memory: its own writes above the floor, which are pinned, and its
+ * cache, which is evictable. Both are in the same {@link CachedRange}s, so a write that becomes
+ * durable stays cached. No I/O.
  */
 final class Overlay {
-  /** The spans that one transaction wrote, and the memory that it made them keep. */
-  record Sealed(long transaction, List<Span> spans, long pinnedBytes) {}
+  /** The ranges that one transaction wrote, and the bytes that it pinned. */
+  record Sealed(long transaction, List<CachedRange> spans, long pinnedBytes) {}
 
   private final boolean escaped;
   private final long retentionMs;
-  private final Map<Prefix, Span> spans = new HashMap<>();
+  private final Map<Prefix, CachedRange> spans = new HashMap<>();
 
-  /** The spans that are a {@link Span#copy}. */
-  private final Map<Prefix, Span> copies = new HashMap<>();
+  /** The ranges that are a {@link CachedRange#isSecondary}. */
+  private final Map<Prefix, CachedRange> secondaries = new HashMap<>();
 
-  /** A bit for each length that a copy's prefix has had. */
-  private long copyLengths;
+  /** A bitmap of the prefix lengths that those have had. */
+  private long secondaryLengths;
 
-  /** Every span, in the order in which they come up for eviction. */
-  private final ArrayDeque<Span> clock = new ArrayDeque<>();
+  /** Every range, in CLOCK order. */
+  private final ArrayDeque<CachedRange> clock = new ArrayDeque<>();
 
-  /** The spans with writes above the floor, in order. Null until a scan needs it. */
+  /** The ranges with writes above the floor, sorted. Null until a scan needs it. */
   private TreeSet<Prefix> written;
 
-  private List<Span> open = new ArrayList<>();
+  private List<CachedRange> open = new ArrayList<>();
   private long openBytes;
   private long transaction = 1;
 
   /** Transactions up to this are below the floor. */
   private long durable;
 
-  final Pages pages;
+  final PageCache pages;
   long time;
   private long sizeBytes;
 
-  Overlay(Wire.Settings settings, long time, Pages pages) {
+  Overlay(Wire.Settings settings, long time, PageCache pages) {
     escaped = settings.getEscapedPrefix();
     retentionMs = settings.getRetentionMs();
     this.time = time;
@@ -62,19 +63,19 @@ final class Overlay {
     return !escaped || !prefix.isClosed();
   }
 
-  /** The span of {@code prefix}, or null. */
-  Span find(Prefix prefix) {
+  /** The cached range of {@code prefix}, or null. */
+  CachedRange find(Prefix prefix) {
     return spans.get(prefix);
   }
 
-  /** The span of {@code prefix}, made if need be. It keeps the prefix's array. */
-  Span span(Prefix prefix, boolean copy) {
-    var map = copy ? copies : spans;
+  /** The cached range of {@code prefix}, created if absent. It keeps the prefix's array. */
+  CachedRange span(Prefix prefix, boolean isSecondary) {
+    var map = isSecondary ? secondaries : spans;
     var span = map.get(prefix);
     if (span == null) {
-      span = new Span(prefix, !copy && isSingle(prefix), copy);
+      span = new CachedRange(prefix, !isSecondary && isSingle(prefix), isSecondary);
       map.put(span, span);
-      copyLengths |= copy ? 1L << prefix.length : 0;
+      secondaryLengths |= isSecondary ? 1L << prefix.length : 0;
       clock.add(span);
       sizeBytes += span.sizeBytes;
     }
@@ -100,7 +101,9 @@ final class Overlay {
     sizeBytes += span.sizeBytes - before;
     boolean wasDurable = span.transaction <= durable;
     openBytes +=
-        wasDurable ? Span.OVERHEAD_BYTES + row.sizeBytes() : Math.max(0, span.sizeBytes - before);
+        wasDurable
+            ? CachedRange.OVERHEAD_BYTES + row.sizeBytes()
+            : Math.max(0, span.sizeBytes - before);
     if (wasDurable && written != null) {
       written.add(span);
     }
@@ -108,23 +111,24 @@ final class Overlay {
       span.transaction = transaction;
       open.add(span);
     }
-    updateCopies(row);
+    updateSecondaries(row);
     pages.put(row);
   }
 
-  private void updateCopies(Row row) {
-    for (long left = copyLengths; left != 0; left &= left - 1) {
+  private void updateSecondaries(Row row) {
+    for (long left = secondaryLengths; left != 0; left &= left - 1) {
       int length = Long.numberOfTrailingZeros(left);
-      var copy = length > row.key.length ? null : copies.get(new Prefix(row.key, length));
-      if (copy != null && copy.knownFrom != null) {
-        sizeBytes -= copy.sizeBytes;
-        copy.put(row);
-        sizeBytes += copy.sizeBytes;
+      var isSecondary =
+          length > row.key.length ? null : secondaries.get(new Prefix(row.key, length));
+      if (isSecondary != null && isSecondary.knownFrom != null) {
+        sizeBytes -= isSecondary.sizeBytes;
+        isSecondary.put(row);
+        sizeBytes += isSecondary.sizeBytes;
       }
     }
   }
 
-  void learn(Span span, byte[] from, Row[] stored) {
+  void learn(CachedRange span, byte[] from, Row[] stored) {
     sizeBytes -= span.sizeBytes;
     span.learn(from, stored);
     sizeBytes += span.sizeBytes;
@@ -148,21 +152,22 @@ final class Overlay {
       if (span.transaction <= durable && written != null) {
         written.remove(span);
       }
-      // A busy span is in many transactions, and is pruned once for all that leave together.
+      // A hot range is in many transactions, and is pruned once for all that are released together.
       if (!span.single && span.pruned < durable) {
         prune(span);
       }
     }
   }
 
-  private void prune(Span span) {
+  private void prune(CachedRange span) {
     sizeBytes -= span.sizeBytes;
     span.prune(durable, expired());
     sizeBytes += span.sizeBytes;
   }
 
   /**
-   * Looks at one {@code share} of the spans, and forgets those that were not read since last time.
+   * CLOCK eviction: visits 1/{@code share} of the ranges, and evicts those not read since the last
+   * visit.
    */
   void evict(int share) {
     pages.evict(share, !open.isEmpty());
@@ -171,10 +176,10 @@ final class Overlay {
       boolean stays = span.referenced || span.fetch != null;
       span.referenced = false;
       if (!stays && span.transaction <= durable) {
-        (span.copy ? copies : spans).remove(span);
+        (span.isSecondary ? secondaries : spans).remove(span);
         span.evicted = true;
         sizeBytes -= span.sizeBytes;
-        if (written != null && !span.copy) {
+        if (written != null && !span.isSecondary) {
           written.remove(span);
         }
         continue;
@@ -186,8 +191,8 @@ final class Overlay {
     }
   }
 
-  /** A span that is always being written never becomes durable as a whole. */
-  private void shrink(Span span) {
+  /** A range that is written continuously never becomes durable as a whole. */
+  private void shrink(CachedRange span) {
     span.shrinking = span.erased > durable;
     if (!span.shrinking) {
       span.knownFrom = null;
@@ -195,7 +200,10 @@ final class Overlay {
     }
   }
 
-  /** The rows of {@code range} now, given those that a node has at the floor or above. */
+  /**
+   * Applies the owner's writes to the rows that a node returned for {@code range} at or above the
+   * floor.
+   */
   List<Row> layOver(Range range, Row[] stored) {
     if (written == null) {
       written = new TreeSet<>();
@@ -203,7 +211,7 @@ final class Overlay {
     }
     var own = new ArrayList<Row>();
     for (var prefix : written.tailSet(prefix(range.start()))) {
-      var span = (Span) prefix;
+      var span = (CachedRange) prefix;
       var end = range.end();
       if (end != null
           && Arrays.compareUnsigned(span.key, 0, span.length, end, 0, end.length) >= 0) {

@@ -1,7 +1,7 @@
 package dev.tidemark.client;
 
 import com.google.protobuf.ByteString;
-import dev.tidemark.client.Tail.Held;
+import dev.tidemark.client.Tail.Segment;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.Wire.Progress;
 import java.time.Duration;
@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * One partition, as its owner has it. One thread writes, and any may read. Calls throw {@link
+ * The owner's handle to one partition. One thread writes, and any may read. Calls throw {@link
  * Failure}. Arrays that are passed in are kept, and must not be changed.
  *
  * <p>There is no abort: an owner whose transaction did not commit closes this, and opens again.
@@ -21,10 +21,10 @@ public final class Partition implements AutoCloseable {
 
   private static final int SAMPLED_ROWS = 4096;
 
-  /** The pages of a partition's scans take at most this share of the worker's memory. */
+  /** A partition's page cache takes at most 1/8 of the worker's memory. */
   private static final int PAGES_SHARE = 8;
 
-  /** How far the partition has come. */
+  /** The partition's progress in its changelog. */
   public record Offsets(long committed, long applied, long durable, long floor) {}
 
   final Client client;
@@ -33,22 +33,22 @@ public final class Partition implements AutoCloseable {
   final long epoch;
   final long incarnation;
   final Overlay overlay;
-  final Reader reader;
-  final List<Cursor> cursors = new CopyOnWriteArrayList<>();
+  final PartitionReader reader;
+  final List<ScanCursor> cursors = new CopyOnWriteArrayList<>();
 
-  private final Counters counters;
+  private final PartitionCounters counters;
   private final Wire.Ceiling ceiling;
   private final Tail tail;
-  private final Sender sender;
+  private final SegmentSender sender;
   private volatile Failure failure;
   private volatile long time;
   private volatile long tailBytes;
   private long packedBytes;
 
-  /** What the worker's memory has been told. */
+  /** The size last reported to the worker's memory budget. */
   private long reportedBytes;
 
-  Partition(Client client, Wire.Partition id, Description opened, Counters counters) {
+  Partition(Client client, Wire.Partition id, Description opened, PartitionCounters counters) {
     this.client = client;
     this.id = id;
     this.counters = counters;
@@ -59,10 +59,10 @@ public final class Partition implements AutoCloseable {
     time = opened.getStreamTimeMs();
     overlay =
         new Overlay(
-            opened.getSettings(), time, new Pages(client.config.memoryBytes() / PAGES_SHARE));
+            opened.getSettings(), time, new PageCache(client.config.memoryBytes() / PAGES_SHARE));
     tail = new Tail(opened.getDurable());
-    reader = new Reader(this, overlay, tail);
-    sender = new Sender(this, tail);
+    reader = new PartitionReader(this, overlay, tail);
+    sender = new SegmentSender(this, tail);
   }
 
   void start() {
@@ -78,7 +78,7 @@ public final class Partition implements AutoCloseable {
   }
 
   /** The rows of {@code range}. One that stays within a prefix is cached. */
-  public Rows range(Range range, boolean reverse) {
+  public RowIterator range(Range range, boolean reverse) {
     return reader.range(range, reverse);
   }
 
@@ -86,7 +86,7 @@ public final class Partition implements AutoCloseable {
    * The same, but a range within {@code shared} is cached with all rows of that prefix, if they are
    * few.
    */
-  public Rows range(Range range, boolean reverse, byte[] shared) {
+  public RowIterator range(Range range, boolean reverse, byte[] shared) {
     return reader.range(range, reverse, shared);
   }
 
@@ -123,7 +123,7 @@ public final class Partition implements AutoCloseable {
 
   /** Lets reads see a write of the open transaction. No value makes it a delete. */
   public void put(byte[] key, byte[] value, long timestamp) {
-    Records.check(key, value);
+    RecordPacker.check(key, value);
     if (!cursors.isEmpty()) {
       cursors.forEach(cursor -> cursor.preserve(key));
     }
@@ -139,7 +139,7 @@ public final class Partition implements AutoCloseable {
    * The log has confirmed the open transaction, and {@code records} are all its committed records
    * from the last end up to {@code end}. They are taken out of {@code records}.
    */
-  public void commit(long end, Records records) {
+  public void commit(long end, RecordPacker records) {
     var batches = records.take();
     synchronized (this) {
       add(end, batches, overlay.seal());
@@ -154,33 +154,38 @@ public final class Partition implements AutoCloseable {
 
   private void add(long end, List<ByteString> batches, Overlay.Sealed rows) {
     check();
-    var held = new Held(end, batches, rows);
-    tail.add(held);
-    account(held, 1);
+    var segment = new Segment(end, batches, rows);
+    tail.add(segment);
+    account(segment, 1);
     sender.wake();
   }
 
-  private void account(Held held, int sign) {
-    long bytes = sign * (held.packedBytes() + held.rows().pinnedBytes());
-    packedBytes += sign * held.packedBytes();
+  private void account(Segment segment, int sign) {
+    long bytes = sign * (segment.packedBytes() + segment.rows().pinnedBytes());
+    packedBytes += sign * segment.packedBytes();
     tailBytes += bytes;
     client.memory.addTailBytes(bytes);
   }
 
-  /** Keeps back the segments that end above {@code offset}, while the log is asked about them. */
-  public synchronized void hold(long offset) {
-    tail.hold(offset);
+  /**
+   * Delays sending segments that end above {@code offset}, until their gaps are verified in the
+   * log.
+   */
+  public synchronized void limitSending(long offset) {
+    tail.limitSending(offset);
     sender.wake();
   }
 
-  /** Has all that is committed made durable, and says whether the floor got there in time. */
+  /**
+   * Asks the primary to flush all that is committed. Returns whether the floor got there in time.
+   */
   public synchronized boolean flush(Duration limit) {
     tail.flush();
     sender.wake();
     return await(() -> tailBytes == 0, limit);
   }
 
-  /** Waits until the primary has all that may be sent, and says whether it has. */
+  /** Waits until the primary has applied all that may be sent. Returns false on timeout. */
   public synchronized boolean drain(Duration limit) {
     return await(() -> !tail.hasUnsent(), limit);
   }
@@ -198,21 +203,22 @@ public final class Partition implements AutoCloseable {
   }
 
   void progress(Progress progress) {
-    List<Held> left;
+    List<Segment> left;
     synchronized (this) {
       check();
       left = tail.progress(progress);
       notifyAll();
     }
-    long last = left.stream().mapToLong(held -> held.rows().transaction()).max().orElse(0);
-    // Until a segment is released its rows do no harm, so reads may come in between.
-    for (var held : left) {
+    long last = left.stream().mapToLong(segment -> segment.rows().transaction()).max().orElse(0);
+    // Rows of a segment that is not yet released are harmless, so the lock is dropped between
+    // segments.
+    for (var segment : left) {
       synchronized (this) {
         check();
-        if (held.rows() != NO_ROWS) {
-          overlay.release(held.rows(), last);
+        if (segment.rows() != NO_ROWS) {
+          overlay.release(segment.rows(), last);
         }
-        account(held, -1);
+        account(segment, -1);
         notifyAll();
       }
     }
@@ -221,7 +227,7 @@ public final class Partition implements AutoCloseable {
     }
   }
 
-  /** Tells the worker's memory of this partition's size, and lets it make room. Needs no lock. */
+  /** Reports this partition's size to the memory budget, which may evict. Needs no lock. */
   void settle() {
     report();
     client.memory.balance();
@@ -233,14 +239,14 @@ public final class Partition implements AutoCloseable {
     reportedBytes = sizeBytes;
   }
 
-  /** Moves the clock on by one {@code share} of its spans. */
+  /** Advances the eviction clock by 1/{@code share} of a turn. */
   synchronized void evict(int share) {
     overlay.evict(share);
     report();
   }
 
-  synchronized void relieve() {
-    if (tail.relieve()) {
+  synchronized void flushUnlessPending() {
+    if (tail.flushUnlessPending()) {
       sender.wake();
     }
   }
@@ -282,7 +288,7 @@ public final class Partition implements AutoCloseable {
     return overlay.sizeBytes();
   }
 
-  public Counters counters() {
+  public PartitionCounters counters() {
     return counters;
   }
 
@@ -297,7 +303,7 @@ public final class Partition implements AutoCloseable {
     }
   }
 
-  /** Ends the ownership. Gives the first failure, which may be an earlier one. */
+  /** Ends the ownership. Returns the first failure, which may be an earlier one. */
   public synchronized Failure fail(Failure cause) {
     if (failure == null) {
       failure = cause;
@@ -311,7 +317,7 @@ public final class Partition implements AutoCloseable {
     return failure;
   }
 
-  /** Sends nothing more. What the primary lacks, the next owner replays. */
+  /** Stops sending. The next owner replays what the primary lacks. */
   @Override
   public void close() {
     fail(new Failure(Failure.Kind.REOPEN, this + " is closed"));

@@ -54,7 +54,7 @@ class Prefix implements Comparable<Prefix> {
   }
 
   /** Whether all keys of {@code range} have this prefix. */
-  final boolean holds(Range range) {
+  final boolean contains(Range range) {
     var start = range.start();
     var beyond = Range.beyond(key, length);
     return Arrays.equals(key, 0, length, start, 0, Math.min(length, start.length))

@@ -64,9 +64,12 @@ public record Range(byte[] start, byte[] end) {
     return range.setReverse(reverse).setLimit(limit).build();
   }
 
-  /** The rows of {@code page} in rising order, if it can be the start of this range. */
+  /**
+   * The rows of {@code page} in ascending order. Throws unless it is a valid first page of this
+   * range.
+   */
   Row[] rows(Wire.Page page, boolean reverse) {
-    var given = Records.unpack(page.getPacked());
+    var given = RecordPacker.unpack(page.getPacked());
     page.getRowsList().forEach(row -> given.add(new Row(row)));
     var rows = new Row[given.size()];
     for (int at = 0; at < rows.length; at++) {

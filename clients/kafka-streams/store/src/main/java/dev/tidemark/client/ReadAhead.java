@@ -5,7 +5,9 @@ package dev.tidemark.client;
  * that order, when their pages have left memory. It is off until the partition has been scanned.
  */
 final class ReadAhead {
-  /** Of random keys, one run in 181,440 goes this many steps the same way. */
+  /**
+   * Read-ahead starts after this many monotonic misses. Random keys do that once in 181,440 times.
+   */
   private static final int MIN_STEPS = 8;
 
   private static final int FIRST_PAGE_ROWS = 256;
@@ -39,7 +41,8 @@ final class ReadAhead {
     if (Math.abs(steps) < MIN_STEPS) {
       pageRows = 0;
     } else {
-      pageRows = Math.max(FIRST_PAGE_ROWS, wasUsed ? Math.min(4 * pageRows, Pages.MAX_ROWS) : 0);
+      pageRows =
+          Math.max(FIRST_PAGE_ROWS, wasUsed ? Math.min(4 * pageRows, PageCache.MAX_ROWS) : 0);
     }
     wasUsed = false;
     return pageRows;

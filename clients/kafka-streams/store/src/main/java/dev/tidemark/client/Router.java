@@ -11,12 +11,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Finds one task's primary, and follows it when it moves. */
 final class Router {
-  /**
-   * While a primary leaves a request unanswered, others are asked this often if it still is one.
-   */
-  static final long DOUBT_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  /** While a primary leaves a request unanswered, the route is refreshed this often. */
+  static final long REFRESH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** How long a node that failed a probe is left alone. */
+  /** The pause before a node that failed a probe is probed again. */
   private static final long PROBE_PAUSE_MS = 200;
 
   /** Either node may be null. */
@@ -27,13 +25,13 @@ final class Router {
     Reply run(long limitNanos) throws CallError;
   }
 
-  private final Nodes nodes;
+  private final NodeDirectory nodes;
   private final Locate task;
   private volatile Route route = new Route(null, null, 0, 0);
   private CompletableFuture<?> locating = CompletableFuture.completedFuture(null);
   private long nextBackgroundRefresh = System.nanoTime();
 
-  Router(Nodes nodes, Locate task) {
+  Router(NodeDirectory nodes, Locate task) {
     this.nodes = nodes;
     this.task = task;
   }
@@ -43,7 +41,7 @@ final class Router {
   }
 
   /**
-   * Believes {@code told} if it is newer, and says whether it was. Versions of two clusters cannot
+   * Adopts {@code told} if it is newer, and returns whether it was. Versions of two clusters cannot
    * be compared: any route of the client's cluster is newer than one of another.
    */
   private synchronized boolean learn(Wire.Route told) {
@@ -70,10 +68,10 @@ final class Router {
     return locating;
   }
 
-  /** Locates the task again without holding up the caller, unless that was done a moment ago. */
+  /** Locates the task again without blocking, unless that was done a moment ago. */
   synchronized void refreshInBackground() {
     if (System.nanoTime() - nextBackgroundRefresh >= 0) {
-      nextBackgroundRefresh = System.nanoTime() + DOUBT_AFTER_NANOS / 2;
+      nextBackgroundRefresh = System.nanoTime() + REFRESH_EVERY_NANOS / 2;
       refresh();
     }
   }
@@ -87,11 +85,11 @@ final class Router {
     var known = route;
     if (known.primary != null && (known.cluster != nodes.cluster() || version > known.version)) {
       var learned = nodes.ask(known.primary, task).thenAccept(this::learn);
-      CallError.await(learned, Nodes.LOCATE_LIMIT_NANOS);
+      CallError.await(learned, NodeDirectory.LOCATE_LIMIT_NANOS);
     }
   }
 
-  /** Asks {@code node} something that it answers from memory, unless that is under way. */
+  /** Sends {@code node} a liveness probe, which it answers from memory, unless one is in flight. */
   void probe(Node node) {
     if (!node.probed.getAndSet(true)) {
       var later =
@@ -112,7 +110,7 @@ final class Router {
     }
     var primary = route.primary;
     if (primary == null) {
-      throw new CallError("no node holds task " + task.getJob() + "/" + task.getTask() + " yet");
+      throw new CallError("task " + task.getJob() + "/" + task.getTask() + " has no primary yet");
     }
     return primary;
   }
@@ -131,16 +129,19 @@ final class Router {
     return CallError.outcome(reply);
   }
 
-  /** Waits until {@code done}, or the task has left a primary that may take {@code dueNanos}. */
+  /**
+   * Waits until {@code done}, or until the task has moved. It starts looking for a move after
+   * {@code dueNanos}.
+   */
   void await(CompletableFuture<?> done, Node primary, long dueNanos) {
-    long quietNanos = dueNanos + DOUBT_AFTER_NANOS;
+    long quietNanos = dueNanos + REFRESH_EVERY_NANOS;
     while (!CallError.await(done, quietNanos) && route.primary == primary) {
       refreshInBackground();
-      quietNanos = DOUBT_AFTER_NANOS;
+      quietNanos = REFRESH_EVERY_NANOS;
     }
   }
 
-  /** Gets ready for another try after {@code error}: finds the primary if it may have moved. */
+  /** Prepares a retry after {@code error}: locates the primary if it may have moved. */
   void recover(CallError error, Backoff backoff) {
     var reason = error.reason();
     if (reason == Reason.NOT_PRIMARY
@@ -150,12 +151,12 @@ final class Router {
     }
     backoff.pause();
     if (reason != Reason.BUSY && reason != Reason.WRONG_OFFSET) {
-      CallError.await(refresh(), Nodes.LOCATE_LIMIT_NANOS);
+      CallError.await(refresh(), NodeDirectory.LOCATE_LIMIT_NANOS);
     }
   }
 
-  /** Repeats {@code attempt} until it succeeds, is refused for good, or timeout runs out. */
-  Reply persist(Duration timeout, Attempt attempt) {
+  /** Retries {@code attempt} until it succeeds, is refused for good, or times out. */
+  Reply retryFor(Duration timeout, Attempt attempt) {
     long deadline = System.nanoTime() + timeout.toNanos();
     var backoff = new Backoff();
     while (true) {
@@ -175,7 +176,7 @@ final class Router {
     }
   }
 
-  /** Fails an owner that has been left with only another cluster for all its timeout. */
+  /** Fails an owner that has reached only another cluster for the whole {@code timeout}. */
   void checkNotStranded(Duration timeout) {
     var why = nodes.strandedFor(timeout);
     if (why.isPresent()) {

@@ -2,7 +2,7 @@ package dev.tidemark.client;
 
 /** One version of one key. Its arrays are shared, and must not be changed. */
 public final class Row {
-  /** The headers of the row and its arrays, and its place in a span. */
+  /** The object headers of the row and its arrays, and the reference to it. */
   private static final int OVERHEAD_BYTES = 80;
 
   public final byte[] key;

@@ -10,45 +10,45 @@ import java.util.TreeMap;
 
 /** What the owner has committed above its floor, and what to tell the primary next. No I/O. */
 final class Tail {
-  /** What a segment takes beside its records. It makes even empty ones fill a tail in the end. */
+  /** The overhead charged for each segment, so that the number of empty ones is bounded too. */
   private static final long SEGMENT_BYTES = 192;
 
   /** The records of one transaction, or of one read from the log. It starts where the last ends. */
-  record Held(long end, List<ByteString> batches, Overlay.Sealed rows) {
+  record Segment(long end, List<ByteString> batches, Overlay.Sealed rows) {
     long packedBytes() {
       return SEGMENT_BYTES + batches.stream().mapToLong(ByteString::size).sum();
     }
   }
 
-  /** One or more segments, joined. {@code again} says that some of it has left before. */
+  /** One or more segments, joined. {@code again} says that some of it has been sent before. */
   record Outgoing(long start, long end, List<ByteString> batches, boolean flush, boolean again) {}
 
   /** By their ends. */
-  private final TreeMap<Long, Held> segments = new TreeMap<>();
+  private final TreeMap<Long, Segment> segments = new TreeMap<>();
 
   long committed;
   long applied;
   long durable;
   long floor;
 
-  /** Nothing above this may leave yet. */
-  private long held = Long.MAX_VALUE;
+  /** Nothing above this offset may be sent yet. */
+  private long sendLimit = Long.MAX_VALUE;
 
-  /** Nothing at or above this has left yet. */
+  /** Nothing at or above this offset has been sent yet. */
   private long sent;
 
   /** The primary is asked to flush until this is durable. */
   private long flushTo;
 
-  /** The primary did not take the last request. */
-  private boolean unwelcome;
+  /** The primary refused the last request. */
+  private boolean wasRefused;
 
   /** For a store that was opened at {@code offset}. */
   Tail(long offset) {
     committed = applied = durable = floor = sent = flushTo = offset;
   }
 
-  void add(Held segment) {
+  void add(Segment segment) {
     if (segment.end <= committed) {
       throw new Failure(
           Kind.CORRUPT, "the log went back from offset " + committed + " to " + segment.end);
@@ -57,9 +57,9 @@ final class Tail {
     committed = segment.end;
   }
 
-  /** Keeps back the segments that end above {@code offset}. */
-  void hold(long offset) {
-    held = offset;
+  /** Delays sending segments that end above {@code offset}. */
+  void limitSending(long offset) {
+    sendLimit = offset;
   }
 
   /** Asks for all that is committed to be made durable. */
@@ -67,8 +67,8 @@ final class Tail {
     flushTo = committed;
   }
 
-  /** As {@link #flush}, unless the floor has yet to reach the last one. Says whether it asked. */
-  boolean relieve() {
+  /** As {@link #flush}, unless an earlier request is still pending. Returns whether it asked. */
+  boolean flushUnlessPending() {
     boolean due = flushTo <= floor && !segments.isEmpty();
     if (due) {
       flush();
@@ -76,14 +76,14 @@ final class Tail {
     return due;
   }
 
-  /** The primary is busy, or has no lease. Until it takes something, one segment will do to ask. */
-  void turnedAway() {
-    unwelcome = true;
+  /** The primary is busy, or has no lease. Until it accepts one, retry with a single segment. */
+  void noteRefused() {
+    wasRefused = true;
   }
 
   boolean hasUnsent() {
     var next = segments.higherKey(applied);
-    return next != null && next <= held;
+    return next != null && next <= sendLimit;
   }
 
   /** What to send now, or null. */
@@ -93,8 +93,8 @@ final class Tail {
     long sizeBytes = 0;
     for (var segment : segments.tailMap(applied, false).values()) {
       sizeBytes += segment.packedBytes();
-      boolean enough = unwelcome || sizeBytes > Records.TARGET_MESSAGE_BYTES;
-      if (segment.end > held || (enough && end > applied)) {
+      boolean enough = wasRefused || sizeBytes > RecordPacker.TARGET_MESSAGE_BYTES;
+      if (segment.end > sendLimit || (enough && end > applied)) {
         break;
       }
       batches.addAll(segment.batches);
@@ -124,8 +124,8 @@ final class Tail {
     applied = offset;
   }
 
-  /** Takes in the primary's report, and gives the segments that have left the tail. */
-  List<Held> progress(Progress progress) {
+  /** Applies the primary's offsets, and returns the segments that have left the tail. */
+  List<Segment> progress(Progress progress) {
     if (progress.getFloor() > progress.getDurable()
         || progress.getDurable() > progress.getApplied()) {
       throw Failure.malformed("its offsets are out of order");
@@ -135,14 +135,17 @@ final class Tail {
     checkBoundary(risen);
     durable = Math.max(durable, progress.getDurable());
     floor = risen;
-    unwelcome = false;
+    wasRefused = false;
     var below = segments.headMap(floor, true);
     var left = List.copyOf(below.values());
     below.clear();
     return left;
   }
 
-  /** Only this owner's segments move a store, so a primary can only be between two of them. */
+  /**
+   * Only this owner's segments advance the store, so the primary's offset must be a segment
+   * boundary.
+   */
   private void checkBoundary(long offset) {
     if (offset < floor) {
       throw new Failure(

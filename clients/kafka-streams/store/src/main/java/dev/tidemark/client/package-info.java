@@ -6,13 +6,14 @@
  * tail until that is durable.
  *
  * <ul>
- *   <li>A segment: {@code Records} packs it, {@code Tail} keeps it, and {@code Sender} sends it.
- *   <li>A read: {@code Reader} looks among the {@code Overlay}'s {@code Span}s. What they lack, a
- *       {@code Fetch} asks for, or a {@code Cursor} page by page. {@code Pages} keeps those, and
- *       {@code ReadAhead} asks for more. {@code Hedge} picks the node.
- *   <li>Nodes: a {@code Router} follows one task among the {@code Nodes}. Each {@code Node} has two
- *       {@code Connection}s.
- *   <li>{@code Memory} shares one budget among all partitions.
+ *   <li>A segment: {@code RecordPacker} packs it, {@code Tail} keeps it, and {@code SegmentSender}
+ *       sends it.
+ *   <li>A read: {@code PartitionReader} looks among the {@code Overlay}'s {@code CachedRange}s. A
+ *       {@code CacheFill} fills those, and a {@code ScanCursor} scans page by page, through the
+ *       {@code PageCache} and {@code ReadAhead}. {@code HedgedRead} picks the node.
+ *   <li>Nodes: a {@code Router} follows one task among the {@code NodeDirectory}. Each {@code Node}
+ *       has two {@code Connection}s.
+ *   <li>{@code MemoryBudget} is shared by all partitions.
  * </ul>
  *
  * <p>A partition's monitor guards its tail and its overlay, and is never held during a call.

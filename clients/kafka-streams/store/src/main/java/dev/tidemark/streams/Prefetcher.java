@@ -13,29 +13,31 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.processor.StateStoreContext;
 
 /**
- * Learns how one store's keys follow from its task's input, and fetches them as that is polled. It
- * learns only from reads that had to wait, and only on the stream thread.
+ * Learns how one store's keys derive from its task's input, and prefetches them as that is polled.
+ * It learns only from cache misses, and only on the stream thread.
  */
 final class Prefetcher {
-  /** A rule other than the record's key is believed once it would have spared this many waits. */
+  /** A rule other than the record's key is adopted once it would have avoided this many misses. */
   private static final int VOTES = 8;
 
   private static final int MAX_CANDIDATES = 256;
   private static final int MAX_RULES = 4;
 
-  /** A wait costs as much as dozens of keys in a batch, so few prefetches need to be of use. */
+  /**
+   * Prefetching pays if one key in 32 is then read: a miss costs as much as dozens of batched keys.
+   */
   private static final int WORTHWHILE_ONE_IN = 32;
 
   private static final int JUDGE_AFTER = 16_384;
   private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private final Binding binding;
-  private final Spec spec;
+  private final StoreOwnership ownership;
+  private final StoreSpec spec;
   private final StateStoreContext context;
   private final boolean scans;
   private final PrefetchKeys named;
-  private final Map<TopicPartition, List<KeyRule>> rules = new HashMap<>();
-  private final Map<KeyRule, Integer> votes = new HashMap<>();
+  private final Map<TopicPartition, List<KeyExtractionRule>> rules = new HashMap<>();
+  private final Map<KeyExtractionRule, Integer> votes = new HashMap<>();
 
   /** The earliest time that windows or sessions were read from, since the last poll and before. */
   private long earliest = Long.MAX_VALUE;
@@ -46,12 +48,12 @@ final class Prefetcher {
   private long judgedUses;
   private long restUntil = System.nanoTime();
 
-  Prefetcher(Binding binding, Spec spec, StateStoreContext context, boolean scans) {
-    this.binding = binding;
+  Prefetcher(StoreOwnership ownership, StoreSpec spec, StateStoreContext context, boolean scans) {
+    this.ownership = ownership;
     this.spec = spec;
     this.context = context;
     this.scans = scans;
-    named = scans ? null : binding.seat.worker.prefetchKeys;
+    named = scans ? null : ownership.threadContext.worker.prefetchKeys;
   }
 
   /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
@@ -69,7 +71,7 @@ final class Prefetcher {
   /** The record that is being processed, and those that were polled behind it. Empty if unknown. */
   List<ConsumerRecord<byte[], byte[]>> inputFromNow() {
     var input = context.recordMetadata().filter(metadata -> metadata.topic() != null);
-    return input.map(binding.seat.polls::from).orElse(List.of());
+    return input.map(ownership.threadContext.polls::from).orElse(List.of());
   }
 
   /** The first of {@code records} has needed {@code key}. */
@@ -85,8 +87,9 @@ final class Prefetcher {
     if (votes.size() > MAX_CANDIDATES) {
       votes.clear();
     }
-    for (var rule : KeyRule.explaining(record, key)) {
-      if (rule instanceof KeyRule.WholeKey || votes.merge(rule, 1, Integer::sum) >= VOTES) {
+    for (var rule : KeyExtractionRule.explaining(record, key)) {
+      if (rule instanceof KeyExtractionRule.WholeKey
+          || votes.merge(rule, 1, Integer::sum) >= VOTES) {
         votes.clear();
         if (known.size() == MAX_RULES) {
           known.remove(0);
@@ -107,11 +110,11 @@ final class Prefetcher {
     }
   }
 
-  /** Forgets the rules if little that they fetch is read, as behind a strict filter. */
+  /** Drops the rules if too few prefetched keys are read, as behind a selective filter. */
   private void judge() {
-    long prefetches = binding.counters.prefetches.sum() - judgedPrefetches;
+    long prefetches = ownership.counters.prefetches.sum() - judgedPrefetches;
     if (prefetches >= JUDGE_AFTER) {
-      long uses = binding.counters.usedPrefetches.sum() - judgedUses;
+      long uses = ownership.counters.usedPrefetches.sum() - judgedUses;
       judgedPrefetches += prefetches;
       judgedUses += uses;
       if (uses * WORTHWHILE_ONE_IN < prefetches) {
@@ -121,29 +124,30 @@ final class Prefetcher {
     }
   }
 
-  private void prefetch(List<ConsumerRecord<byte[], byte[]>> records, List<KeyRule> known) {
-    var feed = binding.openFeed();
-    if (feed == null || records.isEmpty() || (known.isEmpty() && named == null)) {
+  private void prefetch(
+      List<ConsumerRecord<byte[], byte[]>> records, List<KeyExtractionRule> known) {
+    var feeder = ownership.openFeeder();
+    if (feeder == null || records.isEmpty() || (known.isEmpty() && named == null)) {
       return;
     }
-    // Reads are as far behind stream time as their records are late, so this leaves them room.
+    // Late records read behind stream time, so the prefetch starts as far back as recent reads did.
     long lately = Math.min(earliest, earliestBefore);
-    long from = Math.max(0, lately - Math.max(0, feed.partition.streamTime() - lately));
+    long from = Math.max(0, lately - Math.max(0, feeder.partition.streamTime() - lately));
     prefetchedFrom = from;
     var starts = new ArrayList<byte[]>(records.size());
     for (var record : records) {
       for (var key : keys(record, known)) {
-        starts.add(spec.layout() == Layout.KEY_VALUE ? key.clone() : Layout.bound(key, from));
+        starts.add(spec.layout() == RowLayout.KEY_VALUE ? key.clone() : RowLayout.bound(key, from));
       }
     }
     if (scans) {
-      feed.partition.prefetchShared(starts);
+      feeder.partition.prefetchShared(starts);
     } else {
-      feed.partition.prefetch(starts);
+      feeder.partition.prefetch(starts);
     }
   }
 
-  private List<byte[]> keys(ConsumerRecord<byte[], byte[]> record, List<KeyRule> known) {
+  private List<byte[]> keys(ConsumerRecord<byte[], byte[]> record, List<KeyExtractionRule> known) {
     var keys = new ArrayList<byte[]>(2);
     known.forEach(rule -> keys.add(rule.apply(record)));
     try {

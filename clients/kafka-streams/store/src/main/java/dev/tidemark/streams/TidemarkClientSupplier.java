@@ -17,7 +17,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   private KafkaClientSupplier clients;
   private Map<String, Object> adminConfig;
   private Map<String, Object> restoreConfig;
-  private Worker worker;
+  private WorkerContext worker;
   private int threads;
 
   @Override
@@ -37,7 +37,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> props) {
-    return Outlet.around(clients.getProducer(props));
+    return ProducerWrapper.around(clients.getProducer(props));
   }
 
   @Override
@@ -46,9 +46,11 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     if (threads++ == 0) {
       var job = (String) props.get(ConsumerConfig.GROUP_ID_CONFIG);
       var timeout = config.client.timeout();
-      worker = new Worker(config, new KafkaLog(job, clients, adminConfig, restoreConfig, timeout));
+      worker =
+          new WorkerContext(
+              config, new KafkaChangelogs(job, clients, adminConfig, restoreConfig, timeout));
     }
-    return Intake.around(consumer, new Seat(worker), this::leave);
+    return ConsumerWrapper.around(consumer, new ThreadContext(worker), this::leave);
   }
 
   private synchronized void leave() {

@@ -4,7 +4,7 @@ import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
 import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 
-import dev.tidemark.client.Config;
+import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +75,7 @@ public final class TidemarkConfig extends AbstractConfig {
           .define(TLS_KEY_FILE, Type.STRING, null, LOW, "Its PEM key.")
           .define(TOKEN_FILE, Type.STRING, null, HIGH, "Holds the job's token.");
 
-  final Config client;
+  final ClientConfig client;
 
   TidemarkConfig(Map<String, ?> props) {
     super(DEFINITIONS, props, false);
@@ -90,7 +90,7 @@ public final class TidemarkConfig extends AbstractConfig {
     }
     var hedgeAfter = Duration.ofMillis(getInt(HEDGE_AFTER_MS));
     var timeout = Duration.ofMillis(getInt(REQUEST_TIMEOUT_MS));
-    client = new Config(nodes, getLong(MEMORY_BYTES), hedgeAfter, timeout, credentials());
+    client = new ClientConfig(nodes, getLong(MEMORY_BYTES), hedgeAfter, timeout, credentials());
   }
 
   private Credentials credentials() {

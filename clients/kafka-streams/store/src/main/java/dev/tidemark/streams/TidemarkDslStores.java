@@ -29,7 +29,7 @@ public final class TidemarkDslStores implements DslStoreSuppliers {
     boolean emitsFinal = params.emitStrategy().type() == StrategyType.ON_WINDOW_CLOSE;
     boolean timestamped = isTimestamped(params.name(), params.dslStoreFormat());
     var spec =
-        TidemarkStores.spec(params.name(), Layout.WINDOW, timestamped, params.retentionPeriod());
+        TidemarkStores.spec(params.name(), RowLayout.WINDOW, timestamped, params.retentionPeriod());
     return TidemarkStores.windows(spec, params.windowSize(), params.retainDuplicates(), emitsFinal);
   }
 

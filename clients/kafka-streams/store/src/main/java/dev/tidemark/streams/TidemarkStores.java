@@ -22,30 +22,31 @@ public final class TidemarkStores {
   private TidemarkStores() {}
 
   public static KeyValueBytesStoreSupplier persistentKeyValueStore(String name) {
-    return new KeyValueSupplier(spec(name, Layout.KEY_VALUE, false, Duration.ZERO));
+    return new KeyValueSupplier(spec(name, RowLayout.KEY_VALUE, false, Duration.ZERO));
   }
 
   public static KeyValueBytesStoreSupplier persistentTimestampedKeyValueStore(String name) {
-    return new KeyValueSupplier(spec(name, Layout.KEY_VALUE, true, Duration.ZERO));
+    return new KeyValueSupplier(spec(name, RowLayout.KEY_VALUE, true, Duration.ZERO));
   }
 
   public static WindowBytesStoreSupplier persistentWindowStore(
       String name, Duration retention, Duration windowSize, boolean retainDuplicates) {
     return windows(
-        spec(name, Layout.WINDOW, false, retention), windowSize, retainDuplicates, false);
+        spec(name, RowLayout.WINDOW, false, retention), windowSize, retainDuplicates, false);
   }
 
   public static WindowBytesStoreSupplier persistentTimestampedWindowStore(
       String name, Duration retention, Duration windowSize, boolean retainDuplicates) {
-    return windows(spec(name, Layout.WINDOW, true, retention), windowSize, retainDuplicates, false);
+    return windows(
+        spec(name, RowLayout.WINDOW, true, retention), windowSize, retainDuplicates, false);
   }
 
   public static SessionBytesStoreSupplier persistentSessionStore(String name, Duration retention) {
-    return new SessionSupplier(spec(name, Layout.SESSION, false, retention));
+    return new SessionSupplier(spec(name, RowLayout.SESSION, false, retention));
   }
 
   static WindowBytesStoreSupplier windows(
-      Spec spec, Duration size, boolean duplicates, boolean emitsFinal) {
+      StoreSpec spec, Duration size, boolean duplicates, boolean emitsFinal) {
     if (size.isNegative() || size.toMillis() > spec.retentionMs()) {
       throw new IllegalArgumentException(
           "The window size of " + spec.name() + " must be between 0 and its retention");
@@ -53,7 +54,7 @@ public final class TidemarkStores {
     return new WindowSupplier(spec, size.toMillis(), duplicates, emitsFinal);
   }
 
-  static Spec spec(String name, Layout layout, boolean timestamped, Duration retention) {
+  static StoreSpec spec(String name, RowLayout layout, boolean timestamped, Duration retention) {
     StreamsVersion.check();
     if (!Objects.requireNonNull(name, "name cannot be null").matches("[\\w-][\\w.-]*")) {
       throw new IllegalArgumentException(
@@ -62,10 +63,10 @@ public final class TidemarkStores {
     if (retention.isNegative()) {
       throw new IllegalArgumentException("The retention of " + name + " cannot be negative");
     }
-    return new Spec(name, layout, timestamped, retention.toMillis());
+    return new StoreSpec(name, layout, timestamped, retention.toMillis());
   }
 
-  private record KeyValueSupplier(Spec spec) implements KeyValueBytesStoreSupplier {
+  private record KeyValueSupplier(StoreSpec spec) implements KeyValueBytesStoreSupplier {
     @Override
     public String name() {
       return spec.name();
@@ -73,17 +74,19 @@ public final class TidemarkStores {
 
     @Override
     public KeyValueStore<Bytes, byte[]> get() {
-      return spec.timestamped() ? new LocalFallback.Timestamped(spec) : new LocalFallback(spec);
+      return spec.timestamped()
+          ? new LocalFallbackStore.Timestamped(spec)
+          : new LocalFallbackStore(spec);
     }
 
     @Override
     public String metricsScope() {
-      return Gauges.SCOPE;
+      return StoreMetrics.SCOPE;
     }
   }
 
   private record WindowSupplier(
-      Spec spec, long windowSize, boolean retainDuplicates, boolean emitsFinal)
+      StoreSpec spec, long windowSize, boolean retainDuplicates, boolean emitsFinal)
       implements WindowBytesStoreSupplier {
     @Override
     public String name() {
@@ -93,13 +96,13 @@ public final class TidemarkStores {
     @Override
     public WindowStore<Bytes, byte[]> get() {
       return spec.timestamped()
-          ? new Windows.Timestamped(spec, windowSize, retainDuplicates, emitsFinal)
-          : new Windows(spec, windowSize, retainDuplicates, emitsFinal);
+          ? new RemoteWindowStore.Timestamped(spec, windowSize, retainDuplicates, emitsFinal)
+          : new RemoteWindowStore(spec, windowSize, retainDuplicates, emitsFinal);
     }
 
     @Override
     public String metricsScope() {
-      return Gauges.SCOPE;
+      return StoreMetrics.SCOPE;
     }
 
     @Override
@@ -113,7 +116,7 @@ public final class TidemarkStores {
     }
   }
 
-  private record SessionSupplier(Spec spec) implements SessionBytesStoreSupplier {
+  private record SessionSupplier(StoreSpec spec) implements SessionBytesStoreSupplier {
     @Override
     public String name() {
       return spec.name();
@@ -121,12 +124,12 @@ public final class TidemarkStores {
 
     @Override
     public SessionStore<Bytes, byte[]> get() {
-      return new Sessions(spec);
+      return new RemoteSessionStore(spec);
     }
 
     @Override
     public String metricsScope() {
-      return Gauges.SCOPE;
+      return StoreMetrics.SCOPE;
     }
 
     @Override

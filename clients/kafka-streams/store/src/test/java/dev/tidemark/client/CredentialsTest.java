@@ -11,20 +11,20 @@ import org.junit.jupiter.api.Test;
 
 /** A node that asks for a certificate and a token. */
 class CredentialsTest {
-  private static final Dev DEV =
-      new Dev(
+  private static final DevCluster DEV =
+      new DevCluster(
           "--nodes=1", "--secure", "--", "--threads=2", "--tls-client-ca={folder}/secrets/ca.pem");
   private static final Path SECRETS = DEV.folder.resolve("secrets");
 
-  private final String job = Dev.newJob();
+  private final String job = DevCluster.newJob();
 
   @AfterAll
   static void stop() {
     DEV.close();
   }
 
-  private static Config config(Duration timeout, Credentials credentials) {
-    return new Config(DEV.nodes(), 1 << 20, Duration.ofMillis(10), timeout, credentials);
+  private static ClientConfig config(Duration timeout, Credentials credentials) {
+    return new ClientConfig(DEV.nodes(), 1 << 20, Duration.ofMillis(10), timeout, credentials);
   }
 
   private static Credentials credentials(String serverName, Path token) {
@@ -36,19 +36,19 @@ class CredentialsTest {
         token);
   }
 
-  private static Config withToken(Path token) {
-    return config(Dev.LIMIT, credentials(null, token));
+  private static ClientConfig withToken(Path token) {
+    return config(DevCluster.LIMIT, credentials(null, token));
   }
 
   @Test
   void aNodesCertificateMustHaveTheNameThatIsAskedFor() {
     var token = SECRETS.resolve("admin.token");
-    new Owner(config(Dev.LIMIT, credentials("localhost", token)), job).close();
+    new TestOwner(config(DevCluster.LIMIT, credentials("localhost", token)), job).close();
     refusal(config(Duration.ofSeconds(1), credentials("another", token)), job);
   }
 
-  private Failure.Kind refusal(Config config, String job) {
-    return assertThrows(Failure.class, () -> new Owner(config, job)).kind();
+  private Failure.Kind refusal(ClientConfig config, String job) {
+    return assertThrows(Failure.class, () -> new TestOwner(config, job)).kind();
   }
 
   @Test
@@ -68,7 +68,7 @@ class CredentialsTest {
     var token = SECRETS.resolve(job);
     var add =
         new ProcessBuilder(
-            Dev.binary(),
+            DevCluster.binary(),
             "token",
             "add",
             job,
@@ -76,11 +76,11 @@ class CredentialsTest {
             "--right=write",
             "--job=" + job);
     assertEquals(0, add.redirectOutput(token.toFile()).start().waitFor());
-    Dev.await(
+    DevCluster.await(
         "the keyring to be read",
         () -> {
-          try (var owner = new Owner(withToken(token), job)) {
-            Dev.chill(owner.put("k", "v").commit().partition);
+          try (var owner = new TestOwner(withToken(token), job)) {
+            DevCluster.flushAndEvict(owner.put("k", "v").commit().partition);
             return owner.get("k").equals("v");
           } catch (Failure failure) {
             return false;

@@ -8,10 +8,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest {
-  private static Owner withStandby(Dev dev, String job) {
-    var owner = new Owner(dev.config(64 << 20), job);
+  private static TestOwner withStandby(DevCluster dev, String job) {
+    var owner = new TestOwner(dev.config(64 << 20), job);
     var router = owner.partition.router;
-    Dev.await(
+    DevCluster.await(
         "a standby",
         () -> {
           router.refreshInBackground();
@@ -23,9 +23,9 @@ class FailoverTest {
   @Test
   void theStandbyAnswersForAPrimaryThatIsPaused() {
     // No takeover comes within such a lease.
-    try (var dev = new Dev("--nodes=2", "--", "--threads=2", "--lease=40s");
-        var owner = withStandby(dev, Dev.newJob())) {
-      Dev.chill(owner.put("a", "1").put("b", "2").commit().partition);
+    try (var dev = new DevCluster("--nodes=2", "--", "--threads=2", "--lease=40s");
+        var owner = withStandby(dev, DevCluster.newJob())) {
+      DevCluster.flushAndEvict(owner.put("a", "1").put("b", "2").commit().partition);
       dev.signalNode("STOP", owner.partition.router.route().primary().address);
       owner.put("c", "3").commit();
       assertEquals("1", owner.get("a"));
@@ -37,36 +37,37 @@ class FailoverTest {
 
   @Test
   void thePrimaryHearsThatTheTailsAreFullWhileStorageIsAway() {
-    var job = Dev.newJob();
-    try (var dev = new Dev("--nodes=1", "--", "--threads=2");
-        var owner = new Owner(dev.config(1 << 16), job)) {
+    var job = DevCluster.newJob();
+    try (var dev = new DevCluster("--nodes=1", "--", "--threads=2");
+        var owner = new TestOwner(dev.config(1 << 16), job)) {
       dev.signalStorage("STOP");
       owner.put("k", "v".repeat(1 << 16)).commit();
       var report = Wire.Report.newBuilder().setJob(job).setPartitions(true);
-      Dev.await(
+      DevCluster.await(
           "the report",
           () -> {
             var reply =
                 owner.partition.router.call(
-                    Wire.Request.newBuilder().setReport(report), Dev.LIMIT.toNanos());
+                    Wire.Request.newBuilder().setReport(report), DevCluster.LIMIT.toNanos());
             return reply.getReport().getPartitionsList().stream()
-                .anyMatch(held -> held.getHealth().getFullTails() > 0);
+                .anyMatch(partition -> partition.getHealth().getFullTails() > 0);
           });
     }
   }
 
   @Test
   void anIdleOwnerSendsItsTailAgainWhenItsPrimaryDies() {
-    var job = Dev.newJob();
-    try (var dev = new Dev("--nodes=2", "--", "--threads=2", "--flush-age=600s");
+    var job = DevCluster.newJob();
+    try (var dev = new DevCluster("--nodes=2", "--", "--threads=2", "--flush-age=600s");
         var owner = withStandby(dev, job)) {
       var partition = owner.put("a", "1").commit().partition;
-      assertTrue(partition.drain(Dev.LIMIT));
+      assertTrue(partition.drain(DevCluster.LIMIT));
       assertEquals(0, partition.offsets().durable());
       dev.signalNode("KILL", partition.router.route().primary().address);
-      Dev.await("the next primary", () -> owner.client.describe(partition.id).getApplied() == 1);
+      DevCluster.await(
+          "the next primary", () -> owner.client.describe(partition.id).getApplied() == 1);
       assertTrue(partition.counters().resentSegments.sum() > 0);
-      try (var next = new Owner(dev.config(64 << 20), job)) {
+      try (var next = new TestOwner(dev.config(64 << 20), job)) {
         assertEquals("1", next.get("a"));
       }
     }
@@ -74,32 +75,33 @@ class FailoverTest {
 
   @Test
   void aTaskThatStayedBehindWhenItsSlotMovedReadsAndWritesAsBefore() {
-    try (var dev = new Dev("--nodes=3", "--", "--threads=2", "--slots=1", "--flush-age=200ms");
-        var idle = withStandby(dev, Dev.newJob());
-        var busy = withStandby(dev, Dev.newJob())) {
-      Dev.chill(idle.put("a", "1").commit().partition);
+    try (var dev =
+            new DevCluster("--nodes=3", "--", "--threads=2", "--slots=1", "--flush-age=200ms");
+        var idle = withStandby(dev, DevCluster.newJob());
+        var busy = withStandby(dev, DevCluster.newJob())) {
+      DevCluster.flushAndEvict(idle.put("a", "1").commit().partition);
       var stale = idle.partition.router.route();
       // A node finds a task dormant at the second of its sweeps, which are 3 s apart.
       long until = System.nanoTime() + Duration.ofSeconds(10).toNanos();
-      Dev.await("a busy spell", () -> saves(busy) && System.nanoTime() - until > 0);
+      DevCluster.await("a busy spell", () -> saves(busy) && System.nanoTime() - until > 0);
       dev.signalNode("KILL", stale.standby().address);
-      Dev.await("a standby that lacks it", () -> saves(busy) && copiesLeftBehind(busy) > 0);
+      DevCluster.await("a standby that lacks it", () -> saves(busy) && copiesLeftBehind(busy) > 0);
       dev.signalNode("KILL", stale.primary().address);
       assertTrue(saves(busy));
       assertEquals(stale, idle.partition.router.route());
       assertEquals("1", idle.get("a"));
-      Dev.chill(idle.put("b", "2").commit().partition);
+      DevCluster.flushAndEvict(idle.put("b", "2").commit().partition);
       assertEquals(List.of("a", "b"), idle.keys(Range.ALL));
     }
   }
 
-  private static boolean saves(Owner owner) {
-    return owner.put("k", "v").commit().partition.flush(Dev.LIMIT);
+  private static boolean saves(TestOwner owner) {
+    return owner.put("k", "v").commit().partition.flush(DevCluster.LIMIT);
   }
 
-  private static long copiesLeftBehind(Owner owner) throws CallError {
+  private static long copiesLeftBehind(TestOwner owner) throws CallError {
     var status = Wire.Request.newBuilder().setStatus(Wire.Status.getDefaultInstance());
-    var reply = owner.partition.router.call(status, Dev.LIMIT.toNanos());
+    var reply = owner.partition.router.call(status, DevCluster.LIMIT.toNanos());
     return reply.getStatus().getMetricsOrThrow("idle_partitions_not_prewarmed");
   }
 }

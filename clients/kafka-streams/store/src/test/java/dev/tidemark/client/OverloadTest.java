@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import static dev.tidemark.client.Owner.bytes;
+import static dev.tidemark.client.TestOwner.bytes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,9 +27,11 @@ class OverloadTest {
     primary.close();
   }
 
-  private Owner owner(Duration hedgeAfter) {
+  private TestOwner owner(Duration hedgeAfter) {
     var seeds = List.of(primary.address);
-    return new Owner(new Config(seeds, 64 << 20, hedgeAfter, Dev.LIMIT, Dev.NO_CREDENTIALS), "job");
+    return new TestOwner(
+        new ClientConfig(seeds, 64 << 20, hedgeAfter, DevCluster.LIMIT, DevCluster.NO_CREDENTIALS),
+        "job");
   }
 
   private List<Long> ends() {
@@ -40,15 +42,15 @@ class OverloadTest {
   @EnumSource(names = {"BUSY", "NOT_PRIMARY", "UNAVAILABLE"})
   void aPrimaryThatTakesNothingIsAskedWithOneSegmentAndThenGetsTheRestTogether(Reason reason) {
     primary.script = request -> ScriptedNode.refuse(reason);
-    try (var owner = owner(Dev.LIMIT)) {
+    try (var owner = owner(DevCluster.LIMIT)) {
       owner.put("first", "v").commit();
-      Dev.await("a refusal", () -> !primary.heard.isEmpty());
+      DevCluster.await("a refusal", () -> !primary.heard.isEmpty());
       IntStream.range(0, 9).forEach(at -> owner.put("k" + at, "v").commit());
       int tries = primary.heard.size();
-      Dev.await("more tries", () -> primary.heard.size() > tries + 2);
+      DevCluster.await("more tries", () -> primary.heard.size() > tries + 2);
       assertEquals(List.of(1L), ends());
       primary.script = ScriptedNode::serve;
-      assertTrue(owner.partition.drain(Dev.LIMIT));
+      assertTrue(owner.partition.drain(DevCluster.LIMIT));
       assertEquals(List.of(1L, 10L), ends());
     }
   }
@@ -57,7 +59,7 @@ class OverloadTest {
   void requestsThatWereGivenUpDoNotPileUpForANodeThatTakesNone() throws IOException {
     primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection = new Connection(primary.address, Dev.NO_CREDENTIALS);
+    var connection = new Connection(primary.address, DevCluster.NO_CREDENTIALS);
     try {
       for (int tries = 0; tries < 50; tries++) {
         var reply = connection.call(Request.newBuilder().setAppend(megabyte));
@@ -75,16 +77,17 @@ class OverloadTest {
 
   @Test
   void aReplayThatWaitsForRoomEndsWithItsPartition() {
-    try (var owner = owner(Dev.LIMIT)) {
+    try (var owner = owner(DevCluster.LIMIT)) {
       IntStream.range(0, 4).forEach(at -> owner.put("k" + at, "v".repeat(3 << 20)).commit());
-      assertTrue(owner.partition.drain(Dev.LIMIT));
+      assertTrue(owner.partition.drain(DevCluster.LIMIT));
       var memory = owner.client.memory();
-      var replay = new Thread(() -> memory.awaitRoomToReplay(owner.partition, Duration.ofDays(1)));
+      var replay =
+          new Thread(() -> memory.awaitMemoryToReplay(owner.partition, Duration.ofDays(1)));
       replay.setDaemon(true);
       replay.start();
-      Dev.await("the wait", () -> replay.getState() == Thread.State.TIMED_WAITING);
+      DevCluster.await("the wait", () -> replay.getState() == Thread.State.TIMED_WAITING);
       owner.partition.close();
-      Dev.await("its end", () -> !replay.isAlive());
+      DevCluster.await("its end", () -> !replay.isAlive());
     }
   }
 
@@ -118,7 +121,7 @@ class OverloadTest {
               standby.heard.isEmpty()
                   ? ScriptedNode.refuse(Reason.BUSY)
                   : ScriptedNode.serve(request);
-      try (var owner = owner(Dev.LIMIT)) {
+      try (var owner = owner(DevCluster.LIMIT)) {
         assertEquals("k", owner.get("k"));
       }
     }

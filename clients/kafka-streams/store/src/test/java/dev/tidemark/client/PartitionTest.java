@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import static dev.tidemark.client.Owner.bytes;
+import static dev.tidemark.client.TestOwner.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -25,13 +25,14 @@ class PartitionTest {
   private static final Wire.Settings PREFIXED =
       Wire.Settings.newBuilder().setEscapedPrefix(true).build();
 
-  private final String job = Dev.newJob();
-  private final Config roomy = Dev.shared().config(256 << 20);
+  private final String job = DevCluster.newJob();
+  private final ClientConfig roomy = DevCluster.shared().config(256 << 20);
 
   @Test
   void rowsAbsentKeysAndPrefixesAreFetchedOnceAndKeptUpToDate() {
-    try (var owner = new Owner(roomy, job, PREFIXED)) {
-      Dev.chill(owner.put("row", "1").put("p\0\1a", "1").put("p\0\1b", "1").commit().partition);
+    try (var owner = new TestOwner(roomy, job, PREFIXED)) {
+      DevCluster.flushAndEvict(
+          owner.put("row", "1").put("p\0\1a", "1").put("p\0\1b", "1").commit().partition);
       var prefix = Range.prefix(bytes("p\0\1"));
       assertEquals("1", owner.get("row"));
       assertNull(owner.get("absent"));
@@ -42,7 +43,7 @@ class PartitionTest {
           .put("p\0\1c", "2")
           .commit()
           .partition
-          .flush(Dev.LIMIT);
+          .flush(DevCluster.LIMIT);
       assertEquals(List.of("1", "2"), List.of(owner.get("row"), owner.get("absent")));
       assertEquals(List.of("p\0\1b", "p\0\1c"), owner.keys(prefix));
       assertEquals(3, owner.partition.counters().misses.sum());
@@ -56,7 +57,7 @@ class PartitionTest {
     long seed = Long.getLong("tidemark.seed", System.nanoTime());
     var random = new Random(seed);
     var model = new TreeMap<String, String>();
-    try (var owner = new Owner(Dev.shared().config(memoryBytes), job)) {
+    try (var owner = new TestOwner(DevCluster.shared().config(memoryBytes), job)) {
       for (int step = 0; step < 1500; step++) {
         var where = "step " + step + " of -Dtidemark.seed=" + seed;
         int first = random.nextInt(3000);
@@ -93,21 +94,21 @@ class PartitionTest {
           }
         }
       }
-      Dev.chill(owner.put("x", null).commit().partition);
+      DevCluster.flushAndEvict(owner.put("x", null).commit().partition);
       assertEquals(0, owner.partition.cacheBytes());
     }
   }
 
   @Test
   void anAnswerThatTheFloorHasPassedIsNotUsed() {
-    try (var owner = new Owner(roomy, job)) {
-      Dev.chill(owner.put("k", "old").commit().partition);
+    try (var owner = new TestOwner(roomy, job)) {
+      DevCluster.flushAndEvict(owner.put("k", "old").commit().partition);
       var read = StoreRead.newBuilder().addKeys(ByteString.copyFromUtf8("k"));
       var stale = owner.partition.reader.ask(Lane.QUICK, read, answer -> answer);
       var reply =
           Wire.Reply.newBuilder().setAnswers(Wire.Answers.newBuilder().addStores(stale)).build();
       assertEquals(stale, owner.partition.reader.current(reply));
-      Dev.chill(owner.put("k", "new").commit().partition);
+      DevCluster.flushAndEvict(owner.put("k", "new").commit().partition);
       assertNull(owner.partition.reader.current(reply));
     }
   }
@@ -116,20 +117,20 @@ class PartitionTest {
   @Test
   void aRetentionBeyondTheSignedRangeExpiresNothing() {
     var settings = Wire.Settings.newBuilder().setRetentionMs(Long.MAX_VALUE + Long.MAX_VALUE / 2);
-    try (var owner = new Owner(roomy, job, settings.build())) {
+    try (var owner = new TestOwner(roomy, job, settings.build())) {
       assertEquals("v", owner.put("k", "v").get("k"));
-      Dev.chill(owner.commit().partition);
+      DevCluster.flushAndEvict(owner.commit().partition);
       assertEquals(List.of("k"), owner.keys(Range.ALL));
     }
   }
 
   @Test
   void aNewerOwnerFencesTheSegmentsAndTheReadsOfTheOlder() {
-    try (var first = new Owner(roomy, job);
-        var second = new Owner(roomy, job);
-        var third = new Owner(roomy, job)) {
+    try (var first = new TestOwner(roomy, job);
+        var second = new TestOwner(roomy, job);
+        var third = new TestOwner(roomy, job)) {
       first.put("k", "zombie").commit();
-      Dev.await("the refusal", () -> first.partition.failure() != null);
+      DevCluster.await("the refusal", () -> first.partition.failure() != null);
       assertEquals(Failure.Kind.FENCED, first.partition.failure().kind());
       assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, () -> second.get("k")).kind());
       assertNull(third.get("k"));
@@ -139,12 +140,12 @@ class PartitionTest {
   @Test
   void aSegmentOfManyMessagesAndTheLargestRowComeBack() {
     var largest = "v".repeat(8 << 20);
-    try (var owner = new Owner(roomy, job)) {
+    try (var owner = new TestOwner(roomy, job)) {
       IntStream.range(0, 3000).forEach(at -> owner.put("k" + at, "v".repeat(1000)));
       assertEquals(
           Failure.Kind.INVALID,
           assertThrows(Failure.class, () -> owner.put("k", largest + "v")).kind());
-      Dev.chill(owner.put("k".repeat(16 << 10), largest).commit().partition);
+      DevCluster.flushAndEvict(owner.put("k".repeat(16 << 10), largest).commit().partition);
       assertEquals(3001, owner.keys(Range.ALL).size());
       assertTrue(largest.equals(owner.get("k".repeat(16 << 10))));
     }
@@ -153,7 +154,7 @@ class PartitionTest {
   @Test
   void prefixesThatNeverStopGrowingStayWithinTheBudgetAndRight() {
     long budgetBytes = 1 << 20;
-    try (var owner = new Owner(Dev.shared().config(budgetBytes), job, PREFIXED)) {
+    try (var owner = new TestOwner(DevCluster.shared().config(budgetBytes), job, PREFIXED)) {
       for (int round = 0; round < 400; round++) {
         for (int prefix = 0; prefix < 50; prefix++) {
           owner.put("%d\0\1%04d".formatted(prefix, round), "v".repeat(100));
@@ -164,11 +165,11 @@ class PartitionTest {
           assertEquals(1, owner.keys(recent).size());
         }
         owner.commit();
-        Dev.await("room", () -> !owner.client.memory().isFull());
+        DevCluster.await("room", () -> !owner.client.memory().isFull());
         assertTrue(owner.client.memory().usedBytes() <= budgetBytes * 5 / 4, "round " + round);
       }
       var seen = new ArrayList<>(owner.keys(Range.prefix(bytes("7\0\1"))));
-      Dev.chill(owner.partition);
+      DevCluster.flushAndEvict(owner.partition);
       assertEquals(owner.keys(Range.prefix(bytes("7\0\1"))), seen);
       assertEquals(201, seen.size());
     }

@@ -1,6 +1,6 @@
 package dev.tidemark.streams;
 
-import dev.tidemark.client.Dev;
+import dev.tidemark.client.DevCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +74,7 @@ final class Broker {
   static void create(int partitions, String... topics) {
     var wanted = Arrays.stream(topics).map(topic -> new NewTopic(topic, partitions, (short) 1));
     var created = ADMIN.createTopics(wanted.toList()).all();
-    Dev.await("the topics", () -> created.get() == null);
+    DevCluster.await("the topics", () -> created.get() == null);
   }
 
   /** Of a topic, or with the name "" of the broker. */

@@ -4,7 +4,7 @@ import static java.time.Duration.ofMillis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.client.Dev;
+import dev.tidemark.client.DevCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -73,7 +73,7 @@ class DslTest {
   /** Runs the job in two halves, each on a new instance with an empty disk. */
   private static Map<String, List<String>> run(
       BiFunction<String, Map<String, Object>, Properties> props) {
-    var job = Dev.newJob();
+    var job = DevCluster.newJob();
     Broker.create(1, job + "-in", job + "-out");
     var random = new Random(1);
     for (int half = 0; half < 2; half++) {

@@ -1,6 +1,6 @@
 package dev.tidemark.streams;
 
-import dev.tidemark.client.Dev;
+import dev.tidemark.client.DevCluster;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
@@ -37,7 +37,7 @@ final class Instance implements AutoCloseable {
     props.put("state.dir", TestUtils.tempDirectory().getPath());
     props.put("default.key.serde", Serdes.StringSerde.class);
     props.put("default.value.serde", Serdes.StringSerde.class);
-    props.put("producer.transaction.timeout.ms", (int) Dev.LIMIT.toMillis());
+    props.put("producer.transaction.timeout.ms", (int) DevCluster.LIMIT.toMillis());
     props.put("heartbeat.interval.ms", 100);
     props.put("fetch.max.wait.ms", 20);
     props.put("poll.ms", 20);
@@ -46,7 +46,7 @@ final class Instance implements AutoCloseable {
   }
 
   static Properties onTidemark(String job, Map<String, Object> more) {
-    return Tidemark.configure(onRocksDb(job, more), String.join(",", Dev.shared().nodes()));
+    return Tidemark.configure(onRocksDb(job, more), String.join(",", DevCluster.shared().nodes()));
   }
 
   /** The sum of a metric over all stores. */
@@ -60,7 +60,7 @@ final class Instance implements AutoCloseable {
 
   /** Fails at once if the instance dies. */
   void await(String what, Callable<Boolean> ready) {
-    Dev.await(
+    DevCluster.await(
         what,
         () -> {
           if (death != null) {

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.client.Dev;
+import dev.tidemark.client.DevCluster;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class JobTest {
   private static final AtomicBoolean FAIL_COMMITS = new AtomicBoolean();
 
-  private final String job = Dev.newJob();
+  private final String job = DevCluster.newJob();
   private final String in = job + "-in";
   private final String out = job + "-out";
 
@@ -108,7 +108,7 @@ class JobTest {
   public static final class Failing extends DefaultKafkaClientSupplier {
     @Override
     public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
-      return new Wrapper<>(super.getProducer(config)) {
+      return new ForwardingProxy<>(super.getProducer(config)) {
         @Override
         public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
           if (method.getName().equals("commitTransaction") && FAIL_COMMITS.getAndSet(false)) {
@@ -325,7 +325,7 @@ class JobTest {
       joined.groupByKey().reduce(String::concat, Materialized.as("all")).toStream().to(out);
       send("card", "payment");
       int sent = ++payments;
-      try (var logs = LogCaptureAppender.createAndRegister(LocalFallback.class);
+      try (var logs = LogCaptureAppender.createAndRegister(LocalFallbackStore.class);
           var instance = new Instance(builder.build(props), props)) {
         instance.await("the join", () -> Broker.committed(out).size() == sent);
         assertEquals("owner".repeat(sent), Broker.committed(out).get(sent - 1).value());
@@ -369,7 +369,7 @@ class JobTest {
   @Test
   void whileStorageIsAwayFullTailsStopTheInputButNotThePolls() {
     int records = 6000;
-    try (var dev = new Dev("--nodes=1", "--", "--threads=2")) {
+    try (var dev = new DevCluster("--nodes=1", "--", "--threads=2")) {
       var settings =
           Map.<String, Object>of(
               TidemarkConfig.MEMORY_BYTES,
@@ -399,16 +399,17 @@ class JobTest {
   }
 
   @Test
-  void aMarkIsReadBackAndSoIsOneOfAnOlderImport() throws Exception {
+  void aCheckpointIsReadBackAndSoIsOneOfAnOlderImport() throws Exception {
     var partition = new TopicPartition(in, 0);
     var clients = new DefaultKafkaClientSupplier();
-    try (var log = new KafkaLog(job, clients, Broker.config(), Broker.config(), Dev.LIMIT)) {
-      assertNull(log.mark(partition));
-      log.setMark(partition, new Mark(3, 4, 5, 6));
-      assertEquals(new Mark(3, 4, 5, 6), log.mark(partition));
+    try (var log =
+        new KafkaChangelogs(job, clients, Broker.config(), Broker.config(), DevCluster.LIMIT)) {
+      assertNull(log.checkpoint(partition));
+      log.saveCheckpoint(partition, new RetentionCheckpoint(3, 4, 5, 6));
+      assertEquals(new RetentionCheckpoint(3, 4, 5, 6), log.checkpoint(partition));
       var older = Map.of(partition, new OffsetAndMetadata(4, "3 5"));
       Broker.ADMIN.alterConsumerGroupOffsets(job + "-tidemark-import", older).all().get();
-      assertEquals(new Mark(3, 4, 5, Long.MAX_VALUE), log.mark(partition));
+      assertEquals(new RetentionCheckpoint(3, 4, 5, Long.MAX_VALUE), log.checkpoint(partition));
     }
   }
 }

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.client.Dev;
+import dev.tidemark.client.DevCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What punctuators do with the rows of a scan waits for a node by the page, and not by the row. */
+/** A punctuator that works through a scan's rows waits for a node once a page, not once a row. */
 class ScanTest {
   private static final int ROWS = 10_000;
   private static final String VALUE = "v".repeat(100);
@@ -37,12 +37,12 @@ class ScanTest {
   /** Holds about a tenth of the rows. */
   private static final int SMALL_MEMORY_BYTES = 256 << 10;
 
-  private Rig rig;
+  private FakeStreamThread thread;
   private long waitsBefore;
 
   @AfterEach
   void stop() {
-    rig.close();
+    thread.close();
   }
 
   private static String key(int at) {
@@ -52,13 +52,17 @@ class ScanTest {
   /** All its rows are on the node, and none is in memory. */
   private <S extends StateStore> S filled(
       StoreBuilder<S> builder, int memoryBytes, ObjIntConsumer<S> put) {
-    rig = new Rig(Dev.newJob(), new MemoryLog(), Map.of(TidemarkConfig.MEMORY_BYTES, memoryBytes));
-    var store = rig.start(builder.build());
+    thread =
+        new FakeStreamThread(
+            DevCluster.newJob(),
+            new MemoryChangelog(),
+            Map.of(TidemarkConfig.MEMORY_BYTES, memoryBytes));
+    var store = thread.start(builder.build());
     for (int at = 0; at < ROWS; at++) {
       put.accept(store, at);
     }
-    chill(store);
-    waitsBefore = rig.binding().counters.misses.sum();
+    flushAndEvict(store);
+    waitsBefore = thread.ownership().counters.misses.sum();
     return store;
   }
 
@@ -71,21 +75,21 @@ class ScanTest {
         (store, at) -> store.put(key(at), VALUE));
   }
 
-  private void chill(StateStore store) {
+  private void flushAndEvict(StateStore store) {
     ((CachedStateStore<?, ?>) store).flushCache();
     ((CachedStateStore<?, ?>) store).clearCache();
-    rig.commit();
-    Dev.chill(rig.partition());
+    thread.commit();
+    DevCluster.flushAndEvict(thread.partition());
   }
 
   private void assertFewWaits() {
-    long waits = rig.binding().counters.misses.sum() - waitsBefore;
+    long waits = thread.ownership().counters.misses.sum() - waitsBefore;
     assertTrue(waits < ROWS / 100, waits + " waits for a node");
   }
 
   private void assertLeft(int rows, KeyValueStore<String, String> store) {
     assertEquals(rows, list(store.all()).size());
-    chill(store);
+    flushAndEvict(store);
     assertEquals(rows, list(store.all()).size());
   }
 

@@ -1,6 +1,6 @@
 package org.apache.kafka.streams.state.internals;
 
-import dev.tidemark.streams.Rig;
+import dev.tidemark.streams.FakeStreamThread;
 import dev.tidemark.streams.TidemarkStores;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.streams.processor.StateStoreContext;
@@ -16,7 +16,7 @@ class TidemarkKeyValueStoreTest extends AbstractKeyValueStoreTest {
     var builder =
         Stores.keyValueStoreBuilder(
             supplier, (Serde<K>) context.keySerde(), (Serde<V>) context.valueSerde());
-    var store = Rig.remote(builder.build(), KeyValueStore.class);
+    var store = FakeStreamThread.remote(builder.build(), KeyValueStore.class);
     store.init(context, store);
     return store;
   }

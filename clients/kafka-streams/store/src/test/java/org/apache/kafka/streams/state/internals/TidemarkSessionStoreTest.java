@@ -1,6 +1,6 @@
 package org.apache.kafka.streams.state.internals;
 
-import dev.tidemark.streams.Rig;
+import dev.tidemark.streams.FakeStreamThread;
 import dev.tidemark.streams.TidemarkStores;
 import java.time.Duration;
 import org.apache.kafka.common.serialization.Serde;
@@ -17,7 +17,7 @@ class TidemarkSessionStoreTest extends AbstractSessionBytesStoreTest {
   @Override
   <K, V> SessionStore<K, V> buildSessionStore(long retention, Serde<K> keys, Serde<V> values) {
     var supplier = TidemarkStores.persistentSessionStore("sessions", Duration.ofMillis(retention));
-    return Rig.remote(
+    return FakeStreamThread.remote(
         Stores.sessionStoreBuilder(supplier, keys, values).build(), SessionStore.class);
   }
 }

@@ -2,7 +2,7 @@ package org.apache.kafka.streams.state.internals;
 
 import static java.time.Duration.ofMillis;
 
-import dev.tidemark.streams.Rig;
+import dev.tidemark.streams.FakeStreamThread;
 import dev.tidemark.streams.TidemarkStores;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.streams.state.Stores;
@@ -16,6 +16,7 @@ class TidemarkWindowStoreTest extends AbstractWindowBytesStoreTest {
     var supplier =
         TidemarkStores.persistentWindowStore(
             "windows", ofMillis(retention), ofMillis(size), duplicates);
-    return Rig.remote(Stores.windowStoreBuilder(supplier, keys, values).build(), WindowStore.class);
+    return FakeStreamThread.remote(
+        Stores.windowStoreBuilder(supplier, keys, values).build(), WindowStore.class);
   }
 }

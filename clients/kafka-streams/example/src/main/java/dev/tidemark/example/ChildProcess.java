@@ -1,0 +1,119 @@
+package dev.tidemark.example;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A child process, across restarts. All its output goes to one file. */
+final class ChildProcess {
+  /** Linux sends the parent-death signal when the thread that started the child ends. */
+  private static final ExecutorService PARENT =
+      Executors.newSingleThreadExecutor(
+          work -> {
+            Thread thread = new Thread(work, "parent");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private final ProcessBuilder builder;
+  private final Path log;
+  private volatile Process process;
+  private int starts;
+
+  ChildProcess(List<String> command, Path log) throws Exception {
+    this.log = log;
+    builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.redirectOutput(Redirect.appendTo(log.toFile()));
+    builder.environment().put("TIDEMARK_PARENT", String.valueOf(ProcessHandle.current().pid()));
+    start();
+  }
+
+  void start() throws Exception {
+    process = PARENT.submit(builder::start).get();
+    starts++;
+  }
+
+  int starts() {
+    return starts;
+  }
+
+  /** The rest of each line that starts with {@code start}. */
+  List<String> said(String start) throws IOException {
+    return output()
+        .lines()
+        .filter(line -> line.startsWith(start))
+        .map(line -> line.substring(start.length()))
+        .toList();
+  }
+
+  /** Waits for a line that starts with {@code start}, and returns the rest of the first one. */
+  String await(String start) throws Exception {
+    return await(start, 0);
+  }
+
+  /** The same, skipping the first {@code earlier} such lines. */
+  String await(String start, int earlier) throws Exception {
+    Wait.until(
+        "\"" + start + "\" in " + log,
+        () -> {
+          boolean wasAlive = isAlive();
+          boolean hasSaid = said(start).size() > earlier;
+          if (!hasSaid && !wasAlive) {
+            throw new IOException("it has ended, and " + log + " says:\n" + output());
+          }
+          return hasSaid;
+        });
+    return said(start).get(earlier);
+  }
+
+  /** Waits until it ends, and gives its output if it has succeeded. */
+  String result() throws Exception {
+    Wait.until("the end of " + log, () -> !isAlive());
+    if (process.exitValue() != 0) {
+      throw new IOException("it has failed, and " + log + " says:\n" + output());
+    }
+    return output();
+  }
+
+  String output() throws IOException {
+    String text = new String(Files.readAllBytes(log), StandardCharsets.UTF_8);
+    return text.substring(0, text.lastIndexOf('\n') + 1);
+  }
+
+  /** Prints its first warnings, which may explain a bad result. */
+  void showWarnings() throws IOException {
+    var warnings = output().lines().filter(line -> line.matches(".* (WARN|ERROR) .*"));
+    warnings.limit(3).forEach(line -> System.out.println("  " + line));
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
+  Duration cpu() {
+    return process.info().totalCpuDuration().orElseThrow();
+  }
+
+  void kill() {
+    process.destroyForcibly();
+    while (isAlive()) {
+      Wait.pause(Duration.ofMillis(5));
+    }
+  }
+
+  /** Sends SIGTERM, and waits until it has ended. */
+  void stop() throws Exception {
+    process.destroy();
+    Wait.until("the end of " + log, () -> !isAlive());
+  }
+
+  void signal(String name) throws Exception {
+    new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor();
+  }
+}

@@ -1,0 +1,318 @@
+package dev.tidemark.example;
+
+import dev.tidemark.example.AuditResult.Promise;
+import dev.tidemark.example.ExternalReader.Read;
+import dev.tidemark.example.Nemesis.Fault;
+import dev.tidemark.example.StoreCall.Store;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/** Runs {@link RecordingProcessor} under faults, and checks each task's history. */
+final class FaultAudit implements AutoCloseable {
+  static final String LATENCY = "0ms..20ms";
+
+  static final String[] OPTIONS =
+      ("seed seconds import-seconds rate tasks value-bytes instances faults"
+              + " fail-one-commit-in delay-one-commit-in node dir kafka nodes")
+          .split(" ");
+
+  /**
+   * Kafka detects dead instances sooner, and log compaction is off so that the check sees every
+   * record.
+   */
+  private static final String BROKER =
+      "transaction.abort.timed.out.transaction.cleanup.interval.ms=500"
+          + " group.min.session.timeout.ms=1000 log.cleaner.min.compaction.lag.ms=864000000";
+
+  /** Small enough that flushes, compactions, evictions and deletions happen all the time. */
+  private static final String NODE =
+      "--memory 4MiB --cache-dir {dir} --cache-size 16MiB --flush-size 256KiB --flush-age 2s"
+          + " --file-size 16KiB --delete-grace 2s --lease 2s --threads 2";
+
+  /** Tails fill within seconds, and caches evict. */
+  private static final String INSTANCE =
+      "tidemark.memory.bytes=3000000 tidemark.request.timeout.ms=4000"
+          + " session.timeout.ms=3000 transaction.timeout.ms=6000";
+
+  /** The error that kills a stream thread when two commits in a row time out: Kafka's own bug. */
+  private static final String KAFKA_BUG = "to transaction while in state";
+
+  final AuditResult result = new AuditResult();
+  final int tasks;
+  private final int rate;
+  private final Options options;
+  private final LocalCluster cluster;
+  private final Path lives;
+  private final AuditInputGenerator inputs;
+  private final ExternalReader reader;
+  private final SplittableRandom random;
+  private final List<ChildProcess> instances = new ArrayList<>();
+  private final Map<ChildProcess, Integer> deaths = new HashMap<>();
+  private final List<Read> reads = new ArrayList<>();
+  private final Map<TopicPartition, Long> durables = new HashMap<>();
+  private final List<Map<Store, RecordedChangelog>> logs = new ArrayList<>();
+
+  FaultAudit(Options options) throws Exception {
+    this.options = options;
+    tasks = options.number("tasks", 4);
+    rate = options.number("rate", 2000);
+    random = new SplittableRandom(options.number("seed", 1));
+    var small = LocalCluster.Plan.small(1, BROKER, options.find("node").orElse(NODE));
+    var plan =
+        new LocalCluster.Plan(
+            small.java(), small.brokerJava(), 1, BROKER, "--latency " + LATENCY, 3, small.node());
+    cluster =
+        options.find("nodes").isEmpty()
+            ? new LocalCluster(LocalCluster.folder(options), plan)
+            : new LocalCluster(
+                LocalCluster.folder(options), plan, options.text("kafka"), options.text("nodes"));
+    cluster.isKept = true;
+    System.out.println("the logs are in " + cluster.dir.toAbsolutePath());
+    lives = Files.createDirectory(cluster.dir.resolve("lives"));
+    cluster.create(JobInstance.INPUT, tasks, Map.of());
+    inputs =
+        new AuditInputGenerator(
+            cluster, tasks, options.number("value-bytes", 150), random.nextLong());
+    reader = new ExternalReader(cluster.nodeAddresses());
+  }
+
+  static void run(List<String> words) throws Exception {
+    try (var audit = new FaultAudit(new Options(words, OPTIONS))) {
+      audit.play();
+      audit.recover();
+      for (int task = 0; task < audit.tasks; task++) {
+        audit.history(task).check(audit.result);
+      }
+      System.out.println(audit.result);
+      if (!audit.result.broken().isEmpty()) {
+        throw new IllegalStateException("a promise is broken: see " + audit.cluster.dir);
+      }
+      audit.cluster.isKept = false;
+    }
+  }
+
+  /** Runs the job on Tidemark, perhaps after a time on RocksDB with an import following it. */
+  void play() throws Exception {
+    int importSeconds = options.number("import-seconds", 0);
+    int count = options.number("instances", 3);
+    for (int i = 0; i < count; i++) {
+      instances.add(start(i, importSeconds == 0));
+    }
+    inputs.tick(rate);
+    catchUp();
+    if (importSeconds > 0) {
+      ChildProcess importer = cluster.operate("import " + RecordingProcessor.JOB + " --follow");
+      inject(importSeconds);
+      for (int i = 0; i < count; i++) {
+        instances.get(i).kill();
+        instances.set(i, start(i, true));
+        inputs.tick(rate);
+      }
+      catchUp();
+      importer.result();
+      result.count("external reads during the import", reads.size());
+    }
+    inject(options.number("seconds", 300));
+  }
+
+  private ChildProcess start(int index, boolean inTidemark) throws Exception {
+    // On RocksDB, Streams itself skips input after a commit that times out.
+    int failing = inTidemark ? options.number("fail-one-commit-in", 150) : 0;
+    int late = inTidemark ? options.number("delay-one-commit-in", 0) : 0;
+    String words =
+        "--probe %s --fail-one-commit-in %d --delay-one-commit-in %d %s num.stream.threads=%d %s"
+            .formatted(lives, failing, late, INSTANCE, 1 + index % 2, options.propertyWords());
+    return cluster.instance("instance-" + index, RecordingProcessor.JOB, inTidemark, words);
+  }
+
+  /** Runs input, external reads and faults concurrently. */
+  private void inject(int seconds) throws Exception {
+    long until = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    var names = options.find("faults").map(all -> Stream.of(all.toUpperCase().split(",")));
+    var possible =
+        Stream.of(Fault.values()).filter(it -> it.isOfInstances() || !cluster.brokers.isEmpty());
+    var kinds = names.map(all -> all.map(Fault::valueOf)).orElse(possible).toList();
+    var work = new ArrayList<Callable<Void>>();
+    var striking = new CountDownLatch(2);
+    for (boolean ofInstances : List.of(true, false)) {
+      var nemesis = new Nemesis(cluster, instances, random.nextLong());
+      var own = kinds.stream().filter(kind -> kind.isOfInstances() == ofInstances).toList();
+      work.add(
+          () -> {
+            try {
+              nemesis.inject(own, until, result);
+              return null;
+            } finally {
+              striking.countDown();
+            }
+          });
+    }
+    for (Step chore : List.<Step>of(() -> inputs.tick(rate), this::readExternally)) {
+      work.add(
+          () -> {
+            while (striking.getCount() > 0) {
+              chore.run();
+            }
+            return null;
+          });
+    }
+    var threads = Executors.newCachedThreadPool();
+    for (var done : threads.invokeAll(work)) {
+      done.get();
+    }
+    threads.shutdown();
+  }
+
+  /**
+   * A thread that dies after two commit timeouts in a row never releases its tasks, since Kafka's
+   * producer does not close. So its instance is restarted, as an operator would.
+   */
+  private void catchUp() throws Exception {
+    Wait.until(
+        "all input to be committed; see " + cluster.dir,
+        () -> {
+          for (ChildProcess instance : instances) {
+            int died = instance.said(JobInstance.DIED).size();
+            if (died > deaths.getOrDefault(instance, 0)) {
+              deaths.put(instance, died);
+              instance.kill();
+              instance.start();
+            }
+          }
+          return cluster.committed(RecordingProcessor.JOB) >= inputs.count();
+        });
+  }
+
+  private interface Step {
+    void run() throws Exception;
+  }
+
+  /** Reads at no particular offset, or at the committed end, which the store must wait for. */
+  private void readExternally() throws Exception {
+    Store store = Store.values()[random.nextInt(Store.values().length)];
+    int task = random.nextInt(tasks);
+    var partition = new TopicPartition(store.changelog(), task);
+    long atLeast = 0;
+    if (random.nextInt(4) == 0) {
+      var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+      var ends = cluster.admin.listOffsets(Map.of(partition, OffsetSpec.latest()), committed);
+      // Leaves out the transaction marker.
+      atLeast = Math.max(0, ends.partitionResult(partition).get().offset() - 1);
+    }
+    String start = StoreCall.key(random);
+    reader
+        .read(store, task, atLeast, start, random.nextBoolean(), 1 + random.nextInt(40))
+        .ifPresentOrElse(reads::add, () -> result.count("external reads refused", 1));
+    durable(store, task);
+    if (random.nextInt(20) == 0) {
+      reader.watch(result);
+    }
+    Wait.pause(Duration.ofMillis(10));
+  }
+
+  private long durable(Store store, int task) {
+    var partition = new TopicPartition(store.changelog(), task);
+    long before = durables.getOrDefault(partition, 0L);
+    long now = reader.durable(store, task).orElse(before);
+    if (now < before) {
+      String how = "%s was durable to %d, and then to %d".formatted(partition, before, now);
+      result.violate(Promise.SAVED, how);
+    }
+    durables.put(partition, now);
+    return now;
+  }
+
+  /**
+   * Checks that all input is committed and survives a restart of every node: first with idle
+   * owners, and then with none.
+   */
+  void recover() throws Exception {
+    say("the faults have ended");
+    catchUp();
+    say("all input is committed");
+    Nemesis.wipeNodes(cluster);
+    for (int task = 0; task < tasks; task++) {
+      logs.add(new EnumMap<>(Store.class));
+      for (Store store : Store.values()) {
+        var log = RecordedChangelog.read(cluster.kafka, store, task);
+        logs.get(task).put(store, log);
+        int same = task;
+        Wait.until(
+            store + "/" + task + " to be durable", () -> durable(store, same) >= log.lastOffset());
+      }
+    }
+    say("all is durable");
+    for (ChildProcess instance : instances) {
+      instance.kill();
+      instance.said(FailingCommitProducer.SAYS).forEach(how -> result.count("commit " + how, 1));
+      for (String line : instance.said(RecordingProcessor.COUNTED)) {
+        result.count("client " + line.split(" ")[0], Long.parseLong(line.split(" ")[1]));
+      }
+      for (String why : instance.said(JobInstance.DIED)) {
+        result.count("threads that died", 1);
+        if (!why.contains(KAFKA_BUG)) {
+          result.violate(Promise.RECOVERS, "a thread has died of " + why);
+        }
+      }
+    }
+    Nemesis.wipeNodes(cluster);
+    for (int task = 0; task < tasks; task++) {
+      for (Store store : Store.values()) {
+        readAll(store, task);
+      }
+    }
+    say("all rows are read");
+  }
+
+  private void readAll(Store store, int task) throws Exception {
+    long end = logs.get(task).get(store).lastOffset();
+    for (String next = ""; next != null; ) {
+      String start = next;
+      Wait.until(
+          "a page of " + store + "/" + task,
+          () -> reader.read(store, task, end, start, false, 2000).map(reads::add).isPresent());
+      Read page = reads.get(reads.size() - 1);
+      var last = page.rows().keySet().stream().reduce((earlier, later) -> later);
+      next = last.map(key -> key + "00").orElse(null);
+    }
+  }
+
+  HistoryChecker history(int task) throws Exception {
+    var own = reads.stream().filter(read -> read.task() == task).toList();
+    var whole = new EnumMap<Store, RecordedChangelog>(Store.class);
+    for (Store store : Store.values()) {
+      // Transaction markers may have been written since, and the store may have passed them.
+      RecordedChangelog log = logs.get(task).get(store);
+      whole.put(
+          store, new RecordedChangelog(log.entries(), cluster.ends(store.changelog()).get(task)));
+    }
+    return new HistoryChecker(inputs.times(task), whole, HistoryChecker.lives(lives, task), own);
+  }
+
+  private static void say(String what) {
+    System.out.printf("%tT.%<tL %s%n", System.currentTimeMillis(), what);
+  }
+
+  @Override
+  public void close() {
+    try (cluster;
+        reader) {
+      inputs.close();
+    }
+  }
+}

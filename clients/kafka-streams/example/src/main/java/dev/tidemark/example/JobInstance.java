@@ -1,0 +1,78 @@
+package dev.tidemark.example;
+
+import dev.tidemark.streams.Tidemark;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.CountDownLatch;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.CloseOptions;
+import org.apache.kafka.streams.CloseOptions.GroupMembershipOperation;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
+
+/** One instance of the job: on Tidemark if it is given nodes, and otherwise on RocksDB. */
+final class JobInstance {
+  static final String INPUT = "events";
+  static final String DIED = "a thread has died: ";
+
+  private JobInstance() {}
+
+  static void run(List<String> words) throws InterruptedException {
+    var options =
+        new Options(
+            words,
+            "job",
+            "kafka",
+            "nodes",
+            "input",
+            "sessions",
+            "probe",
+            "fail-one-commit-in",
+            "delay-one-commit-in",
+            "then");
+    String job = options.text("job");
+    var props = new Properties();
+    props.put(StreamsConfig.APPLICATION_ID_CONFIG, job);
+    props.put(StreamsConfig.BOOTSTRAP_SERVERS_CONFIG, options.text("kafka"));
+    props.put(StreamsConfig.PROCESSING_GUARANTEE_CONFIG, StreamsConfig.EXACTLY_ONCE_V2);
+    props.put(StreamsConfig.DEFAULT_KEY_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
+    props.put(StreamsConfig.DEFAULT_VALUE_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
+    props.put(StreamsConfig.DEFAULT_CLIENT_SUPPLIER_CONFIG, FaultyClientSupplier.class);
+    props.put("session.timeout.ms", "6000");
+    props.put("heartbeat.interval.ms", "500");
+    props.putAll(options.properties());
+    FailingCommitProducer.oneIn = options.number("fail-one-commit-in", 0);
+    FailingCommitProducer.lateOneIn = options.number("delay-one-commit-in", 0);
+    FailingCommitProducer.rebalances = options.find("then").orElse("").equals("rebalance");
+
+    // This is all that the DSL's stores need.
+    Optional<String> nodes = options.find("nodes");
+    nodes.ifPresent(addresses -> Tidemark.configure(props, addresses));
+
+    boolean hasSprees = options.find("sessions").orElse("yes").equals("yes");
+    String input = options.find("input").orElse(INPUT);
+    var probe =
+        options
+            .find("probe")
+            .map(dir -> RecordingProcessor.topology(Path.of(dir), nodes.isPresent()));
+    var topology =
+        probe.orElseGet(() -> FraudTopology.topology(job, input, nodes.isPresent(), hasSprees));
+    var streams = new KafkaStreams(topology, props);
+    streams.setUncaughtExceptionHandler(
+        error -> {
+          System.out.println(DIED + error + ", for " + error.getCause());
+          return StreamThreadExceptionResponse.REPLACE_THREAD;
+        });
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> close(streams)));
+    streams.start();
+    new CountDownLatch(1).await();
+  }
+
+  private static void close(KafkaStreams streams) {
+    FailingCommitProducer.isClosing = true;
+    streams.close(CloseOptions.groupMembershipOperation(GroupMembershipOperation.LEAVE_GROUP));
+  }
+}

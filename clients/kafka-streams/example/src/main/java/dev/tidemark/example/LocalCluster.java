@@ -1,0 +1,254 @@
+package dev.tidemark.example;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Brokers, Tidemark nodes and a job's instances, as processes on this machine. */
+final class LocalCluster implements AutoCloseable {
+  static final String LISTENING = "listening on ";
+
+  /** JVM options that start faster and use less memory, at the cost of peak speed. */
+  private static final String SMALL_JVM = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
+
+  /** Each string holds arguments with spaces between. In a node's, {dir} is a folder of its own. */
+  record Plan(
+      String java,
+      String brokerJava,
+      int brokerCount,
+      String broker,
+      String s3,
+      int nodeCount,
+      String node) {
+    static Plan small(int brokerCount, String broker, String node) {
+      return new Plan(SMALL_JVM, SMALL_JVM, brokerCount, broker, "", 3, node);
+    }
+
+    /** Object storage is as slow as in docs/benchmark.md. */
+    static Plan timed(Options options, String node) {
+      String java = options.find("java").orElse("-Xmx2g");
+      return new Plan(
+          java, "-Xmx1g", 1, "", "--latency 20ms..200ms", 2, options.find("node").orElse(node));
+    }
+  }
+
+  final Path dir;
+  final String kafka;
+  final Admin admin;
+  final ChildProcess storage;
+  final List<ChildProcess> brokers = new ArrayList<>();
+  final List<ChildProcess> nodes = new ArrayList<>();
+  private final List<String> nodeAddresses = new ArrayList<>();
+  private final List<ChildProcess> children = new CopyOnWriteArrayList<>();
+  private final Plan plan;
+
+  /** Keeps the folder after closing, to debug a failed test. */
+  volatile boolean isKept;
+
+  /** In a new folder within {@code parent}. */
+  LocalCluster(Path parent, Plan plan) throws Exception {
+    this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
+    this.plan = plan;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    kafka = startBrokers();
+    storage = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3);
+    String s3 = storage.await(LISTENING);
+    URI bucket = URI.create("http://" + s3 + "/tidemark");
+    HttpRequest create =
+        HttpRequest.newBuilder(bucket).PUT(HttpRequest.BodyPublishers.noBody()).build();
+    HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .build()
+        .send(create, BodyHandlers.discarding());
+    for (int i = 0; i < plan.nodeCount; i++) {
+      nodeAddresses.add(PortReservations.reserve());
+      String words =
+          "node --storage %s --listen %s %s".formatted(bucket, nodeAddresses.get(i), plan.node);
+      nodes.add(tidemark("node-" + i, words));
+      nodes.get(i).await(LISTENING);
+    }
+    for (ChildProcess broker : brokers) {
+      broker.await(LISTENING);
+    }
+    admin = Admin.create(Map.of("bootstrap.servers", kafka));
+  }
+
+  /** A broker and nodes that were started by hand. Only the instances are its own. */
+  LocalCluster(Path parent, Plan plan, String kafka, String nodes) throws IOException {
+    this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
+    this.plan = plan;
+    this.kafka = kafka;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    storage = null;
+    nodeAddresses.addAll(List.of(nodes.split(",")));
+    admin = Admin.create(Map.of("bootstrap.servers", kafka));
+  }
+
+  /** Returns the brokers' addresses. */
+  private String startBrokers() throws Exception {
+    var addresses = new ArrayList<String>();
+    var controllers = new ArrayList<String>();
+    for (int i = 0; i < plan.brokerCount; i++) {
+      addresses.add(PortReservations.reserve());
+      controllers.add(PortReservations.reserve());
+    }
+    for (int id = 1; id <= plan.brokerCount; id++) {
+      String words =
+          "broker --dir {dir} --listen %s --id %d --controllers %s %s"
+              .formatted(addresses.get(id - 1), id, String.join(",", controllers), plan.broker);
+      brokers.add(example("broker-" + id, plan.brokerJava, words));
+    }
+    return String.join(",", addresses);
+  }
+
+  static Path folder(Options options) {
+    return Path.of(options.find("dir").orElse(System.getProperty("java.io.tmpdir")));
+  }
+
+  String nodeAddresses() {
+    return String.join(",", nodeAddresses);
+  }
+
+  void create(String topic, int partitions, Map<String, String> settings) throws Exception {
+    var wanted = new NewTopic(topic, Optional.of(partitions), Optional.empty()).configs(settings);
+    admin.createTopics(List.of(wanted)).all().get();
+    // Topic metadata reaches each broker separately.
+    Wait.until("the leaders of " + topic, () -> hasLeaders(topic));
+  }
+
+  private boolean hasLeaders(String topic) throws Exception {
+    try {
+      return !ends(topic).isEmpty();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof UnknownTopicOrPartitionException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Waits until every partition, Kafka's own too, has this many in-sync replicas. */
+  void awaitReplicas(int count) throws Exception {
+    var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
+    Wait.until(
+        count + " in-sync replicas of each of " + names,
+        () ->
+            admin.describeTopics(names).allTopicNames().get().values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .allMatch(partition -> partition.isr().size() == count));
+  }
+
+  /** Starts an instance with an empty disk. */
+  ChildProcess instance(String name, String job, boolean inTidemark, String more) throws Exception {
+    String nodes = inTidemark ? "--nodes " + nodeAddresses() : "";
+    return example(
+        name,
+        plan.java,
+        "instance --job %s --kafka %s %s state.dir={dir} %s".formatted(job, kafka, nodes, more));
+  }
+
+  /** Starts a {@code tidemark} command, such as {@code verify JOB}. */
+  ChildProcess operate(String words) throws Exception {
+    String name = words.split(" ")[0] + "-" + children.size();
+    return tidemark(name, words + " --nodes " + nodeAddresses() + " --kafka " + kafka);
+  }
+
+  /** How far the job has committed each partition of its input. */
+  Map<Integer, Long> offsets(String job) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get();
+    return offsets.entrySet().stream()
+        .collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
+  }
+
+  /** Where each partition of the topic ends. */
+  Map<Integer, Long> ends(String topic) throws Exception {
+    var partitions =
+        admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions();
+    var wanted =
+        partitions.stream()
+            .collect(
+                toMap(it -> new TopicPartition(topic, it.partition()), it -> OffsetSpec.latest()));
+    var ends = admin.listOffsets(wanted).all().get();
+    return ends.entrySet().stream()
+        .collect(toMap(it -> it.getKey().partition(), it -> it.getValue().offset()));
+  }
+
+  /** How many events the job has committed. */
+  long committed(String job) throws Exception {
+    return offsets(job).values().stream().mapToLong(offset -> offset).sum();
+  }
+
+  /** Waits until the job has committed as many events. */
+  void await(String job, long events) throws Exception {
+    Wait.until(
+        job + " to commit " + events + " events; see " + dir, () -> committed(job) >= events);
+  }
+
+  private ChildProcess tidemark(String name, String words) throws Exception {
+    String binary = System.getProperty("tidemark.binary", System.getenv("TIDEMARK_BINARY"));
+    return start(name, List.of(binary), words);
+  }
+
+  private ChildProcess example(String name, String java, String words) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(java.split(" ")));
+    // RocksDB unpacks its library there, and a process that is killed leaves it behind.
+    command.add("-Djava.io.tmpdir=" + Files.createDirectories(dir.resolve(name)));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    return start(name, command, words);
+  }
+
+  private ChildProcess start(String name, List<String> program, String words) throws Exception {
+    List<String> command = new ArrayList<>(program);
+    for (String word : words.trim().split(" +")) {
+      command.add(word.replace("{dir}", dir.resolve(name).toString()));
+    }
+    ChildProcess child = new ChildProcess(command, dir.resolve(name + ".log"));
+    children.add(child);
+    return child;
+  }
+
+  /** Deletes the folder of a process that has ended. */
+  void wipe(String name) {
+    try (Stream<Path> paths = Files.walk(dir.resolve(name))) {
+      paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+    } catch (IOException gone) {
+      // It had none.
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (admin != null) {
+      admin.close(Duration.ofSeconds(1));
+    }
+    for (int last = children.size() - 1; last >= 0; last--) {
+      children.get(last).kill();
+    }
+    if (!isKept) {
+      wipe("");
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.tidemark.client;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a worker uses the store.
+ *
+ * @param seeds the addresses of any nodes
+ * @param memoryBytes for the caches and tails of all partitions. Tails may take half of it.
+ * @param hedgeAfter a read goes to the standby too once the primary has been silent for this long
+ * @param timeout a read or an open gives up after this long
+ */
+public record ClientConfig(
+    List<String> seeds,
+    long memoryBytes,
+    Duration hedgeAfter,
+    Duration timeout,
+    Credentials credentials) {}

@@ -1,0 +1,113 @@
+package dev.tidemark.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Packs records as an {@code Append} carries them, in batches that each fit one message. */
+public final class RecordPacker {
+  static final int TARGET_MESSAGE_BYTES = 1 << 20;
+  private static final int MAX_KEY_BYTES = 16 << 10;
+  private static final int MAX_VALUE_BYTES = 8 << 20;
+  private static final int MAX_HEADER_BYTES = 20;
+  private static final int SMALL_BYTES = 4096;
+
+  private List<ByteString> batches = new ArrayList<>();
+  private byte[] open = new byte[SMALL_BYTES];
+  private int length;
+
+  /** Adds a record. No value makes it a delete. An oversized one changes nothing. */
+  public void add(byte[] key, byte[] value, long timestamp) {
+    check(key, value);
+    int most = MAX_HEADER_BYTES + key.length + (value == null ? 0 : value.length);
+    if (length + most > TARGET_MESSAGE_BYTES) {
+      seal();
+    }
+    if (length + most > open.length) {
+      open = Arrays.copyOf(open, Math.max(2 * open.length, length + most));
+    }
+    addVarint(key.length);
+    addVarint(value == null ? 0 : value.length + 1);
+    addVarint(timestamp);
+    addBytes(key);
+    if (value != null) {
+      addBytes(value);
+    }
+  }
+
+  static void check(byte[] key, byte[] value) {
+    check("key", key.length, MAX_KEY_BYTES);
+    check("value", value == null ? 0 : value.length, MAX_VALUE_BYTES);
+  }
+
+  static boolean fits(byte[] key) {
+    return key.length <= MAX_KEY_BYTES;
+  }
+
+  private static void check(String what, int length, int limit) {
+    if (length > limit) {
+      throw new Failure(
+          Failure.Kind.INVALID,
+          "a " + what + " of " + length + " bytes is over the limit of " + limit);
+    }
+  }
+
+  /** Removes and returns all that was added. */
+  List<ByteString> take() {
+    // The buffer is kept only while transactions fill a good part of it.
+    boolean roomy = batches.isEmpty() && open.length > SMALL_BYTES && length < open.length / 8;
+    seal();
+    if (roomy) {
+      open = new byte[SMALL_BYTES];
+    }
+    var taken = batches;
+    batches = new ArrayList<>();
+    return taken;
+  }
+
+  /** The rows of a packed page, in its order. */
+  static List<Row> unpack(ByteString packed) {
+    var rows = new ArrayList<Row>();
+    var input = packed.newCodedInput();
+    try {
+      while (!input.isAtEnd()) {
+        int keyBytes = input.readRawVarint32();
+        int valueBytes = input.readRawVarint32() - 1;
+        long written = input.readRawVarint64();
+        rows.add(new Row(input.readRawBytes(keyBytes), input.readRawBytes(valueBytes), written, 0));
+      }
+    } catch (IOException e) {
+      throw Failure.malformed("a page is torn");
+    }
+    return rows;
+  }
+
+  static int checksum(ByteString packed) {
+    var crc = new CRC32C();
+    packed.asReadOnlyByteBufferList().forEach(crc::update);
+    return (int) crc.getValue();
+  }
+
+  private void seal() {
+    if (length > 0) {
+      batches.add(UnsafeByteOperations.unsafeWrap(Arrays.copyOf(open, length)));
+      length = 0;
+    }
+  }
+
+  private void addVarint(long number) {
+    for (; (number & ~0x7fL) != 0; number >>>= 7) {
+      open[length++] = (byte) (number | 0x80);
+    }
+    open[length++] = (byte) number;
+  }
+
+  private void addBytes(byte[] bytes) {
+    System.arraycopy(bytes, 0, open, length, bytes.length);
+    length += bytes.length;
+  }
+}

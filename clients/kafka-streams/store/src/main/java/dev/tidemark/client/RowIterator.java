@@ -1,0 +1,95 @@
+package dev.tidemark.client;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The rows of a range, in order. */
+public interface RowIterator extends Iterator<Row>, AutoCloseable {
+  @Override
+  default void close() {}
+
+  /** Reads all that are left. */
+  default List<Row> toList() {
+    var rows = new ArrayList<Row>();
+    forEachRemaining(rows::add);
+    return rows;
+  }
+
+  /** Those that are {@code wanted}. */
+  default RowIterator filter(Predicate<Row> wanted) {
+    var all = this;
+    return new RowIterator() {
+      private Row next;
+
+      @Override
+      public boolean hasNext() {
+        while (next == null && all.hasNext()) {
+          var row = all.next();
+          next = wanted.test(row) ? row : null;
+        }
+        return next != null;
+      }
+
+      @Override
+      public Row next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        var row = next;
+        next = null;
+        return row;
+      }
+
+      @Override
+      public void close() {
+        all.close();
+      }
+    };
+  }
+
+  /** Asks {@code source} for the rows when they are first needed. */
+  static RowIterator lazy(Supplier<RowIterator> source) {
+    return new RowIterator() {
+      private RowIterator rows;
+
+      @Override
+      public boolean hasNext() {
+        rows = rows == null ? source.get() : rows;
+        return rows.hasNext();
+      }
+
+      @Override
+      public Row next() {
+        hasNext();
+        return rows.next();
+      }
+
+      @Override
+      public void close() {
+        if (rows != null) {
+          rows.close();
+        }
+      }
+    };
+  }
+
+  /** Rows that are all in memory. */
+  static RowIterator of(List<Row> rows) {
+    var iterator = rows.iterator();
+    return new RowIterator() {
+      @Override
+      public boolean hasNext() {
+        return iterator.hasNext();
+      }
+
+      @Override
+      public Row next() {
+        return iterator.next();
+      }
+    };
+  }
+}

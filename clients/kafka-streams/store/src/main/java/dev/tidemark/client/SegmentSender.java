@@ -1,0 +1,174 @@
+package dev.tidemark.client;
+
+import com.google.protobuf.ByteString;
+import dev.tidemark.client.Node.Lane;
+import dev.tidemark.client.Tail.Outgoing;
+import dev.tidemark.client.Wire.Append;
+import dev.tidemark.client.Wire.Backlog;
+import dev.tidemark.client.Wire.Part;
+import dev.tidemark.client.Wire.Refusal.Reason;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.Wire.Watch;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends one partition's tail to its primary, until the partition fails or is closed. */
+final class SegmentSender implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentSender.class);
+
+  /**
+   * A {@code Watch} is sent only after this much idle time: replies to segments carry the floor
+   * too.
+   */
+  private static final long WATCH_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A busy primary has room again once a flush has ended, which takes two requests to storage. */
+  private static final long BUSY_PAUSE_MS = 100;
+
+  private static final int WATCH_WAIT_MS = 3000;
+  private static final long CALL_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private final Partition owner;
+  private final Tail tail;
+  private final Router router;
+  private final Backoff backoff = new Backoff();
+
+  /** Completes when the tail may have new work. */
+  private volatile CompletableFuture<Void> work = new CompletableFuture<>();
+
+  private boolean justAppended;
+
+  SegmentSender(Partition owner, Tail tail) {
+    this.owner = owner;
+    this.tail = tail;
+    router = owner.router;
+  }
+
+  void wake() {
+    work.complete(null);
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        try {
+          step();
+        } catch (CallError error) {
+          recover(error);
+        }
+      }
+    } catch (Failure failure) {
+      owner.fail(failure);
+    } catch (RuntimeException | Error e) {
+      owner.fail(new Failure(Failure.Kind.REOPEN, "the sender stopped: " + e));
+      throw e;
+    }
+  }
+
+  private void step() throws CallError {
+    work = new CompletableFuture<>();
+    Outgoing segment;
+    Watch.Builder watch;
+    synchronized (owner) {
+      owner.check();
+      segment = tail.next();
+      watch = tail.watch();
+    }
+    if (segment == null && watch == null) {
+      work.join();
+      return;
+    }
+    var reply = segment != null ? append(segment) : watch(watch);
+    justAppended = segment != null;
+    if (reply == null) {
+      return;
+    }
+    if (!reply.hasProgress()) {
+      throw Failure.malformed("it is not a report of progress");
+    }
+    backoff.reset();
+    router.noteVersion(reply.getProgress().getPlacementVersion());
+    owner.progress(reply.getProgress());
+  }
+
+  private void recover(CallError error) {
+    if (error.isFinal()) {
+      throw error.failure();
+    }
+    synchronized (owner) {
+      switch (error.reason()) {
+        case WRONG_OFFSET -> {
+          tail.resumeFrom(error.refusal.getApplied());
+          backoff.reset();
+        }
+        case BUSY, NOT_PRIMARY, UNAVAILABLE -> tail.noteRefused();
+        default -> {}
+      }
+    }
+    if (error.reason() == Reason.BUSY) {
+      Backoff.pause(BUSY_PAUSE_MS);
+    }
+    LOG.debug("The tail of {} will try again: {}", owner, error.getMessage());
+    router.recover(error, backoff);
+    if (error.refusal == null || error.isWrongCluster()) {
+      router.checkNotStranded(owner.client.config.timeout());
+    }
+  }
+
+  /** Long-polls the primary. Returns null if there is something to send first. */
+  private Reply watch(Watch.Builder watch) throws CallError {
+    if (justAppended && !watch.getFlush() && CallError.await(work, WATCH_AFTER_NANOS)) {
+      return null;
+    }
+    watch.setPartition(owner.id).setEpoch(owner.epoch).setWaitMs(WATCH_WAIT_MS);
+    backlog(watch.getApplied()).ifPresent(watch::setBacklog);
+    var primary = router.primary(CALL_LIMIT_NANOS);
+    var reply = primary.call(Lane.BULK, Request.newBuilder().setWatch(watch), CALL_LIMIT_NANOS);
+    var either = CompletableFuture.anyOf(reply, work);
+    router.await(either, primary, TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS));
+    return reply.cancel(false) ? null : CallError.outcome(reply);
+  }
+
+  /** The backlog to report, for the status page, with a request that ends at {@code end}. */
+  private Optional<Backlog> backlog(long end) {
+    var backlog = Backlog.newBuilder().setCommitted(owner.offsets().committed());
+    backlog.setBlocked(owner.client.memory.isFull());
+    return backlog.getCommitted() > end || backlog.getBlocked()
+        ? Optional.of(backlog.build())
+        : Optional.empty();
+  }
+
+  private Reply append(Outgoing segment) throws CallError {
+    if (segment.again()) {
+      owner.counters().resentSegments.increment();
+    }
+    var batches = segment.batches();
+    var part = Part.newBuilder().setUpload(ThreadLocalRandom.current().nextLong());
+    for (int taken = 0, index = 0; ; index++) {
+      var records = ByteString.EMPTY;
+      while (taken < batches.size()
+          && (records.isEmpty()
+              || records.size() + batches.get(taken).size() <= RecordPacker.TARGET_MESSAGE_BYTES)) {
+        records = records.concat(batches.get(taken++));
+      }
+      boolean last = taken == batches.size();
+      var append = Append.newBuilder().setPartition(owner.id).setEpoch(owner.epoch);
+      append.setStart(segment.start()).setEnd(segment.end()).setFlush(segment.flush() && last);
+      append.setRecords(records).setChecksum(RecordPacker.checksum(records));
+      backlog(segment.end()).ifPresent(append::setBacklog);
+      if (index > 0 || !last) {
+        append.setPart(part.setIndex(index).setLast(last));
+      }
+      var reply = router.call(Request.newBuilder().setAppend(append), CALL_LIMIT_NANOS);
+      if (last) {
+        return reply;
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.tidemark.streams;
+
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * The stores' own access to changelogs and to the job's group. Calls block, and throw {@code
+ * Failure}.
+ */
+interface Changelogs extends AutoCloseable {
+  /**
+   * The offsets and settings of one changelog partition.
+   *
+   * @param end the last stable offset: the start of the oldest open transaction, or else the log's
+   *     end
+   * @param keepsDeletesMs how long log compaction keeps a tombstone. {@code Long.MAX_VALUE} without
+   *     it.
+   * @param timeMs the wall clock just before {@code end} was read
+   */
+  record Extent(Uuid id, long start, long end, long keepsDeletesMs, long timeMs) {
+    boolean forgetsDeletes() {
+      return keepsDeletesMs != Long.MAX_VALUE;
+    }
+
+    /** For a store that is empty at {@code offset} 0, or lacks no record below {@link #end}. */
+    RetentionCheckpoint checkpoint(long incarnation, long offset) {
+      return new RetentionCheckpoint(incarnation, offset, timeMs, keepsDeletesMs);
+    }
+  }
+
+  /** The committed records from some offset up to {@code end}. */
+  record Batch(List<ConsumerRecord<byte[], byte[]>> records, long end) {}
+
+  Extent extent(TopicPartition changelog);
+
+  /** The last stable offset: the start of the oldest open transaction, or else the log's end. */
+  long decidedEnd(TopicPartition changelog);
+
+  /** The log's end, open transactions included. */
+  long writtenEnd(TopicPartition changelog);
+
+  /** Reads some way from {@code from} towards {@code until}, and at least one offset. */
+  Batch read(TopicPartition changelog, long from, long until);
+
+  /** Whether the job's group had {@code member} at some moment during the call. */
+  boolean hasMember(String member);
+
+  /** Null if there is none. */
+  RetentionCheckpoint checkpoint(TopicPartition changelog);
+
+  void saveCheckpoint(TopicPartition changelog, RetentionCheckpoint checkpoint);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,75 @@
+package dev.tidemark.streams;
+
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Wraps a stream thread's consumer, to prefetch for polled records and to apply back-pressure.
+ * While the tails are full it polls with every partition paused, so the thread takes no input and
+ * yet stays in its group.
+ */
+final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
+  private final ThreadContext threadContext;
+  private Runnable onClose;
+
+  /** Paused by this for the present poll, and not by Streams. */
+  private final Set<TopicPartition> pausedByUs = new HashSet<>();
+
+  private ConsumerWrapper(
+      Consumer<byte[], byte[]> inner, ThreadContext threadContext, Runnable onClose) {
+    super(inner);
+    this.threadContext = threadContext;
+    this.onClose = onClose;
+  }
+
+  static Consumer<byte[], byte[]> around(
+      Consumer<byte[], byte[]> consumer, ThreadContext threadContext, Runnable onClose) {
+    return new ConsumerWrapper(consumer, threadContext, onClose).as(Consumer.class);
+  }
+
+  @Override
+  public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+    switch (method.getName()) {
+      case "poll" -> {
+        return poll((Duration) args[0]);
+      }
+      case "pause" -> pausedByUs.removeAll((Collection<?>) args[0]);
+      case "close" -> {
+        try {
+          return forward(method, args);
+        } finally {
+          onClose.run();
+          onClose = () -> {};
+        }
+      }
+      default -> {}
+    }
+    return forward(method, args);
+  }
+
+  private ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+    threadContext.makeCurrent();
+    if (!threadContext.admitsInput()) {
+      pausedByUs.addAll(inner.assignment());
+      pausedByUs.removeAll(inner.paused());
+      inner.pause(pausedByUs);
+    }
+    try {
+      var records = inner.poll(timeout);
+      threadContext.polled(records, inner.groupMetadata().memberId());
+      return records;
+    } finally {
+      if (!pausedByUs.isEmpty()) {
+        pausedByUs.retainAll(inner.assignment());
+        inner.resume(pausedByUs);
+        pausedByUs.clear();
+      }
+    }
+  }
+}

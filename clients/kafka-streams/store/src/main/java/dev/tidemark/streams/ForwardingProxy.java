@@ -1,0 +1,28 @@
+package dev.tidemark.streams;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+
+/** A dynamic proxy for one of Kafka's clients, whose interfaces grow with every release. */
+abstract class ForwardingProxy<T> implements InvocationHandler {
+  final T inner;
+
+  ForwardingProxy(T inner) {
+    this.inner = inner;
+  }
+
+  @SuppressWarnings("unchecked")
+  final T as(Class<?> type) {
+    return (T) Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, this);
+  }
+
+  final Object forward(Method method, Object[] args) throws Throwable {
+    try {
+      return method.invoke(inner, args);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+}

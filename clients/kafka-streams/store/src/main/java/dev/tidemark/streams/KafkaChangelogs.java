@@ -1,0 +1,204 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Failure.Kind;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.streams.KafkaClientSupplier;
+
+/**
+ * Reads changelogs from a real Kafka cluster, through an admin client and a consumer of its own.
+ */
+final class KafkaChangelogs implements Changelogs {
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final String job;
+
+  /**
+   * A consumer group with no members, whose offset metadata stores the checkpoints. An import
+   * shares it.
+   */
+  private final String checkpointGroup;
+
+  private final KafkaClientSupplier clients;
+  private final Map<String, Object> consumerConfig;
+  private final Duration timeout;
+  private final Admin admin;
+  private Consumer<byte[], byte[]> consumer;
+  private boolean closed;
+
+  KafkaChangelogs(
+      String job,
+      KafkaClientSupplier clients,
+      Map<String, Object> adminConfig,
+      Map<String, Object> restoreConfig,
+      Duration timeout) {
+    this.job = job;
+    this.clients = clients;
+    this.timeout = timeout;
+    checkpointGroup = job + "-tidemark-import";
+    admin = clients.getAdmin(renamed(adminConfig));
+    consumerConfig = renamed(restoreConfig);
+    // A fetch that long-polls at one partition's end would delay the next read of another.
+    consumerConfig.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
+  }
+
+  private static Map<String, Object> renamed(Map<String, Object> config) {
+    var copy = new HashMap<>(config);
+    copy.merge(CommonClientConfigs.CLIENT_ID_CONFIG, "tidemark", (id, ours) -> id + "-" + ours);
+    return copy;
+  }
+
+  @Override
+  public Extent extent(TopicPartition changelog) {
+    var topic = changelog.topic();
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var description = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+    var config = admin.describeConfigs(List.of(resource)).values().get(resource);
+    var start = offset(changelog, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+    long timeMs = System.currentTimeMillis();
+    long end = decidedEnd(changelog);
+    var id = await(description).topicId();
+    return new Extent(id, await(start).offset(), end, keepsDeletesMs(await(config)), timeMs);
+  }
+
+  private static long keepsDeletesMs(Config topic) {
+    var policy = topic.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+    return policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+        ? Long.parseLong(topic.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value())
+        : Long.MAX_VALUE;
+  }
+
+  @Override
+  public long decidedEnd(TopicPartition changelog) {
+    return await(offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED)).offset();
+  }
+
+  @Override
+  public long writtenEnd(TopicPartition changelog) {
+    return await(offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)).offset();
+  }
+
+  private KafkaFuture<ListOffsetsResultInfo> offset(
+      TopicPartition changelog, OffsetSpec spec, IsolationLevel isolation) {
+    var offsets = admin.listOffsets(Map.of(changelog, spec), new ListOffsetsOptions(isolation));
+    return offsets.partitionResult(changelog);
+  }
+
+  @Override
+  public synchronized Batch read(TopicPartition changelog, long from, long until) {
+    if (closed) {
+      throw new Failure(Kind.RETRY, "the worker is closed");
+    }
+    try {
+      if (consumer == null) {
+        consumer = clients.getRestoreConsumer(consumerConfig);
+      }
+      consumer.assign(List.of(changelog));
+      consumer.seek(changelog, from);
+      for (long end = System.nanoTime() + timeout.toNanos(); System.nanoTime() - end < 0; ) {
+        var records = consumer.poll(POLL).records(changelog);
+        long position = Math.min(consumer.position(changelog), until);
+        if (position > from) {
+          return new Batch(records.stream().filter(r -> r.offset() < until).toList(), position);
+        }
+      }
+      throw new Failure(Kind.RETRY, changelog + " gives nothing beyond offset " + from + " yet");
+    } catch (InvalidOffsetException e) {
+      throw new Failure(Kind.REOPEN, changelog + " no longer has offset " + from);
+    } catch (KafkaException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public boolean hasMember(String member) {
+    var group = await(admin.describeClassicGroups(List.of(job)).describedGroups().get(job));
+    return group.members().stream().anyMatch(other -> other.consumerId().equals(member));
+  }
+
+  @Override
+  public RetentionCheckpoint checkpoint(TopicPartition changelog) {
+    var offsets = admin.listConsumerGroupOffsets(checkpointGroup).partitionsToOffsetAndMetadata();
+    var offset = awaitCheckpoints(offsets).get(changelog);
+    if (offset == null) {
+      return null;
+    }
+    try {
+      var numbers = Stream.of(offset.metadata().split(" ")).map(Long::valueOf).toList();
+      long keepsDeletesMs = numbers.size() > 2 ? numbers.get(2) : Long.MAX_VALUE;
+      return new RetentionCheckpoint(
+          numbers.get(0), offset.offset(), numbers.get(1), keepsDeletesMs);
+    } catch (NumberFormatException | IndexOutOfBoundsException notACheckpoint) {
+      return null;
+    }
+  }
+
+  @Override
+  public void saveCheckpoint(TopicPartition changelog, RetentionCheckpoint checkpoint) {
+    var text =
+        checkpoint.incarnation() + " " + checkpoint.timeMs() + " " + checkpoint.keepsDeletesMs();
+    var offsets = Map.of(changelog, new OffsetAndMetadata(checkpoint.offset(), text));
+    awaitCheckpoints(admin.alterConsumerGroupOffsets(checkpointGroup, offsets).all());
+  }
+
+  private <T> T awaitCheckpoints(KafkaFuture<T> future) {
+    try {
+      return await(future);
+    } catch (Failure failure) {
+      var advice =
+          failure.isFatal() ? "the job needs Read on the group " + checkpointGroup + ". " : "";
+      throw new Failure(failure.kind(), advice + failure.getMessage());
+    }
+  }
+
+  private <T> T await(KafkaFuture<T> future) {
+    try {
+      return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw failure(e.getCause());
+    } catch (TimeoutException e) {
+      throw new Failure(Kind.RETRY, "Kafka did not answer in time");
+    } catch (InterruptedException e) {
+      throw Failure.interrupted();
+    }
+  }
+
+  private static Failure failure(Throwable cause) {
+    var kind = cause instanceof AuthorizationException ? Kind.INVALID : Kind.RETRY;
+    return new Failure(kind, "Kafka: " + cause);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    admin.close(Duration.ZERO);
+    if (consumer != null) {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+}

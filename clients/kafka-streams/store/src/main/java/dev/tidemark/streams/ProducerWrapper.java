@@ -1,0 +1,74 @@
+package dev.tidemark.streams;
+
+import java.lang.reflect.Method;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+
+/**
+ * Wraps a stream thread's producer, to see changelog records and the outcome of commits. Streams
+ * calls a store's {@code commit} even after some commits that failed, so the store cannot rely on
+ * that.
+ */
+final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
+  private ProducerWrapper(Producer<byte[], byte[]> inner) {
+    super(inner);
+  }
+
+  static Producer<byte[], byte[]> around(Producer<byte[], byte[]> producer) {
+    return new ProducerWrapper(producer).as(Producer.class);
+  }
+
+  @Override
+  public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+    var threadContext = ThreadContext.current();
+    try {
+      return threadContext == null ? forward(method, args) : observe(threadContext, method, args);
+    } catch (KafkaException e) {
+      // A broker that has timed the transaction out says this. Streams would end the thread.
+      if (e instanceof InvalidTxnStateException
+          || e.getCause() instanceof InvalidTxnStateException) {
+        throw new ProducerFencedException("The broker has ended the transaction: " + e);
+      }
+      throw e;
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private Object observe(ThreadContext threadContext, Method method, Object[] args)
+      throws Throwable {
+    switch (method.getName()) {
+      case "send" -> {
+        var record = (ProducerRecord<byte[], byte[]>) args[0];
+        return inner.send(
+            record, threadContext.sending(record, args.length > 1 ? (Callback) args[1] : null));
+      }
+      case "commitTransaction" -> commit(threadContext);
+      case "abortTransaction", "close" -> {
+        threadContext.lose("its transaction was aborted");
+        // Streams closes a producer when it gives up all of the thread's tasks.
+        threadContext.mustRejoin = !method.getName().equals("close");
+        forward(method, args);
+      }
+      default -> {
+        return forward(method, args);
+      }
+    }
+    return null;
+  }
+
+  private void commit(ThreadContext threadContext) {
+    try {
+      threadContext.checkReads();
+      inner.commitTransaction();
+    } catch (RuntimeException | Error e) {
+      threadContext.lose("its commit failed, or its outcome is unknown");
+      threadContext.mustRejoin = true;
+      throw e;
+    }
+    threadContext.committed();
+  }
+}

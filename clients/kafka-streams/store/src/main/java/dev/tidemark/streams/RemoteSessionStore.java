@@ -1,0 +1,110 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Row;
+import dev.tidemark.client.RowIterator;
+import java.util.Comparator;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.kstream.Windowed;
+import org.apache.kafka.streams.kstream.internals.SessionWindow;
+import org.apache.kafka.streams.state.KeyValueIterator;
+import org.apache.kafka.streams.state.SessionStore;
+
+/** A session store. */
+final class RemoteSessionStore extends RemoteTimedStore implements SessionStore<Bytes, byte[]> {
+  private static final Comparator<Row> BY_END =
+      Comparator.<Row>comparingLong(row -> RowLayout.SESSION.time(row.key))
+          .thenComparingLong(row -> RowLayout.sessionStart(row.key));
+
+  RemoteSessionStore(StoreSpec spec) {
+    super(spec);
+  }
+
+  @Override
+  public void put(Windowed<Bytes> key, byte[] value) {
+    write(rowKey(key), value, key.window().end());
+  }
+
+  @Override
+  public void remove(Windowed<Bytes> key) {
+    write(rowKey(key), null);
+  }
+
+  private static byte[] rowKey(Windowed<Bytes> key) {
+    return RowLayout.sessionKey(key.key().get(), key.window().start(), key.window().end());
+  }
+
+  @Override
+  public byte[] fetchSession(Bytes key, long start, long end) {
+    if (end <= expired()) {
+      return null;
+    }
+    var rowKey = RowLayout.sessionKey(key.get(), start, end);
+    return value(read(key.get(), end, partition -> partition.get(rowKey)));
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> findSessions(
+      Bytes key, long earliestEnd, long latestStart) {
+    return entries(rows(key, live(earliestEnd), Long.MAX_VALUE, false), latestStart);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFindSessions(
+      Bytes key, long earliestEnd, long latestStart) {
+    return entries(rows(key, live(earliestEnd), Long.MAX_VALUE, true), latestStart);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> findSessions(
+      Bytes keyFrom, Bytes keyTo, long earliestEnd, long latestStart) {
+    return entries(rows(keyFrom, keyTo, live(earliestEnd), Long.MAX_VALUE, false), latestStart);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFindSessions(
+      Bytes keyFrom, Bytes keyTo, long earliestEnd, long latestStart) {
+    return entries(rows(keyFrom, keyTo, live(earliestEnd), Long.MAX_VALUE, true), latestStart);
+  }
+
+  /** For emitting sessions as they close. RocksDB shows expired ones here until it drops them. */
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> findSessions(long earliestEnd, long latestEnd) {
+    long kept = expired() / spec.segmentMs() * spec.segmentMs();
+    var rows = rows(null, null, Math.max(earliestEnd, kept), latestEnd, false);
+    return entries(sorted(rows, BY_END), Long.MAX_VALUE);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> fetch(Bytes key) {
+    return findSessions(key, 0, Long.MAX_VALUE);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFetch(Bytes key) {
+    return backwardFindSessions(key, 0, Long.MAX_VALUE);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> fetch(Bytes keyFrom, Bytes keyTo) {
+    return findSessions(keyFrom, keyTo, 0, Long.MAX_VALUE);
+  }
+
+  @Override
+  public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFetch(Bytes keyFrom, Bytes keyTo) {
+    return backwardFindSessions(keyFrom, keyTo, 0, Long.MAX_VALUE);
+  }
+
+  private long live(long earliestEnd) {
+    return Math.max(earliestEnd, expired() + 1);
+  }
+
+  private KeyValueIterator<Windowed<Bytes>, byte[]> entries(RowIterator rows, long latestStart) {
+    var started = rows.filter(row -> RowLayout.sessionStart(row.key) <= latestStart);
+    return new EntryIterator<>(this, started, RemoteSessionStore::windowed);
+  }
+
+  private static Windowed<Bytes> windowed(byte[] rowKey) {
+    var window = new SessionWindow(RowLayout.sessionStart(rowKey), RowLayout.SESSION.time(rowKey));
+    return new Windowed<>(Bytes.wrap(RowLayout.SESSION.userKey(rowKey)), window);
+  }
+}

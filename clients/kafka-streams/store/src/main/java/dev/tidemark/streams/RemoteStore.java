@@ -1,0 +1,226 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.RowIterator;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.errors.InvalidStateStoreException;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.StateStoreContext;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
+import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
+import org.apache.kafka.streams.processor.internals.RecordBatchingStateRestoreCallback;
+import org.apache.kafka.streams.processor.internals.Task.TaskType;
+import org.apache.kafka.streams.query.FailureReason;
+import org.apache.kafka.streams.query.Position;
+import org.apache.kafka.streams.query.PositionBound;
+import org.apache.kafka.streams.query.Query;
+import org.apache.kafka.streams.query.QueryConfig;
+import org.apache.kafka.streams.query.QueryResult;
+import org.apache.kafka.streams.state.internals.InMemoryKeyValueStore;
+import org.apache.kafka.streams.state.internals.StoreQueryUtils;
+import org.apache.kafka.streams.state.internals.WrappedStateStore;
+
+/** The base of all stores: the lifecycle within a task, and reading and writing rows. */
+abstract class RemoteStore implements StateStore {
+  private static final String KEEP_LOCAL =
+      "keep it local, with a supplier from Stores or with"
+          + " Materialized.withStoreType(BuiltInDslStoreSuppliers.ROCKS_DB)";
+
+  final StoreSpec spec;
+  private final Position position = Position.emptyPosition();
+  private InternalProcessorContext<?, ?> context;
+
+  /** Null when closed, and while Streams only inspects the store at startup. */
+  private volatile StoreOwnership ownership;
+
+  private volatile boolean open;
+
+  /** Whether Streams' record cache is above this store. */
+  boolean cached;
+
+  RemoteStore(StoreSpec spec) {
+    this.spec = spec;
+  }
+
+  @Override
+  public void init(StateStoreContext storeContext, StateStore root) {
+    context = (InternalProcessorContext<?, ?>) storeContext;
+    if (context.taskType() == TaskType.GLOBAL) {
+      throw unsupported("it is global. Instead, " + KEEP_LOCAL);
+    }
+    var threadContext = ThreadContext.current();
+    if (threadContext == null && context instanceof ProcessorContextImpl) {
+      throw unsupported(
+          "Tidemark cannot see the job's producer. Call Tidemark.configure on the job's properties,"
+              + " and pass no KafkaClientSupplier to KafkaStreams");
+    }
+    if (threadContext != null) {
+      var changelog = new TopicPartition(changelogTopic(), context.taskId().partition());
+      ownership = new StoreOwnership(threadContext, spec, context, changelog);
+      StoreMetrics.add(context.metrics(), context.taskId(), name(), ownership);
+    }
+    for (var layer = root;
+        layer instanceof WrappedStateStore<?, ?, ?> wrapper;
+        layer = wrapper.wrapped()) {
+      // Those classes are not public, and share no type that the other layers lack.
+      cached |= layer.getClass().getSimpleName().startsWith("Caching");
+    }
+    var bound = ownership;
+    open = true;
+    context.register(root, (RecordBatchingStateRestoreCallback) records -> bound.restore(records));
+  }
+
+  private String changelogTopic() {
+    var topic = context.changelogFor(name());
+    if (topic == null) {
+      throw unsupported(
+          "its logging is off, and the changelog is Tidemark's write-ahead log. A new changelog would lack the rows that it has now, so unless it is empty, "
+              + KEEP_LOCAL);
+    }
+    if (logsToSource(context, name())) {
+      throw unsupported("it uses its source topic as its changelog. Instead, " + KEEP_LOCAL);
+    }
+    return topic;
+  }
+
+  /** Whether Streams restores this store from an input topic, and logs none of its writes. */
+  static boolean logsToSource(InternalProcessorContext<?, ?> context, String name) {
+    var topic = context.taskType() == TaskType.GLOBAL ? null : context.changelogFor(name);
+    return topic != null && !topic.equals(ProcessorContextUtils.changelogFor(context, name, true));
+  }
+
+  private StreamsException unsupported(String why) {
+    return new StreamsException("The store " + name() + " cannot live in Tidemark: " + why);
+  }
+
+  @Override
+  public final String name() {
+    return spec.name();
+  }
+
+  @Override
+  public final boolean persistent() {
+    return true;
+  }
+
+  @Override
+  public final boolean managesOffsets() {
+    return true;
+  }
+
+  @Override
+  public final Long committedOffset(TopicPartition changelog) {
+    return ownership == null ? -1 : ownership.restoredOffset();
+  }
+
+  /**
+   * Does nothing: this is also called after commits that failed. {@link ProducerWrapper} knows
+   * better.
+   */
+  @Override
+  public final void commit(Map<TopicPartition, Long> offsets) {}
+
+  @Override
+  public final void close() {
+    var closing = ownership;
+    ownership = null;
+    open = false;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+
+  @Override
+  public final boolean isOpen() {
+    return open;
+  }
+
+  @Override
+  public final Position getPosition() {
+    return position;
+  }
+
+  @Override
+  public final <R> QueryResult<R> query(Query<R> query, PositionBound bound, QueryConfig config) {
+    if (config.getIsolationLevel() == IsolationLevel.READ_COMMITTED) {
+      var why = "Queries of Tidemark's stores see the open transaction: use READ_UNCOMMITTED";
+      return QueryResult.forFailure(FailureReason.STORE_EXCEPTION, why);
+    }
+    // The query holds its position's lock, and the task must not wait for a node with it.
+    return StoreQueryUtils.handleBasicQueries(query, bound, config, this, position.copy(), context);
+  }
+
+  final StoreOwnership ownership() {
+    var bound = ownership;
+    if (bound == null) {
+      throw new InvalidStateStoreException("The store " + name() + " is closed");
+    }
+    return bound;
+  }
+
+  final <T> T read(Function<Partition, T> read) {
+    var bound = ownership();
+    try {
+      return read.apply(bound.feeder().partition);
+    } catch (Failure failure) {
+      throw bound.readFailed(failure);
+    }
+  }
+
+  /**
+   * Reads rows of the user's {@code key} from {@code time} on, which the prefetcher learns from.
+   */
+  final <T> T read(byte[] key, long time, Function<Partition, T> read) {
+    return read(ownership().prefetcher, key, time, read);
+  }
+
+  final <T> T read(Prefetcher prefetcher, byte[] key, long time, Function<Partition, T> read) {
+    var bound = ownership();
+    long misses = bound.counters.misses.sum();
+    var result = read(read);
+    if (bound.threadContext.isCurrent()) {
+      prefetcher.read(key, time, bound.counters.misses.sum() != misses);
+    }
+    return result;
+  }
+
+  /** Warns of a range whose ends are the wrong way round, in the words of Kafka's own stores. */
+  final void checkOrder(Bytes from, Bytes to) {
+    if (from != null && to != null && from.compareTo(to) > 0) {
+      new InMemoryKeyValueStore(name()).range(from, to).close();
+    }
+  }
+
+  final RowIterator scan(Range range, boolean reverse) {
+    return read(partition -> partition.range(range, reverse));
+  }
+
+  /** Streams logs the write next, and only that gives it its timestamp and takes it to Tidemark. */
+  final void write(byte[] rowKey, byte[] value) {
+    var bound = ownership();
+    var stamped = spec.timestamped() ? value : RowLayout.stamp(0, value);
+    try {
+      bound.feeder().put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
+    } catch (Failure failure) {
+      // The record cache never writes the entries behind one that was refused, so then the
+      // transaction must not commit, even if a processor catches this.
+      throw failure.kind() == Failure.Kind.INVALID && !cached
+          ? StoreOwnership.forStreams(failure, bound)
+          : bound.readFailed(failure);
+    }
+    StoreQueryUtils.updatePosition(position, context);
+  }
+
+  /** A row's value as Streams expects it. */
+  final byte[] value(byte[] stamped) {
+    return spec.timestamped() ? stamped : RowLayout.unstamp(stamped);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.RowIterator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.kafka.common.metrics.Sensor;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.StateStoreContext;
+import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
+import org.apache.kafka.streams.processor.internals.metrics.TaskMetrics;
+import org.apache.kafka.streams.state.internals.WithRetentionPeriod;
+
+/** What window and session stores have in common: rows by key and then time, which expire. */
+abstract class RemoteTimedStore extends RemoteStore implements WithRetentionPeriod {
+  private Sensor dropped;
+
+  RemoteTimedStore(StoreSpec spec) {
+    super(spec);
+  }
+
+  @Override
+  public void init(StateStoreContext context, StateStore root) {
+    var metrics = ProcessorContextUtils.metricsImpl(context);
+    var thread = Thread.currentThread().getName();
+    dropped = TaskMetrics.droppedRecordsSensor(thread, context.taskId().toString(), metrics);
+    super.init(context, root);
+  }
+
+  @Override
+  public final long retentionPeriod() {
+    return spec.retentionMs();
+  }
+
+  /** Kafka's stores show no row of this time or earlier. */
+  final long expired() {
+    return read(Partition::streamTime) - spec.retentionMs();
+  }
+
+  /** A row that has expired already is logged, so it is written too. No read shows it. */
+  final void write(byte[] rowKey, byte[] value, long time) {
+    write(rowKey, value);
+    if (time < expired()) {
+      dropped.record();
+    }
+  }
+
+  /**
+   * The rows of one key whose times are from {@code from} to {@code to}. As in RocksDB, they are
+   * those at the first use of the iterator.
+   */
+  final RowIterator rows(Bytes key, long from, long to, boolean reverse) {
+    long start = Math.max(0, from);
+    if (to < start) {
+      return RowIterator.of(List.of());
+    }
+    // Times are compared without their sign, so this is right even if it overflows.
+    var range = new Range(RowLayout.bound(key.get(), start), RowLayout.bound(key.get(), to + 1));
+    return RowIterator.lazy(
+        () -> read(key.get(), start, partition -> partition.range(range, reverse)));
+  }
+
+  /** The same for a range of keys, whose ends may be null. It reads all times of those keys. */
+  final RowIterator rows(Bytes keyFrom, Bytes keyTo, long from, long to, boolean reverse) {
+    checkOrder(keyFrom, keyTo);
+    long start = Math.max(0, from);
+    if (to < start) {
+      return RowIterator.of(List.of());
+    }
+    var range =
+        new Range(
+            keyFrom == null ? new byte[0] : RowLayout.bound(keyFrom.get(), start),
+            keyTo == null ? null : RowLayout.bound(keyTo.get(), to + 1));
+    return RowIterator.lazy(() -> scan(range, start, to, reverse));
+  }
+
+  private RowIterator scan(Range range, long from, long to, boolean reverse) {
+    var layout = spec.layout();
+    var rows =
+        scan(range, reverse)
+            .filter(row -> layout.time(row.key) >= from && layout.time(row.key) <= to);
+    return cached
+        ? new ChangelogOrderIterator(
+            rows, layout, reverse, Math.min(to, read(Partition::latestTimestamp)))
+        : rows;
+  }
+
+  final RowIterator sorted(RowIterator rows, Comparator<Row> order) {
+    var all = new ArrayList<Row>();
+    try (rows) {
+      read(partition -> all.addAll(rows.toList()));
+    }
+    all.sort(order);
+    return RowIterator.of(all);
+  }
+}

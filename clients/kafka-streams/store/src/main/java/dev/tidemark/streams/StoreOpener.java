@@ -1,0 +1,154 @@
+package dev.tidemark.streams;
+
+import com.google.protobuf.ByteString;
+import dev.tidemark.client.Backoff;
+import dev.tidemark.client.Client;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Failure.Kind;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Wire;
+import dev.tidemark.streams.Changelogs.Extent;
+import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens one store's partition as its owner, and decides whether it can resume its changelog. */
+record StoreOpener(
+    WorkerContext worker,
+    StoreSpec spec,
+    Wire.Partition id,
+    TopicPartition changelog,
+    BooleanSupplier isOwner,
+    PartitionCounters counters) {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreOpener.class);
+
+  SegmentFeeder run() {
+    long deadline = System.nanoTime() + worker.client.config().timeout().toNanos();
+    for (var backoff = new Backoff(); ; backoff.pause()) {
+      var extent = worker.log.extent(changelog);
+      var found = worker.client.describe(id);
+      if (!isOwner.getAsBoolean()) {
+        throw new Failure(Kind.FENCED, "this thread no longer has the task");
+      }
+      try {
+        var feeder = attempt(found, extent);
+        if (feeder != null) {
+          worker.feeders.add(feeder);
+          return feeder;
+        }
+      } catch (Failure failure) {
+        // A zombie's open won, or our own did and its reply was lost. The next membership check
+        // decides.
+        if (failure.kind() != Kind.FENCED || System.nanoTime() - deadline >= 0) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /**
+   * Opens on condition that the epoch is still the one that was {@code found} before this thread
+   * confirmed its membership. Otherwise a zombie that opens late would win. Returns null if the
+   * store had to be dropped.
+   */
+  private SegmentFeeder attempt(Wire.Description found, Extent extent) {
+    var topic = ByteBuffer.allocate(2 * Long.BYTES);
+    topic.putLong(extent.id().getMostSignificantBits());
+    topic.putLong(extent.id().getLeastSignificantBits());
+    var changelogId = ByteString.copyFrom(topic.array());
+    boolean imported =
+        !found.getOwned() && found.getExists() && found.getChangelogId().equals(changelogId);
+    // An import's rows are dropped before the open, while that needs no administrator's token.
+    if (imported
+        && findCheckpoint(found.getIncarnation(), found.getApplied(), extent, false) == null) {
+      drop(found.getIncarnation(), true);
+      return null;
+    }
+    boolean fits = found.getExists() && spec.accepts(found.getSettings());
+    var open = Wire.Open.newBuilder().setPartition(id).setLogEnd(extent.end());
+    open.setChangelogId(changelogId).setAfterEpoch(found.getEpoch());
+    open.setSettings(fits ? found.getSettings() : spec.settings());
+    var partition = worker.client.open(open.build(), counters);
+    try {
+      long applied = partition.offsets().committed();
+      if (!found.getOwned() || !lacksOnlyAMarker(applied, extent)) {
+        check(applied, extent);
+      }
+      var checkpoint = findCheckpoint(partition.incarnation(), applied, extent, found.getOwned());
+      if (checkpoint != null) {
+        if (extent.forgetsDeletes()) {
+          worker.log.saveCheckpoint(changelog, checkpoint);
+        }
+        return new SegmentFeeder(this, partition, extent, checkpoint);
+      }
+      drop(partition.incarnation(), false);
+    } catch (RuntimeException e) {
+      partition.close();
+      throw e;
+    }
+    partition.close();
+    return null;
+  }
+
+  /**
+   * A job that stops leaves its last transaction marker unsent, and retention may then empty a
+   * window changelog. With no transaction open, the log's last offset can only have been a marker.
+   */
+  private boolean lacksOnlyAMarker(long applied, Extent extent) {
+    return applied + 1 == extent.start() && extent.start() == worker.log.writtenEnd(changelog);
+  }
+
+  private void check(long applied, Extent extent) {
+    String problem;
+    if (applied > 0 && applied < extent.start()) {
+      problem = "starts at " + extent.start();
+    } else if (applied > extent.end() && applied > worker.log.writtenEnd(changelog)) {
+      problem = "ends before that";
+    } else {
+      return;
+    }
+    throw new Failure(
+        Kind.CORRUPT,
+        "it is at offset %d, but %s %s: the changelog has lost records. If they cannot be brought back, drop the store to replay what is left. That loses every row that the changelog no longer has"
+            .formatted(applied, changelog, problem));
+  }
+
+  /**
+   * A checkpoint that lets the store resume its changelog at {@code applied}, or null. Log
+   * compaction removes a tombstone without a trace, but not before {@code delete.retention.ms}.
+   */
+  private RetentionCheckpoint findCheckpoint(
+      long incarnation, long applied, Extent extent, boolean owned) {
+    // An owner's last segment may end just before its transaction marker.
+    boolean inStep = applied + (owned ? 1 : 0) >= extent.end();
+    if (applied == 0 || inStep || !extent.forgetsDeletes()) {
+      return extent.checkpoint(incarnation, applied);
+    }
+    var saved = worker.log.checkpoint(changelog);
+    var checkpoint = saved == null ? null : saved.limitedBy(extent);
+    return checkpoint != null
+            && checkpoint.allowsResuming(incarnation, applied, System.currentTimeMillis())
+        ? checkpoint
+        : null;
+  }
+
+  private void drop(long incarnation, boolean unlessOwned) {
+    LOG.warn(
+        "{} has been behind for so long that log compaction may have removed deletes that it needs."
+            + " It is dropped, and replayed from the start of its changelog",
+        this);
+    try {
+      worker.client.drop(id, incarnation, unlessOwned);
+    } catch (Failure failure) {
+      var why = "it may lack deletes that its changelog has forgotten, and cannot be dropped: ";
+      throw new Failure(failure.kind(), why + failure.getMessage());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return Client.show(id);
+  }
+}

@@ -1,0 +1,281 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Client;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Failure.Kind;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Wire;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.streams.errors.InvalidStateStoreException;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.Task.TaskType;
+
+/**
+ * One store of one task, from {@code init} to {@code close}. It owns its partition only while the
+ * task is active. Streams turns a standby into an active task and back without telling its stores.
+ */
+final class StoreOwnership {
+  /**
+   * How long Streams' thread waits for an open. Then it goes on polling, and Streams asks again.
+   */
+  private static final Duration OPEN_WAIT = Duration.ofSeconds(5);
+
+  /** How long a close waits for the tail to be sent, which shortens the next owner's replay. */
+  private static final Duration DRAIN_WAIT = Duration.ofMillis(200);
+
+  final ThreadContext threadContext;
+  final TopicPartition changelog;
+  final Prefetcher prefetcher;
+
+  /** For the prefixes that a key-value store is scanned by. */
+  final Prefetcher scanPrefetcher;
+
+  final PartitionCounters counters = new PartitionCounters();
+  private final StoreSpec spec;
+  private final Wire.Partition id;
+  private final InternalProcessorContext<?, ?> context;
+
+  /** Null while the task is a standby. */
+  private volatile CompletableFuture<SegmentFeeder> opening;
+
+  /** The outcome of {@link #opening}, once it has been waited for. */
+  private volatile SegmentFeeder feeder;
+
+  /** The open under way is of a task that Streams believes to be restored. */
+  private volatile boolean promoted;
+
+  /** Streams has restored or skipped all records below this. */
+  private volatile long restored;
+
+  private volatile boolean closed;
+  private Failure failedRead;
+
+  StoreOwnership(
+      ThreadContext threadContext,
+      StoreSpec spec,
+      InternalProcessorContext<?, ?> context,
+      TopicPartition changelog) {
+    this.threadContext = threadContext;
+    this.spec = spec;
+    this.context = context;
+    this.changelog = changelog;
+    var name = spec.name() + spec.layout().ending;
+    var partition = Wire.Partition.newBuilder().setJob(context.applicationId()).setStore(name);
+    id = partition.setTask(changelog.partition()).build();
+    prefetcher = new Prefetcher(this, spec, context, false);
+    scanPrefetcher = new Prefetcher(this, spec, context, true);
+    if (isActive()) {
+      open(false);
+    }
+    threadContext.add(this);
+  }
+
+  private boolean isActive() {
+    return context.taskType() == TaskType.ACTIVE;
+  }
+
+  /** For a {@code promotion} it also replays what Streams has skipped for the standby. */
+  private synchronized void open(boolean promotion) {
+    long catchUpTo = promotion ? restored : -1;
+    promoted = promotion;
+    var attempt = new CompletableFuture<SegmentFeeder>();
+    var member = threadContext.member;
+    // A member loses a task only by giving it up or by being removed from the group.
+    BooleanSupplier isOwner =
+        () -> threadContext.worker.log.hasMember(member) && !attempt.isDone() && isActive();
+    var plan = new StoreOpener(threadContext.worker, spec, id, changelog, isOwner, counters);
+    opening = attempt;
+    threadContext.worker.opener.execute(() -> run(plan, catchUpTo, attempt));
+  }
+
+  private static void run(
+      StoreOpener plan, long catchUpTo, CompletableFuture<SegmentFeeder> attempt) {
+    try {
+      var opened = plan.run();
+      // Cancelling the attempt also ends a replay that is under way.
+      attempt.whenComplete(
+          (feeder, thrown) -> {
+            if (thrown != null) {
+              opened.partition.close();
+            }
+          });
+      if (catchUpTo >= 0) {
+        opened.catchUp(catchUpTo);
+      }
+      attempt.complete(opened);
+    } catch (Failure failure) {
+      attempt.completeExceptionally(failure);
+    } catch (RuntimeException | Error e) {
+      attempt.completeExceptionally(new Failure(Kind.REOPEN, "its open failed: " + e));
+      throw e;
+    }
+  }
+
+  /** The last offset that Streams need not restore. */
+  long restoredOffset() {
+    try {
+      // A standby task keeps no state, so it reports itself as caught up.
+      restored =
+          isActive() ? await(OPEN_WAIT).next() : threadContext.worker.log.decidedEnd(changelog);
+      return restored - 1;
+    } catch (Failure failure) {
+      if (failure.isFatal()) {
+        throw forStreams(failure, this);
+      }
+      if (isActive() && opening.isCompletedExceptionally()) {
+        open(false);
+      }
+      throw new org.apache.kafka.common.errors.TimeoutException(
+          "Tidemark has not opened " + this + " yet: " + failure.getMessage());
+    }
+  }
+
+  /** On the state updater's thread, where an exception would end the job. A poll reports it. */
+  void restore(Collection<ConsumerRecord<byte[], byte[]>> records) {
+    if (!isActive()) {
+      release();
+      records.forEach(record -> restored = record.offset() + 1);
+      return;
+    }
+    try {
+      await(threadContext.worker.client.config().timeout()).replay(records, spec.timestamped());
+    } catch (Failure failure) {
+      fail(failure);
+    }
+  }
+
+  /** Ends the ownership, or the attempt at it. */
+  private void fail(Failure failure) {
+    var attempt = opening;
+    if (attempt != null && !attempt.completeExceptionally(failure)) {
+      attempt.thenAccept(opened -> opened.partition.fail(failure));
+    }
+  }
+
+  /**
+   * Opens or closes the partition as the task's role changes, and returns whether input must wait.
+   * Throws if the store has failed.
+   */
+  boolean review() {
+    if (!isActive()) {
+      release();
+      return false;
+    }
+    var attempt = promote();
+    if (!attempt.isDone() || (feeder == null && !promoted)) {
+      return promoted;
+    }
+    try {
+      var failure = await(Duration.ZERO).partition.failure();
+      if (failure != null) {
+        throw failure;
+      }
+      return false;
+    } catch (Failure failure) {
+      throw forStreams(failure, this);
+    }
+  }
+
+  private synchronized CompletableFuture<SegmentFeeder> promote() {
+    if (closed) {
+      throw new Failure(Kind.REOPEN, "it is closed");
+    }
+    if (opening == null) {
+      open(true);
+    }
+    return opening;
+  }
+
+  private SegmentFeeder await(Duration limit) {
+    try {
+      var attempt = promote();
+      var opened = attempt.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+      synchronized (this) {
+        feeder = attempt == opening ? opened : feeder;
+      }
+      return opened;
+    } catch (ExecutionException e) {
+      throw (Failure) e.getCause();
+    } catch (TimeoutException e) {
+      throw new Failure(Kind.RETRY, "Tidemark or Kafka has not answered");
+    } catch (InterruptedException e) {
+      throw Failure.interrupted();
+    }
+  }
+
+  /** Null unless the partition is open. */
+  SegmentFeeder openFeeder() {
+    return feeder;
+  }
+
+  /** For a read or a write. Throws {@link Failure}. */
+  SegmentFeeder feeder() {
+    var open = feeder;
+    if (open != null && isActive()) {
+      return open;
+    }
+    if (!isActive() || !threadContext.isCurrent()) {
+      throw new InvalidStateStoreException(this + " can be read only where its task is running");
+    }
+    return await(threadContext.worker.client.config().timeout());
+  }
+
+  /** What to throw for a read that failed. On the task's own thread that gives the task up. */
+  RuntimeException readFailed(Failure failure) {
+    if (!threadContext.isCurrent()) {
+      return new InvalidStateStoreException("Cannot read " + this + ": " + failure.getMessage());
+    }
+    failedRead = failure;
+    fail(failure);
+    return forStreams(failure, this);
+  }
+
+  Failure failedRead() {
+    return failedRead;
+  }
+
+  /**
+   * A migrated task makes Streams abort the thread's transaction, close its tasks and join the
+   * group again, which decides whether they are opened here once more.
+   */
+  static StreamsException forStreams(Failure failure, Object what) {
+    return failure.isFatal()
+        ? new StreamsException("Tidemark cannot serve " + what + ": " + failure.getMessage())
+        : new TaskMigratedException("Tidemark gave up " + what + ": " + failure.getMessage());
+  }
+
+  private synchronized void release() {
+    if (feeder != null) {
+      feeder.partition.drain(DRAIN_WAIT);
+      restored = feeder.next();
+    }
+    fail(new Failure(Kind.REOPEN, "its task is no longer active here"));
+    opening = null;
+    feeder = null;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  synchronized void close() {
+    closed = true;
+    threadContext.remove(this);
+    release();
+  }
+
+  @Override
+  public String toString() {
+    return Client.show(id);
+  }
+}

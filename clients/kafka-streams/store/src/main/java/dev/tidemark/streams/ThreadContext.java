@@ -1,0 +1,185 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Backoff;
+import dev.tidemark.client.Failure;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Links one stream thread's consumer, producer and stores, through a thread-local. Streams hands a
+ * store neither client, but calls all three on this thread.
+ */
+final class ThreadContext {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadContext.class);
+  private static final ThreadLocal<ThreadContext> CURRENT = new ThreadLocal<>();
+
+  private static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  final WorkerContext worker;
+  final RecentPolls polls = new RecentPolls();
+
+  /** This thread's group member id at the last poll. */
+  volatile String member = "";
+
+  /**
+   * A transaction has failed, and the thread has kept its partitions. Streams 4.4.0 revives their
+   * tasks, but if the next poll ends a rebalance it forgets to go back to the committed offsets,
+   * and skips input. Giving the tasks up makes it go back.
+   */
+  boolean mustRejoin;
+
+  private final List<StoreOwnership> ownerships = new CopyOnWriteArrayList<>();
+  private volatile Map<TopicPartition, StoreOwnership> byChangelog = Map.of();
+  private volatile Thread thread;
+  private long blockedSince;
+  private boolean blocked;
+  private long quietUntil = System.nanoTime();
+  private volatile long blockedNanos;
+
+  ThreadContext(WorkerContext worker) {
+    this.worker = worker;
+  }
+
+  /** Null on any but a stream thread of a job that was configured for Tidemark. */
+  static ThreadContext current() {
+    return CURRENT.get();
+  }
+
+  void makeCurrent() {
+    thread = Thread.currentThread();
+    CURRENT.set(this);
+  }
+
+  /** The calling thread is no longer a stream thread. */
+  static void clearCurrent() {
+    CURRENT.remove();
+  }
+
+  boolean isCurrent() {
+    return thread == Thread.currentThread();
+  }
+
+  synchronized void add(StoreOwnership ownership) {
+    ownerships.add(ownership);
+    index();
+  }
+
+  synchronized void remove(StoreOwnership ownership) {
+    ownerships.remove(ownership);
+    index();
+  }
+
+  private void index() {
+    var index = new HashMap<TopicPartition, StoreOwnership>();
+    ownerships.forEach(ownership -> index.put(ownership.changelog, ownership));
+    byChangelog = index;
+  }
+
+  /** Whether the thread may take more input. Throws if its tasks must be opened again. */
+  boolean admitsInput() {
+    if (mustRejoin) {
+      mustRejoin = false;
+      throw StoreOwnership.forStreams(
+          new Failure(Failure.Kind.REOPEN, "a transaction has failed"), "the thread's tasks");
+    }
+    boolean opening = false;
+    for (var ownership : ownerships) {
+      opening |= ownership.review();
+    }
+    var memory = worker.client.memory();
+    boolean full = memory.isFull();
+    noteBlocked(full);
+    if (memory.isExhausted()) {
+      awaitMemory();
+    }
+    return !full && !opening;
+  }
+
+  private void noteBlocked(boolean full) {
+    long now = System.nanoTime();
+    if (blocked) {
+      blockedNanos += now - blockedSince;
+    } else if (full && now - quietUntil >= 0) {
+      quietUntil = now + WARN_EVERY_NANOS;
+      LOG.warn("The tails are full: this thread takes no input until Tidemark has flushed them");
+    }
+    blocked = full;
+    blockedSince = now;
+  }
+
+  long blockedNanos() {
+    return blockedNanos;
+  }
+
+  /** Punctuators write without input. Only giving up the tasks bounds that, and loses nothing. */
+  private void awaitMemory() {
+    long deadline = System.nanoTime() + worker.client.config().timeout().toNanos();
+    for (var backoff = new Backoff(); worker.client.memory().isExhausted(); backoff.pause()) {
+      if (System.nanoTime() - deadline >= 0) {
+        var why = "the tails have outgrown " + TidemarkConfig.MEMORY_BYTES;
+        throw StoreOwnership.forStreams(new Failure(Failure.Kind.REOPEN, why), "the worker");
+      }
+    }
+  }
+
+  void polled(ConsumerRecords<byte[], byte[]> records, String member) {
+    this.member = member;
+    if (!records.isEmpty() && worker.prefetches) {
+      polls.add(records);
+      for (var ownership : ownerships) {
+        ownership.prefetcher.polled(records);
+        ownership.scanPrefetcher.polled(records);
+      }
+    }
+  }
+
+  /** A record is being sent to Kafka. Returns the callback to send it with. */
+  Callback sending(ProducerRecord<byte[], byte[]> record, Callback callback) {
+    var partition = record.partition();
+    var ownership =
+        partition == null ? null : byChangelog.get(new TopicPartition(record.topic(), partition));
+    var feeder = ownership == null ? null : ownership.openFeeder();
+    return feeder == null ? callback : feeder.sending(record, callback);
+  }
+
+  /** A processor may have caught the exception of a failed read, and skipped its record. */
+  void checkReads() {
+    for (var ownership : ownerships) {
+      var failure = ownership.failedRead();
+      if (failure != null) {
+        var why =
+            "A read or write of "
+                + ownership
+                + " failed in this transaction: "
+                + failure.getMessage();
+        throw failure.isFatal() ? new KafkaException(why) : new ProducerFencedException(why);
+      }
+    }
+  }
+
+  void committed() {
+    feeders().forEach(SegmentFeeder::committed);
+  }
+
+  /** The open transaction has not committed, or may not have. */
+  void lose(String why) {
+    feeders().forEach(feeder -> feeder.lose(why));
+  }
+
+  private Stream<SegmentFeeder> feeders() {
+    return ownerships.stream().map(StoreOwnership::openFeeder).filter(Objects::nonNull);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Client;
+import dev.tidemark.client.Failure;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all the stores of one Streams instance share. */
+final class WorkerContext implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerContext.class);
+  private static final long VERIFY_EVERY_MS = 100;
+
+  final Client client;
+  final Changelogs log;
+  final boolean prefetches;
+  final FutureTimestampLimit timeLimit;
+
+  /** Null if the user names none. */
+  final PrefetchKeys prefetchKeys;
+
+  /** Has at most one thread for each store. */
+  final ExecutorService opener = Executors.newCachedThreadPool(task -> thread(task, "opener"));
+
+  final Set<SegmentFeeder> feeders = ConcurrentHashMap.newKeySet();
+
+  /** The stores that were left local, so that each is logged once. */
+  final Set<String> localStores = ConcurrentHashMap.newKeySet();
+
+  private final ScheduledExecutorService verifier =
+      Executors.newSingleThreadScheduledExecutor(task -> thread(task, "verifier"));
+
+  WorkerContext(TidemarkConfig config, Changelogs log) {
+    this.log = log;
+    client = new Client(config.client);
+    prefetches = config.getBoolean(TidemarkConfig.PREFETCH);
+    timeLimit = new FutureTimestampLimit(config.getLong(TidemarkConfig.MAX_TIMESTAMP_AHEAD_MS));
+    prefetchKeys = config.getConfiguredInstance(TidemarkConfig.PREFETCH_KEYS, PrefetchKeys.class);
+    verifier.scheduleWithFixedDelay(this::verify, 0, VERIFY_EVERY_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private static Thread thread(Runnable task, String name) {
+    var thread = new Thread(task, "tidemark-" + name);
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  private void verify() {
+    feeders.removeIf(feeder -> feeder.partition.failure() != null);
+    for (var feeder : feeders) {
+      try {
+        feeder.verify();
+      } catch (Failure failure) {
+        if (failure.kind() != Failure.Kind.RETRY) {
+          feeder.partition.fail(failure);
+        }
+        LOG.debug(
+            "Cannot compare {} with its changelog: {}", feeder.partition, failure.getMessage());
+      } catch (RuntimeException e) {
+        feeder.partition.fail(new Failure(Failure.Kind.REOPEN, "its audit failed: " + e));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    verifier.shutdownNow();
+    opener.shutdownNow();
+    client.close();
+    log.close();
+  }
+}

@@ -1,0 +1,132 @@
+package dev.tidemark.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
+
+/** A real {@code tidemark dev}. */
+public final class DevCluster implements AutoCloseable {
+  /** Only a test that has hung waits this long. */
+  public static final Duration LIMIT = Duration.ofMinutes(3);
+
+  static final Credentials NO_CREDENTIALS = new Credentials(null, null, null, null, null);
+
+  private static DevCluster shared;
+
+  public final Path folder;
+  private final Process process;
+  private final JsonNode cluster;
+
+  /** In {@code args}, <code>{folder}</code> stands for the cluster's. */
+  public DevCluster(String... args) {
+    try {
+      folder = Files.createTempDirectory("tidemark-dev");
+      var command = new ArrayList<>(List.of(binary(), "dev", "--dir=" + folder));
+      Stream.of(args).forEach(arg -> command.add(arg.replace("{folder}", folder.toString())));
+      var output = folder.resolve("output").toFile();
+      process =
+          new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output).start();
+      Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+      var description = folder.resolve("cluster.json");
+      await("the cluster", () -> Files.exists(description) || !process.isAlive());
+      if (!process.isAlive()) {
+        throw new IOException(Files.readString(output.toPath()));
+      }
+      cluster = new ObjectMapper().readTree(description.toFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** One node, for all the tests that leave it alone. */
+  public static synchronized DevCluster shared() {
+    if (shared == null) {
+      shared = new DevCluster("--nodes=1", "--", "--threads=2");
+    }
+    return shared;
+  }
+
+  public static String binary() {
+    return System.getProperty("tidemark.binary");
+  }
+
+  public static String newJob() {
+    return "job-" + UUID.randomUUID();
+  }
+
+  public List<String> nodes() {
+    return cluster.get("nodes").findValuesAsText("address");
+  }
+
+  public ClientConfig config(long memoryBytes) {
+    return new ClientConfig(nodes(), memoryBytes, Duration.ofMillis(10), LIMIT, NO_CREDENTIALS);
+  }
+
+  /** Sends a signal, such as STOP, to the node at {@code address}. */
+  public void signalNode(String signal, String address) {
+    signal(signal, cluster.get("nodes").get(nodes().indexOf(address)));
+  }
+
+  public void signalStorage(String signal) {
+    signal(signal, cluster.get("s3"));
+  }
+
+  private static void signal(String signal, JsonNode entry) {
+    var kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + entry.get("pid"));
+    await("a signal", () -> kill.start().waitFor() == 0);
+  }
+
+  public static void await(String what, Callable<Boolean> ready) {
+    long deadline = System.nanoTime() + LIMIT.toNanos();
+    try {
+      while (!ready.call()) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new AssertionError("Waited in vain for " + what);
+        }
+        Thread.sleep(10);
+      }
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Flushes all that is committed and empties the cache, so that a node must answer. */
+  public static void flushAndEvict(Partition partition) {
+    if (!partition.flush(LIMIT)) {
+      throw new AssertionError("No flush", partition.failure());
+    }
+    partition.evict(1);
+    partition.evict(1);
+  }
+
+  /** As {@code tidemark rebuild} does before it replays. */
+  public static void dropWithCeiling(Partition partition, Wire.Ceiling ceiling) {
+    var drop = Wire.DropStore.newBuilder().setPartition(partition.id).setCeiling(ceiling);
+    var request =
+        Wire.Request.newBuilder().setDropStore(drop.setIncarnation(partition.incarnation));
+    partition.router.retryFor(LIMIT, left -> partition.router.call(request, left));
+  }
+
+  @Override
+  public void close() {
+    var all = new ArrayList<>(process.descendants().toList());
+    all.add(0, process.toHandle());
+    all.forEach(ProcessHandle::destroyForcibly);
+    await("the cluster's end", () -> !process.isAlive());
+    try {
+      Utils.delete(folder.toFile());
+    } catch (IOException e) {
+      // A process that was still dying has written there. It is in the temporary folder.
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tidemark.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+
+/** An owner of one partition, whose log has one offset for each write. */
+final class TestOwner implements AutoCloseable {
+  final Client client;
+  final Partition partition;
+  private final RecordPacker records = new RecordPacker();
+  private long end;
+
+  TestOwner(ClientConfig config, String job, Wire.Settings settings) {
+    client = new Client(config);
+    try {
+      var id = Wire.Partition.newBuilder().setJob(job).setStore("s").build();
+      var open = Wire.Open.newBuilder().setPartition(id).setSettings(settings);
+      partition =
+          client.open(
+              open.setAfterEpoch(client.describe(id).getEpoch()).build(), new PartitionCounters());
+    } catch (Failure failure) {
+      client.close();
+      throw failure;
+    }
+    end = partition.offsets().committed();
+  }
+
+  TestOwner(ClientConfig config, String job) {
+    this(config, job, Wire.Settings.getDefaultInstance());
+  }
+
+  static byte[] bytes(String text) {
+    return text == null ? null : text.getBytes(UTF_8);
+  }
+
+  TestOwner put(String key, String value) {
+    partition.put(bytes(key), bytes(value), 0);
+    records.add(bytes(key), bytes(value), 0);
+    end++;
+    return this;
+  }
+
+  TestOwner commit() {
+    partition.commit(end, records);
+    return this;
+  }
+
+  String get(String key) {
+    var value = partition.get(bytes(key));
+    return value == null ? null : new String(value, UTF_8);
+  }
+
+  List<String> keys(Range range) {
+    return partition.range(range, false).toList().stream()
+        .map(row -> new String(row.key, UTF_8))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

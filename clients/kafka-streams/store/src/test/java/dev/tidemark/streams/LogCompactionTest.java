@@ -1,0 +1,90 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.tidemark.client.DevCluster;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource.Type;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.KafkaStreams.State;
+import org.apache.kafka.streams.StoreQueryParameters;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.QueryableStoreTypes;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A job whose changelog goes through log compaction on a real broker. */
+class LogCompactionTest {
+  private static final Map<String, String> EAGER =
+      Map.of(
+          "delete.retention.ms", "1000",
+          "internal.segment.bytes", "1024",
+          "min.cleanable.dirty.ratio", "0");
+
+  private final String job = DevCluster.newJob();
+  private final String changelog = job + "-s-changelog";
+
+  @BeforeEach
+  void hurryTheCleaner() throws Exception {
+    Broker.set(Type.BROKER, "", "log.cleaner.backoff.ms", "200");
+  }
+
+  /** A cleaner that runs while the exiting JVM deletes the broker's folder can halt the JVM. */
+  @AfterEach
+  void restTheCleaner() throws Exception {
+    Broker.set(Type.BROKER, "", "log.cleaner.backoff.ms", "86400000");
+  }
+
+  private Instance start(Properties props) {
+    var builder = new StreamsBuilder();
+    var store = Materialized.<String, String, KeyValueStore<Bytes, byte[]>>as("s");
+    builder.table(job, store.withLoggingEnabled(EAGER));
+    var instance = new Instance(builder.build(), props);
+    instance.await("the start", () -> instance.streams.state() == State.RUNNING);
+    return instance;
+  }
+
+  private void send(String key, String value, Duration ahead) {
+    long timeMs = System.currentTimeMillis() + ahead.toMillis();
+    Broker.PRODUCER.send(new ProducerRecord<>(job, 0, timeMs, key, value));
+  }
+
+  private boolean isLogged(String key) {
+    return Broker.committed(changelog).stream().anyMatch(record -> record.key().equals(key));
+  }
+
+  @Test
+  void aRowThatWasDeletedOnRocksDbStaysDeletedThoughARecordIsDatedInTheFuture() throws Exception {
+    Broker.create(1, job);
+    send("future", "1", Duration.ofMinutes(30));
+    send("deleted", "2", Duration.ZERO);
+    try (var instance = start(Instance.onTidemark(job, Map.of()))) {
+      instance.await(
+          "the rows", () -> isLogged("deleted") && instance.total("applied-offset") >= 2);
+    }
+    send("deleted", null, Duration.ZERO);
+    try (var instance = start(Instance.onRocksDb(job, Map.of()))) {
+      instance.await(
+          "compaction to forget the delete",
+          () -> {
+            send("filler", "x".repeat(500), Duration.ZERO);
+            return !isLogged("deleted");
+          });
+    }
+    // This brings no delete back, and lets a slow machine take its time over the replay.
+    Broker.set(Type.TOPIC, changelog, "delete.retention.ms", "86400000");
+    try (var instance = start(Instance.onTidemark(job, Map.of()))) {
+      var type = QueryableStoreTypes.<String, String>keyValueStore();
+      var store = instance.streams.store(StoreQueryParameters.fromNameAndType("s", type));
+      assertNull(store.get("deleted"));
+      assertEquals("1", store.get("future"));
+    }
+  }
+}

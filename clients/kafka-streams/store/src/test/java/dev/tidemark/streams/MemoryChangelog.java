@@ -1,0 +1,178 @@
+package dev.tidemark.streams;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+
+/** One changelog partition with Kafka's semantics, whose history a test can script. */
+final class MemoryChangelog implements Changelogs {
+  private static final class Transaction {
+    boolean decided;
+    boolean committed;
+  }
+
+  /** A transaction marker, or an offset that log compaction has emptied, has no record. */
+  private record Entry(ConsumerRecord<byte[], byte[]> record, Transaction transaction) {}
+
+  volatile Uuid id = Uuid.randomUuid();
+  volatile long start;
+  volatile long keepsDeletesMs = 86_400_000;
+
+  volatile RetentionCheckpoint checkpoint;
+  final List<String> members = new ArrayList<>();
+
+  /** Runs once, after the next membership check. */
+  volatile Runnable afterConfirm = () -> {};
+
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** Writes at once, as Kafka's has by the time that it commits. */
+  final class Writer extends MockProducer<byte[], byte[]> {
+    /** Thrown by the next commit, after it has taken effect if {@link #commitsAnyway}. */
+    RuntimeException nextError;
+
+    boolean commitsAnyway;
+    private Transaction open;
+
+    @Override
+    public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> sent, Callback callback) {
+      synchronized (MemoryChangelog.this) {
+        open = open == null ? new Transaction() : open;
+        var record =
+            new ConsumerRecord<>(
+                sent.topic(),
+                0,
+                entries.size(),
+                sent.timestamp(),
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                sent.key(),
+                sent.value(),
+                new RecordHeaders(),
+                Optional.empty());
+        entries.add(new Entry(record, open));
+        var metadata =
+            new RecordMetadata(new TopicPartition(sent.topic(), 0), record.offset(), 0, 0, 0, 0);
+        if (callback != null) {
+          callback.onCompletion(metadata, null);
+        }
+        return CompletableFuture.completedFuture(metadata);
+      }
+    }
+
+    @Override
+    public void commitTransaction() {
+      end(nextError == null || commitsAnyway);
+      if (nextError != null) {
+        throw nextError;
+      }
+    }
+
+    @Override
+    public void abortTransaction() {
+      end(false);
+    }
+
+    private void end(boolean committed) {
+      synchronized (MemoryChangelog.this) {
+        if (open != null) {
+          open.decided = true;
+          open.committed = committed;
+          entries.add(new Entry(null, open));
+          open = null;
+        }
+      }
+    }
+  }
+
+  /** Keeps each key's last record, unless that is a delete. */
+  synchronized void compact() {
+    var seen = new HashSet<ByteBuffer>();
+    for (int at = entries.size() - 1; at >= 0; at--) {
+      var entry = entries.get(at);
+      if (entry.record != null
+          && entry.transaction.committed
+          && (!seen.add(ByteBuffer.wrap(entry.record.key())) || entry.record.value() == null)) {
+        entries.set(at, new Entry(null, entry.transaction));
+      }
+    }
+  }
+
+  /** As if this much time had passed since the checkpoint was saved. */
+  void ageCheckpoint(long ms) {
+    checkpoint =
+        new RetentionCheckpoint(
+            checkpoint.incarnation(),
+            checkpoint.offset(),
+            checkpoint.timeMs() - ms,
+            checkpoint.keepsDeletesMs());
+  }
+
+  synchronized void truncate(int end) {
+    entries.subList(end, entries.size()).clear();
+  }
+
+  @Override
+  public Extent extent(TopicPartition changelog) {
+    long timeMs = System.currentTimeMillis();
+    return new Extent(id, start, decidedEnd(changelog), keepsDeletesMs, timeMs);
+  }
+
+  @Override
+  public synchronized long decidedEnd(TopicPartition changelog) {
+    return entries.stream().takeWhile(entry -> entry.transaction.decided).count();
+  }
+
+  @Override
+  public synchronized long writtenEnd(TopicPartition changelog) {
+    return entries.size();
+  }
+
+  @Override
+  public synchronized Batch read(TopicPartition changelog, long from, long until) {
+    int end = (int) Math.min(until, from + 100);
+    var committed =
+        entries.subList((int) from, end).stream()
+            .filter(entry -> entry.record != null && entry.transaction.committed);
+    return new Batch(committed.map(Entry::record).toList(), end);
+  }
+
+  @Override
+  public boolean hasMember(String member) {
+    boolean found;
+    synchronized (this) {
+      found = members.contains(member);
+    }
+    var then = afterConfirm;
+    afterConfirm = () -> {};
+    then.run();
+    return found;
+  }
+
+  @Override
+  public RetentionCheckpoint checkpoint(TopicPartition changelog) {
+    return checkpoint;
+  }
+
+  @Override
+  public void saveCheckpoint(TopicPartition changelog, RetentionCheckpoint checkpoint) {
+    this.checkpoint = checkpoint;
+  }
+
+  @Override
+  public void close() {}
+}
