@@ -317,7 +317,8 @@ class FailureModesTest {
     var next = another().start(newStore());
     assertNull(next.get("deleted"));
     assertEquals("2", next.get("kept"));
-    assertTrue(described().getIncarnation() > 1);
+    // Two opens and one drop leave a tombstone of epoch 3, and the next incarnation is one above.
+    assertEquals(4, described().getIncarnation());
   }
 
   @Test
