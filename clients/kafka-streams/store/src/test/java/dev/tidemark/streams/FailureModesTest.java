@@ -333,6 +333,25 @@ class FailureModesTest {
     assertEquals(1, described().getIncarnation());
   }
 
+  /** Nothing shows that it was up to date while it was stopped, so it is replayed, not kept. */
+  @Test
+  void aStoreThatFellBehindWhileItWasStoppedForLongHasAllItsRows() {
+    save("old", "1");
+    store.close();
+    log.ageCheckpoint(TWO_DAYS_MS);
+    logElsewhere("new", "2", true);
+    logElsewhere("new", "3", true);
+    var next = another();
+    var replayed = next.start(newStore());
+    assertEquals("1", replayed.get("old"));
+    assertEquals("3", replayed.get("new"));
+    DevCluster.flushAndEvict(next.partition());
+    assertEquals("1", replayed.get("old"));
+    assertEquals("3", replayed.get("new"));
+    assertEquals(2, replayed.approximateNumEntries());
+    assertEquals(4, described().getIncarnation());
+  }
+
   @Test
   void anIdleOwnerRenewsItsCheckpointButNeverBeyondWhatIsDurable() {
     save("old", "1");
