@@ -150,7 +150,8 @@ abstract class RemoteStore implements StateStore {
 
   @Override
   public final <R> QueryResult<R> query(Query<R> query, PositionBound bound, QueryConfig config) {
-    if (config.getIsolationLevel() == IsolationLevel.READ_COMMITTED) {
+    if (StreamsVersion.hasQueryIsolation()
+        && config.getIsolationLevel() == IsolationLevel.READ_COMMITTED) {
       var why = "Queries of Tidemark's stores see the open transaction: use READ_UNCOMMITTED";
       return QueryResult.forFailure(FailureReason.STORE_EXCEPTION, why);
     }

@@ -11,18 +11,22 @@ import org.apache.kafka.streams.errors.StreamsException;
  * internal classes, and on another version a job can report RUNNING and yet do nothing.
  */
 final class StreamsVersion {
-  private static final String SUPPORTED = "4.4";
   private static final String RESOURCE = "/kafka/kafka-streams-version.properties";
   private static final String FOUND = find();
 
   private StreamsVersion() {}
 
   static void check() {
-    if (!FOUND.startsWith(SUPPORTED + ".")) {
+    if (!FOUND.startsWith("4.3.") && !FOUND.startsWith("4.4.")) {
       throw new StreamsException(
-          "Tidemark needs Kafka Streams %s, but the class path has %s. Set the versions of kafka-streams and kafka-clients to %s.x"
-              .formatted(SUPPORTED, FOUND, SUPPORTED));
+          "Tidemark needs Kafka Streams 4.3 or 4.4, but the class path has %s. Set the versions of kafka-streams and kafka-clients to 4.4.x"
+              .formatted(FOUND));
     }
+  }
+
+  /** Interactive queries have had an isolation level since 4.4. */
+  static boolean hasQueryIsolation() {
+    return !FOUND.startsWith("4.3.");
   }
 
   private static String find() {

@@ -17,7 +17,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Bytes;
-import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
@@ -70,16 +69,29 @@ public final class FakeStreamThread implements AutoCloseable {
     return new FakeStreamThread(job, log, Map.of());
   }
 
+  /**
+   * It never evicts, since what it shows of expired rows depends on that. It is made by reflection,
+   * since {@code LogContext} changed its package in Kafka 4.4.
+   */
+  private static ThreadCache newCache() {
+    var constructor = ThreadCache.class.getConstructors()[0];
+    try {
+      var logContext = constructor.getParameterTypes()[0].getConstructor().newInstance();
+      var metrics = new MockStreamsMetrics(new Metrics());
+      return (ThreadCache) constructor.newInstance(logContext, 1L << 30, metrics);
+    } catch (ReflectiveOperationException e) {
+      throw new AssertionError(e);
+    }
+  }
+
   static InternalMockProcessorContext<?, ?> mockContext() {
-    // It never evicts, since what it shows of expired rows depends on that.
-    var cache = new ThreadCache(new LogContext(), 1 << 30, new MockStreamsMetrics(new Metrics()));
     var context =
         new InternalMockProcessorContext<>(
             TestUtils.tempDirectory(),
             Serdes.String(),
             Serdes.String(),
             new MockRecordCollector(),
-            cache);
+            newCache());
     context.setTime(1);
     return context;
   }

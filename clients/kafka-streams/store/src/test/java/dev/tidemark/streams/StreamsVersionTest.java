@@ -65,7 +65,7 @@ class StreamsVersionTest {
               () -> TidemarkStores.persistentWindowStore("s", HOUR, HOUR, false),
               () -> TidemarkStores.persistentTimestampedWindowStore("s", HOUR, HOUR, false),
               () -> TidemarkStores.persistentSessionStore("s", HOUR));
-      var advice = "needs Kafka Streams 4.4, but the class path has " + version;
+      var advice = "needs Kafka Streams 4.3 or 4.4, but the class path has " + version;
       assertAll(
           ways.stream()
               .map(
