@@ -35,14 +35,14 @@ CPU. "Accepted" inputs got past the decoder; each target's comment says what tha
 | `segment` | packed records | 2,000,000 | 599,628 | 1 KB |
 | `tree-object` | a file or the manifest; also swapped or missing | 1,500,000 | 107,694 | 108 KB |
 | `tree-cache` | a file in the disk cache | 500,000 | 500,000 | 86 KB |
-| `tree-resealed` | the manifest, an index, a filter or a block | 3,000,000 | 1,450,088 | 48 MB |
+| `tree-checksummed` | the manifest, an index, a filter or a block | 3,000,000 | 1,450,088 | 48 MB |
 | `tree-update` | what a standby is sent, both ways | 1,000,000 | 533,947 | 24 MB |
 | `log-request` | a frame to the log | 2,000,000 | 309,868 | 17 MB |
 | `log-answer` | a frame from the log | 1,000,000 | 147,046 | 33 MB |
 | `log-file` | one of the log's files | 1,000,000 | 92,456 | 16 KB |
-| `log-file-resealed` | a snapshot or a change in it | 1,000,000 | 192,436 | 23 KB |
+| `log-file-checksummed` | a snapshot or a change in it | 1,000,000 | 192,436 | 23 KB |
 | `cluster` | a lease or the placement, under four running members | 50,000 | 13,974 | 47 KB |
-| `cluster-resealed` | the same | 300,000 | 108,533 | 23 MB |
+| `cluster-checksummed` | the same | 300,000 | 108,533 | 23 MB |
 | `request` | a message of requests | 2,000,000 | 815,890 | 56 MB |
 | `socket` | HTTP/2 frames, headers and gRPC framing | 100,000 | 19,745 | 30 MB |
 
@@ -69,7 +69,7 @@ With checksums left broken, nothing was found.
 
 ## A wrong guess
 
-The first `tree-resealed` passed 30,000 inputs. It flushed three times and was meant to cause compactions,
+The first `tree-checksummed` passed 30,000 inputs. It flushed three times and was meant to cause compactions,
 but a tree compactions only above eight runs. With ten flushes, finding 2 came within the first 10,000 inputs.
 
 To see that the checks can fail, three were taken out of the code, once: the tree's seal, the cluster's
@@ -86,7 +86,7 @@ checksum, and the log's test of whether a bad group is the last. `tree-object`, 
 ## After the row cache
 
 A second long run was stopped after 13 million inputs, before the RPC targets had finished. It found one
-panic (`tree-resealed --seed 3680 --scale 0`): a claim asserted that the runs of a forged manifest, with
+panic (`tree-checksummed --seed 3680 --scale 0`): a claim asserted that the runs of a forged manifest, with
 a good checksum, were still in order once loaded. It now reports the manifest as corrupt.
 
 ## The last run

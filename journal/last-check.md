@@ -114,8 +114,8 @@ A release build, run by a second person who wrote none of the store. Each seed r
 | 930007 | `audit --delay-one-commit-in 1000`, beside it | 270 | 19, the same 21, and 21 failed commits | 1,089,290 calls, 3,100 external reads | 0 |
 
 ```sh
-tidemark chaos --seed 930005 --seconds 180 --rate 60000 --timeout 90s --secure --faults dormant_tasks_wake,\
-dormant_tasks_stay_behind,dormant_tasks_lose_their_primary,token_replaced,node_drain_and_join,\
+tidemark chaos --seed 930005 --seconds 180 --rate 60000 --timeout 90s --secure --faults idle_tasks_wake,\
+idle_tasks_move_without_prewarming,idle_tasks_lose_their_primary,token_replaced,node_drain_and_join,\
 node_kill_in_a_drain,worker_stop,cut_worker_node_one_way,storage_slow
 ```
 

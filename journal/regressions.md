@@ -54,11 +54,11 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | found by | bug | fix | test |
 | --- | --- | --- | --- |
 | reading | [16 MiB of empty requests decoded into 1.26 GB.](../lab/mutants/regressions/empty-requests-fill-memory.patch) | Count the entries first. | `too_many_empty_entries_of_any_list_are_refused` |
-| `tree-resealed` | [Rows out of order behind a good checksum stopped each primary that compacted them.](../lab/mutants/regressions/unsorted-rows-stop-node.patch) | A compaction checks its input. | `rows_out_of_order_behind_a_good_checksum_fail_their_compaction_and_not_the_node` |
-| `cluster-resealed` | [A placement that admits nobody made nodes draw new ids for ever.](../lab/mutants/regressions/placement-bars-everyone.patch) | It is corrupt. | `a_placement_that_no_planner_could_have_written_is_corrupt` |
-| `cluster-resealed` | [The highest version overflowed in the planner.](../lab/mutants/regressions/placement-version-overflows.patch) | Plan no further. | `no_placement_follows_the_highest_version` |
-| `cluster-resealed` | [A placement with a blown-up list took 97 MB.](../lab/mutants/regressions/placement-of-any-length.patch) | Limit its slots, and seat no member twice. | `a_placement_that_no_planner_could_have_written_is_corrupt` |
-| `cluster-resealed` | [A lease or a placement of any size was decoded.](../lab/mutants/regressions/cluster-object-of-any-size.patch) | Decode nothing over 4 MiB. | `an_object_over_4_mib_is_not_decoded` |
+| `tree-checksummed` | [Rows out of order behind a good checksum stopped each primary that compacted them.](../lab/mutants/regressions/unsorted-rows-stop-node.patch) | A compaction checks its input. | `rows_out_of_order_behind_a_good_checksum_fail_their_compaction_and_not_the_node` |
+| `cluster-checksummed` | [A placement that admits nobody made nodes draw new ids for ever.](../lab/mutants/regressions/placement-bars-everyone.patch) | It is corrupt. | `a_placement_that_no_planner_could_have_written_is_corrupt` |
+| `cluster-checksummed` | [The highest version overflowed in the planner.](../lab/mutants/regressions/placement-version-overflows.patch) | Plan no further. | `no_placement_follows_the_highest_version` |
+| `cluster-checksummed` | [A placement with a blown-up list took 97 MB.](../lab/mutants/regressions/placement-of-any-length.patch) | Limit its slots, and seat no member twice. | `a_placement_that_no_planner_could_have_written_is_corrupt` |
+| `cluster-checksummed` | [A lease or a placement of any size was decoded.](../lab/mutants/regressions/cluster-object-of-any-size.patch) | Decode nothing over 4 MiB. | `an_object_over_4_mib_is_not_decoded` |
 | seed 3680 | [A claim panicked on a forged manifest whose open files fell out of order.](../lab/mutants/regressions/forged-manifest-stops-node.patch) | It is corrupt. | `a_manifest_that_gives_open_files_each_others_bounds_is_corrupt` |
 | seed 1991 | [8,193 waiting requests to verify took 90 MB.](../lab/mutants/regressions/waiting-verifies-fill-memory.patch) | Make each check only when its turn comes. | `a_request_to_verify_takes_under_2_kb_while_it_waits` |
 

@@ -22,7 +22,7 @@ impl Clock {
     }
 }
 
-/// Whether `condition` came to hold within `limit`.
+/// Whether `condition` became true within `limit`.
 pub(crate) async fn until(limit: Duration, condition: impl Fn() -> bool) -> bool {
     let holds = async {
         while !condition() {
@@ -32,7 +32,7 @@ pub(crate) async fn until(limit: Duration, condition: impl Fn() -> bool) -> bool
     timeout(limit, holds).await.is_ok()
 }
 
-/// Tries until an attempt succeeds. After `limit`, gives the last error.
+/// Retries until an attempt succeeds. After `limit`, returns the last error.
 pub(crate) async fn eventually<T, F>(limit: Duration, attempt: impl Fn() -> F) -> anyhow::Result<T>
 where
     F: Future<Output = anyhow::Result<T>>,

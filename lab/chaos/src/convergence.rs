@@ -1,4 +1,4 @@
-//! What must come about once the faults have stopped.
+//! Liveness checks, after the faults have stopped.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,76 +11,81 @@ use tidemark_harness::BUCKET;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_s3::Control;
 
-use crate::claims::Thing;
 use crate::clock::eventually;
-use crate::crew::WORKERS;
 use crate::faults::{dropped_files_go, wipe_every_node};
-use crate::message::Presence;
-use crate::rows::EVERYTHING;
-use crate::site::NODES;
-use crate::stage::Stage;
-use crate::witness;
+use crate::local_cluster::NODES;
+use crate::observer;
+use crate::row_encoding::EVERYTHING;
+use crate::run_context::RunContext;
+use crate::target_locks::Target;
+use crate::worker_pool::WORKERS;
+use crate::worker_protocol::Presence;
 
-/// Takes each step, and records those that fail. It leaves the workers dead.
-pub(crate) async fn converge(stage: &Stage) {
+/// Runs each check, and records those that fail. It leaves the workers dead.
+pub(crate) async fn converge(context: &RunContext) {
     let step = async |promise, what: &str, result: Result<()>| {
         if let Err(error) = &result {
-            stage.broken(promise, format!("{what} never came about: {error:#}")).await;
+            context.broken(promise, format!("{what} never happened: {error:#}")).await;
         } else {
-            stage.remark(format!("converged: {what}")).await;
+            context.note(format!("converged: {what}")).await;
         }
         result.is_ok()
     };
-    let running = step(Promise::Recovers, "a commit by every task", commit_and_idle(stage).await)
+    let running = step(Promise::Recovers, "a commit by every task", commit_and_idle(context).await)
         .await
-        && step(Promise::NeverDropped, "durability of the whole log", all_durable(stage).await)
+        && step(Promise::NeverDropped, "durability of the whole log", all_durable(context).await)
             .await;
-    if running && let Some(storage) = &stage.storage {
-        step(Promise::Recovers, "the deletion of orphaned files", no_orphans(stage, storage).await)
-            .await;
-        let result = dropped_files_go(stage, storage).await;
+    if running && let Some(storage) = &context.storage {
+        step(
+            Promise::Recovers,
+            "the deletion of orphaned files",
+            no_orphans(context, storage).await,
+        )
+        .await;
+        let result = dropped_files_go(context, storage).await;
         step(Promise::Recovers, "the deletion of dropped stores' files", result).await;
     }
-    if running && stage.site.is_some() {
-        let result = idle_owners_survive_their_primaries(stage).await;
+    if running && context.cluster.is_some() {
+        let result = idle_owners_survive_their_primaries(context).await;
         step(Promise::Saved, "durability after the primaries of idle owners died", result).await;
     }
-    // Not released again, or the workers would be taken to have crashed.
-    let workers = || async { stage.claims.take((0..WORKERS).map(Thing::Worker)) };
-    std::mem::forget(eventually(stage.options.timeout, workers).await);
-    for (worker, member) in stage.crew.members.iter().enumerate() {
-        stage.expect_alive(&member.process).await;
-        stage.crew.kill(worker).await;
+    // Never unlocked, or the crash watcher would report the dead workers.
+    let workers = || async { context.locks.take((0..WORKERS).map(Target::Worker)) };
+    std::mem::forget(eventually(context.options.timeout, workers).await);
+    for (worker, member) in context.pool.members.iter().enumerate() {
+        context.expect_alive(&member.process).await;
+        context.pool.kill(worker).await;
     }
     if running {
-        step(Promise::Saved, "a read of everything from storage alone", read_all(stage).await)
+        step(Promise::Saved, "a read of everything from storage alone", read_all(context).await)
             .await;
     }
 }
 
 /// Waits until each task has no zombie, has committed again, and is idle.
-async fn commit_and_idle(stage: &Stage) -> Result<()> {
-    let (crew, timeout) = (&stage.crew, stage.options.timeout);
-    let each = (0..stage.options.tasks).map(|task| async move {
-        crew.set_idle(task, false);
+async fn commit_and_idle(context: &RunContext) -> Result<()> {
+    let (pool, timeout) = (&context.pool, context.options.timeout);
+    let each = (0..context.options.tasks).map(|task| async move {
+        pool.set_idle(task, false);
         eventually(timeout, || async {
-            let post = crew.post(task);
-            let present = |&worker: &usize| post.seats[worker].presence != Presence::Absent;
+            let task_state = pool.task_state(task);
+            let present =
+                |&worker: &usize| task_state.on_workers[worker].presence != Presence::Absent;
             let present: Vec<_> = (0..WORKERS).filter(present).collect();
-            ensure!(present == [post.worker], "task {task} is open at workers {present:?}");
+            ensure!(present == [task_state.worker], "task {task} is open at workers {present:?}");
             Ok(())
         })
         .await?;
         // One commit may have been under way, and one more may come before a fence is noticed.
-        let wanted = crew.post(task).commits + 20;
+        let wanted = pool.task_state(task).commits + 20;
         eventually(timeout, || async {
-            ensure!(crew.post(task).commits >= wanted, "task {task} does not commit");
+            ensure!(pool.task_state(task).commits >= wanted, "task {task} does not commit");
             Ok(())
         })
         .await?;
-        crew.set_idle(task, true);
+        pool.set_idle(task, true);
         eventually(timeout, || async {
-            let presence = crew.seat(task, crew.post(task).worker).presence;
+            let presence = pool.on_worker(task, pool.task_state(task).worker).presence;
             ensure!(presence == Presence::Idle, "task {task} is stuck in a call");
             Ok(())
         })
@@ -89,28 +94,28 @@ async fn commit_and_idle(stage: &Stage) -> Result<()> {
     try_join_all(each).await.map(drop)
 }
 
-async fn all_durable(stage: &Stage) -> Result<()> {
+async fn all_durable(context: &RunContext) -> Result<()> {
     let durable = async |task, store| {
-        let partition = stage.partition(task, store);
-        let end = stage.log.extent(&partition).await?.end.0;
-        let wire::Description { applied, durable, .. } = stage.describe(task, store).await?;
+        let partition = context.partition(task, store);
+        let end = context.log.extent(&partition).await?.end.0;
+        let wire::Description { applied, durable, .. } = context.describe(task, store).await?;
         ensure!(
             durable == end,
             "{partition} is applied to {applied} and durable to {durable} of {end}"
         );
         Ok(())
     };
-    let timeout = stage.options.timeout;
+    let timeout = context.options.timeout;
     let each =
-        stage.places().map(|(task, store)| eventually(timeout, move || durable(task, store)));
+        context.partitions().map(|(task, store)| eventually(timeout, move || durable(task, store)));
     try_join_all(each).await.map(drop)
 }
 
-/// Storage must hold exactly the files that the manifests name, and each must be sound.
-/// External readers keep hot sets changing, so one listing may never fit all partitions at once.
-async fn no_orphans(stage: &Stage, storage: &Control) -> Result<()> {
+/// Storage must contain exactly the files that the manifests name, and each must verify. External
+/// readers keep hot sets changing, so each partition is checked against a listing of its own.
+async fn no_orphans(context: &RunContext, storage: &Control) -> Result<()> {
     let passed = AtomicUsize::new(0);
-    eventually(stage.options.timeout, || async {
+    eventually(context.options.timeout, || async {
         let mut stored: BTreeMap<String, Vec<_>> = BTreeMap::new();
         for object in storage.list(BUCKET).await? {
             if let ["files", _, job, store, task, ..] =
@@ -119,13 +124,13 @@ async fn no_orphans(stage: &Stage, storage: &Control) -> Result<()> {
                 stored.entry(format!("{job}/{store}/{task}")).or_default().push(object);
             }
         }
-        for (task, store) in stage.places().skip(passed.load(Ordering::Relaxed)) {
-            let partition = stage.partition(task, store);
+        for (task, store) in context.partitions().skip(passed.load(Ordering::Relaxed)) {
+            let partition = context.partition(task, store);
             let verify = request::Body::Verify(wire::Verify {
                 partition: Some(partition.to_wire()),
                 cache_only: false,
             });
-            let answer = stage.call(&stage.primary(task).await?, verify).await;
+            let answer = context.call(&context.primary(task).await?, verify).await;
             let reply::Body::Verified(named) = answer.with_context(|| format!("{partition}"))?
             else {
                 bail!("the answer to Verify is of another kind");
@@ -143,27 +148,28 @@ async fn no_orphans(stage: &Stage, storage: &Control) -> Result<()> {
     .await
 }
 
-async fn idle_owners_survive_their_primaries(stage: &Stage) -> Result<()> {
-    commit_and_idle(stage).await?;
-    wipe_nodes(stage).await?;
-    all_durable(stage).await
+async fn idle_owners_survive_their_primaries(context: &RunContext) -> Result<()> {
+    commit_and_idle(context).await?;
+    wipe_nodes(context).await?;
+    all_durable(context).await
 }
 
-/// With no owner left, and nodes that know nothing, the answers can only come from storage.
-async fn read_all(stage: &Stage) -> Result<()> {
-    wipe_nodes(stage).await?;
+/// With no owner left and every node wiped, the answers can only come from object storage.
+async fn read_all(context: &RunContext) -> Result<()> {
+    wipe_nodes(context).await?;
     let read = async |task, store| {
-        let end = stage.log.extent(&stage.partition(task, store)).await?.end.0;
-        let scanned = witness::scan(stage, task, store, end, EVERYTHING).await;
-        scanned.with_context(|| format!("{} at {end}", stage.partition(task, store)))
+        let end = context.log.extent(&context.partition(task, store)).await?.end.0;
+        let scanned = observer::scan(context, task, store, end, EVERYTHING).await;
+        scanned.with_context(|| format!("{} at {end}", context.partition(task, store)))
     };
-    let timeout = stage.options.timeout;
-    let each = stage.places().map(|(task, store)| eventually(timeout, move || read(task, store)));
+    let timeout = context.options.timeout;
+    let each =
+        context.partitions().map(|(task, store)| eventually(timeout, move || read(task, store)));
     try_join_all(each).await.map(drop)
 }
 
-async fn wipe_nodes(stage: &Stage) -> Result<()> {
-    let Some(site) = &stage.site else { return Ok(()) };
-    let _claim = stage.claims.take((0..NODES).map(Thing::Node))?;
-    wipe_every_node(stage, site).await
+async fn wipe_nodes(context: &RunContext) -> Result<()> {
+    let Some(cluster) = &context.cluster else { return Ok(()) };
+    let _lock = context.locks.take((0..NODES).map(Target::Node))?;
+    wipe_every_node(context, cluster).await
 }

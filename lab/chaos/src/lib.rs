@@ -1,25 +1,26 @@
-//! Runs real processes under load and faults, and has their record checked.
+//! Runs real processes under load and faults, and checks their recorded history, as Jepsen does.
 //!
-//! [`run`] starts a `crew` of workers, each a process in [`work`], and unless it is given a cluster
-//! a `site` of nodes and stand-ins, joined by `link`s that can be cut. Workers send their record up
-//! a pipe, and the `witness` adds the log and external reads. The `nemesis` draws `faults` until the
-//! time is up; then `convergence` must follow. Like the checker, this knows only the public API.
+//! [`run`] starts a `worker_pool`, each worker a process in [`work`]. Unless it is given a cluster,
+//! it also starts a `local_cluster` of nodes and stand-ins, joined by proxies (`link`) that can be
+//! cut. Workers send their history up a pipe, and the `observer` adds the log and external reads.
+//! The `nemesis` injects `faults` until the time is up, and then `convergence` checks liveness.
+//! Like the checker, this knows only the public API.
 
-mod claims;
 mod clock;
 mod convergence;
-mod crew;
 mod faults;
 mod link;
-mod message;
+mod local_cluster;
 mod nemesis;
-mod rows;
+mod observer;
+mod preload_shim;
+mod row_encoding;
 mod run;
-mod shim;
-mod site;
-mod stage;
-mod witness;
+mod run_context;
+mod target_locks;
 mod worker;
+mod worker_pool;
+mod worker_protocol;
 
 pub use crate::faults::names as fault_names;
 pub use crate::run::{Options, Remote, Report, run};

@@ -1,7 +1,7 @@
 //! A TCP proxy that can be cut in either direction.
 //!
-//! A cut holds bytes back, as a network that loses packets does. When it heals they arrive late,
-//! unless the connections are broken first.
+//! A cut delays bytes, as a network that loses packets does. When it heals they arrive late, unless
+//! the connections are broken first.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -25,11 +25,11 @@ pub(crate) enum Cut {
 struct State {
     target: Option<SocketAddr>,
     cut: Option<Cut>,
-    /// A request that holds any of these cuts the link for requests, itself included.
-    tripwires: &'static [&'static str],
-    /// Whether the cut has held anything back.
-    bit: bool,
-    /// Connections from before the last break end.
+    /// A request that contains any of these cuts the link for requests, itself included.
+    cut_patterns: &'static [&'static str],
+    /// Whether the cut has delayed any bytes.
+    has_delayed: bool,
+    /// Counts breaks. A connection ends when this changes.
     breaks: u64,
 }
 
@@ -39,7 +39,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// Serves for as long as the runtime does, and leads nowhere until it is aimed.
+    /// Serves for as long as the runtime does. It forwards nothing until it has a destination.
     pub async fn open() -> std::io::Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let link = Self { address: listener.local_addr()?, state: Arc::default() };
@@ -56,11 +56,11 @@ impl Link {
 
     pub async fn to(target: SocketAddr) -> std::io::Result<Self> {
         let link = Self::open().await?;
-        link.aim(target);
+        link.set_destination(target);
         Ok(link)
     }
 
-    pub fn aim(&self, target: SocketAddr) {
+    pub fn set_destination(&self, target: SocketAddr) {
         self.state.send_modify(|state| state.target = Some(target));
     }
 
@@ -68,22 +68,22 @@ impl Link {
         self.state.send_modify(|state| state.cut = Some(cut));
     }
 
-    pub fn cut_at(&self, tripwires: &'static [&'static str]) {
-        self.state.send_modify(|state| state.tripwires = tripwires);
+    pub fn cut_at(&self, cut_patterns: &'static [&'static str]) {
+        self.state.send_modify(|state| state.cut_patterns = cut_patterns);
     }
 
-    pub fn has_bitten(&self) -> bool {
-        self.state.borrow().bit
+    pub fn has_delayed_bytes(&self) -> bool {
+        self.state.borrow().has_delayed
     }
 
-    /// Ends the cut, and tells whether it held anything back.
+    /// Ends the cut, and returns whether it delayed any bytes.
     pub fn heal(&self, break_connections: bool) -> bool {
-        let bit = self.has_bitten();
+        let has_delayed = self.has_delayed_bytes();
         self.state.send_modify(|state| {
             let breaks = state.breaks + u64::from(break_connections);
             *state = State { target: state.target, breaks, ..State::default() };
         });
-        bit
+        has_delayed
     }
 }
 
@@ -119,17 +119,17 @@ async fn pump(
     loop {
         let len = from.read(&mut buffer).await.unwrap_or(0);
         let chunk = &buffer[..len];
-        let holds = |wire: &&str| chunk.windows(wire.len()).any(|part| part == wire.as_bytes());
-        let mut held = false;
+        let contains = |wire: &&str| chunk.windows(wire.len()).any(|part| part == wire.as_bytes());
+        let mut delayed = false;
         state.send_if_modified(|state| {
-            if way == Cut::Requests && state.tripwires.iter().any(holds) {
+            if way == Cut::Requests && state.cut_patterns.iter().any(contains) {
                 state.cut = Some(Cut::Requests);
             }
-            held = is_cut(state);
-            state.bit |= held && len > 0;
+            delayed = is_cut(state);
+            state.has_delayed |= delayed && len > 0;
             false
         });
-        if held {
+        if delayed {
             drop(state.subscribe().wait_for(|state| !is_cut(state)).await);
         }
         if len == 0 || to.write_all(chunk).await.is_err() {
@@ -153,7 +153,7 @@ mod tests {
         let mut caller = TcpStream::connect(link.address).await.unwrap();
         let (mut callee, _) = server.accept().await.unwrap();
         caller.write_all(b"DELETE").await.unwrap();
-        assert!(until(Duration::from_secs(60), || link.has_bitten()).await);
+        assert!(until(Duration::from_secs(60), || link.has_delayed_bytes()).await);
         callee.write_u8(7).await.unwrap();
         assert_eq!(caller.read_u8().await.unwrap(), 7);
         assert!(callee.try_read(&mut [0]).is_err());

@@ -22,13 +22,13 @@ use tokio::sync::mpsc;
 
 use crate::clock::{Clock, eventually, until};
 use crate::convergence::converge;
-use crate::crew::{Crew, WORKERS};
-use crate::message::Briefing;
-use crate::rows::{RETENTIONS_MS, SIGNS_OF_A_KEY};
-use crate::shim::Shim;
-use crate::site::{Node, Site};
-use crate::stage::{Stage, Tally};
-use crate::witness::{self, Follower};
+use crate::local_cluster::{LocalCluster, Node};
+use crate::observer::{self, Follower};
+use crate::preload_shim::Shim;
+use crate::row_encoding::{LEAKED_KEY_PATTERNS, RETENTIONS_MS};
+use crate::run_context::{Coverage, RunContext};
+use crate::worker_pool::{WORKERS, WorkerPool};
+use crate::worker_protocol::WorkerConfig;
 use crate::{faults, nemesis};
 
 /// The checker may be this many batches behind before workers wait for it.
@@ -54,7 +54,7 @@ pub struct Options {
     pub operations_per_s: u64,
     /// The kinds of fault to draw from. Empty for all that can be done to the cluster.
     pub faults: Vec<String>,
-    /// How long each step of convergence may take.
+    /// How long each convergence check may take.
     pub timeout: Duration,
     /// Gives the cluster that it starts TLS and tokens.
     pub secure: bool,
@@ -80,9 +80,9 @@ pub struct Report {
     pub seed: u64,
     /// For how long new faults began.
     pub seconds: u64,
-    /// How long a long stop was.
+    /// The length of a long pause.
     pub long_stop_seconds: u64,
-    /// How often each kind of fault really happened.
+    /// How often each kind of fault took effect.
     pub faults: BTreeMap<&'static str, u64>,
     /// How often the workers' clients say that they took their rare paths.
     pub client_counters: BTreeMap<String, u64>,
@@ -92,7 +92,7 @@ pub struct Report {
 }
 
 impl Options {
-    /// How to start processes, and what to show to nodes.
+    /// How to start processes, and the credentials for the nodes.
     fn spec(&self) -> Result<(ClusterSpec, Credentials)> {
         let spec = ClusterSpec::new(&self.binary, &self.dir);
         if self.remote.is_some() {
@@ -114,25 +114,27 @@ impl Options {
 pub async fn run(options: Options) -> Result<Report> {
     let (record, entries) = mpsc::channel(MAX_UNCHECKED_BATCHES);
     let checking = tokio::task::spawn_blocking(|| check(entries));
-    let stage = set_up(options.clone(), record).await?;
-    let follower = Follower::new(&stage);
-    let readers = join_all((0..options.tasks).map(|task| witness::read_outside(&stage, task)));
-    let (crashes, caches) = (witness::watch_for_crashes(&stage), witness::watch_caches(&stage));
+    let context = set_up(options.clone(), record).await?;
+    let follower = Follower::new(&context);
+    let readers =
+        join_all((0..options.tasks).map(|task| observer::read_externally(&context, task)));
+    let (crashes, caches) =
+        (observer::watch_for_crashes(&context), observer::watch_caches(&context));
     tokio::select! {
         biased;
-        () = play(&stage) => {}
+        () = play(&context) => {}
         _ = join5(follower.follow(), follower.trim(), readers, crashes, caches) => {}
     }
     // An external read may name any offset that was decided before the readers stopped.
     if let Err(error) =
         eventually(options.timeout, || async { Ok(follower.catch_up().await?) }).await
     {
-        stage.broken(Promise::Saved, format!("the log cannot be read: {error:#}")).await;
+        context.broken(Promise::Saved, format!("the log cannot be read: {error:#}")).await;
     }
-    search_logs(&stage).await?;
-    let Tally { faults: happened, mut reached } = stage.tally.lock().clone();
-    let client_counters = stage.crew.roster().counters.clone();
-    drop(stage);
+    search_logs(&context).await?;
+    let Coverage { faults: happened, mut reached } = context.coverage.lock().clone();
+    let client_counters = context.pool.pool_state().counters.clone();
+    drop(context);
     let mut verdict = checking.await.context("the checker failed")?;
     verdict.reached.append(&mut reached);
     Ok(Report {
@@ -145,34 +147,37 @@ pub async fn run(options: Options) -> Result<Report> {
     })
 }
 
-async fn play(stage: &Stage) {
-    let all_commit = || stage.crew.roster().tasks.iter().all(|post| post.commits > 0);
-    if until(stage.options.timeout, all_commit).await {
-        stage.remark("every task commits, and the faults begin".into()).await;
-        nemesis::rage(stage).await;
-        stage.remark("the faults are over".into()).await;
+async fn play(context: &RunContext) {
+    let all_commit =
+        || context.pool.pool_state().tasks.iter().all(|task_state| task_state.commits > 0);
+    if until(context.options.timeout, all_commit).await {
+        context.note("every task commits, and the faults begin".into()).await;
+        nemesis::run(context).await;
+        context.note("the faults are over".into()).await;
     }
-    converge(stage).await;
+    converge(context).await;
 }
 
-async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Stage> {
+async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<RunContext> {
     let (job, clock) = (Name::new(&options.job)?, Clock::start());
     let ((spec, credentials), shim) = (options.spec()?, Shim::build(&options.dir)?);
-    let (site, remote) = match options.remote.clone() {
+    let (cluster, remote) = match options.remote.clone() {
         Some(remote) => (None, remote),
         None => {
-            let site = Site::start(spec.clone(), &shim, WORKERS, options.seed).await?;
-            let nodes = site.nodes.iter().map(Node::advertised).collect();
-            let (log, storage) = (site.log.process.address(), site.storage.process.address());
-            (Some(site), Remote { nodes, logs: vec![log.to_string()], storage: vec![storage] })
+            let cluster = LocalCluster::start(spec.clone(), &shim, WORKERS, options.seed).await?;
+            let nodes = cluster.nodes.iter().map(Node::advertised).collect();
+            let (log, storage) = (cluster.log.process.address(), cluster.storage.process.address());
+            (Some(cluster), Remote { nodes, logs: vec![log.to_string()], storage: vec![storage] })
         }
     };
     let log = LogClient::new(&remote.logs).with_timeout(Duration::from_secs(5));
     let partitions = log.partitions(&job).await.context("cannot reach the log")?;
     ensure!(partitions.is_empty(), "the log has a job {job} already: name another");
     let worker = |index: usize| {
-        let (logs, nodes) = match &site {
-            Some(site) => (vec![site.log_links[index].address.to_string()], site.routes(index)),
+        let (logs, nodes) = match &cluster {
+            Some(cluster) => {
+                (vec![cluster.log_links[index].address.to_string()], cluster.routes(index))
+            }
             None => (
                 remote.logs.clone(),
                 remote.nodes.iter().map(|node| (node.clone(), node.clone())).collect(),
@@ -181,24 +186,32 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<St
         let Options { seed, tasks, .. } = options;
         let task_operations_per_s = options.operations_per_s.div_ceil(tasks.into());
         let job = job.to_string();
-        let briefing =
-            Briefing { process: 0, seed, clock, job, tasks, task_operations_per_s, logs, nodes };
-        (spec.process(&format!("worker-{index}"), ["chaos-worker"]), briefing)
+        let worker_config = WorkerConfig {
+            process: 0,
+            seed,
+            clock,
+            job,
+            tasks,
+            task_operations_per_s,
+            logs,
+            nodes,
+        };
+        (spec.process(&format!("worker-{index}"), ["chaos-worker"]), worker_config)
     };
-    let crew = Crew::start((0..WORKERS).map(worker).collect(), &shim, record.clone()).await?;
+    let pool = WorkerPool::start((0..WORKERS).map(worker).collect(), &shim, record.clone()).await?;
     let mut config = Config::new(&remote.nodes);
     (config.timeout, config.credentials) = (Duration::from_secs(12), credentials.clone());
-    Ok(Stage {
+    Ok(RunContext {
         options,
         clock,
-        crew,
-        site,
+        pool,
+        cluster,
         storage: (!remote.storage.is_empty()).then(|| Control::new(remote.storage)),
         client: Client::new(config),
         peers: Peers::new(Env::system(), Arc::new(Grpc::new(credentials))),
         log,
-        claims: Default::default(),
-        tally: Default::default(),
+        locks: Default::default(),
+        coverage: Default::default(),
         dropped: Default::default(),
         record,
     })
@@ -222,21 +235,23 @@ fn check(mut batches: mpsc::Receiver<Vec<Entry>>) -> Verdict {
     checker.finish()
 }
 
-/// Looks for keys, and for panics, which do not end their process in every build.
-async fn search_logs(stage: &Stage) -> Result<()> {
-    for entry in fs::read_dir(&stage.options.dir)? {
+/// Searches the logs for leaked keys, and for panics, which do not end their process in every
+/// build.
+async fn search_logs(context: &RunContext) -> Result<()> {
+    for entry in fs::read_dir(&context.options.dir)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == "log") {
             let log = String::from_utf8_lossy(&fs::read(&path)?).into_owned();
             let from_panic = log.lines().skip_while(|line| !line.contains("panicked at"));
             let panic = from_panic.take(2).collect::<Vec<_>>().join(" ");
             if !panic.is_empty() {
-                stage.broken(Promise::Recovers, format!("{}: {panic}", path.display())).await;
+                context.broken(Promise::Recovers, format!("{}: {panic}", path.display())).await;
             }
-            let shows_a_key = |line: &&str| SIGNS_OF_A_KEY.iter().any(|sign| line.contains(sign));
+            let shows_a_key =
+                |line: &&str| LEAKED_KEY_PATTERNS.iter().any(|sign| line.contains(sign));
             if let Some(line) = log.lines().find(shows_a_key) {
                 let what = format!("{} shows a key: {line}", path.display());
-                stage.broken(Promise::Recovers, what).await;
+                context.broken(Promise::Recovers, what).await;
             }
         }
     }

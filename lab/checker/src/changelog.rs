@@ -5,18 +5,18 @@ use std::ops::Bound;
 
 use crate::{Key, Query, Row, Value, Write};
 
-/// What a write leaves in a row.
+/// One version of a row.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Cell {
+pub(crate) struct RowVersion {
     pub value: Option<Value>,
     /// Stream time when it was written.
     pub written_ms: u64,
 }
 
-/// Writes that are not in the log, laid over its state.
+/// Uncommitted writes, applied on top of the log's state.
 #[derive(Default)]
 pub(crate) struct Overlay {
-    cells: BTreeMap<Key, Cell>,
+    cells: BTreeMap<Key, RowVersion>,
     stream_time_ms: u64,
 }
 
@@ -30,7 +30,8 @@ impl Overlay {
 
     pub fn write(&mut self, write: Write) {
         self.stream_time_ms = self.stream_time_ms.max(write.timestamp_ms);
-        self.cells.insert(write.key, Cell { value: write.value, written_ms: self.stream_time_ms });
+        self.cells
+            .insert(write.key, RowVersion { value: write.value, written_ms: self.stream_time_ms });
     }
 }
 
@@ -48,7 +49,7 @@ pub(crate) struct Changelog {
     end: u64,
     stream_time_at_horizon_ms: u64,
     records: VecDeque<Logged>,
-    versions: BTreeMap<Key, VecDeque<(u64, Cell)>>,
+    versions: BTreeMap<Key, VecDeque<(u64, RowVersion)>>,
 }
 
 impl Changelog {
@@ -71,8 +72,8 @@ impl Changelog {
             self.end = offset + 1;
             stream_time_ms = stream_time_ms.max(write.timestamp_ms);
             self.records.push_back(Logged { offset, write, stream_time_ms });
-            let cell = Cell { value: write.value, written_ms: stream_time_ms };
-            self.versions.entry(write.key).or_default().push_back((offset, cell));
+            let version = RowVersion { value: write.value, written_ms: stream_time_ms };
+            self.versions.entry(write.key).or_default().push_back((offset, version));
         }
         self.end = self.end.max(end);
     }
@@ -99,10 +100,10 @@ impl Changelog {
 
     /// The right answer to `query` at `offset`, with `overlay` on top.
     pub fn answer(&self, offset: u64, overlay: &Overlay, query: Query) -> Vec<Row> {
-        let live = |(key, cell): (Key, Cell)| {
-            let age_ms = overlay.stream_time_ms - cell.written_ms;
+        let live = |(key, version): (Key, RowVersion)| {
+            let age_ms = overlay.stream_time_ms - version.written_ms;
             let expired = self.retention_ms != 0 && age_ms >= self.retention_ms;
-            Some((key, cell.value.filter(|_| !expired)?))
+            Some((key, version.value.filter(|_| !expired)?))
         };
         let (keys, reverse, limit) = match query {
             Query::Get(key) => ((Bound::Included(key), Bound::Included(key)), false, 1),
@@ -117,7 +118,7 @@ impl Changelog {
             let newest = versions.partition_point(|version| version.0 < offset).checked_sub(1)?;
             live((key, versions[newest].1))
         });
-        let own = overlay.cells.range(keys).filter_map(|(&key, &cell)| live((key, cell)));
+        let own = overlay.cells.range(keys).filter_map(|(&key, &version)| live((key, version)));
         let mut rows: Vec<Row> = match reverse {
             false => logged.take(limit).chain(own.take(limit)).collect(),
             true => logged.rev().take(limit).chain(own.rev().take(limit)).collect(),
@@ -151,10 +152,12 @@ impl Changelog {
             if let Some(versions) = self.versions.get(&key) {
                 let next = versions.partition_point(|version| version.0 < offset);
                 let near = versions.iter().skip(next.saturating_sub(3)).take(5);
-                lines.extend(near.map(|(at, cell)| format!("key {key} at offset {at}: {cell:?}")));
+                lines.extend(
+                    near.map(|(at, version)| format!("key {key} at offset {at}: {version:?}")),
+                );
             }
             let own = overlay.cells.get(&key);
-            lines.extend(own.map(|cell| format!("key {key} not yet confirmed: {cell:?}")));
+            lines.extend(own.map(|version| format!("key {key} not yet confirmed: {version:?}")));
         }
         lines
     }

@@ -1,18 +1,18 @@
 use std::collections::BTreeMap;
 
 use crate::task::Task;
-use crate::verdict::{Seconds, Trail};
+use crate::verdict::{RecentEvents, Seconds};
 use crate::{Entry, Event, Micros, Verdict};
 
 /// State is kept for this long after the log has moved on, and for as long as an owner needs it.
 const MEMORY: Micros = 90_000_000;
 const FORGET_EVERY: Micros = 1_000_000;
 
-/// Checks one job's record as it comes.
+/// Checks one job's history incrementally.
 pub struct Checker {
     retentions_ms: Vec<u64>,
     tasks: BTreeMap<u32, Task>,
-    remarks: Trail,
+    remarks: RecentEvents,
     forgot_at: Micros,
     verdict: Verdict,
 }
@@ -23,31 +23,33 @@ impl Checker {
         Self {
             retentions_ms: retentions_ms.to_vec(),
             tasks: BTreeMap::new(),
-            remarks: Trail::default(),
+            remarks: RecentEvents::default(),
             forgot_at: 0,
             verdict: Verdict::default(),
         }
     }
 
-    /// Takes the next line of the record.
+    /// Takes the next entry of the history.
     ///
     /// # Panics
-    /// If the record itself is malformed, which no behaviour of the store can cause.
+    /// If the history itself is malformed, which no behaviour of the store can cause.
     pub fn observe(&mut self, Entry { at, event }: Entry) {
         match event {
-            Event::Owner { task, owner, act } => {
-                self.on_task(task, |task, verdict| task.act(at, owner, act, verdict));
+            Event::Owner { task, owner, op } => {
+                self.on_task(task, |task, verdict| task.op(at, owner, op, verdict));
             }
             Event::Log { task, store, records, end } => {
                 self.on_task(task, |task, verdict| task.extend(at, store, &records, end, verdict));
             }
-            Event::Partition { task, store, sent, sighting } => {
-                self.on_task(task, |task, verdict| task.sight(at, store, sent, sighting, verdict));
+            Event::Partition { task, store, sent, node_call } => {
+                self.on_task(task, |task, verdict| {
+                    task.observe_call(at, store, sent, node_call, verdict)
+                });
             }
             Event::ProcessEnded(process) => {
                 self.on_every_task(|task, verdict| task.end_process(at, process, verdict));
             }
-            Event::Remark(remark) => self.remarks.push(at, remark),
+            Event::Note(note) => self.remarks.push(at, note),
             Event::Broken(promise, what) => {
                 let summary = format!("{} {what}", Seconds(at));
                 self.verdict.violate(promise, summary, self.remarks.lines().collect());
@@ -66,7 +68,7 @@ impl Checker {
         &self.verdict
     }
 
-    /// Ends a record that holds the whole log.
+    /// Ends a history that contains the whole log.
     pub fn finish(mut self) -> Verdict {
         self.on_every_task(Task::finish);
         self.verdict
@@ -78,14 +80,14 @@ impl Checker {
         }
     }
 
-    /// Runs a check, and adds the task's recent past to whatever it finds.
+    /// Runs a check, and adds the task's recent events to any violation.
     fn on_task(&mut self, index: u32, check: impl FnOnce(&mut Task, &mut Verdict)) {
         let task = self.tasks.entry(index).or_insert_with(|| Task::new(&self.retentions_ms));
         let known = self.verdict.shown.len();
         check(task, &mut self.verdict);
         for violation in &mut self.verdict.shown[known..] {
             violation.summary.insert_str(0, &format!("task {index}: "));
-            violation.history.extend(task.trail.lines().chain(self.remarks.lines()));
+            violation.history.extend(task.recent.lines().chain(self.remarks.lines()));
         }
     }
 }

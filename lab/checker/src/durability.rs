@@ -1,6 +1,7 @@
-//! The lowest durable offset that a partition may report, and when it may be called corrupt.
+//! Checks that durable offsets never fall, except by a restore from a backup, and when a partition
+//! may be reported corrupt.
 
-use crate::staircase::Staircase;
+use crate::running_max::RunningMax;
 use crate::{Micros, Observation};
 
 /// A restore takes effect at some moment between the put and the end of the repair. So each report
@@ -8,28 +9,28 @@ use crate::{Micros, Observation};
 #[derive(Default)]
 pub(crate) struct Durability {
     /// The incarnation, the restores that certainly came before the report, and its durable offset.
-    reported: Staircase<(u64, usize, u64)>,
-    /// The durable offset of each copy that was put back.
-    copies: Vec<u64>,
-    /// How many repairs have been needed, have put a copy back, and have ended.
-    needed: Staircase<usize>,
-    begun: Staircase<usize>,
-    ended: Staircase<usize>,
+    reported: RunningMax<(u64, usize, u64)>,
+    /// The durable offset of each backup that was restored.
+    backups: Vec<u64>,
+    /// How many repairs have been needed, have restored a backup, and have ended.
+    needed: RunningMax<usize>,
+    begun: RunningMax<usize>,
+    ended: RunningMax<usize>,
 }
 
 impl Durability {
-    pub fn damage(&mut self, at: Micros) {
-        self.needed.raise(at, self.copies.len() + 1);
+    pub fn note_corruption(&mut self, at: Micros) {
+        self.needed.raise(at, self.backups.len() + 1);
     }
 
     pub fn begin_restore(&mut self, at: Micros, durable: u64) {
-        self.damage(at);
-        self.copies.push(durable);
-        self.begun.raise(at, self.copies.len());
+        self.note_corruption(at);
+        self.backups.push(durable);
+        self.begun.raise(at, self.backups.len());
     }
 
     pub fn end_restore(&mut self, at: Micros) {
-        self.ended.raise(at, self.copies.len());
+        self.ended.raise(at, self.backups.len());
     }
 
     pub fn was_under_repair(&self, sent: Micros, at: Micros) -> bool {
@@ -39,9 +40,9 @@ impl Durability {
     /// Notes a report, and returns the lowest incarnation and durable offset that it may have had.
     pub fn report(&mut self, sent: Micros, at: Micros, state: Observation) -> (u64, u64) {
         let (incarnation, restores, durable) = self.reported.before(sent);
-        let since = self.copies.iter().take(self.begun.before(at)).skip(restores);
+        let since = self.backups.iter().take(self.begun.before(at)).skip(restores);
         let lowest = (incarnation, since.clone().copied().fold(durable, u64::min));
-        // A fall uses up one restore.
+        // Each restore excuses one fall.
         let has_fallen = (state.incarnation, state.durable) < (incarnation, durable);
         let restores = restores + usize::from(has_fallen && since.len() > 0);
         let restores = restores.max(self.ended.before(sent));

@@ -1,4 +1,4 @@
-//! The record of a run. Keys and values are numbers here; the load turns them into bytes and back.
+//! The history of a run. Keys and values are numbers here; the workload encodes them as bytes.
 
 use std::fmt;
 
@@ -49,7 +49,7 @@ pub struct Write {
     pub timestamp_ms: u64,
 }
 
-/// Stands for a sequence of writes.
+/// A hash of a sequence of writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     count: u64,
@@ -87,7 +87,7 @@ pub enum Query {
     },
 }
 
-/// One line of the record.
+/// One entry of the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// No sooner than the answer came, if there is one.
@@ -105,8 +105,8 @@ pub enum Event {
         task: u32,
         /// The owner.
         owner: OwnerId,
-        /// The deed.
-        act: Act,
+        /// The operation.
+        op: OwnerOp,
     },
     /// The next stretch of a changelog partition.
     Log {
@@ -116,7 +116,7 @@ pub enum Event {
         store: usize,
         /// The committed records, each with its offset.
         records: Vec<(u64, Write)>,
-        /// Everything below this is decided, and has been told.
+        /// Everything below this is decided, and has been recorded.
         end: u64,
     },
     /// What a node said about a partition.
@@ -128,19 +128,19 @@ pub enum Event {
         /// No later than the request left.
         sent: Micros,
         /// What was asked and answered.
-        sighting: Sighting,
+        node_call: NodeCall,
     },
-    /// A worker's process has ended, and all that it recorded has been told.
+    /// A worker's process has ended, and all its events have been recorded.
     ProcessEnded(u16),
-    /// Context for the histories of violations, such as a fault.
-    Remark(String),
+    /// Context for violation reports, such as a fault.
+    Note(String),
     /// A broken promise that needs no checking, such as a crash or a deadline that passed.
     Broken(crate::Promise, String),
 }
 
 /// What an owner does, through the client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Act {
+pub enum OwnerOp {
     /// The open succeeded.
     Opened {
         /// No later than the open began.
@@ -172,7 +172,7 @@ pub enum Act {
 
 /// A request to a node, and its answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sighting {
+pub enum NodeCall {
     /// An external read.
     Read {
         /// The offset that the reader named.
@@ -214,12 +214,12 @@ pub enum Sighting {
     Dropped,
     /// The manifest is about to be corrupted or deleted. This is recorded before it is.
     ManifestCorrupted,
-    /// An earlier manifest is about to be put back. This is recorded before it is.
+    /// An earlier manifest is about to be restored. This is recorded before it is.
     RestoreBegan {
-        /// The copy's durable offset.
+        /// The backup's durable offset.
         durable: u64,
     },
-    /// The copy's files are back too, and the primary has found the partition sound.
+    /// The backup's files are restored too, and the partition has passed a verification.
     RestoreEnded,
     /// A call failed with `Corrupt`, and this message names one of the partition's objects.
     Corrupt(String),
@@ -247,7 +247,7 @@ pub enum Reply {
     Fenced,
     /// It was refused for its start.
     WrongOffset,
-    /// It was refused by a node that does not hold the partition.
+    /// It was refused by a node that is not the partition's primary.
     NotPrimary,
     /// It was refused for another reason.
     Refused,

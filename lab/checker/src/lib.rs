@@ -1,4 +1,4 @@
-//! Checks a record of what clients sent and got back against each promise.
+//! Checks a history of what clients sent and got back against each promise.
 //!
 //! It is written from the promises and the public API alone, and shares no code with the store. It
 //! does no I/O: a [`Checker`] takes one [`Entry`] after another, and forgets what it no longer
@@ -6,18 +6,18 @@
 
 mod changelog;
 mod checker;
+mod commit_matcher;
 mod durability;
 mod history;
-mod ledger;
 mod owner;
 mod partition;
-mod staircase;
+mod running_max;
 mod task;
 mod verdict;
 
 pub use crate::checker::Checker;
 pub use crate::history::{
-    Act, Digest, Entry, Event, Forgery, Key, Micros, Observation, OwnerId, Query, Reply, Row,
-    Sighting, Value, Write,
+    Digest, Entry, Event, Forgery, Key, Micros, NodeCall, Observation, OwnerId, OwnerOp, Query,
+    Reply, Row, Value, Write,
 };
 pub use crate::verdict::{Promise, Verdict, Violation};

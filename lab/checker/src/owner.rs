@@ -5,15 +5,15 @@ use std::collections::VecDeque;
 use crate::changelog::Overlay;
 use crate::partition::Partition;
 use crate::verdict::Seconds;
-use crate::{Act, Micros, OwnerId, Promise, Query, Row, Verdict, Write};
+use crate::{Micros, OwnerId, OwnerOp, Promise, Query, Row, Verdict, Write};
 
 /// The writes to each store.
 type Transaction = Vec<Vec<Write>>;
 
 pub(crate) struct Owner {
     id: OwnerId,
-    /// Acts that wait until the log has come far enough to check the first of them.
-    waiting: VecDeque<(Micros, Act)>,
+    /// Operations that wait until enough of the log is recorded to check the first of them.
+    waiting: VecDeque<(Micros, OwnerOp)>,
     /// The log's ends at the open, or after the last confirmed commit.
     base: Vec<u64>,
     unconfirmed: VecDeque<Transaction>,
@@ -39,43 +39,42 @@ impl Owner {
         self.base[store]
     }
 
-    pub fn push(&mut self, at: Micros, act: Act) {
-        self.waiting.push_back((at, act));
+    pub fn push(&mut self, at: Micros, op: OwnerOp) {
+        self.waiting.push_back((at, op));
     }
 
-    /// Checks as many acts as the log allows.
+    /// Checks as many operations as the recorded log allows.
     pub fn advance(&mut self, partitions: &mut [Partition], verdict: &mut Verdict) {
-        while let Some((at, act)) = self.waiting.pop_front_if(|(_, act)| is_ready(act, partitions))
-        {
-            match act {
-                Act::Opened { position, .. } => {
+        while let Some((at, op)) = self.waiting.pop_front_if(|(_, op)| is_ready(op, partitions)) {
+            match op {
+                OwnerOp::Opened { position, .. } => {
                     self.check_position(at, position, &partitions[0], verdict);
                     self.lay_over(partitions);
                 }
-                Act::Wrote(store, write) => {
+                OwnerOp::Wrote(store, write) => {
                     self.open[store].push(write);
                     self.overlays[store].write(write);
                 }
-                Act::Read(store, query, rows) => {
+                OwnerOp::Read(store, query, rows) => {
                     self.check_read(at, &partitions[store], query, &rows, verdict);
                 }
-                Act::Submitted => {
+                OwnerOp::Submitted => {
                     let transaction = self.take_open();
                     for (partition, writes) in partitions.iter_mut().zip(&transaction) {
-                        partition.ledger.submit(writes);
+                        partition.matcher.submit(writes);
                     }
                     self.unconfirmed.push_back(transaction);
                 }
-                Act::Confirmed(ends) => {
+                OwnerOp::Confirmed(ends) => {
                     self.check_commit(at, &ends, partitions, verdict);
                     self.lay_over(partitions);
                 }
-                Act::Aborted => {
+                OwnerOp::Aborted => {
                     verdict.count("aborts", 1);
                     self.take_open();
                     self.lay_over(partitions);
                 }
-                Act::Closed(_) => {
+                OwnerOp::Closed(_) => {
                     self.closed = true;
                     if !self.unconfirmed.is_empty() {
                         verdict.reach("commit_never_confirmed");
@@ -85,11 +84,12 @@ impl Owner {
         }
     }
 
-    /// The whole log has been told, so an act that still waits for it names offsets that are lost.
+    /// The whole log is recorded, so an operation that still waits for it names offsets that are
+    /// lost.
     pub fn finish(&self, verdict: &mut Verdict) {
-        if let Some((at, act)) = self.waiting.front() {
+        if let Some((at, op)) = self.waiting.front() {
             let summary =
-                format!("{} the log never got as far as {}'s {act:?}", Seconds(*at), self.id);
+                format!("{} the log never got as far as {}'s {op:?}", Seconds(*at), self.id);
             verdict.violate(Promise::Saved, summary, Vec::new());
         }
     }
@@ -118,7 +118,7 @@ impl Owner {
             return verdict.too_old_to_check += 1;
         }
         verdict.count("opens", 1);
-        let right = first.ledger.position_at(self.base[0]);
+        let right = first.matcher.position_at(self.base[0]);
         if right != got {
             let summary = format!(
                 "{} {} was told input position {got:x?}; the last committed one is {right:x?}",
@@ -185,11 +185,12 @@ impl Owner {
     }
 }
 
-fn is_ready(act: &Act, partitions: &[Partition]) -> bool {
-    match act {
-        // The position comes from the ledger, which may wait for an earlier owner's record.
-        Act::Opened { ends, .. } if partitions[0].ledger.settled() < ends[0] => false,
-        Act::Opened { ends, .. } | Act::Confirmed(ends) => {
+fn is_ready(op: &OwnerOp, partitions: &[Partition]) -> bool {
+    match op {
+        // The position comes from the commit matcher, which may be waiting for an earlier owner's
+        // events.
+        OwnerOp::Opened { ends, .. } if partitions[0].matcher.settled() < ends[0] => false,
+        OwnerOp::Opened { ends, .. } | OwnerOp::Confirmed(ends) => {
             partitions.iter().zip(ends).all(|(partition, &end)| partition.log.end() >= end)
         }
         _ => true,

@@ -3,31 +3,31 @@
 use std::collections::BTreeMap;
 
 use crate::changelog::{Changelog, Overlay};
+use crate::commit_matcher::CommitMatcher;
 use crate::durability::Durability;
-use crate::ledger::Ledger;
-use crate::staircase::Staircase;
+use crate::running_max::RunningMax;
 use crate::verdict::Seconds;
 use crate::{
-    Digest, Forgery, Micros, Observation, Promise, Query, Reply, Row, Sighting, Verdict, Write,
+    Digest, Forgery, Micros, NodeCall, Observation, Promise, Query, Reply, Row, Verdict, Write,
 };
 
 #[derive(Default)]
 pub(crate) struct Partition {
     pub store: usize,
     pub log: Changelog,
-    pub ledger: Ledger,
+    pub matcher: CommitMatcher,
     /// The end of the last confirmed commit.
-    pub confirmed: Staircase<u64>,
-    log_end: Staircase<u64>,
+    pub confirmed: RunningMax<u64>,
+    log_end: RunningMax<u64>,
     /// The [`rank`] of the lowest epoch that is not fenced.
-    epoch: Staircase<u64>,
+    epoch: RunningMax<u64>,
     durable: Durability,
     /// The incarnation, and the offset below which it serves no external reader.
-    filled_at: Staircase<(u64, u64)>,
+    filled_at: RunningMax<(u64, u64)>,
     /// As last reported.
     applied: u64,
-    /// Sightings by the offset that the log must reach before they can be checked.
-    waiting: BTreeMap<u64, Vec<(Micros, Sighting)>>,
+    /// Calls, by the offset that the log must reach before they can be checked.
+    waiting: BTreeMap<u64, Vec<(Micros, NodeCall)>>,
 }
 
 impl Partition {
@@ -44,60 +44,66 @@ impl Partition {
     ) {
         self.log.extend(records, end);
         self.log_end.raise(at, end);
-        self.ledger.settle(&self.log, 0, verdict);
+        self.matcher.settle(&self.log, 0, verdict);
         while let Some(first) = self.waiting.first_entry().filter(|first| *first.key() <= end) {
-            for (at, sighting) in first.remove() {
-                self.compare(at, &sighting, verdict);
+            for (at, node_call) in first.remove() {
+                self.compare(at, &node_call, verdict);
             }
         }
     }
 
     /// Checks the order of events now, and the content once the log has come far enough.
-    pub fn sight(&mut self, sent: Micros, at: Micros, sighting: Sighting, verdict: &mut Verdict) {
-        let needed = match sighting {
-            Sighting::Read { at_least, offset, .. } => {
+    pub fn observe_call(
+        &mut self,
+        sent: Micros,
+        at: Micros,
+        node_call: NodeCall,
+        verdict: &mut Verdict,
+    ) {
+        let needed = match node_call {
+            NodeCall::Read { at_least, offset, .. } => {
                 self.check_freshness(sent, at_least, offset, verdict);
                 offset
             }
-            Sighting::Granted { epoch, log_end, state } => {
+            NodeCall::Granted { epoch, log_end, state } => {
                 self.check_grant(sent, at, epoch, verdict);
                 if state.applied == 0 && self.filled_at.before(Micros::MAX).0 < state.incarnation {
                     self.filled_at.raise(at, (state.incarnation, log_end));
                 }
                 self.check_offsets(sent, at, state, verdict)
             }
-            Sighting::Offsets(state) => self.check_offsets(sent, at, state, verdict),
-            Sighting::Segment { epoch, start, end, reply, .. } => {
+            NodeCall::Offsets(state) => self.check_offsets(sent, at, state, verdict),
+            NodeCall::Segment { epoch, start, end, reply, .. } => {
                 self.check_fencing(sent, epoch, start, reply, verdict);
                 end
             }
-            Sighting::Forged(forgery, reply) => return self.check_forgery(forgery, reply, verdict),
-            Sighting::Dropped => return self.epoch.raise(at, self.epoch.before(sent) | DROPPED),
-            Sighting::ManifestCorrupted => return self.durable.damage(at),
-            Sighting::RestoreBegan { durable } => return self.durable.begin_restore(at, durable),
-            Sighting::RestoreEnded => return self.durable.end_restore(at),
-            Sighting::Corrupt(error) => return self.check_corruption(sent, at, &error, verdict),
+            NodeCall::Forged(forgery, reply) => return self.check_forgery(forgery, reply, verdict),
+            NodeCall::Dropped => return self.epoch.raise(at, self.epoch.before(sent) | DROPPED),
+            NodeCall::ManifestCorrupted => return self.durable.note_corruption(at),
+            NodeCall::RestoreBegan { durable } => return self.durable.begin_restore(at, durable),
+            NodeCall::RestoreEnded => return self.durable.end_restore(at),
+            NodeCall::Corrupt(error) => return self.check_corruption(sent, at, &error, verdict),
         };
         if needed <= self.log.end() {
-            self.compare(at, &sighting, verdict);
+            self.compare(at, &node_call, verdict);
         } else {
-            self.waiting.entry(needed).or_default().push((at, sighting));
+            self.waiting.entry(needed).or_default().push((at, node_call));
         }
     }
 
     /// Forgets what is older than `moment`, but no state from `pinned` on.
     pub fn forget_before(&mut self, moment: Micros, pinned: u64, verdict: &mut Verdict) {
         let old = self.log_end.before(moment);
-        self.ledger.settle(&self.log, old, verdict);
-        self.log.forget_below(old.min(pinned).min(self.ledger.settled()));
+        self.matcher.settle(&self.log, old, verdict);
+        self.log.forget_below(old.min(pinned).min(self.matcher.settled()));
         self.log_end.forget_before(moment);
         self.confirmed.forget_before(moment);
         self.durable.forget_before(moment);
     }
 
-    /// The whole log has been told, so whatever still waits for it is wrong.
+    /// The whole log is recorded, so whatever still waits for it is wrong.
     pub fn finish(&mut self, verdict: &mut Verdict) {
-        self.ledger.settle(&self.log, u64::MAX, verdict);
+        self.matcher.settle(&self.log, u64::MAX, verdict);
         for (offset, sightings) in std::mem::take(&mut self.waiting) {
             let (store, end, at) = (self.store, self.log.end(), Seconds(sightings[0].0));
             let summary =
@@ -199,15 +205,15 @@ impl Partition {
         }
     }
 
-    fn compare(&self, at: Micros, sighting: &Sighting, verdict: &mut Verdict) {
-        match *sighting {
-            Sighting::Read { offset, query, ref rows, .. } => {
+    fn compare(&self, at: Micros, node_call: &NodeCall, verdict: &mut Verdict) {
+        match *node_call {
+            NodeCall::Read { offset, query, ref rows, .. } => {
                 self.compare_read(at, offset, query, rows, verdict);
             }
-            Sighting::Segment { start, end, digest: Some(digest), .. } => {
+            NodeCall::Segment { start, end, digest: Some(digest), .. } => {
                 self.compare_segment(at, start, end, digest, verdict);
             }
-            Sighting::Granted { state, .. } | Sighting::Offsets(state) => {
+            NodeCall::Granted { state, .. } | NodeCall::Offsets(state) => {
                 self.compare_stream_time(at, state, verdict);
             }
             _ => {}

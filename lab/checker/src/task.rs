@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use crate::owner::Owner;
 use crate::partition::Partition;
-use crate::verdict::{Seconds, Trail};
-use crate::{Act, Micros, OwnerId, Promise, Sighting, Verdict, Write};
+use crate::verdict::{RecentEvents, Seconds};
+use crate::{Micros, NodeCall, OwnerId, OwnerOp, Promise, Verdict, Write};
 
 const REMEMBERED_OPENS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Task {
-    pub trail: Trail,
+    pub recent: RecentEvents,
     partitions: Vec<Partition>,
     owners: BTreeMap<OwnerId, Owner>,
     /// The stores' epochs of recent owners, by the order in which the log fenced them.
@@ -25,24 +25,25 @@ impl Task {
         Self { partitions, ..Self::default() }
     }
 
-    pub fn act(&mut self, at: Micros, id: OwnerId, act: Act, verdict: &mut Verdict) {
-        match &act {
-            Act::Opened { began, log_epoch, epochs, ends, .. } => {
-                self.trail.push(at, format_args!("{id} opened with epochs {epochs:?} at {ends:?}"));
+    pub fn op(&mut self, at: Micros, id: OwnerId, op: OwnerOp, verdict: &mut Verdict) {
+        match &op {
+            OwnerOp::Opened { began, log_epoch, epochs, ends, .. } => {
+                self.recent
+                    .push(at, format_args!("{id} opened with epochs {epochs:?} at {ends:?}"));
                 self.check_succession(at, *log_epoch, epochs, verdict);
                 self.check_nothing_lost(*began, ends, verdict);
                 self.owners.insert(id, Owner::new(id, ends.clone()));
             }
-            Act::Confirmed(ends) => {
+            OwnerOp::Confirmed(ends) => {
                 for (partition, &end) in self.partitions.iter_mut().zip(ends) {
                     partition.confirmed.raise(at, end);
                 }
             }
-            Act::Closed(why) => self.trail.push(at, format_args!("{id} closed: {why}")),
+            OwnerOp::Closed(why) => self.recent.push(at, format_args!("{id} closed: {why}")),
             _ => {}
         }
         let owner = self.owners.get_mut(&id).expect("an owner opens first, and closes last");
-        owner.push(at, act);
+        owner.push(at, op);
         owner.advance(&mut self.partitions, verdict);
     }
 
@@ -50,7 +51,7 @@ impl Task {
         let open = self.owners.iter().filter(|(_, owner)| !owner.is_closed());
         let ids: Vec<_> = open.map(|(&id, _)| id).filter(|id| id.process == process).collect();
         for id in ids {
-            self.act(at, id, Act::Closed("its process ended".into()), verdict);
+            self.op(at, id, OwnerOp::Closed("its process ended".into()), verdict);
         }
     }
 
@@ -66,18 +67,18 @@ impl Task {
         self.advance(verdict);
     }
 
-    pub fn sight(
+    pub fn observe_call(
         &mut self,
         at: Micros,
         store: usize,
         sent: Micros,
-        sighting: Sighting,
+        node_call: NodeCall,
         verdict: &mut Verdict,
     ) {
-        if sighting == Sighting::Dropped {
-            self.trail.push(at, format_args!("store {store} was dropped"));
+        if node_call == NodeCall::Dropped {
+            self.recent.push(at, format_args!("store {store} was dropped"));
         }
-        self.partitions[store].sight(sent, at, sighting, verdict);
+        self.partitions[store].observe_call(sent, at, node_call, verdict);
     }
 
     pub fn forget_before(&mut self, moment: Micros, verdict: &mut Verdict) {
@@ -90,10 +91,10 @@ impl Task {
     }
 
     pub fn finish(&mut self, verdict: &mut Verdict) {
-        // Each owner that gets on may let the ledger settle what the next one waits for.
+        // One owner's progress may let the commit matcher reach what the next one waits for.
         for _ in 0..self.owners.len() {
             for partition in &mut self.partitions {
-                partition.ledger.settle(&partition.log, 0, verdict);
+                partition.matcher.settle(&partition.log, 0, verdict);
             }
             self.advance(verdict);
         }

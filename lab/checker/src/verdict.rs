@@ -7,7 +7,7 @@ use crate::Micros;
 
 /// One bug tends to show thousands of times. Beyond this many of a promise, they are only counted.
 const MAX_SHOWN_PER_PROMISE: usize = 10;
-const TRAIL_LINES: usize = 8;
+const RECENT_EVENTS: usize = 8;
 
 /// What a violation breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,11 +83,11 @@ impl Verdict {
 
 /// The last few notable events.
 #[derive(Default)]
-pub(crate) struct Trail(VecDeque<String>);
+pub(crate) struct RecentEvents(VecDeque<String>);
 
-impl Trail {
+impl RecentEvents {
     pub fn push(&mut self, at: Micros, line: impl fmt::Display) {
-        if self.0.len() == TRAIL_LINES {
+        if self.0.len() == RECENT_EVENTS {
             self.0.pop_front();
         }
         self.0.push_back(format!("{} {line}", Seconds(at)));

@@ -1,15 +1,16 @@
-//! Feeds mutated bytes to everything in Tidemark that decodes any.
+//! A mutation fuzzer for everything in Tidemark that decodes bytes.
 //!
-//! A [`Target`] builds good inputs with the real code, spoils them (`mutation`, `protobuf`), and
-//! checks what comes of it. It runs in rounds, each of which follows from one seed. A `round` fails
-//! on a wrong answer, on a panic in any of its tasks, and on an input that takes too much `memory`.
+//! A [`Target`] builds valid inputs with the real code, mutates them (`mutation`,
+//! `protobuf_mutation`), and checks the outcome. It runs in rounds, each determined by one seed. A
+//! `round` fails on a wrong answer, on a panic in any of its tasks, and on an input that allocates
+//! too much (`counting_allocator`).
 
-mod bucket;
-mod memory;
+mod counting_allocator;
+mod memory_bucket;
 mod mutation;
-mod protobuf;
+mod protobuf_mutation;
 mod round;
 mod targets;
 
-pub use crate::round::{Round, Tally, Target};
+pub use crate::round::{Round, Target, Totals};
 pub use crate::targets::TARGETS;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use clap::Parser;
 use clap::builder::PossibleValuesParser;
 use parking_lot::Mutex;
-use tidemark_fuzz::{TARGETS, Tally, Target};
+use tidemark_fuzz::{TARGETS, Target, Totals};
 
 /// A target is given up after this many failed rounds.
 const MAX_FAILURES: usize = 10;
@@ -34,7 +34,7 @@ fn main() -> ExitCode {
     let mut code = ExitCode::SUCCESS;
     println!("{:<20} {:>10} {:>10} {:>12}", "target", "inputs", "accepted", "peak bytes");
     for target in TARGETS.iter().filter(chosen) {
-        let (Tally { inputs, accepted, peak_bytes }, failed) = run(target, &args);
+        let (Totals { inputs, accepted, peak_bytes }, failed) = run(target, &args);
         println!("{:<20} {inputs:>10} {accepted:>10} {peak_bytes:>12}", target.name);
         for seed in failed {
             println!("  failed; to repeat: {} --seed {seed} --scale 0", target.name);
@@ -44,10 +44,10 @@ fn main() -> ExitCode {
     code
 }
 
-/// Gives the tally of the rounds that passed, and the seeds of the others.
-fn run(target: &'static Target, args: &Args) -> (Tally, Vec<u64>) {
+/// Returns the totals of the rounds that passed, and the seeds of the others.
+fn run(target: &'static Target, args: &Args) -> (Totals, Vec<u64>) {
     let rounds = ((target.rounds as f64 * args.scale) as u64).max(1);
-    let (next, results) = (AtomicU64::new(0), Mutex::new((Tally::default(), Vec::new())));
+    let (next, results) = (AtomicU64::new(0), Mutex::new((Totals::default(), Vec::new())));
     let work = || {
         while let round = next.fetch_add(1, Ordering::Relaxed)
             && round < rounds
@@ -55,7 +55,7 @@ fn run(target: &'static Target, args: &Args) -> (Tally, Vec<u64>) {
         {
             let seed = args.seed.wrapping_add(round);
             match target.round(seed) {
-                Some(tally) => results.lock().0 += tally,
+                Some(totals) => results.lock().0 += totals,
                 None => results.lock().1.push(seed),
             }
         }

@@ -1,4 +1,4 @@
-//! Ways to spoil bytes, which favour what lengths, counts and offsets are made of.
+//! Byte mutations, biased towards the boundary values of lengths, counts and offsets.
 
 use std::ops::Range;
 
@@ -23,7 +23,7 @@ pub fn changes(random: &mut Rng) -> u32 {
 }
 
 /// Changes `bytes`, and perhaps their length.
-pub fn spoil(random: &mut Rng, bytes: &mut Vec<u8>) {
+pub fn mutate(random: &mut Rng, bytes: &mut Vec<u8>) {
     for _ in 0..changes(random) {
         let part = part(random, bytes.len());
         match random.u32(..12) {
@@ -47,7 +47,7 @@ pub fn spoil(random: &mut Rng, bytes: &mut Vec<u8>) {
     }
 }
 
-/// Changes `bytes` where they are.
+/// Changes `bytes` in place.
 pub fn overwrite(random: &mut Rng, bytes: &mut [u8]) {
     for _ in 0..changes(random) {
         overwrite_once(random, bytes);

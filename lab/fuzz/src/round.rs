@@ -1,4 +1,4 @@
-//! Some inputs in a row, on a thread and a clock of their own.
+//! One round: a series of inputs, on a thread and a clock of their own.
 
 use std::cell::Cell;
 use std::ops::AddAssign;
@@ -8,9 +8,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::LocalBoxFuture;
 
-use crate::memory;
+use crate::counting_allocator;
 
-/// A round takes well under a second. One that takes this long is going round in circles.
+/// A round takes well under a second. One that takes this long is in an endless loop.
 const ROUND_LIMIT: Duration = Duration::from_secs(120);
 
 thread_local! {
@@ -33,7 +33,7 @@ pub struct Target {
 
 /// What some rounds have done.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Tally {
+pub struct Totals {
     /// How many inputs there were.
     pub inputs: u64,
     /// How many of them got past the decoder. Too few would mean that little was tested.
@@ -47,12 +47,12 @@ pub struct Round {
     /// The source of all choices.
     pub random: Rng,
     target: &'static Target,
-    tally: Tally,
+    totals: Totals,
 }
 
 impl Target {
     /// Runs the round that follows from `seed`. If it fails, stderr says why.
-    pub fn round(&'static self, seed: u64) -> Option<Tally> {
+    pub fn round(&'static self, seed: u64) -> Option<Totals> {
         // Tokio swallows the panic of a task that nobody waits for.
         static HOOK: Once = Once::new();
         HOOK.call_once(|| {
@@ -65,12 +65,12 @@ impl Target {
         let (finish, finished) = mpsc::channel();
         let run = move || {
             let mut round =
-                Round { random: Rng::with_seed(seed), target: self, tally: Tally::default() };
+                Round { random: Rng::with_seed(seed), target: self, totals: Totals::default() };
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().start_paused(true).build().expect("no runtime");
             runtime.block_on((self.run)(&mut round));
             drop(runtime);
-            let _ = finish.send((!PANICKED.get()).then_some(round.tally));
+            let _ = finish.send((!PANICKED.get()).then_some(round.totals));
         };
         let thread = std::thread::Builder::new().name(format!("{} --seed {seed}", self.name));
         thread.spawn(run).expect("no thread");
@@ -83,25 +83,25 @@ impl Target {
 }
 
 impl Round {
-    /// Judges the input before, and tells whether there is to be another.
+    /// Checks the previous input, and returns whether there is to be another.
     pub fn wants_input(&mut self) -> bool {
-        let (bytes, input) = (memory::take_peak_bytes(), self.tally.inputs);
+        let (bytes, input) = (counting_allocator::take_peak_bytes(), self.totals.inputs);
         if input > 0 && !PANICKED.get() {
             assert!(bytes <= self.target.limit_bytes, "input {input} took {bytes} bytes");
-            self.tally.peak_bytes = self.tally.peak_bytes.max(bytes);
+            self.totals.peak_bytes = self.totals.peak_bytes.max(bytes);
         }
         let wanted = input < self.target.round_inputs && !PANICKED.get();
-        self.tally.inputs += u64::from(wanted);
+        self.totals.inputs += u64::from(wanted);
         wanted
     }
 
     /// Notes whether the present input got past the decoder.
     pub fn note(&mut self, accepted: bool) {
-        self.tally.accepted += u64::from(accepted);
+        self.totals.accepted += u64::from(accepted);
     }
 }
 
-impl AddAssign for Tally {
+impl AddAssign for Totals {
     fn add_assign(&mut self, other: Self) {
         self.inputs += other.inputs;
         self.accepted += other.accepted;

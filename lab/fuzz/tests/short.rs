@@ -1,15 +1,15 @@
 //! A short run of every target, and proof that a round can fail.
 
-use tidemark_fuzz::{TARGETS, Tally, Target};
+use tidemark_fuzz::{TARGETS, Target, Totals};
 
 #[test]
 fn every_target_survives_a_short_run_that_reaches_behind_its_decoder() {
     for target in TARGETS {
-        let mut tally = Tally::default();
+        let mut totals = Totals::default();
         for seed in 0..target.rounds.div_ceil(500) {
-            tally += target.round(seed).unwrap_or_else(|| panic!("{} --seed {seed}", target.name));
+            totals += target.round(seed).unwrap_or_else(|| panic!("{} --seed {seed}", target.name));
         }
-        assert!(tally.accepted * 100 >= tally.inputs, "{}: {tally:?}", target.name);
+        assert!(totals.accepted * 100 >= totals.inputs, "{}: {totals:?}", target.name);
     }
 }
 

@@ -1,4 +1,4 @@
-//! One life of a process, from its start to its exit.
+//! One run of a process, from its start to its exit.
 
 use std::io;
 use std::os::unix::process::{CommandExt, parent_id};

@@ -150,7 +150,7 @@ impl Cluster {
         urls.collect::<Vec<_>>().join(",")
     }
 
-    /// The bucket, to look into it or to damage it. Panics unless there is just one S3 process.
+    /// The bucket, to inspect or corrupt it. Panics unless there is just one S3 process.
     pub fn storage(&self) -> Storage {
         assert_eq!(self.s3.len(), 1, "the objects are spread over several processes");
         let bucket = Cloud::open(&self.storage_url(), Env::system()).expect("the URL is ours");

@@ -18,7 +18,7 @@ pub struct History {
     pub spans: Vec<Span>,
 }
 
-/// One offset or several in a row that share a fate.
+/// Consecutive offsets with the same outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Span {
     /// Committed records: the first is at `offset`, and each takes one.

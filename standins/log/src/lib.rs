@@ -1,25 +1,25 @@
-//! A stand-in for a transactional log with Kafka's meaning.
+//! A stand-in for a transactional log with Kafka's semantics.
 //!
-//! A request goes from the `client` as a `message` in a `frame` to the `server`. There the `ledger`,
-//! which does no I/O, decides it, and the `journal` syncs it before anybody hears of it. `recovery`
-//! passes the journal through the ledger again.
+//! A request goes from the `client` as a `message` in a `frame` to the `server`. There the shard's
+//! `state` machine, which does no I/O, decides it, and the `wal` syncs it before it is answered.
+//! `recovery` replays the write-ahead log through the state machine.
 
 mod client;
 mod history;
-mod journal;
 mod server;
+mod wal;
 
 // These do no I/O, and are public only for the fuzzer.
 #[doc(hidden)]
 pub mod frame;
 #[doc(hidden)]
-pub mod layout;
-#[doc(hidden)]
-pub mod ledger;
-#[doc(hidden)]
 pub mod message;
 #[doc(hidden)]
 pub mod recovery;
+#[doc(hidden)]
+pub mod state;
+#[doc(hidden)]
+pub mod wal_format;
 
 pub use crate::client::LogClient;
 pub use crate::history::{History, Span};

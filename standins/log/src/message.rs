@@ -16,11 +16,11 @@ pub struct ShardId(pub u64);
 
 /// The shards of one log, in the order that decides where a task lives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster(pub Vec<ShardId>);
+pub struct ShardList(pub Vec<ShardId>);
 
-impl Roster {
+impl ShardList {
     /// Whether `id` is at `index`, and no shard is there twice.
-    pub fn seats(&self, id: ShardId, index: usize) -> bool {
+    pub fn has_at(&self, id: ShardId, index: usize) -> bool {
         self.0.get(index) == Some(&id) && BTreeSet::from_iter(&self.0).len() == self.0.len()
     }
 }
@@ -31,12 +31,12 @@ pub enum Request {
     Query(Query),
 }
 
-/// A request that is written to the journal, as it came, if it succeeds.
+/// A request that is written to the write-ahead log, as it came, if it succeeds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Opens every connection. The first one fixes the shard's place for good.
+    /// Opens every connection. The first one fixes the shard's index for good.
     Join {
-        roster: Roster,
+        shard_list: ShardList,
         index: usize,
     },
     Fence {
@@ -94,7 +94,7 @@ pub type Answer = Result<Reply, Refusal>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Done,
-    Identity(ShardId, Option<Roster>),
+    Identity(ShardId, Option<ShardList>),
     Owned {
         epoch: LogEpoch,
         position: Option<u64>,
@@ -128,14 +128,14 @@ pub struct Bounds {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Piece {
-    Committed(Batch, Place),
+    Committed(Batch, WalPosition),
     Aborted { count: u32 },
     Marker(LogEpoch, Outcome),
 }
 
-/// A byte of the journal.
+/// A position in the write-ahead log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
+pub struct WalPosition {
     pub file: u64,
     pub byte: u64,
 }

@@ -1,8 +1,8 @@
 //! One bucket: a folder with a file for each object, and an index of them in memory.
 //!
-//! A write claims its key, checks its condition, changes the folder, syncs it, and only then
-//! changes the index and lets the key go. Reads of a claimed key wait, and listings see only the
-//! index. So conditions are atomic, and nobody sees a write that a power loss could undo.
+//! A write locks its key, checks its condition, changes the folder, syncs it, and only then changes
+//! the index and unlocks the key. Reads of a locked key wait, and listings see only the index. So
+//! conditions are atomic, and nobody sees a write that a power loss could undo.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
@@ -31,10 +31,10 @@ pub struct Bucket {
 struct State {
     index: Index,
     stored_bytes: u64,
-    claimed: HashSet<String>,
+    locked: HashSet<String>,
 }
 
-struct Claim<'a> {
+struct KeyLock<'a> {
     bucket: &'a Bucket,
     keys: &'a [String],
 }
@@ -58,7 +58,7 @@ impl Bucket {
     /// An object and its file, which stays readable whatever happens to the key.
     pub fn get(&self, key: &str) -> Result<(Arc<Object>, File)> {
         let mut state = self.state.lock();
-        self.released.wait_while(&mut state, |state| state.claimed.contains(key));
+        self.released.wait_while(&mut state, |state| state.locked.contains(key));
         let object = state.index.get(key).ok_or_else(|| Code::NoSuchKey.because("no such key"))?;
         let flags = OFlags::RDONLY | OFlags::CLOEXEC;
         Ok((object.clone(), openat(&self.folder, file_name(key), flags, Mode::empty())?.into()))
@@ -66,7 +66,7 @@ impl Bucket {
 
     pub fn put(&self, sealed: Sealed, conditions: &Conditions) -> Result<Arc<Object>> {
         let object = Arc::new(sealed.object);
-        let _claim = self.claim(std::slice::from_ref(&object.key));
+        let _claim = self.lock(std::slice::from_ref(&object.key));
         conditions.check_write(self.find(&object.key).as_deref())?;
         renameat(CWD, &sealed.file.0, &self.folder, file_name(&object.key))?;
         sync(&self.folder);
@@ -83,7 +83,7 @@ impl Bucket {
         scratch: impl Fn() -> Scratch,
     ) -> Result<()> {
         let mut moved = BTreeMap::new();
-        let _claim = self.claim(keys);
+        let _claim = self.lock(keys);
         let outcome = keys.iter().try_for_each(|key| {
             let found = self.find(key);
             conditions.check_write(found.as_deref())?;
@@ -114,20 +114,20 @@ impl Bucket {
         self.with_index(|index| index.get(key).cloned())
     }
 
-    fn claim<'a>(&'a self, keys: &'a [String]) -> Claim<'a> {
+    fn lock<'a>(&'a self, keys: &'a [String]) -> KeyLock<'a> {
         let mut state = self.state.lock();
-        let taken = |state: &mut State| keys.iter().any(|key| state.claimed.contains(key));
+        let taken = |state: &mut State| keys.iter().any(|key| state.locked.contains(key));
         self.released.wait_while(&mut state, taken);
-        state.claimed.extend(keys.iter().cloned());
-        Claim { bucket: self, keys }
+        state.locked.extend(keys.iter().cloned());
+        KeyLock { bucket: self, keys }
     }
 }
 
-impl Drop for Claim<'_> {
+impl Drop for KeyLock<'_> {
     fn drop(&mut self) {
         let mut state = self.bucket.state.lock();
         for key in self.keys {
-            state.claimed.remove(key);
+            state.locked.remove(key);
         }
         self.bucket.released.notify_all();
     }

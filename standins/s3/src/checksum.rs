@@ -23,7 +23,7 @@ const CRCS: [(&str, CrcAlgorithm, usize); 3] = [
 pub struct Checksums {
     etag: Hash,
     crc: Option<(&'static str, crc_fast::Digest, usize)>,
-    claimed: Headers,
+    locked: Headers,
 }
 
 enum Hash {
@@ -39,12 +39,12 @@ impl Checksums {
             .find(|&(name, ..)| headers.contains_key(name) || trailer == Some(name))
             .map(|(name, algorithm, width)| (name, crc_fast::Digest::new(algorithm), width));
         let names = CRCS.into_iter().map(|(name, ..)| name).chain([CONTENT_MD5]);
-        let claimed: Headers =
+        let locked: Headers =
             names.filter_map(|name| Some((name.into(), header(headers, name)?.into()))).collect();
         let size_bytes = header(headers, "content-length").and_then(|size| size.parse().ok());
-        let fast = crc.is_none() && claimed.is_empty() && size_bytes > Some(MD5_MAX_BYTES);
+        let fast = crc.is_none() && locked.is_empty() && size_bytes > Some(MD5_MAX_BYTES);
         let etag = if fast { Hash::Fast(Box::default()) } else { Hash::Md5(Md5::new()) };
-        Self { etag, crc, claimed }
+        Self { etag, crc, locked }
     }
 
     pub fn update(&mut self, bytes: &[u8]) {
@@ -59,10 +59,10 @@ impl Checksums {
 
     /// The ETag, if the body is what its sender claimed.
     pub fn finish(mut self, trailers: Headers) -> Result<String> {
-        self.claimed.extend(trailers);
+        self.locked.extend(trailers);
         let check = |name: &str, sum: &[u8]| {
             let sum = BASE64_STANDARD.encode(sum);
-            if self.claimed.iter().any(|claim| claim.0 == name && claim.1 != sum) {
+            if self.locked.iter().any(|lock| lock.0 == name && lock.1 != sum) {
                 return Err(Code::BadDigest.because(format!("the body does not match {name}")));
             }
             Ok(())

@@ -1,4 +1,4 @@
-//! The ways in which the server can be told to misbehave.
+//! Fault injection: latency, errors, throttling, outages and lost answers.
 
 use std::fmt;
 use std::str::FromStr;
@@ -31,7 +31,7 @@ pub struct Faults {
     pub lost_answer_rate: f64,
     /// Puts that fail at once for their caller, and are carried out later all the same.
     pub late_put_rate: f64,
-    /// The longest that such a put is held back.
+    /// The longest that such a put is delayed.
     #[serde(with = "humantime_serde")]
     pub late_put_delay: Duration,
     /// Deletes get 403 AccessDenied, as under a policy that lacks the right.
@@ -58,9 +58,9 @@ pub struct Latency {
     pub max: Duration,
 }
 
-/// What the faults have in store for one request.
+/// The fault that was drawn for one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fate {
+pub(crate) enum DrawnFault {
     Served,
     Throttled,
     Failed,
@@ -78,18 +78,18 @@ impl Faults {
         Ok(())
     }
 
-    pub(crate) fn draw_fate(&self, kind: Kind) -> Fate {
+    pub(crate) fn draw(&self, kind: Kind) -> DrawnFault {
         let happens = |rate| fastrand::f64() < rate;
         if happens(self.error_rate) {
-            Fate::Failed
+            DrawnFault::Failed
         } else if kind == Kind::Delete && self.denies_deletes {
-            Fate::Denied
+            DrawnFault::Denied
         } else if kind == Kind::Put && happens(self.late_put_rate) {
-            Fate::Late(self.late_put_delay.mul_f64(fastrand::f64()))
+            DrawnFault::Late(self.late_put_delay.mul_f64(fastrand::f64()))
         } else if kind.writes() && happens(self.lost_answer_rate) {
-            Fate::AnswerLost
+            DrawnFault::AnswerLost
         } else {
-            Fate::Served
+            DrawnFault::Served
         }
     }
 

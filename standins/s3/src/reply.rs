@@ -1,4 +1,4 @@
-//! An answer on its way out.
+//! An HTTP response, whose body may stream from a file.
 
 use std::fs::File;
 use std::io;

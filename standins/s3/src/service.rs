@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::api::{Api, Received};
 use crate::counts::Kind;
 use crate::error::{Code, Result};
-use crate::faults::Fate;
+use crate::faults::DrawnFault;
 use crate::operation::Operation;
 use crate::payload::Payload;
 use crate::reply::Reply;
@@ -52,12 +52,13 @@ impl Service {
         self.counts.lock().of(kind).requests += 1;
         let (mut faults, mut arrived) = (self.faults.borrow().clone(), Instant::now());
         self.refuse_in_outage(&faults)?;
-        let fate = operation.as_ref().map_or(Fate::Served, |op| self.draw_fate(&faults, op));
-        let received = match (operation, fate) {
+        let drawn_fault =
+            operation.as_ref().map_or(DrawnFault::Served, |op| self.draw(&faults, op));
+        let received = match (operation, drawn_fault) {
             (Err(error), _) => Err(error),
-            (_, Fate::Throttled) => Err(Code::SlowDown.because("reduce your request rate")),
-            (_, Fate::Failed) => Err(Code::InternalError.because("a fault, as asked for")),
-            (_, Fate::Denied) => Err(Code::AccessDenied.because("a fault, as asked for")),
+            (_, DrawnFault::Throttled) => Err(Code::SlowDown.because("reduce your request rate")),
+            (_, DrawnFault::Failed) => Err(Code::InternalError.because("a fault, as asked for")),
+            (_, DrawnFault::Denied) => Err(Code::AccessDenied.because("a fault, as asked for")),
             (Ok(operation), _) => self.api.receive(operation, &mut payload).await,
         };
         payload.drain().await;
@@ -68,7 +69,7 @@ impl Service {
         }
 
         let sent = arrived + faults.travel_time(payload.received_bytes);
-        if let Fate::Late(delay) = fate {
+        if let DrawnFault::Late(delay) = drawn_fault {
             tokio::spawn(self.carry_out_at(sent + delay, received));
             return Err(hang_up());
         }
@@ -77,7 +78,7 @@ impl Service {
         let effect = sent + latency.mul_f64(fastrand::f64());
         let reply = self.clone().carry_out_at(effect, received).await;
         sleep_until(sent + latency + faults.travel_time(reply.size_bytes())).await;
-        if fate == Fate::AnswerLost {
+        if drawn_fault == DrawnFault::AnswerLost {
             return Err(hang_up());
         }
         self.counts.lock().of(kind).bytes += reply.size_bytes();
@@ -99,20 +100,20 @@ impl Service {
         Ok(())
     }
 
-    fn draw_fate(&self, faults: &Faults, operation: &Operation) -> Fate {
+    fn draw(&self, faults: &Faults, operation: &Operation) -> DrawnFault {
         let writes = operation.kind().writes();
         let limit = if writes { faults.prefix_writes_per_s } else { faults.prefix_reads_per_s };
         let admit =
             |limit| self.throttle.lock().admit(operation.prefix(), writes, limit, Instant::now());
         if !limit.is_none_or(admit) {
             self.counts.lock().throttled += 1;
-            return Fate::Throttled;
+            return DrawnFault::Throttled;
         }
-        let fate = faults.draw_fate(operation.kind());
-        if fate != Fate::Served {
+        let drawn_fault = faults.draw(operation.kind());
+        if drawn_fault != DrawnFault::Served {
             self.counts.lock().failed += 1;
         }
-        fate
+        drawn_fault
     }
 
     async fn carry_out_at(self: Arc<Self>, when: Instant, received: Result<Received>) -> Reply {

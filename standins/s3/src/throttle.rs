@@ -1,4 +1,4 @@
-//! The limit on each prefix's requests.
+//! S3's rate limit on each prefix, with a fixed window of one second.
 
 use std::collections::HashMap;
 use std::time::Duration;

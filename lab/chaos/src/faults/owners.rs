@@ -3,53 +3,55 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidemark_checker::Sighting;
+use tidemark_checker::NodeCall;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Strike, WAIT};
-use crate::claims::Thing;
+use super::{Injection, WAIT};
 use crate::clock::{eventually, until};
-use crate::crew::{Crew, WORKERS};
-use crate::message::{Duty, Order, Presence, Trap};
-use crate::rows::{self, STORES};
+use crate::row_encoding::{self, STORES};
+use crate::target_locks::Target;
+use crate::worker_pool::{WORKERS, WorkerPool};
+use crate::worker_protocol::{Assignment, Failpoint, Presence, WorkerCommand};
 
 /// Long enough for a request that is on its way to arrive.
 const MOMENT: Duration = Duration::from_millis(200);
 
-/// A trap that is armed until this is dropped.
+/// A failpoint that is armed until this is dropped.
 struct Armed<'a> {
-    crew: &'a Crew,
+    pool: &'a WorkerPool,
     worker: usize,
     task: u32,
-    trap: Trap,
+    failpoint: Failpoint,
     sprung_before: Option<u64>,
 }
 
 impl<'a> Armed<'a> {
-    fn new(crew: &'a Crew, worker: usize, task: u32, trap: Trap) -> Self {
-        let sprung_before = crew.seat(task, worker).sprung.get(&trap).copied();
-        crew.order(worker, task, Order::Arm(trap));
-        Self { crew, worker, task, trap, sprung_before }
+    fn new(pool: &'a WorkerPool, worker: usize, task: u32, failpoint: Failpoint) -> Self {
+        let sprung_before = pool.on_worker(task, worker).triggered.get(&failpoint).copied();
+        pool.command(worker, task, WorkerCommand::Arm(failpoint));
+        Self { pool, worker, task, failpoint, sprung_before }
     }
 
-    async fn sprung(&self) -> Result<()> {
-        let count = || self.crew.seat(self.task, self.worker).sprung.get(&self.trap).copied();
-        let sprung = until(WAIT, || count() != self.sprung_before).await;
-        ensure!(sprung, "the {:?} trap did not spring", self.trap);
+    async fn triggered(&self) -> Result<()> {
+        let count =
+            || self.pool.on_worker(self.task, self.worker).triggered.get(&self.failpoint).copied();
+        let triggered = until(WAIT, || count() != self.sprung_before).await;
+        ensure!(triggered, "the {:?} failpoint did not trigger", self.failpoint);
         Ok(())
     }
 
-    /// Has what the trap held delivered, as soon as the worker runs. A newer owner must have opened.
+    /// Delivers what the failpoint has delayed, as soon as the worker runs. A newer owner must have
+    /// opened.
     fn deliver(&self) -> impl Future<Output = Result<()>> {
-        let count = || self.crew.seat(self.task, self.worker).deliveries;
+        let count = || self.pool.on_worker(self.task, self.worker).deliveries;
         let before = count();
-        self.crew.order(
+        self.pool.command(
             self.worker,
             self.task,
-            Order::Release { trap: self.trap, superseded: true },
+            WorkerCommand::Release { failpoint: self.failpoint, superseded: true },
         );
         async move {
-            ensure!(until(WAIT, || count() > before).await, "no node answered what was held");
+            ensure!(until(WAIT, || count() > before).await, "no node answered what was delayed");
             Ok(())
         }
     }
@@ -57,149 +59,153 @@ impl<'a> Armed<'a> {
 
 impl Drop for Armed<'_> {
     fn drop(&mut self) {
-        self.crew.order(
+        self.pool.command(
             self.worker,
             self.task,
-            Order::Release { trap: self.trap, superseded: false },
+            WorkerCommand::Release { failpoint: self.failpoint, superseded: false },
         );
     }
 }
 
-impl Strike<'_> {
-    /// The least busy worker that does not have the task open, and that no fault has.
+impl Injection<'_> {
+    /// The least busy worker that does not have the task open, and that no fault has locked.
     fn vacant_worker(&self, task: u32) -> Result<usize> {
-        let (crew, claims) = (&self.stage.crew, &self.stage.claims);
-        let post = crew.post(task);
+        let (pool, locks) = (&self.context.pool, &self.context.locks);
+        let task_state = pool.task_state(task);
         let vacant = |&worker: &usize| {
-            let absent = post.worker != worker && post.seats[worker].presence == Presence::Absent;
-            absent && claims.is_free(Thing::Worker(worker))
+            let absent = task_state.worker != worker
+                && task_state.on_workers[worker].presence == Presence::Absent;
+            absent && locks.is_free(Target::Worker(worker))
         };
         let workers = (0..WORKERS).filter(vacant);
-        workers.min_by_key(|&worker| crew.tasks_of(worker).len()).context("no worker is vacant")
+        workers.min_by_key(|&worker| pool.tasks_of(worker).len()).context("no worker is vacant")
     }
 
     /// Moves the task, and waits until it is open there.
-    pub(super) async fn hand_over(&self, task: u32, former: Duty) -> Result<()> {
-        let (crew, worker) = (&self.stage.crew, self.vacant_worker(task)?);
-        let before = crew.seat(task, worker).opens;
-        self.remark(format_args!("task {task} goes to worker-{worker}")).await;
-        crew.assign(task, worker, former);
-        ensure!(until(WAIT, || crew.seat(task, worker).opens > before).await, "it did not open");
+    pub(super) async fn hand_over(&self, task: u32, former: Assignment) -> Result<()> {
+        let (pool, worker) = (&self.context.pool, self.vacant_worker(task)?);
+        let before = pool.on_worker(task, worker).opens;
+        self.note(format_args!("task {task} goes to worker-{worker}")).await;
+        pool.assign(task, worker, former);
+        ensure!(
+            until(WAIT, || pool.on_worker(task, worker).opens > before).await,
+            "it did not open"
+        );
         Ok(())
     }
 
-    /// Moves a worker's tasks, except those that a fault has, as a rebalance would.
+    /// Moves a worker's tasks, except those that a fault has locked, as a rebalance would.
     fn evacuate(&self, worker: usize) {
-        for task in self.stage.crew.tasks_of(worker) {
-            if self.stage.claims.is_free(Thing::Task(task))
+        for task in self.context.pool.tasks_of(worker) {
+            if self.context.locks.is_free(Target::Task(task))
                 && let Ok(to) = self.vacant_worker(task)
             {
-                self.stage.crew.assign(task, to, Duty::Linger);
+                self.context.pool.assign(task, to, Assignment::Zombie);
             }
         }
     }
 
     async fn kill_worker(&mut self, worker: usize) -> Result<()> {
-        let crew = &self.stage.crew;
-        self.remark(format_args!("worker-{worker}")).await;
-        self.stage.expect_alive(&crew.members[worker].process).await;
-        crew.kill(worker).await;
+        let pool = &self.context.pool;
+        self.note(format_args!("worker-{worker}")).await;
+        self.context.expect_alive(&pool.members[worker].process).await;
+        pool.kill(worker).await;
         if self.rng.bool() {
             self.evacuate(worker);
         }
-        self.linger(1).await;
-        crew.restart(worker).await
+        self.wait_a_while(1).await;
+        pool.restart(worker).await
     }
 
     /// Drops one of the task's stores, and waits until its owner has made it again.
     pub(super) async fn drop_and_remake(&mut self, task: u32) -> Result<()> {
-        ensure!(!rows::is_trimmed(task), "the log no longer covers task {task}");
-        let (stage, store) = (self.stage, self.rng.usize(..STORES.len()));
-        let (partition, sent) = (stage.partition(task, store), stage.clock.now());
-        self.remark(format_args!("{partition} is dropped")).await;
-        stage.client.drop_store(&partition).await?;
-        stage.sight(task, store, sent, Sighting::Dropped).await;
-        eventually(WAIT, || stage.describe(task, store)).await.map(drop)
+        ensure!(!row_encoding::is_trimmed(task), "the log no longer covers task {task}");
+        let (context, store) = (self.context, self.rng.usize(..STORES.len()));
+        let (partition, sent) = (context.partition(task, store), context.clock.now());
+        self.note(format_args!("{partition} is dropped")).await;
+        context.client.drop_store(&partition).await?;
+        context.record_call(task, store, sent, NodeCall::Dropped).await;
+        eventually(WAIT, || context.describe(task, store)).await.map(drop)
     }
 }
 
-pub(super) async fn move_task(mut strike: Strike<'_>, former: Duty) -> Result<()> {
-    let (task, _claim) = strike.task()?;
-    strike.hand_over(task, former).await
+pub(super) async fn move_task(mut injection: Injection<'_>, former: Assignment) -> Result<()> {
+    let (task, _lock) = injection.task()?;
+    injection.hand_over(task, former).await
 }
 
-pub(super) async fn kill(mut strike: Strike<'_>) -> Result<()> {
-    let (worker, _claim) = strike.worker()?;
-    ensure!(!strike.stage.crew.tasks_of(worker).is_empty(), "the worker has no task");
-    strike.kill_worker(worker).await
+pub(super) async fn kill(mut injection: Injection<'_>) -> Result<()> {
+    let (worker, _lock) = injection.worker()?;
+    ensure!(!injection.context.pool.tasks_of(worker).is_empty(), "the worker has no task");
+    injection.kill_worker(worker).await
 }
 
-pub(super) async fn stop(mut strike: Strike<'_>) -> Result<()> {
-    let (crew, (worker, _claim)) = (&strike.stage.crew, strike.worker()?);
-    ensure!(!crew.tasks_of(worker).is_empty(), "the worker has no task");
-    crew.members[worker].process.pause();
-    if strike.rng.u8(..4) != 0 {
-        strike.evacuate(worker);
+pub(super) async fn stop(mut injection: Injection<'_>) -> Result<()> {
+    let (pool, (worker, _lock)) = (&injection.context.pool, injection.worker()?);
+    ensure!(!pool.tasks_of(worker).is_empty(), "the worker has no task");
+    pool.members[worker].process.pause();
+    if injection.rng.u8(..4) != 0 {
+        injection.evacuate(worker);
     }
-    strike.stop_for_a_while(&crew.members[worker].process, 3).await;
+    injection.stop_for_a_while(&pool.members[worker].process, 3).await;
     Ok(())
 }
 
-pub(super) async fn kill_before_segment(mut strike: Strike<'_>) -> Result<()> {
-    let (crew, (task, _claim)) = (&strike.stage.crew, strike.task()?);
-    let worker = crew.post(task).worker;
-    let _worker = strike.stage.claims.take([Thing::Worker(worker)])?;
-    let segment = Armed::new(crew, worker, task, Trap::Segment);
-    segment.sprung().await?;
-    strike.kill_worker(worker).await
+pub(super) async fn kill_before_segment(mut injection: Injection<'_>) -> Result<()> {
+    let (pool, (task, _lock)) = (&injection.context.pool, injection.task()?);
+    let worker = pool.task_state(task).worker;
+    let _worker = injection.context.locks.take([Target::Worker(worker)])?;
+    let segment = Armed::new(pool, worker, task, Failpoint::Segment);
+    segment.triggered().await?;
+    injection.kill_worker(worker).await
 }
 
-/// A trap that does all its work inside the worker.
-pub(super) async fn spring(mut strike: Strike<'_>, trap: Trap) -> Result<()> {
-    let (crew, (task, _claim)) = (&strike.stage.crew, strike.task()?);
-    strike.remark(format_args!("task {task}")).await;
-    Armed::new(crew, crew.post(task).worker, task, trap).sprung().await
+/// Triggers a failpoint that does all its work inside the worker.
+pub(super) async fn trigger(mut injection: Injection<'_>, failpoint: Failpoint) -> Result<()> {
+    let (pool, (task, _lock)) = (&injection.context.pool, injection.task()?);
+    injection.note(format_args!("task {task}")).await;
+    Armed::new(pool, pool.task_state(task).worker, task, failpoint).triggered().await
 }
 
-/// The new owner's replay is held, so that the old one's segment starts at the applied offset.
-pub(super) async fn wake_old_owner(mut strike: Strike<'_>) -> Result<()> {
-    let (crew, (task, _claim)) = (&strike.stage.crew, strike.task()?);
-    let old = crew.post(task).worker;
-    let _worker = strike.stage.claims.take([Thing::Worker(old)])?;
-    let segment = Armed::new(crew, old, task, Trap::Segment);
-    segment.sprung().await?;
-    strike.remark(format_args!("worker-{old} stops with a segment of task {task}")).await;
-    crew.members[old].process.pause();
-    let wakes_at = Instant::now() + strike.long();
-    strike.evacuate(old);
+/// The new owner's replay is delayed, so that the old one's segment starts at the applied offset.
+pub(super) async fn wake_old_owner(mut injection: Injection<'_>) -> Result<()> {
+    let (pool, (task, _lock)) = (&injection.context.pool, injection.task()?);
+    let old = pool.task_state(task).worker;
+    let _worker = injection.context.locks.take([Target::Worker(old)])?;
+    let segment = Armed::new(pool, old, task, Failpoint::Segment);
+    segment.triggered().await?;
+    injection.note(format_args!("worker-{old} stops with a segment of task {task}")).await;
+    pool.members[old].process.pause();
+    let wakes_at = Instant::now() + injection.long();
+    injection.evacuate(old);
     sleep_until(wakes_at).await;
     let taken_over = async {
-        let new = strike.vacant_worker(task)?;
-        let replay = Armed::new(crew, new, task, Trap::Replay);
-        crew.assign(task, new, Duty::Linger);
-        replay.sprung().await?;
+        let new = injection.vacant_worker(task)?;
+        let replay = Armed::new(pool, new, task, Failpoint::Replay);
+        pool.assign(task, new, Assignment::Zombie);
+        replay.triggered().await?;
         sleep(MOMENT).await;
         anyhow::Ok((replay, segment.deliver()))
     };
     let taken_over = taken_over.await;
-    crew.members[old].process.resume();
+    pool.members[old].process.resume();
     let (_replay, delivered) = taken_over?;
     delivered.await
 }
 
-pub(super) async fn wake_with_primary(mut strike: Strike<'_>) -> Result<()> {
-    let (crew, (task, _claim)) = (&strike.stage.crew, strike.task()?);
-    let old = crew.post(task).worker;
-    let _worker = strike.stage.claims.take([Thing::Worker(old)])?;
-    let (node, _node) = strike.primary(task).await?;
-    let segment = Armed::new(crew, old, task, Trap::Segment);
-    segment.sprung().await?;
-    let (owner, primary) = (&crew.members[old].process, &node.server.process);
-    strike.remark(format_args!("worker-{old} and {} stop", primary.spec().name)).await;
+pub(super) async fn wake_with_primary(mut injection: Injection<'_>) -> Result<()> {
+    let (pool, (task, _lock)) = (&injection.context.pool, injection.task()?);
+    let old = pool.task_state(task).worker;
+    let _worker = injection.context.locks.take([Target::Worker(old)])?;
+    let (node, _node) = injection.primary(task).await?;
+    let segment = Armed::new(pool, old, task, Failpoint::Segment);
+    segment.triggered().await?;
+    let (owner, primary) = (&pool.members[old].process, &node.server.process);
+    injection.note(format_args!("worker-{old} and {} stop", primary.spec().name)).await;
     owner.pause();
     primary.pause();
-    strike.evacuate(old);
-    let delivered = strike.hand_over(task, Duty::Linger).await.map(|()| segment.deliver());
+    injection.evacuate(old);
+    let delivered = injection.hand_over(task, Assignment::Zombie).await.map(|()| segment.deliver());
     // The segment waits in the primary's socket, to be the first thing that it sees.
     owner.resume();
     sleep(MOMENT).await;
@@ -207,17 +213,17 @@ pub(super) async fn wake_with_primary(mut strike: Strike<'_>) -> Result<()> {
     delivered?.await
 }
 
-pub(super) async fn open_late(mut strike: Strike<'_>) -> Result<()> {
-    let (crew, (task, _claim)) = (&strike.stage.crew, strike.task()?);
-    let zombie = strike.vacant_worker(task)?;
-    let open = Armed::new(crew, zombie, task, Trap::Open);
-    crew.assign(task, zombie, Duty::Leave);
-    open.sprung().await?;
-    strike.hand_over(task, Duty::Linger).await?;
+pub(super) async fn open_late(mut injection: Injection<'_>) -> Result<()> {
+    let (pool, (task, _lock)) = (&injection.context.pool, injection.task()?);
+    let zombie = injection.vacant_worker(task)?;
+    let open = Armed::new(pool, zombie, task, Failpoint::Open);
+    pool.assign(task, zombie, Assignment::Leave);
+    open.triggered().await?;
+    injection.hand_over(task, Assignment::Zombie).await?;
     open.deliver().await
 }
 
-pub(super) async fn drop_store(mut strike: Strike<'_>) -> Result<()> {
-    let (task, _claim) = strike.task()?;
-    strike.drop_and_remake(task).await
+pub(super) async fn drop_store(mut injection: Injection<'_>) -> Result<()> {
+    let (task, _lock) = injection.task()?;
+    injection.drop_and_remake(task).await
 }

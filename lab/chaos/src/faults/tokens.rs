@@ -1,4 +1,4 @@
-//! Tokens are replaced as docs/security.md says, while other faults go on.
+//! Token rotation as in docs/security.md, while other faults go on.
 
 use std::fs;
 use std::path::Path;
@@ -14,40 +14,41 @@ use tidemark_protocol::wire::{self, request};
 use tidemark_rpc::{CallError, Grpc, Lane, Peers};
 use tokio::process::Command;
 
-use super::{Strike, WAIT};
-use crate::claims::Thing;
+use super::{Injection, WAIT};
 use crate::clock::eventually;
-use crate::site::{NODES, Node};
+use crate::local_cluster::{NODES, Node};
+use crate::target_locks::Target;
 
 /// Replaces the workers' token or the nodes'. No task may notice, and the old one must stop working.
-pub(super) async fn replace(mut strike: Strike<'_>) -> Result<()> {
-    let (stage, site) = (strike.stage, strike.stage.site()?);
-    let secrets = site.secrets.as_ref().context("the cluster has no tokens")?;
-    let _claim = stage.claims.take([Thing::Tokens])?;
-    let (right, jobs) = if strike.rng.u8(..3) == 0 { ("node", "") } else { ("admin", " --job *") };
+pub(super) async fn replace(mut injection: Injection<'_>) -> Result<()> {
+    let (context, cluster) = (injection.context, injection.context.cluster()?);
+    let secrets = cluster.secrets.as_ref().context("the cluster has no tokens")?;
+    let _lock = context.locks.take([Target::Tokens])?;
+    let (right, jobs) =
+        if injection.rng.u8(..3) == 0 { ("node", "") } else { ("admin", " --job *") };
     let [file, new, old, label] =
         ["token", "new", "old", "name"].map(|kind| secrets.path(&format!("{right}.{kind}")));
-    let name = format!("{right}-{}", stage.clock.now());
+    let name = format!("{right}-{}", context.clock.now());
     let old_name = fs::read_to_string(&label).unwrap_or_else(|_| right.into());
 
     // Every node must know a token before it is used, and a stopped one cannot learn of it.
-    let all_nodes = || async { stage.claims.take((0..NODES).map(Thing::Node)) };
+    let all_nodes = || async { context.locks.take((0..NODES).map(Target::Node)) };
     let nodes = eventually(WAIT, all_nodes).await?;
-    fs::write(&new, strike.token(secrets, &format!("add {name} --right {right}{jobs}")).await?)?;
-    for node in &site.nodes {
+    fs::write(&new, injection.token(secrets, &format!("add {name} --right {right}{jobs}")).await?)?;
+    for node in &cluster.nodes {
         eventually(WAIT, || async { Ok(present(secrets, &new, node).await?) }).await?;
     }
     drop(nodes);
 
-    strike.remark(format_args!("{name} takes the place of {old_name}")).await;
+    injection.note(format_args!("{name} takes the place of {old_name}")).await;
     fs::copy(&file, &old)?;
     fs::rename(&new, &file)?;
     fs::write(&label, name)?;
-    strike.linger(8).await;
-    strike.token(secrets, &format!("revoke {old_name}")).await?;
-    for node in &site.nodes {
+    injection.wait_a_while(8).await;
+    injection.token(secrets, &format!("revoke {old_name}")).await?;
+    for node in &cluster.nodes {
         // A node that is down has denied nothing, so it is asked until it is back.
-        let refused = eventually(stage.options.timeout, || async {
+        let refused = eventually(context.options.timeout, || async {
             match present(secrets, &old, node).await {
                 Err(CallError::Refused(refusal)) if refusal.reason() == Reason::Denied => Ok(()),
                 Err(error) => bail!("a revoked token was not denied: {error}"),
@@ -55,16 +56,16 @@ pub(super) async fn replace(mut strike: Strike<'_>) -> Result<()> {
             }
         });
         if let Err(error) = refused.await {
-            stage.broken(Promise::Recovers, format!("{error:#}")).await;
+            context.broken(Promise::Recovers, format!("{error:#}")).await;
         }
     }
     Ok(())
 }
 
-impl Strike<'_> {
+impl Injection<'_> {
     /// What `tidemark token` prints.
     async fn token(&self, secrets: &Secrets, words: &str) -> Result<Vec<u8>> {
-        let mut command = Command::new(&self.stage.options.binary);
+        let mut command = Command::new(&self.context.options.binary);
         command.arg("token").args(words.split(' '));
         let output = command.arg("--keyring").arg(secrets.path("keyring.toml")).output().await?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -1,10 +1,11 @@
-//! A worker process: it takes orders on stdin, runs the `load` of its tasks through the real
-//! client, and writes its record to stdout. Taps on its log and network record, and spring traps.
+//! A worker process: it takes commands on stdin, runs its tasks' `workload` through the real
+//! client, and writes its history to stdout. Interceptors on its log and network record calls, and
+//! trigger failpoints.
 
-mod load;
-mod log_tap;
-mod network_tap;
-mod session;
+mod log_interceptor;
+mod network_interceptor;
+mod recorded_session;
+mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
@@ -20,10 +21,12 @@ use tidemark_env::Env;
 use tidemark_log::LogClient;
 use tidemark_rpc::{Grpc, Peers};
 
-use self::network_tap::{HeldAnswer, HeldRequest, NetworkTap};
-use crate::message::{self, Briefing, Duty, News, Order, Trap};
+use self::network_interceptor::{DelayedAnswer, DelayedRequest, NetworkInterceptor};
+use crate::worker_protocol::{
+    self, Assignment, Failpoint, WorkerCommand, WorkerConfig, WorkerEvent,
+};
 
-pub(crate) use self::network_tap::reply_of;
+pub(crate) use self::network_interceptor::reply_of;
 
 /// The client's counters that show how often its rare paths ran. Nothing is checked against them.
 const COUNTERS: [&str; 6] = [
@@ -38,58 +41,67 @@ const FLUSH_EVERY: Duration = Duration::from_millis(20);
 
 /// What the parts of a worker share.
 struct Worker {
-    briefing: Briefing,
+    worker_config: WorkerConfig,
 
-    desks: Vec<Mutex<Desk>>,
-    unsent: Mutex<Vec<News>>,
+    controls: Vec<Mutex<TaskControl>>,
+    unsent: Mutex<Vec<WorkerEvent>>,
     opens: Mutex<u16>,
 }
 
-/// One task's orders and traps.
+/// One task's commands and failpoints.
 #[derive(Default)]
-struct Desk {
-    duty: Duty,
+struct TaskControl {
+    assignment: Assignment,
     idle: bool,
-    armed: BTreeSet<Trap>,
-    held_requests: BTreeMap<Trap, HeldRequest>,
-    /// Set while answers to reads are held back.
-    held_answers: Option<Vec<HeldAnswer>>,
+    armed: BTreeSet<Failpoint>,
+    delayed_requests: BTreeMap<Failpoint, DelayedRequest>,
+    /// Set while answers to reads are being delayed.
+    delayed_answers: Option<Vec<DelayedAnswer>>,
     /// The incarnation of each store and epoch that this process opened.
     incarnations: BTreeMap<(usize, u64), u64>,
 }
 
 /// Runs a worker until its stdin ends.
 pub async fn work() -> anyhow::Result<()> {
-    let mut orders = tokio::io::BufReader::new(tokio::io::stdin());
-    let briefing: Briefing = message::next(&mut orders).await.context("no briefing came")?;
-    let config = config(&briefing);
-    tracing::info!(process = briefing.process, ?config, "a worker starts");
-    let log = LogClient::new(&briefing.logs).with_timeout(Duration::from_secs(5));
+    let mut commands = tokio::io::BufReader::new(tokio::io::stdin());
+    let worker_config: WorkerConfig =
+        worker_protocol::next(&mut commands).await.context("no configuration came")?;
+    let config = config(&worker_config);
+    tracing::info!(process = worker_config.process, ?config, "a worker starts");
+    let log = LogClient::new(&worker_config.logs).with_timeout(Duration::from_secs(5));
     let log = log.with_buffer_bytes(0);
     let worker = Arc::new(Worker {
-        desks: (0..briefing.tasks).map(|_| Mutex::default()).collect(),
-        briefing,
+        controls: (0..worker_config.tasks).map(|_| Mutex::default()).collect(),
+        worker_config,
         unsent: Mutex::default(),
         opens: Mutex::default(),
     });
-    let network = Arc::new(NetworkTap::new(worker.clone(), Grpc::new(Credentials::from_env()?)));
+    let network =
+        Arc::new(NetworkInterceptor::new(worker.clone(), Grpc::new(Credentials::from_env()?)));
     let client = Client::on(Env::system(), network.clone(), config);
 
     let peers = Arc::new(Peers::new(Env::system(), network));
-    for task in 0..worker.briefing.tasks {
-        tokio::spawn(load::attend(worker.clone(), client.clone(), log.clone(), task));
+    for task in 0..worker.worker_config.tasks {
+        tokio::spawn(workload::own_when_assigned(
+            worker.clone(),
+            client.clone(),
+            log.clone(),
+            task,
+        ));
     }
     tokio::spawn(worker.clone().flush_regularly(client));
-    while let Some((task, order)) = message::next(&mut orders).await {
-        let mut desk = worker.desk(task);
-        match order {
-            Order::Assign(duty) => desk.duty = duty,
-            Order::Idle(idle) => desk.idle = idle,
-            Order::Arm(trap) => drop(desk.armed.insert(trap)),
-            Order::Release { trap, superseded } => {
-                desk.armed.remove(&trap);
-                if let Some(held) = desk.held_requests.remove(&trap).filter(|_| superseded) {
-                    tokio::spawn(held.deliver(worker.clone(), peers.clone()));
+    while let Some((task, command)) = worker_protocol::next(&mut commands).await {
+        let mut control = worker.control(task);
+        match command {
+            WorkerCommand::Assign(assignment) => control.assignment = assignment,
+            WorkerCommand::Idle(idle) => control.idle = idle,
+            WorkerCommand::Arm(failpoint) => drop(control.armed.insert(failpoint)),
+            WorkerCommand::Release { failpoint, superseded } => {
+                control.armed.remove(&failpoint);
+                if let Some(delayed) =
+                    control.delayed_requests.remove(&failpoint).filter(|_| superseded)
+                {
+                    tokio::spawn(delayed.deliver(worker.clone(), peers.clone()));
                 }
             }
         }
@@ -99,9 +111,9 @@ pub async fn work() -> anyhow::Result<()> {
 }
 
 /// Each process has other sizes. A small `send_bytes` makes aborted records take offsets.
-fn config(briefing: &Briefing) -> Config {
-    let mut rng = Rng::with_seed(briefing.seed ^ u64::from(briefing.process) << 32);
-    let mut config = Config::new(briefing.nodes.keys());
+fn config(worker_config: &WorkerConfig) -> Config {
+    let mut rng = Rng::with_seed(worker_config.seed ^ u64::from(worker_config.process) << 32);
+    let mut config = Config::new(worker_config.nodes.keys());
     config.cache_bytes = [16 << 10, 1 << 20, 32 << 20][rng.usize(..3)];
     config.tail_bytes = [256 << 10, 2 << 20, 16 << 20][rng.usize(..3)];
     config.send_bytes = [512, 4 << 10, 64 << 10][rng.usize(..3)];
@@ -110,26 +122,26 @@ fn config(briefing: &Briefing) -> Config {
 }
 
 impl Worker {
-    fn desk(&self, task: u32) -> MutexGuard<'_, Desk> {
-        self.desks[task as usize].lock()
+    fn control(&self, task: u32) -> MutexGuard<'_, TaskControl> {
+        self.controls[task as usize].lock()
     }
 
     fn record(&self, event: Event) {
-        self.tell(News::Entry(Entry { at: self.briefing.clock.now(), event }));
+        self.tell(WorkerEvent::Entry(Entry { at: self.worker_config.clock.now(), event }));
     }
 
-    fn tell(&self, news: News) {
-        self.unsent.lock().push(news);
+    fn tell(&self, worker_event: WorkerEvent) {
+        self.unsent.lock().push(worker_event);
     }
 
-    /// Once this returns, all news so far survives a kill. It blocks while the checker is behind.
+    /// Once this returns, all events so far survive a kill. It blocks while the checker is behind.
     fn flush(&self) {
         let mut unsent = self.unsent.lock();
         if unsent.is_empty() {
             return;
         }
         let mut pipe = std::io::stdout().lock();
-        let frame = message::frame(&*unsent);
+        let frame = worker_protocol::frame(&*unsent);
         unsent.clear();
         if pipe.write_all(&frame).and_then(|()| pipe.flush()).is_err() {
             // The run is over, and nothing may be sent that is not recorded.
@@ -143,7 +155,7 @@ impl Worker {
             tokio::time::sleep(FLUSH_EVERY).await;
             for (name, count) in client.metrics() {
                 if COUNTERS.contains(&name) {
-                    self.tell(News::Counted(
+                    self.tell(WorkerEvent::Counted(
                         name.into(),
                         count - told.insert(name, count).unwrap_or(0),
                     ));

@@ -9,8 +9,8 @@ use tidemark_env::Env;
 use tidemark_protocol::TaskId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::bucket::Memory;
-use crate::{Round, mutation, protobuf};
+use crate::memory_bucket::MemoryBucket;
+use crate::{Round, mutation, protobuf_mutation};
 
 const LEASE: Duration = Duration::from_secs(4);
 const ADDRESSES: [&str; 4] = ["a:1", "b:1", "c:1", "d:1"];
@@ -48,14 +48,14 @@ pub async fn run(round: &mut Round) {
             }
         }
     };
-    overwrite(round, mutation::spoil, check).await;
+    overwrite(round, mutation::mutate, check).await;
 }
 
-/// An object with a good checksum may say anything, but must not bring a member down.
-pub async fn resealed(round: &mut Round) {
-    let spoil = |random: &mut Rng, object: &mut Vec<u8>| {
+/// An object with a valid checksum may say anything, but must not crash a member.
+pub async fn checksummed(round: &mut Round) {
+    let mutate = |random: &mut Rng, object: &mut Vec<u8>| {
         let mut message = object[1..object.len() - 8].to_vec();
-        protobuf::spoil(random, &mut message);
+        protobuf_mutation::mutate(random, &mut message);
         object.splice(1.., message);
         object.extend(xxh3_64(object).to_le_bytes());
     };
@@ -69,12 +69,12 @@ pub async fn resealed(round: &mut Round) {
             ));
         }
     };
-    overwrite(round, spoil, ask).await;
+    overwrite(round, mutate, ask).await;
 }
 
 /// An input counts as accepted if the members are still acting on a new placement after it.
-async fn overwrite(round: &mut Round, spoil: fn(&mut Rng, &mut Vec<u8>), check: fn(&[Member])) {
-    let (env, bucket) = (Env::seeded(round.random.u64(..)), Memory::default());
+async fn overwrite(round: &mut Round, mutate: fn(&mut Rng, &mut Vec<u8>), check: fn(&[Member])) {
+    let (env, bucket) = (Env::seeded(round.random.u64(..)), MemoryBucket::default());
     let join = |at: usize| {
         let config = Config { lease: LEASE, slots: 8, ..Config::new(ADDRESSES[at].into()) };
         Member::join(env.clone(), bucket.storage(&env), config, Arc::new(Busy(env.clone())))
@@ -99,7 +99,7 @@ async fn overwrite(round: &mut Round, spoil: fn(&mut Rng, &mut Vec<u8>), check: 
             let at = if random.bool() { objects.len() - 1 } else { random.usize(..objects.len()) };
             let (path, object) = objects.iter_mut().nth(at).unwrap();
             let mut bytes = object.to_vec();
-            spoil(random, &mut bytes);
+            mutate(random, &mut bytes);
             let good = std::mem::replace(object, bytes.into());
             replaced = Some((path.clone(), good, object.clone()));
         }

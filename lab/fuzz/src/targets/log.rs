@@ -4,22 +4,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_log::layout::{GROUP_HEADER_BYTES, Stamp};
-use tidemark_log::ledger::Ledger;
 use tidemark_log::message::{
-    Answer, Batch, Change, Outcome, Piece, Place, Query, Reply, Request, Roster, ShardId, Write,
+    Answer, Batch, Change, Outcome, Piece, Query, Reply, Request, ShardId, ShardList, WalPosition,
+    Write,
 };
+use tidemark_log::state::ShardState;
+use tidemark_log::wal_format::{GROUP_HEADER_BYTES, Stamp};
 use tidemark_log::{History, frame, recovery};
 use tidemark_protocol::{LogEpoch, MAX_MESSAGE_BYTES, Name, Offset, PartitionId, TaskId};
 
 use super::segment;
 use crate::Round;
-use crate::mutation::spoil;
+use crate::mutation::mutate;
 
 const SHARD: ShardId = ShardId(7);
 const TASKS: u32 = 2;
 const ALL: Offset = Offset(u64::MAX);
-const NOWHERE: Place = Place { file: 0, byte: 0 };
+const NOWHERE: WalPosition = WalPosition { file: 0, byte: 0 };
 
 /// A frame before its lengths are put in front of it.
 #[derive(Clone)]
@@ -34,9 +35,9 @@ impl Frame {
         Self { message: head[8..].to_vec(), payload: payload.to_vec() }
     }
 
-    fn spoil(&mut self, random: &mut Rng) {
+    fn mutate(&mut self, random: &mut Rng) {
         let in_payload = random.u32(..8) == 0;
-        spoil(random, if in_payload { &mut self.payload } else { &mut self.message });
+        mutate(random, if in_payload { &mut self.payload } else { &mut self.message });
     }
 
     fn bytes(&self) -> Vec<u8> {
@@ -45,13 +46,13 @@ impl Frame {
     }
 
     /// As it might come off a socket, now and then with wrong lengths.
-    fn spoiled_bytes(mut self, random: &mut Rng) -> Vec<u8> {
+    fn mutated_bytes(mut self, random: &mut Rng) -> Vec<u8> {
         if random.u32(..16) > 0 {
-            self.spoil(random);
+            self.mutate(random);
             return self.bytes();
         }
         let mut bytes = self.bytes();
-        spoil(random, &mut bytes);
+        mutate(random, &mut bytes);
         bytes
     }
 }
@@ -78,9 +79,10 @@ impl Caller {
         let ((epoch, sequence), mut payload) = (self.owners[task.index as usize], Vec::new());
         let [from, until] = [random.u64(..8), random.u64(..40)].map(Offset);
         let request = match random.u32(..40) {
-            0 => {
-                Request::Change(Change::Join { roster: Roster(vec![SHARD, ShardId(9)]), index: 0 })
-            }
+            0 => Request::Change(Change::Join {
+                shard_list: ShardList(vec![SHARD, ShardId(9)]),
+                index: 0,
+            }),
             1 => Request::Change(Change::Expire(task)),
             2 => Request::Change(Change::Delete(task.job)),
             3..10 => Request::Change(Change::Fence { task, stores: stores() }),
@@ -104,12 +106,12 @@ impl Caller {
         (request, payload)
     }
 
-    fn send(&mut self, ledger: &mut Ledger, request: &Request, place: Place) -> Answer {
+    fn send(&mut self, state: &mut ShardState, request: &Request, place: WalPosition) -> Answer {
         let change = match request {
-            Request::Query(query) => return ledger.answer(query),
+            Request::Query(query) => return state.answer(query),
             Request::Change(change) => change,
         };
-        let reply = ledger.apply(change, place)?;
+        let reply = state.apply(change, place)?;
         let (task, owner) = match (change, &reply) {
             (Change::Fence { task, .. }, Reply::Owned { epoch, .. }) => (task, (*epoch, 0)),
             (Change::Write(write), _) => (&write.task, (write.epoch, write.sequence)),
@@ -122,22 +124,22 @@ impl Caller {
     }
 }
 
-/// No request may leave a ledger whose offsets do not add up.
+/// No request may leave the shard with inconsistent offsets.
 pub async fn requests(round: &mut Round) {
-    let (mut ledger, mut caller) = (Ledger::new(SHARD), Caller::default());
+    let (mut state, mut caller) = (ShardState::new(SHARD), Caller::default());
     while round.wants_input() {
         let (good, _) = caller.request(&mut round.random);
-        let _ = caller.send(&mut ledger, &good, NOWHERE);
+        let _ = caller.send(&mut state, &good, NOWHERE);
         let (request, payload) = caller.request(&mut round.random);
         let frame = Frame::new(&frame::parts(&(1u64, request), &[])[0], &payload);
-        let bytes = frame.spoiled_bytes(&mut round.random);
+        let bytes = frame.mutated_bytes(&mut round.random);
         let read = frame::read::<(u64, Request)>(&mut &bytes[..], frame::MAX_REQUEST_BYTES).await;
         if let Ok(((_, request), payload)) = read
             && request.check(&payload).is_ok()
         {
             round.note(true);
-            let _ = caller.send(&mut ledger, &request, NOWHERE);
-            assert_eq!(ledger.first_gap(), None);
+            let _ = caller.send(&mut state, &request, NOWHERE);
+            assert_eq!(state.first_gap(), None);
         }
     }
 }
@@ -152,24 +154,24 @@ type Contents = Vec<(PartitionId, Answer, Offset, Vec<(Offset, Piece)>, Vec<u8>)
 impl Files {
     /// Also gives the contents after each group of the last file.
     fn sample(random: &mut Rng) -> (Self, Vec<Contents>) {
-        let (mut ledger, mut caller) = (Ledger::new(SHARD), Caller::default());
+        let (mut state, mut caller) = (ShardState::new(SHARD), Caller::default());
         let (mut files, mut states) = (Self(Vec::new()), Vec::new());
         for file in 0..3 {
-            files.0.push(vec![vec![Frame::new(&frame::parts(&ledger, &[])[0], &[])]]);
-            states = vec![contents(&ledger, &files.bytes())];
+            files.0.push(vec![vec![Frame::new(&frame::parts(&state, &[])[0], &[])]]);
+            states = vec![contents(&state, &files.bytes())];
             for _ in 0..4 {
                 files.0[file].push(Vec::new());
                 for _ in 0..4 {
                     let (request, payload) = caller.request(random);
                     let frame = Frame::new(&frame::parts(&request, &[])[0], &payload);
                     let byte = files.bytes()[file].len() + frame.bytes().len() - payload.len();
-                    let place = Place { file: file as u64, byte: byte as u64 };
-                    let answer = caller.send(&mut ledger, &request, place);
+                    let place = WalPosition { file: file as u64, byte: byte as u64 };
+                    let answer = caller.send(&mut state, &request, place);
                     if let (Ok(_), Request::Change(_)) = (answer, request) {
                         files.0[file].last_mut().unwrap().push(frame);
                     }
                 }
-                states.push(contents(&ledger, &files.bytes()));
+                states.push(contents(&state, &files.bytes()));
             }
         }
         (files, states)
@@ -191,28 +193,28 @@ impl Files {
     }
 }
 
-fn recover(files: &[Bytes]) -> Option<Ledger> {
+fn recover(files: &[Bytes]) -> Option<ShardState> {
     files.iter().enumerate().try_fold(None, |earlier, (file, bytes)| {
         let recovered = recovery::replay(earlier, file as u64, bytes, file + 1 == files.len());
-        Some(Some(recovered.ok()?.ledger))
+        Some(Some(recovered.ok()?.state))
     })?
 }
 
-fn contents(ledger: &Ledger, files: &[Bytes]) -> Contents {
-    let listed = ledger.answer(&Query::Partitions(task(0).job));
+fn contents(state: &ShardState, files: &[Bytes]) -> Contents {
+    let listed = state.answer(&Query::Partitions(task(0).job));
     let Ok(Reply::Partitions(partitions)) = listed else { panic!("no list") };
     let read = |(partition, from): (PartitionId, Offset)| {
         let query =
             Query::Read { partition: partition.clone(), from, until: ALL, max_bytes: 1 << 20 };
-        let Ok(Reply::Pieces(pieces)) = ledger.answer(&query) else { panic!("no pieces") };
+        let Ok(Reply::Pieces(pieces)) = state.answer(&query) else { panic!("no pieces") };
         let mut payload = Vec::new();
         for (_, piece) in &pieces {
-            if let Piece::Committed(batch, Place { file, byte }) = *piece {
+            if let Piece::Committed(batch, WalPosition { file, byte }) = *piece {
                 payload.extend(&files[file as usize][byte as usize..][..batch.len_bytes as usize]);
             }
         }
         assert!(History::cut(&pieces, payload.clone().into(), from..ALL, usize::MAX).is_some());
-        let position = ledger.answer(&Query::Position(partition.task.clone()));
+        let position = state.answer(&Query::Position(partition.task.clone()));
         (partition, position, from, pieces, payload)
     };
     partitions.into_iter().map(|(partition, bounds)| read((partition, bounds.start))).collect()
@@ -222,39 +224,39 @@ fn contents(ledger: &Ledger, files: &[Bytes]) -> Contents {
 pub async fn files(round: &mut Round) {
     let (sample, states) = Files::sample(&mut round.random);
     let whole = sample.bytes();
-    assert_eq!(recover(&whole).map(|ledger| contents(&ledger, &whole)).as_ref(), states.last());
+    assert_eq!(recover(&whole).map(|state| contents(&state, &whole)).as_ref(), states.last());
     let last_group = sample.0[2][4].iter().map(|frame| frame.bytes().len()).sum::<usize>();
     let last_group = whole[2].len() - last_group - GROUP_HEADER_BYTES..whole[2].len();
     while round.wants_input() {
         let (mut files, file) = (whole.clone(), round.random.usize(..whole.len()));
         let mut bytes = files[file].to_vec();
-        spoil(&mut round.random, &mut bytes);
+        mutate(&mut round.random, &mut bytes);
         files[file] = bytes.into();
-        let Some(ledger) = recover(&files) else { continue };
+        let Some(state) = recover(&files) else { continue };
         round.note(true);
         let ends_well = files[2].get(last_group.clone()) == whole[2].get(last_group.clone());
         let allowed = if ends_well { &states[states.len() - 1..] } else { &states[..] };
-        assert!(allowed.contains(&contents(&ledger, &files)), "a state that never was, or a loss");
+        assert!(allowed.contains(&contents(&state, &files)), "a state that never was, or a loss");
     }
 }
 
 /// Whatever recovery accepts can be read, and written to.
-pub async fn resealed_files(round: &mut Round) {
+pub async fn checksummed_files(round: &mut Round) {
     let (sample, _) = Files::sample(&mut round.random);
     while round.wants_input() {
         let (mut files, random) = (sample.clone(), &mut round.random);
         let groups = &mut files.0[random.usize(..3)];
         let group = if random.bool() { 0 } else { random.usize(..groups.len()) };
-        random.choice(&mut groups[group]).into_iter().for_each(|frame| frame.spoil(random));
+        random.choice(&mut groups[group]).into_iter().for_each(|frame| frame.mutate(random));
         let files = files.bytes();
-        let Some(mut ledger) = recover(&files) else { continue };
-        contents(&ledger, &files);
+        let Some(mut state) = recover(&files) else { continue };
+        contents(&state, &files);
         let mut caller = Caller::default();
         for _ in 0..8 {
-            let _ = caller.send(&mut ledger, &caller.request(random).0, NOWHERE);
+            let _ = caller.send(&mut state, &caller.request(random).0, NOWHERE);
         }
-        ledger.overdue(Duration::ZERO, Duration::ZERO);
-        assert_eq!(ledger.first_gap(), None);
+        state.overdue(Duration::ZERO, Duration::ZERO);
+        assert_eq!(state.first_gap(), None);
         round.note(true);
     }
 }
@@ -269,7 +271,7 @@ pub async fn answers(round: &mut Round) {
         let (_, _, from, pieces, payload) = round.random.choice(&reads).unwrap();
         let answer: Answer = Ok(Reply::Pieces(pieces.clone()));
         let frame = Frame::new(&frame::parts(&(1u64, answer), &[])[0], payload);
-        let bytes = frame.spoiled_bytes(&mut round.random);
+        let bytes = frame.mutated_bytes(&mut round.random);
         let read = frame::read::<(u64, Answer)>(&mut &bytes[..], MAX_MESSAGE_BYTES).await;
         let Ok(((_, Ok(Reply::Pieces(pieces))), payload)) = read else { continue };
         let (from, until) = (Offset(from.0 + round.random.u64(..2)), Offset(from.0 + 100));

@@ -1,8 +1,8 @@
 //! What is fuzzed.
 
+mod checksummed;
 mod cluster;
 mod log;
-mod reseal;
 mod rpc;
 mod segment;
 mod tree;
@@ -21,19 +21,19 @@ macro_rules! targets {
     };
 }
 
-/// Every target. Those that are `resealed` repair checksums, to reach the parsers behind them.
+/// Every target. Those named `-checksummed` recompute checksums, to reach the parsers behind them.
 pub static TARGETS: &[Target] = targets! {
     "segment": segment::run, 1000 x 2000, 1 MiB;
     "tree-object": tree::objects, 3000 x 500, 16 MiB;
     "tree-cache": tree::cache, 1000 x 500, 16 MiB;
-    "tree-resealed": tree::resealed, 6000 x 500, 64 MiB;
+    "tree-checksummed": tree::checksummed, 6000 x 500, 64 MiB;
     "tree-update": tree::manifest_update, 2000 x 500, 64 MiB;
     "log-request": log::requests, 4000 x 500, 20 MiB;
     "log-answer": log::answers, 2000 x 500, 40 MiB;
     "log-file": log::files, 2000 x 500, 2 MiB;
-    "log-file-resealed": log::resealed_files, 2000 x 500, 2 MiB;
+    "log-file-checksummed": log::checksummed_files, 2000 x 500, 2 MiB;
     "cluster": cluster::run, 2500 x 20, 2 MiB;
-    "cluster-resealed": cluster::resealed, 15000 x 20, 48 MiB;
+    "cluster-checksummed": cluster::checksummed, 15000 x 20, 48 MiB;
     "request": rpc::requests, 5000 x 400, 64 MiB;
     "socket": rpc::socket, 500 x 200, 64 MiB;
 };

@@ -1,5 +1,5 @@
-//! A real node, fed with spoiled requests and with garbage on its socket. A bystander's rows, in
-//! the same task as the store that the requests name, must come to no harm.
+//! A real node, fed with mutated requests and with garbage on its socket. A second store in the
+//! same task, the bystander, must keep its rows.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,9 +18,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::segment;
-use crate::bucket::Memory;
+use crate::memory_bucket::MemoryBucket;
 use crate::mutation::{self, noise};
-use crate::{Round, protobuf};
+use crate::{Round, protobuf_mutation};
 
 const TARGET: &str = "target";
 const BYSTANDER: &str = "bystander";
@@ -28,19 +28,19 @@ const BYSTANDER_ROWS: u8 = 40;
 /// Longer than any request may take.
 const TIMEOUT: Duration = Duration::from_secs(7200);
 
-struct Victim {
+struct NodeUnderTest {
     env: Env,
-    bucket: Memory,
+    bucket: MemoryBucket,
     node: Arc<Node>,
     session: Arc<dyn Session>,
     /// The last view that a read pinned.
     view: u64,
 }
 
-impl Victim {
+impl NodeUnderTest {
     /// Half of the bystander's rows are flushed, and half are not.
     async fn start(random: &mut Rng) -> Self {
-        let (env, bucket) = (Env::seeded(random.u64(..)), Memory::default());
+        let (env, bucket) = (Env::seeded(random.u64(..)), MemoryBucket::default());
         // The node may call itself, and a name would go to the system's resolver.
         let mut config = Config::new("127.0.0.1:1".into());
         (config.cluster.slots, config.cluster.lease) = (4, Duration::from_secs(600));
@@ -49,9 +49,9 @@ impl Victim {
             Node::start(env.clone(), bucket.storage(&env), None, Arc::new(Grpc::default()), config);
         let node = Arc::new(node.await.unwrap());
         node.joined().await;
-        let victim = Self { env, bucket, session: node.session(), node, view: 0 };
+        let node = Self { env, bucket, session: node.session(), node, view: 0 };
         for store in [TARGET, BYSTANDER] {
-            victim.call(open(store, &Default::default())).await.unwrap();
+            node.call(open(store, &Default::default())).await.unwrap();
         }
         for keys in [0..BYSTANDER_ROWS / 2, BYSTANDER_ROWS / 2..BYSTANDER_ROWS] {
             let (mut builder, flush) = (RecordsBuilder::default(), keys.start == 0);
@@ -59,11 +59,11 @@ impl Victim {
                 let (key, timestamp) = (&[key], Timestamp(1));
                 builder.push(Record { key, value: Some(key), timestamp }).unwrap();
             }
-            let append = append(BYSTANDER, &victim.describe(BYSTANDER).await, &builder.finish());
-            victim.call(Body::Append(wire::Append { flush, ..append })).await.unwrap();
-            victim.env.sleep(Duration::from_secs(1)).await;
+            let append = append(BYSTANDER, &node.describe(BYSTANDER).await, &builder.finish());
+            node.call(Body::Append(wire::Append { flush, ..append })).await.unwrap();
+            node.env.sleep(Duration::from_secs(1)).await;
         }
-        victim
+        node
     }
 
     async fn call(&self, body: Body) -> Result<reply::Body, wire::Refusal> {
@@ -90,7 +90,7 @@ impl Victim {
             4..26 => {
                 let mut records = segment::sample(random).bytes().to_vec();
                 if random.u32(..4) == 0 {
-                    mutation::spoil(random, &mut records);
+                    mutation::mutate(random, &mut records);
                 }
                 let mut append = append(TARGET, &state, &Records::default());
                 append.checksum = crc_fast::crc32_iscsi(&records);
@@ -226,40 +226,40 @@ fn drains(bytes: &[u8]) -> bool {
 
 /// Every request gets one reply. An input counts as accepted if one of them is no refusal.
 pub async fn requests(round: &mut Round) {
-    let mut victim = Victim::start(&mut round.random).await;
+    let mut node = NodeUnderTest::start(&mut round.random).await;
     while round.wants_input() {
         let random = &mut round.random;
-        let good = victim.sample(random).await.body.unwrap();
-        if let Ok(reply::Body::Answers(answers)) = victim.call(good).await {
-            victim.view = Some(answers.stores[0].view).filter(|&it| it != 0).unwrap_or(victim.view);
+        let good = node.sample(random).await.body.unwrap();
+        if let Ok(reply::Body::Answers(answers)) = node.call(good).await {
+            node.view = Some(answers.stores[0].view).filter(|&it| it != 0).unwrap_or(node.view);
         }
-        let mut bytes = Requests { requests: vec![victim.sample(random).await] }.encode_to_vec();
-        protobuf::spoil(random, &mut bytes);
+        let mut bytes = Requests { requests: vec![node.sample(random).await] }.encode_to_vec();
+        protobuf_mutation::mutate(random, &mut bytes);
         let Some(batch) = Requests::unpack(&bytes[..]).ok().filter(|_| !drains(&bytes)) else {
             continue;
         };
-        let (env, asked) = (victim.env.clone(), batch.requests.len());
-        let replies = exchange(env.clone(), victim.session.clone(), stream::iter([batch]).boxed());
+        let (env, asked) = (node.env.clone(), batch.requests.len());
+        let replies = exchange(env.clone(), node.session.clone(), stream::iter([batch]).boxed());
         let replies = replies.flat_map(|batch| stream::iter(batch.replies));
         let refusals = replies.map(|reply| matches!(reply.body, Some(reply::Body::Refusal(_))));
         let refusals: Vec<_> = env.timeout(TIMEOUT, refusals.collect()).await.expect("no answer");
         assert_eq!(refusals.len(), asked);
         round.note(refusals.contains(&false));
         env.sleep(Duration::from_millis(round.random.u64(..100))).await;
-        check_bystander(victim.call(read_bystander()).await.unwrap());
+        check_bystander(node.call(read_bystander()).await.unwrap());
     }
 }
 
 /// Sockets do not replay exactly. An input counts as accepted if the node sent a reply to it.
 pub async fn socket(round: &mut Round) {
-    let victim = Victim::start(&mut round.random).await;
+    let node = NodeUnderTest::start(&mut round.random).await;
     tokio::time::resume();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (env, address) = (victim.env.clone(), listener.local_addr().unwrap());
-    let _server = env.spawn(serve(env.clone(), victim.node.clone(), listener).map(drop));
+    let (env, address) = (node.env.clone(), listener.local_addr().unwrap());
+    let _server = env.spawn(serve(env.clone(), node.node.clone(), listener).map(drop));
     while round.wants_input() {
-        let message = Requests { requests: vec![victim.sample(&mut round.random).await] };
-        let bytes = spoiled_connection(&mut round.random, message.encode_to_vec());
+        let message = Requests { requests: vec![node.sample(&mut round.random).await] };
+        let bytes = mutated_connection(&mut round.random, message.encode_to_vec());
         let mut stream = TcpStream::connect(address).await.unwrap();
         // A reset leaves no port waiting, of which there would be too few.
         stream.set_zero_linger().unwrap();
@@ -271,8 +271,8 @@ pub async fn socket(round: &mut Round) {
         let _ = stream.try_read_buf(&mut answer);
         round.note(holds_data(&answer));
     }
-    // A spoiled frame may have turned into a drain, which is no fault.
-    let status = victim.call(Body::Status(wire::Status {})).await;
+    // A mutated frame may have turned into a drain, which is no fault.
+    let status = node.call(Body::Status(wire::Status {})).await;
     if !matches!(status, Ok(reply::Body::Status(status)) if status.draining) {
         let (peers, address) = (Peers::new(env, Arc::new(Grpc::default())), address.to_string());
         check_bystander(
@@ -285,8 +285,8 @@ const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
 
-/// One call over HTTP/2, with one of its layers spoiled.
-fn spoiled_connection(random: &mut Rng, mut message: Vec<u8>) -> Vec<u8> {
+/// One call over HTTP/2, with one of its layers mutated.
+fn mutated_connection(random: &mut Rng, mut message: Vec<u8>) -> Vec<u8> {
     const END_HEADERS: u8 = 4;
     let mut headers = Vec::new();
     for (name, value) in [
@@ -301,13 +301,13 @@ fn spoiled_connection(random: &mut Rng, mut message: Vec<u8>) -> Vec<u8> {
     }
     let layer = random.u32(..10);
     if layer < 2 {
-        protobuf::spoil(random, &mut message);
+        protobuf_mutation::mutate(random, &mut message);
         message.truncate(if drains(&message) { 0 } else { usize::MAX });
     }
     let mut data = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
     match layer {
-        2..4 => mutation::spoil(random, &mut data),
-        4..6 => mutation::spoil(random, &mut headers),
+        2..4 => mutation::mutate(random, &mut data),
+        4..6 => mutation::mutate(random, &mut headers),
         _ => {}
     }
     let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
@@ -324,7 +324,7 @@ fn spoiled_connection(random: &mut Rng, mut message: Vec<u8>) -> Vec<u8> {
         bytes.extend(payload);
     }
     match layer {
-        7..9 => mutation::spoil(random, &mut bytes),
+        7..9 => mutation::mutate(random, &mut bytes),
         9 => bytes = noise(random, 200),
         _ => {}
     }

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tidemark_protocol::{Record, Records, RecordsBuilder, Timestamp};
 
 use crate::Round;
-use crate::mutation::{noise, number, spoil};
+use crate::mutation::{mutate, noise, number};
 
 /// At least one record. The keys are short, so that they repeat.
 pub fn sample(random: &mut Rng) -> Records {
@@ -19,11 +19,11 @@ pub fn sample(random: &mut Rng) -> Records {
     builder.finish()
 }
 
-/// Whatever parses must hold together: counted, split and packed again, it is the same records.
+/// Whatever parses must round-trip: counted, split and packed again, it is the same records.
 pub async fn run(round: &mut Round) {
     while round.wants_input() {
         let mut bytes = sample(&mut round.random).bytes().to_vec();
-        spoil(&mut round.random, &mut bytes);
+        mutate(&mut round.random, &mut bytes);
         let Ok(records) = Records::parse(bytes.into()) else { continue };
         round.note(true);
         assert_eq!(

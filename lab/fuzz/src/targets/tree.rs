@@ -1,4 +1,4 @@
-//! A tree's manifest, files and news, through its public interface.
+//! A tree's manifest, files and manifest updates, through its public interface.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,8 +15,8 @@ use tidemark_protocol::{
 };
 use tidemark_tree::{Config, Error, FileCache, Forest, PartitionMeta, Tree, View, Writer};
 
-use super::reseal;
-use crate::bucket::{Memory, Objects};
+use super::checksummed;
+use crate::memory_bucket::{MemoryBucket, Objects};
 use crate::{Round, mutation};
 
 const MANIFEST: &str = "manifests/job/store/0";
@@ -37,7 +37,8 @@ struct Sample {
 
 impl Sample {
     async fn new(random: &mut Rng) -> Self {
-        let (env, bucket, mut rows) = (Env::seeded(random.u64(..)), Memory::default(), Rows::new());
+        let (env, bucket, mut rows) =
+            (Env::seeded(random.u64(..)), MemoryBucket::default(), Rows::new());
         let writer = open(&env, &bucket, None).claim(&|| true).await.unwrap();
         let settings = Settings {
             retention_ms: random.u64(..2) * 1000,
@@ -50,13 +51,13 @@ impl Sample {
         }
         let manifest_update = writer.manifest_update().borrow().bytes.clone();
         let objects = bucket.0.lock().clone();
-        let is_named = |path: &&String| reseal::names(&objects[MANIFEST], path);
+        let is_named = |path: &&String| checksummed::names(&objects[MANIFEST], path);
         let files = objects.keys().filter(is_named).cloned().collect();
         Self { env, objects, files, manifest_update, rows }
     }
 
-    fn bucket(&self) -> Memory {
-        Memory(Arc::new(Mutex::new(self.objects.clone())))
+    fn bucket(&self) -> MemoryBucket {
+        MemoryBucket(Arc::new(Mutex::new(self.objects.clone())))
     }
 
     fn file(&self, random: &mut Rng) -> &str {
@@ -68,7 +69,7 @@ impl Sample {
     }
 }
 
-fn open(env: &Env, bucket: &Memory, disk: Option<Arc<dyn FileCache>>) -> Tree {
+fn open(env: &Env, bucket: &MemoryBucket, disk: Option<Arc<dyn FileCache>>) -> Tree {
     let config =
         Config { memory_bytes: 4 << 20, file_bytes: 700, block_bytes: 100, ..Config::default() };
     let forest = Forest::new(env.clone(), bucket.storage(env), disk, config);
@@ -150,7 +151,12 @@ async fn read(random: &mut Rng, view: &View, rows: Option<&Rows>) -> Vec<Error> 
 }
 
 /// As the primary: flushes until compactions have to read the sample's files.
-async fn hold(random: &mut Rng, env: &Env, tree: &Tree, rows: &mut Rows) -> Result<(), Error> {
+async fn act_as_primary(
+    random: &mut Rng,
+    env: &Env,
+    tree: &Tree,
+    rows: &mut Rows,
+) -> Result<(), Error> {
     let writer = tree.claim(&|| true).await?;
     let mut head = writer.view().map(|view| view.meta().clone()).unwrap_or_default();
     for _ in 0..10 {
@@ -160,8 +166,9 @@ async fn hold(random: &mut Rng, env: &Env, tree: &Tree, rows: &mut Rows) -> Resu
     Ok(())
 }
 
-/// With one object spoiled, replaced or missing, every answer is right or else names that object,
-/// also after compactions, and a verification always notices. Accepted: no read needed the bad bytes.
+/// With one object mutated, replaced or missing, every answer is right or is an error that names
+/// that object, also after compactions, and a verification always notices. Accepted: no read needed
+/// the bad bytes.
 pub async fn objects(round: &mut Round) {
     let sample = Sample::new(&mut round.random).await;
     while round.wants_input() {
@@ -171,7 +178,7 @@ pub async fn objects(round: &mut Round) {
         match random.u32(..32) {
             0 => bytes = sample.objects[sample.file(random)].to_vec(),
             1..16 => mutation::overwrite(random, &mut bytes),
-            _ => mutation::spoil(random, &mut bytes),
+            _ => mutation::mutate(random, &mut bytes),
         }
         match random.u32(..32) {
             0 => bucket.0.lock().remove(path),
@@ -185,7 +192,7 @@ pub async fn objects(round: &mut Round) {
             let mut errors = Vec::from_iter(verified.await.err());
             assert_eq!(errors.is_empty(), is_intact, "the verification is wrong");
             if random.u32(..32) == 0 {
-                errors.extend(hold(random, &sample.env, &tree, &mut rows).await.err());
+                errors.extend(act_as_primary(random, &sample.env, &tree, &mut rows).await.err());
             }
             if let Some(view) = tree.view() {
                 errors.extend(read(random, &view, Some(&rows)).await);
@@ -200,11 +207,11 @@ pub async fn objects(round: &mut Round) {
     }
 }
 
-/// A disk cache that has every file, one of them spoiled, and never forgets it.
-struct Rotten(Objects);
+/// A disk cache that has every file, one of them corrupt, and never evicts it.
+struct CorruptCache(Objects);
 
 #[async_trait]
-impl FileCache for Rotten {
+impl FileCache for CorruptCache {
     async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
         let file = self.0.get(path)?;
         Some(file.slice(file.len().min(range.start as usize)..file.len().min(range.end as usize)))
@@ -234,12 +241,12 @@ pub async fn cache(round: &mut Round) {
         let (random, mut cached) = (&mut round.random, sample.objects.clone());
         let file = cached.get_mut(sample.file(random)).unwrap();
         let mut bytes = file.to_vec();
-        mutation::spoil(random, &mut bytes);
+        mutation::mutate(random, &mut bytes);
         *file = bytes.into();
-        let tree = open(&sample.env, &sample.bucket(), Some(Arc::new(Rotten(cached))));
+        let tree = open(&sample.env, &sample.bucket(), Some(Arc::new(CorruptCache(cached))));
         let mut rows = sample.rows.clone();
         if random.u32(..32) == 0 {
-            sample.in_time(hold(random, &sample.env, &tree, &mut rows)).await.unwrap();
+            sample.in_time(act_as_primary(random, &sample.env, &tree, &mut rows)).await.unwrap();
         }
         let view = tree.refresh().await.unwrap().unwrap();
         assert_eq!(sample.in_time(read(random, &view, Some(&rows))).await, []);
@@ -247,18 +254,18 @@ pub async fn cache(round: &mut Round) {
     }
 }
 
-/// Behind good checksums a tree may hold any rows, but it must not bring its node down. Accepted:
-/// every read was answered.
-pub async fn resealed(round: &mut Round) {
+/// With valid checksums a tree may contain any rows, but must not crash its node. Accepted: every
+/// read was answered.
+pub async fn checksummed(round: &mut Round) {
     let sample = Sample::new(&mut round.random).await;
     while round.wants_input() {
         let (random, bucket) = (&mut round.random, sample.bucket());
         let (mut manifest, path) = (sample.objects[MANIFEST].to_vec(), sample.file(random));
         let mut file = sample.objects[path].to_vec();
         match random.u32(..3) {
-            0 => reseal::manifest(random, &mut manifest),
-            1 => reseal::metadata(random, &mut manifest, path, &mut file),
-            _ => reseal::block(random, &manifest, path, &mut file),
+            0 => checksummed::manifest(random, &mut manifest),
+            1 => checksummed::metadata(random, &mut manifest, path, &mut file),
+            _ => checksummed::block(random, &manifest, path, &mut file),
         }
         bucket.0.lock().extend([(MANIFEST.into(), manifest.into()), (path.into(), file.into())]);
         let tree = open(&sample.env, &bucket, None);
@@ -267,7 +274,7 @@ pub async fn resealed(round: &mut Round) {
             let errors = read(random, &view, None).await;
             let _ = view.verify().await;
             if random.u32(..8) == 0 {
-                let _ = hold(random, &sample.env, &tree, &mut Rows::new()).await;
+                let _ = act_as_primary(random, &sample.env, &tree, &mut Rows::new()).await;
             }
             Some(errors)
         };
@@ -276,15 +283,16 @@ pub async fn resealed(round: &mut Round) {
     }
 }
 
-/// A standby that takes news with a bad checksum has the right rows still; with a good one, it lives.
+/// A standby that gets a manifest update with a bad checksum keeps the right rows. With a valid
+/// checksum, it must not crash.
 pub async fn manifest_update(round: &mut Round) {
     let sample = Sample::new(&mut round.random).await;
     while round.wants_input() {
         let (random, mut manifest_update) = (&mut round.random, sample.manifest_update.to_vec());
         let is_resealed = random.u32(..4) > 0;
         match is_resealed {
-            true => reseal::manifest_update(random, &mut manifest_update),
-            false => mutation::spoil(random, &mut manifest_update),
+            true => checksummed::manifest_update(random, &mut manifest_update),
+            false => mutation::mutate(random, &mut manifest_update),
         }
         let tree = open(&sample.env, &sample.bucket(), None);
         if random.bool() {

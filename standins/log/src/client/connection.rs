@@ -1,4 +1,4 @@
-//! Many calls at once on one socket.
+//! Multiplexes calls on one socket.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -37,7 +37,8 @@ impl Connection {
         let failed = |error| LogError::Unavailable(format!("cannot connect: {error}"));
         let stream = TcpStream::connect(address).await.map_err(failed)?;
         stream.set_nodelay(true).map_err(failed)?;
-        // A request that was given up must not go out once a cut heals: it could fence a newer owner.
+        // An abandoned request must not go out once a network partition heals: it could fence a
+        // newer owner.
         stream.set_zero_linger().map_err(failed)?;
         let (calls, unsent) = mpsc::channel(MAX_UNSENT);
         let task = tokio::spawn(drive(stream, unsent)).abort_handle();

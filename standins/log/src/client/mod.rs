@@ -1,4 +1,4 @@
-//! What owners, readers and checkers link.
+//! The log's client, for owners, readers and checkers.
 
 mod connection;
 mod producer;

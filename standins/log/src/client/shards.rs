@@ -1,4 +1,4 @@
-//! Reaches the log's processes, and makes sure that they are the right ones in the right order.
+//! Connects to the log's shards, and checks that they are the right ones in the right order.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,16 +12,16 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::connection::Connection;
 use super::unexpected;
-use crate::message::{Change, Outcome, Query, Reply, Request, Roster, ShardId, Write};
+use crate::message::{Change, Outcome, Query, Reply, Request, ShardId, ShardList, Write};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
-type Identity = (ShardId, Option<Roster>);
+type Identity = (ShardId, Option<ShardList>);
 
 pub struct Shards {
     shards: Vec<Shard>,
-    roster: OnceCell<Roster>,
+    shard_list: OnceCell<ShardList>,
 }
 
 struct Shard {
@@ -32,7 +32,7 @@ struct Shard {
 impl Shards {
     pub fn new(addresses: impl Iterator<Item = String>) -> Self {
         let shards = addresses.map(|address| Shard { address, connection: Mutex::new(None) });
-        Self { shards: shards.collect(), roster: OnceCell::new() }
+        Self { shards: shards.collect(), shard_list: OnceCell::new() }
     }
 
     /// Every shard's index. An empty list has a shard 0 too, and calls to it say what is wrong.
@@ -56,7 +56,7 @@ impl Shards {
         let address = &self.shards.get(index).ok_or_else(no_address)?.address;
         let (deadline, mut pause, mut sends) = (Instant::now() + timeout, FIRST_PAUSE, 0);
         loop {
-            // A connection can die without a word, so leave time to try another.
+            // A connection can die silently, so leave time to try another.
             let limit = deadline.min(Instant::now() + timeout / 2);
             let mut used = None;
             let attempt = async {
@@ -98,24 +98,24 @@ impl Shards {
         if let Some(connection) = slot.as_ref().filter(|connection| !connection.is_closed()) {
             return Ok(connection.clone());
         }
-        let roster = self.roster.get_or_try_init(|| self.survey(wait)).await?;
+        let shard_list = self.shard_list.get_or_try_init(|| self.discover(wait)).await?;
         let connection = Connection::open(&shard.address).await?;
-        join(&connection, roster, index).await?;
+        join(&connection, shard_list, index).await?;
         Ok(slot.insert(Arc::new(connection)).clone())
     }
 
-    /// Learns the roster from the shards that answer, or makes one if the log is new.
-    async fn survey(&self, wait: Duration) -> Result<Roster, LogError> {
+    /// Learns the shard list from the shards that answer, or makes one if the log is new.
+    async fn discover(&self, wait: Duration) -> Result<ShardList, LogError> {
         let asked = self.shards.iter().map(|shard| identify(&shard.address, wait));
         let answers = join_all(asked).await;
         let identities: Vec<_> = answers.iter().map(|it| Some(it.as_ref()?.1.clone())).collect();
-        let roster = agree(&identities)?;
+        let shard_list = agree(&identities)?;
         for (index, answer) in answers.iter().enumerate() {
             if let Some((connection, (_, None))) = answer {
-                join(connection, &roster, index).await?;
+                join(connection, &shard_list, index).await?;
             }
         }
-        Ok(roster)
+        Ok(shard_list)
     }
 }
 
@@ -128,34 +128,39 @@ async fn identify(address: &str, wait: Duration) -> Option<(Connection, Identity
     let ask = async {
         let connection = Connection::open(address).await?;
         match connection.call(&Request::Query(Query::Identify), &[]).await?.0 {
-            Reply::Identity(id, roster) => Ok((connection, (id, roster))),
+            Reply::Identity(id, shard_list) => Ok((connection, (id, shard_list))),
             _ => Err(unexpected()),
         }
     };
     timeout(wait, ask).await.ok()?.ok()
 }
 
-async fn join(connection: &Connection, roster: &Roster, index: usize) -> Result<(), LogError> {
-    let request = Request::Change(Change::Join { roster: roster.clone(), index });
+async fn join(
+    connection: &Connection,
+    shard_list: &ShardList,
+    index: usize,
+) -> Result<(), LogError> {
+    let request = Request::Change(Change::Join { shard_list: shard_list.clone(), index });
     connection.call(&request, &[]).await.map(drop)
 }
 
-/// The one roster that fits what each address said. A silent one is `None`.
-fn agree(identities: &[Option<Identity>]) -> Result<Roster, LogError> {
-    let known = identities.iter().flatten().find_map(|(_, roster)| roster.clone());
+/// The one shard list that fits what each address said. A silent one is `None`.
+fn agree(identities: &[Option<Identity>]) -> Result<ShardList, LogError> {
+    let known = identities.iter().flatten().find_map(|(_, shard_list)| shard_list.clone());
     let new =
-        || identities.iter().map(|it| Some(it.as_ref()?.0)).collect::<Option<_>>().map(Roster);
-    let roster = known.or_else(new).ok_or_else(|| {
+        || identities.iter().map(|it| Some(it.as_ref()?.0)).collect::<Option<_>>().map(ShardList);
+    let shard_list = known.or_else(new).ok_or_else(|| {
         LogError::Unavailable("no answer, or the log is new and not all of it is up".into())
     })?;
-    let (listed, shards) = (identities.len(), roster.0.len());
+    let (listed, shards) = (identities.len(), shard_list.0.len());
     if listed != shards {
         let why = format!("the list of addresses has {listed}, but this log has {shards} shards");
         return Err(LogError::Invalid(why));
     }
     for (index, identity) in identities.iter().enumerate() {
         if let Some((id, own)) = identity
-            && (!roster.seats(*id, index) || own.as_ref().is_some_and(|own| *own != roster))
+            && (!shard_list.has_at(*id, index)
+                || own.as_ref().is_some_and(|own| *own != shard_list))
         {
             return Err(LogError::Invalid(format!(
                 "address {} of the list is not that shard of this log: \
@@ -164,5 +169,5 @@ fn agree(identities: &[Option<Identity>]) -> Result<Roster, LogError> {
             )));
         }
     }
-    Ok(roster)
+    Ok(shard_list)
 }

@@ -1,6 +1,6 @@
 //! One log process.
 
-mod engine;
+mod group_commit;
 mod session;
 
 use std::io;
@@ -14,8 +14,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use self::engine::{Command, Engine};
-use crate::journal::Journal;
+use self::group_commit::{Command, GroupCommitter};
+use crate::wal::Wal;
 
 const MAX_CONNECTIONS: usize = 8192;
 /// A transaction may outlive its timeout by two of these.
@@ -43,20 +43,20 @@ impl Config {
 pub struct Server {
     address: SocketAddr,
     tasks: JoinSet<()>,
-    engine: Engine,
+    committer: GroupCommitter,
 }
 
 impl Server {
     /// Recovers the log, and serves it on the current Tokio runtime.
     pub async fn start(config: Config, listen: SocketAddr) -> io::Result<Self> {
         let dir = Arc::from(config.dir.as_path());
-        let journal = tokio::task::spawn_blocking(|| Journal::open(config)).await??;
+        let wal = tokio::task::spawn_blocking(|| Wal::open(config)).await??;
         let listener = TcpListener::bind(listen).await?;
-        let (address, engine) = (listener.local_addr()?, Engine::start(journal)?);
+        let (address, committer) = (listener.local_addr()?, GroupCommitter::start(wal)?);
         let mut tasks = JoinSet::new();
-        tasks.spawn(accept(listener, engine.commands.clone(), dir));
-        tasks.spawn(tick(engine.commands.clone()));
-        Ok(Self { address, tasks, engine })
+        tasks.spawn(accept(listener, committer.commands.clone(), dir));
+        tasks.spawn(tick(committer.commands.clone()));
+        Ok(Self { address, tasks, committer })
     }
 
     /// Where it listens.
@@ -66,18 +66,18 @@ impl Server {
 
     /// Serves until the disk fails. What a failed sync left behind is known only after a restart.
     pub async fn run(self) -> io::Result<()> {
-        self.engine.commands.closed().await;
+        self.committer.commands.closed().await;
         self.stop().await
     }
 
     /// Returns once the address and the folder are free for another server.
     pub async fn stop(mut self) -> io::Result<()> {
         self.tasks.shutdown().await;
-        self.engine.stop()
+        self.committer.stop()
     }
 }
 
-async fn accept(listener: TcpListener, engine: mpsc::Sender<Command>, dir: Arc<Path>) {
+async fn accept(listener: TcpListener, committer: mpsc::Sender<Command>, dir: Arc<Path>) {
     let mut sessions = JoinSet::new();
     loop {
         tokio::select! {
@@ -88,7 +88,7 @@ async fn accept(listener: TcpListener, engine: mpsc::Sender<Command>, dir: Arc<P
             }
             accepted = listener.accept(), if sessions.len() < MAX_CONNECTIONS => match accepted {
                 Ok((stream, _)) => {
-                    sessions.spawn(session::serve(stream, engine.clone(), dir.clone()));
+                    sessions.spawn(session::serve(stream, committer.clone(), dir.clone()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -99,10 +99,10 @@ async fn accept(listener: TcpListener, engine: mpsc::Sender<Command>, dir: Arc<P
     }
 }
 
-async fn tick(engine: mpsc::Sender<Command>) {
+async fn tick(committer: mpsc::Sender<Command>) {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    while engine.send(Command::Tick).await.is_ok() {
+    while committer.send(Command::Tick).await.is_ok() {
         ticks.tick().await;
     }
 }

@@ -10,10 +10,10 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
-use super::engine::Command;
+use super::group_commit::Command;
 use crate::frame::{self, MAX_REQUEST_BYTES};
-use crate::journal;
 use crate::message::{Answer, MAX_READ_BYTES, Query, Reply, Request};
+use crate::wal;
 
 /// A connection is not read while its unanswered requests and their answers may hold this much.
 const BUDGET_BYTES: usize = 64 << 20;
@@ -25,18 +25,18 @@ type Outgoing = (Vec<Bytes>, OwnedSemaphorePermit);
 /// Serves until the client leaves or sends a malformed frame.
 pub async fn serve(
     stream: TcpStream,
-    engine: mpsc::Sender<Command>,
+    committer: mpsc::Sender<Command>,
     dir: Arc<Path>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let (reader, writer) = stream.into_split();
     let (answers, outgoing) = mpsc::channel(MAX_UNANSWERED);
-    tokio::try_join!(receive(reader, engine, dir, answers), send(writer, outgoing)).map(drop)
+    tokio::try_join!(receive(reader, committer, dir, answers), send(writer, outgoing)).map(drop)
 }
 
 async fn receive(
     reader: OwnedReadHalf,
-    engine: mpsc::Sender<Command>,
+    committer: mpsc::Sender<Command>,
     dir: Arc<Path>,
     answers: mpsc::Sender<Outgoing>,
 ) -> io::Result<()> {
@@ -55,7 +55,10 @@ async fn receive(
         match request.check(&payload) {
             Ok(()) => {
                 let command = Command::Handle(request, payload, caller);
-                engine.send(command).await.map_err(|_| io::Error::other("the log has stopped"))?;
+                committer
+                    .send(command)
+                    .await
+                    .map_err(|_| io::Error::other("the log has stopped"))?;
             }
             Err(refusal) => drop(caller.send(Err(refusal))),
         }
@@ -69,7 +72,7 @@ async fn receive(
 
 async fn with_records(answer: Answer, dir: Arc<Path>) -> Option<(Answer, Option<Bytes>)> {
     let Ok(Reply::Pieces(pieces)) = answer else { return Some((answer, None)) };
-    let load = move || match journal::load(&dir, pieces.iter().map(|(_, piece)| *piece)) {
+    let load = move || match wal::load(&dir, pieces.iter().map(|(_, piece)| *piece)) {
         Ok(payload) => (Ok(Reply::Pieces(pieces)), Some(payload)),
         Err(refusal) => (Err(refusal), None),
     };

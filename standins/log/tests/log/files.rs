@@ -61,7 +61,7 @@ async fn a_tail_torn_at_any_byte_loses_only_whole_unconfirmed_transactions() {
 }
 
 #[tokio::test]
-async fn damage_to_any_byte_before_the_last_group_is_an_error_that_names_the_file() {
+async fn corruption_of_any_byte_before_the_last_group_is_an_error_that_names_the_file() {
     let mut log = Log::start(|config| config.file_bytes = 400).await;
     let sizes = fill(&log, 6, 1).await;
     log.stop().await;

@@ -1,0 +1,190 @@
+//! One owner's calls to the client, each recorded with its result.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use tidemark_checker::{Event, Key, OwnerId, OwnerOp, Query, Row, Value, Write};
+use tidemark_client::{self as client, Client, Error, PendingCommit, Store, Task, Timestamp};
+
+use super::log_interceptor::LogInterceptor;
+
+use crate::row_encoding::{self, STORES, Size};
+
+pub(super) struct RecordedSession {
+    pub task: Task,
+    /// The reads and writes so far that count towards the rate.
+    pub operations: u64,
+    interceptor: LogInterceptor,
+    owner: OwnerId,
+    values: u32,
+    /// The first value that the open transaction wrote to each store.
+    firsts: [Option<Value>; STORES.len()],
+    pending: Option<(u64, PendingCommit)>,
+}
+
+impl RecordedSession {
+    pub async fn open(client: &Client, interceptor: LogInterceptor) -> Result<Self, Error> {
+        let worker_config = &interceptor.worker.worker_config;
+        let began = worker_config.clock.now();
+        let id = row_encoding::task_id(&worker_config.job, interceptor.task);
+        let task = client.open(id, Arc::new(interceptor.clone()), &row_encoding::specs()).await?;
+        let owner = {
+            let mut opens = interceptor.worker.opens.lock();
+            *opens = opens.checked_add(1).expect("a process opens fewer than 65,536 times");
+            OwnerId { process: worker_config.process, open: *opens }
+        };
+        let opened = {
+            let replies = interceptor.replies.lock();
+            let epochs = (0..STORES.len()).map(|store| task.epoch(Store(store)).0).collect();
+            let (log_epoch, ends) = (replies.log_epoch, replies.ends_at_fence.clone());
+            OwnerOp::Opened { began, log_epoch, epochs, ends, position: task.position() }
+        };
+        let firsts = Default::default();
+        let session =
+            Self { task, operations: 0, interceptor, owner, values: 0, firsts, pending: None };
+        session.record(opened);
+        Ok(session)
+    }
+
+    pub fn close(self, why: String) {
+        self.record(OwnerOp::Closed(why));
+    }
+
+    pub fn new_value(&mut self, size: Size) -> Value {
+        self.values += 1;
+        row_encoding::value(self.owner, self.values, size)
+    }
+
+    /// Whether the open transaction has made its first write to this store, which identifies it in
+    /// the log.
+    pub fn has_written(&self, store: usize) -> bool {
+        self.firsts[store].is_some()
+    }
+
+    pub fn write(&mut self, store: usize, write: Write) -> Result<(), Error> {
+        let (key, timestamp) = (row_encoding::key_bytes(write.key), Timestamp(write.timestamp_ms));
+        match write.value {
+            Some(value) => {
+                self.task.put(Store(store), &key, &row_encoding::value_bytes(value), timestamp)
+            }
+            None => self.task.delete(Store(store), &key, timestamp),
+        }?;
+        self.firsts[store] = self.firsts[store].or(write.value);
+        self.operations += 1;
+        self.record(OwnerOp::Wrote(store, write));
+        Ok(())
+    }
+
+    pub async fn get(&mut self, store: usize, key: Key) -> Result<(), Error> {
+        let value = self.task.get(Store(store), &row_encoding::key_bytes(key)).await?;
+        self.record_read(store, Query::Get(key), row_encoding::parse_lookup(key, value));
+        Ok(())
+    }
+
+    pub async fn range(&mut self, store: usize, query: Query) -> Result<(), Error> {
+        let found = self.task.range(Store(store), row_encoding::range(query)).await?;
+        self.record_read(store, query, found.iter().map(row_encoding::parse_row).collect());
+        Ok(())
+    }
+
+    pub async fn scan(&mut self, store: usize, query: Query) -> Result<(), Error> {
+        let scan = self.task.scan(Store(store), row_encoding::range(query));
+        let found = scan.map_ok(|row| row_encoding::parse_row(&row)).try_collect().await?;
+        self.record_read(store, query, found);
+        Ok(())
+    }
+
+    pub fn prefetch(&mut self, queries: &[(usize, Query)]) {
+        self.task.prefetch(&for_client(queries));
+    }
+
+    pub async fn read(&mut self, queries: &[(usize, Query)]) -> Result<(), Error> {
+        let answers = self.task.read(&for_client(queries)).await?;
+        assert_eq!(answers.len(), queries.len(), "each query has one answer");
+        for (&(store, query), answer) in queries.iter().zip(answers) {
+            let found = match (query, answer) {
+                (Query::Get(key), client::Answer::Get(value)) => {
+                    row_encoding::parse_lookup(key, value)
+                }
+                (Query::Range { .. }, client::Answer::Range(found)) => {
+                    Vec::from(found).iter().map(row_encoding::parse_row).collect()
+                }
+                _ => panic!("an answer is not of its query's kind"),
+            };
+            self.record_read(store, query, found);
+        }
+        Ok(())
+    }
+
+    /// Commits a transaction that has written to store 0. Unless it is to `wait`, the log's answer
+    /// comes while the next one runs.
+    pub async fn commit(&mut self, wait: bool) -> Result<(), Error> {
+        let position = std::mem::take(&mut self.firsts)[0].expect("it wrote to store 0").0;
+        self.record(OwnerOp::Submitted);
+        self.interceptor.worker.flush();
+
+        loop {
+            let result = match wait {
+                true => self.task.commit(position).await.map(|()| None),
+                false => self.task.start_commit(position).await.map(Some),
+            };
+            if matches!(result, Err(Error::Retry(_))) {
+                continue;
+            }
+            let pending = result?;
+            self.settle().await?;
+            match pending {
+                Some(pending) => self.pending = Some((position, pending)),
+                None => self.confirm(position),
+            }
+            return Ok(());
+        }
+    }
+
+    pub async fn abort(&mut self) -> Result<(), Error> {
+        self.task.abort().await?;
+        self.firsts = Default::default();
+        self.record(OwnerOp::Aborted);
+        Ok(())
+    }
+
+    /// Waits for the commit that is under way, if there is one.
+    pub async fn settle(&mut self) -> Result<(), Error> {
+        if let Some((position, pending)) = self.pending.take() {
+            // Its writes are gone from the open transaction, so there is nothing to try again.
+            pending.await.map_err(|error| match error {
+                Error::Retry(why) => Error::Reopen(why),
+                other => other,
+            })?;
+            self.confirm(position);
+        }
+        Ok(())
+    }
+
+    fn confirm(&self, position: u64) {
+        // If the log never said so, the checker will find none of the writes below these ends.
+        let ends = self.interceptor.replies.lock().commits.remove(&position);
+        self.record(OwnerOp::Confirmed(ends.unwrap_or_else(|| vec![0; STORES.len()])));
+    }
+
+    fn record_read(&mut self, store: usize, query: Query, found: Vec<Row>) {
+        self.operations += 1;
+        self.record(OwnerOp::Read(store, query, found));
+    }
+
+    fn record(&self, op: OwnerOp) {
+        self.interceptor.worker.record(Event::Owner {
+            task: self.interceptor.task,
+            owner: self.owner,
+            op,
+        });
+    }
+}
+
+fn for_client(queries: &[(usize, Query)]) -> Vec<client::Query> {
+    let convert = |&(store, query): &(usize, Query)| match query {
+        Query::Get(key) => client::Query::Get(Store(store), row_encoding::key_bytes(key)),
+        Query::Range { .. } => client::Query::Range(Store(store), row_encoding::range(query)),
+    };
+    queries.iter().map(convert).collect()
+}
