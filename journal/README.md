@@ -3,7 +3,7 @@
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, what
 failed, and the wrong guesses. Designs that were built and lost are in [alternatives](alternatives/README.md).
 
-**Where to start.** Read [how it works](../docs/concepts.md) for the words, and
+**Where to start.** Read [how it works](../docs/concepts.md), with [the glossary](../docs/glossary.md) for the words, and
 [the benchmark](../docs/benchmark.md) for the job and the scenarios that most entries measure. Then read
 [first-design](first-design.md) and [own-engine](own-engine.md). Of the rest,
 [serving-threads](serving-threads.md) and [overloaded-disk](overloaded-disk.md) are short and typical, and
@@ -12,7 +12,7 @@ failed, and the wrong guesses. Designs that were built and lost are in [alternat
 **How to read an entry.** It tells what we knew when it was written, and a long one goes through several
 passes in the order of time. A note that begins with **Later** marks what has been overtaken since.
 [docs/](../docs) describes the store as it is, and [performance.md](../docs/performance.md) has the present
-figures.
+figures. Entries use today's words. Older commits use [the former names](../docs/glossary.md#former-names).
 
 Unless an entry says otherwise, its figures come from a 32-core machine that was busy with other work, so
 trust its ratios more than its times. "A load of 120" is that machine's load average. "Scale 0.1" is
