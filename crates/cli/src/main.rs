@@ -2,11 +2,14 @@
 //!
 //! `node` runs a store node, `operate` has the commands for those who run a cluster, and `lab` those
 //! that start one to try it or to test it. `connect` has the flags that say where a cluster is.
+//!
+//! The features `lab` and `kafka` are on by default. A node needs neither.
 
 mod allocator;
 mod completions;
 mod connect;
 mod exit_code;
+#[cfg(feature = "lab")]
 mod lab;
 mod logging;
 mod node;
@@ -33,13 +36,16 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Watch a job survive a move, a dead node and a stale owner, in under a minute
+    #[cfg(feature = "lab")]
     Demo(lab::demo::Args),
     /// Run a cluster on this machine, with the stand-ins, until Ctrl-C
+    #[cfg(feature = "lab")]
     Dev(lab::dev::Args),
     /// Run a store node
     Node(node::Args),
     #[command(flatten)]
     Operate(operate::Command),
+    #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(lab::Command),
     /// Print a script that completes these commands in a shell
@@ -47,15 +53,19 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(feature = "lab")]
     tidemark_harness::die_with_parent();
     let cli: Cli = node::config_sources::parse();
     logging::start(cli.log_format);
     // Each command starts the threads that suit it.
     let result = match cli.command {
+        #[cfg(feature = "lab")]
         Command::Demo(args) => lab::demo::run(args),
+        #[cfg(feature = "lab")]
         Command::Dev(args) => lab::dev::run(args),
         Command::Node(args) => node::run(args),
         Command::Operate(command) => operate::run(command),
+        #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(command),
         Command::Completions(args) => completions::run(args, Cli::command()),
     };

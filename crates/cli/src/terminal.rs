@@ -25,6 +25,7 @@ impl Output {
     }
 
     /// A line for people, which stays out of the way of JSON.
+    #[cfg(feature = "kafka")]
     pub fn remark(self, line: &str) {
         if self.json { eprintln!("{line}") } else { println!("{line}") }
     }

@@ -189,3 +189,25 @@ fn an_import_that_points_the_wrong_way_is_found_however_it_is_written() {
     assert_eq!(check("mid/mod.rs", "use super::top;"), ["mid/mod.rs imports top"]);
     assert_eq!(check("new.rs", ""), ["new.rs is in no layer"]);
 }
+
+/// The folders of this workspace, and the Kafka libraries, that a build of the binary pulls in.
+fn binary_depends_on(flags: &[&str]) -> BTreeSet<&'static str> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap();
+    let mut cargo = std::process::Command::new(env!("CARGO"));
+    cargo.args(["tree", "--frozen", "-p", "tidemark", "--edges=no-dev", "--prefix=none"]);
+    let output = cargo.args(flags).current_dir(&root).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let tree = String::from_utf8(output.stdout).unwrap().replace(root.to_str().unwrap(), "");
+    let parts = ["/crates/node", "/crates/kafka", "rdkafka", "openssl-sys", "/lab/", "/standins/"];
+    parts.into_iter().filter(|part| tree.contains(part)).collect()
+}
+
+#[test]
+fn a_node_needs_neither_the_lab_nor_kafka() {
+    assert_eq!(binary_depends_on(&[]).len(), 6);
+    assert_eq!(binary_depends_on(&["--no-default-features"]), ["/crates/node"].into());
+    assert_eq!(
+        binary_depends_on(&["--no-default-features", "--features=kafka"]),
+        ["/crates/node", "/crates/kafka", "rdkafka", "openssl-sys"].into()
+    );
+}

@@ -12,7 +12,7 @@ use crate::Host;
 pub const RESTORE_SETTINGS: &str = include_str!("../settings/rocksdb-restore.toml");
 
 pub(crate) const NOT_BUILT: &str = "this program was built without the peers: run scripts/build-peers, \
-    which is `cargo build --release --features peers` with what that needs";
+    which is `cargo build --profile optimized --features peers` with what that needs";
 
 /// An embedded engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

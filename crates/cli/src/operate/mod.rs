@@ -3,16 +3,20 @@
 mod drain;
 mod drop;
 mod get;
+#[cfg(feature = "kafka")]
 mod import;
 mod inspect;
 mod key_format;
+#[cfg(any(feature = "kafka", feature = "lab"))]
 mod rebuild;
 mod reset_placement;
 mod scan;
 mod status;
 mod stores;
+#[cfg(any(feature = "kafka", feature = "lab"))]
 mod timestamp_flags;
 mod token;
+#[cfg(any(feature = "kafka", feature = "lab"))]
 mod verify;
 
 use std::process::ExitCode;
@@ -22,6 +26,7 @@ pub enum Command {
     /// Make, list and revoke the tokens that nodes accept
     Token(token::Args),
     /// Fill the store from a Kafka Streams job's changelogs, before the job is switched to it
+    #[cfg(feature = "kafka")]
     Import(import::Args),
     /// Show the nodes and the jobs, and say what is wrong
     Status(status::Args),
@@ -38,8 +43,10 @@ pub enum Command {
     /// Show a manifest, or check a file, straight from the bucket
     Inspect(inspect::Args),
     /// Check a job's files against their checksums, and its rows against the log
+    #[cfg(any(feature = "kafka", feature = "lab"))]
     Verify(verify::Args),
     /// Make a corrupt partition anew, from a log that still covers it
+    #[cfg(any(feature = "kafka", feature = "lab"))]
     Rebuild(rebuild::Args),
     /// Replace a placement that is corrupt or missing. The nodes can keep running
     ResetPlacement(reset_placement::Args),
@@ -48,6 +55,7 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Token(args) => token::run(args),
+        #[cfg(feature = "kafka")]
         Command::Import(args) => import::run(args),
         Command::Status(args) => status::run(args),
         Command::Stores(args) => stores::run(args),
@@ -56,7 +64,9 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drop(args) => drop::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Inspect(args) => inspect::run(args),
+        #[cfg(any(feature = "kafka", feature = "lab"))]
         Command::Verify(args) => verify::run(args),
+        #[cfg(any(feature = "kafka", feature = "lab"))]
         Command::Rebuild(args) => rebuild::run(args),
         Command::ResetPlacement(args) => reset_placement::run(args),
     }

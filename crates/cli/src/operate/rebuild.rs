@@ -1,6 +1,5 @@
 //! `tidemark rebuild`.
 
-use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -8,7 +7,6 @@ use anyhow::ensure;
 use humantime::parse_duration;
 use serde_json::json;
 use tidemark_client::{Client, PartitionId, Prefix, Settings};
-use tidemark_kafka::{Importer, Outcome};
 
 use super::timestamp_flags::TimestampArgs;
 use crate::connect::{Log, LogArgs, NodeArgs};
@@ -50,28 +48,37 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = Client::new(args.timestamps.config(args.nodes.config()?));
     let (log, partition, ceiling) = (args.log.connect()?, &args.partition, args.timestamps.ceiling);
     let spinner = waiting("replaying the log");
-    let outcome = match log {
-        Log::StandIn(log) => {
-            Outcome::Filled(client.rebuild(partition, &log, settings, ceiling).await?)
-        }
+    // `None` if an owner has opened the partition meanwhile.
+    let offset = match log {
+        #[cfg(feature = "lab")]
+        Log::StandIn(log) => Some(client.rebuild(partition, &log, settings, ceiling).await?),
+        #[cfg(feature = "kafka")]
         Log::Kafka(log) => {
-            let importer =
-                Importer::new(client.clone(), log, &partition.task.job, NonZeroUsize::MIN)?;
-            importer.with_ceiling(ceiling).rebuild(partition, settings).await?
+            use tidemark_kafka::{Importer, Outcome};
+            let importer = Importer::new(
+                client.clone(),
+                log,
+                &partition.task.job,
+                std::num::NonZeroUsize::MIN,
+            )?;
+            match importer.with_ceiling(ceiling).rebuild(partition, settings).await? {
+                Outcome::Filled(offset) => Some(offset),
+                Outcome::Yielded => None,
+            }
         }
     };
     drop(spinner);
     // An owner that creates the partition inherits no ceiling if there was no manifest to drop.
-    if let (Outcome::Yielded, Some(ceiling)) = (outcome, ceiling) {
+    if let (None, Some(ceiling)) = (offset, ceiling) {
         let kept = client.describe(partition).await?.ceiling.map(|kept| kept.max_timestamp_ms);
         ensure!(
             kept == Some(ceiling.0),
             "an owner opened {partition} before it had the ceiling: run this again"
         );
     }
-    let (offset, what) = match outcome {
-        Outcome::Filled(offset) => (Some(offset), format!("is rebuilt, up to offset {offset}")),
-        Outcome::Yielded => (None, "was dropped, and its owner is filling it anew".into()),
+    let what = match offset {
+        Some(offset) => format!("is rebuilt, up to offset {offset}"),
+        None => "was dropped, and its owner is filling it anew".into(),
     };
     let facts = json!({"partition": partition.to_string(), "offset": offset});
     args.output.print(&facts, || format!("{partition} {what}"))?;

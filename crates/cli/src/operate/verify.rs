@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use serde_json::json;
-use tidemark_client::{Client, Error, PartitionId, Verified};
+use tidemark_client::{Client, PartitionId, Verified};
 use tidemark_protocol::Name;
 
 use crate::connect::{Log, LogArgs, NodeArgs};
@@ -74,19 +74,25 @@ pub async fn run(
     Ok(failures.iter().map(Exit::of).max().map_or(ExitCode::SUCCESS, Into::into))
 }
 
+#[cfg_attr(
+    not(feature = "kafka"),
+    expect(unused_variables, reason = "only Kafka needs the client")
+)]
 async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Vec<PartitionId>> {
     let mut found = Vec::new();
     let absent = match log {
+        #[cfg(feature = "lab")]
         Log::StandIn(log) => {
             found.extend(log.partitions(job).await?.into_iter().map(|(partition, _)| partition));
             format!("the log knows no job named {job}")
         }
+        #[cfg(feature = "kafka")]
         Log::Kafka(log) => {
             for partition in log.candidates(job).await? {
                 // One that is too corrupt to describe is checked too, and so its error is shown.
                 match client.refresh(&partition).await {
                     Ok(store) if !store.exists => {}
-                    Ok(_) | Err(Error::Corrupt(_)) => found.push(partition),
+                    Ok(_) | Err(tidemark_client::Error::Corrupt(_)) => found.push(partition),
                     Err(error) => return Err(error.into()),
                 }
             }
