@@ -50,7 +50,7 @@ spec:
   selector:
     matchLabels: { app.kubernetes.io/name: tidemark }
 ---
-# A set only so that a pod that restarts finds its disk cache again. No disk holds anything durable.
+# A StatefulSet only so that a restarted pod finds its disk cache again. No disk holds durable state.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -70,7 +70,7 @@ spec:
       serviceAccountName: tidemark
       # Otherwise the service would set variables that start with TIDEMARK_.
       enableServiceLinks: false
-      # A drain warms each move target first. To be killed before that loses nothing, and costs a lease.
+      # A drain warms each move target first. A kill before that loses no data, but stalls writes for a lease.
       terminationGracePeriodSeconds: 900
       securityContext:
         runAsNonRoot: true

@@ -95,9 +95,9 @@ tests:
         eval_time: 16m
         exp_alerts:
           - exp_labels: { job: tidemark, instance: a, severity: warning }
-            exp_annotations: { summary: "Node a has too little memory or disk for its share." }
+            exp_annotations: { summary: "Node a has too little memory for its indexes and filters, or disk for its standbys." }
           - exp_labels: { job: tidemark, instance: b, severity: warning }
-            exp_annotations: { summary: "Node b has too little memory or disk for its share." }
+            exp_annotations: { summary: "Node b has too little memory for its indexes and filters, or disk for its standbys." }
 
   - name: silence and many errors are failures of storage, and a few errors are not
     interval: 1m
@@ -170,7 +170,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: { job: tidemark, instance: a, severity: warning }
-            exp_annotations: { summary: "Node a cannot use its new keyring or certificate." }
+            exp_annotations: { summary: "Node a failed to reload its keyring or certificate." }
 
   - name: deletes that keep failing are told, and a few that fail by chance are not
     interval: 1m
@@ -185,6 +185,6 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: { job: tidemark, instance: a, severity: warning }
-            exp_annotations: { summary: "Node a cannot delete objects, so the bucket keeps dead files." }
+            exp_annotations: { summary: "Node a cannot delete objects, so the bucket keeps obsolete files." }
           - exp_labels: { job: tidemark, instance: b, severity: warning }
-            exp_annotations: { summary: "Node b cannot delete objects, so the bucket keeps dead files." }
+            exp_annotations: { summary: "Node b cannot delete objects, so the bucket keeps obsolete files." }

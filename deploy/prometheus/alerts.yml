@@ -4,7 +4,7 @@ groups:
   - name: tidemark
     rules:
       - alert: TidemarkLag
-        # Refused segments, a stuck flush, or an owner that stays far ahead of what is applied.
+        # A write stall, a stuck flush, or an owner that stays far ahead of what is applied.
         expr: |
           max by (job, stream_job) (tidemark_job_write_stall_seconds) > 15
           or max by (job, stream_job) (tidemark_job_flushing_seconds) > 60
@@ -52,7 +52,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "Node {{ $labels.instance }} has too little memory or disk for its share."
+          summary: "Node {{ $labels.instance }} has too little memory for its indexes and filters, or disk for its standbys."
 
       - alert: TidemarkStorageFailing
         expr: |
@@ -70,7 +70,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "Node {{ $labels.instance }} cannot delete objects, so the bucket keeps dead files."
+          summary: "Node {{ $labels.instance }} cannot delete objects, so the bucket keeps obsolete files."
 
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0 or tidemark_lease_running == 0
@@ -97,4 +97,4 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Node {{ $labels.instance }} cannot use its new keyring or certificate."
+          summary: "Node {{ $labels.instance }} failed to reload its keyring or certificate."

@@ -1,4 +1,4 @@
-//! The node's side: TLS, and the look-up of tokens.
+//! The node's side: the TLS handshake, and authentication by token.
 
 use std::convert::Infallible;
 use std::io;
@@ -17,7 +17,7 @@ use crate::reloading::Reloading;
 use crate::token::Digest;
 use crate::{Error, Keyring, Login, ServerTls, Socket};
 
-/// Who may come in. The default is anyone, without TLS.
+/// How a node authenticates callers. The default accepts anyone, without TLS.
 #[derive(Clone, Debug, Default)]
 pub struct AuthConfig {
     /// The file of the tokens to accept. Without one, nobody needs a token.
@@ -26,7 +26,7 @@ pub struct AuthConfig {
     pub tls: Option<ServerTls>,
 }
 
-/// Guards a node's ports. Clones share it, and the default lets anyone in.
+/// Authenticates callers on a node's ports. Clones share it, and the default accepts anyone.
 #[derive(Clone, Default)]
 pub struct Authenticator(Arc<Shared>);
 
@@ -38,10 +38,10 @@ struct Shared {
     failed_handshakes: AtomicU64,
 }
 
-/// Why a caller is not let in.
+/// Why authentication failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unauthenticated {
-    /// It showed no token.
+    /// It sent no token.
     #[error("this node needs a token, and was given none")]
     Missing,
     /// Its token is not in the keyring.
@@ -59,10 +59,10 @@ impl Authenticator {
         Ok(Self(Arc::new(Shared { keyring, acceptor, ..Shared::default() })))
     }
 
-    /// Takes in new tokens and certificates for as long as it is polled.
+    /// Reloads the keyring and the certificates when they change, for as long as it is polled.
     pub async fn reload_loop(self, env: Env) -> Infallible {
         let Shared { keyring, acceptor, .. } = &*self.0;
-        tokio::join!(biased; follow(&env, keyring.as_ref()), follow(&env, acceptor.as_ref()));
+        tokio::join!(biased; reload(&env, keyring.as_ref()), reload(&env, acceptor.as_ref()));
         std::future::pending().await
     }
 
@@ -71,7 +71,7 @@ impl Authenticator {
         self.0.acceptor.is_some()
     }
 
-    /// Shakes hands, if there is TLS. The caller must bound how long that may take.
+    /// Does the TLS handshake, if TLS is on. The caller must set a timeout.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Socket> {
         socket.set_nodelay(true)?;
         let socket = MovableStream::new(socket);
@@ -81,10 +81,10 @@ impl Authenticator {
         Ok(Box::new(socket.inspect_err(|_| _ = self.0.failed_handshakes.fetch_add(1, Relaxed))?))
     }
 
-    /// Judges the value of an `authorization` header: `Bearer TOKEN`, or from a browser, `Basic`
+    /// Checks the value of an `authorization` header: `Bearer TOKEN`, or from a browser, `Basic`
     /// with the token as the password.
     pub fn check(&self, authorization: Option<&[u8]>) -> Result<Login, Unauthenticated> {
-        let Some(keyring) = &self.0.keyring else { return Ok(Login::FOR_ANYONE) };
+        let Some(keyring) = &self.0.keyring else { return Ok(Login::ANONYMOUS) };
         let find = || {
             let digest = authorization.and_then(digest).ok_or(Unauthenticated::Missing)?;
             Login::find(digest, keyring.value.subscribe()).ok_or(Unauthenticated::Unknown)
@@ -105,9 +105,9 @@ impl Authenticator {
     }
 }
 
-async fn follow<T>(env: &Env, fresh: Option<&Reloading<T>>) {
-    if let Some(fresh) = fresh {
-        fresh.follow(env).await;
+async fn reload<T>(env: &Env, files: Option<&Reloading<T>>) {
+    if let Some(files) = files {
+        files.reload_loop(env).await;
     }
 }
 

@@ -1,15 +1,14 @@
-//! Takes connections, and keeps their number and their buffers within limits.
+//! Accepts connections, and limits their number and the memory of their buffers.
 //!
-//! A connection is a stranger until it has shown a token. Strangers have a room of their own and
-//! little time, so no number of them displaces a caller who belongs. When a room or the memory is
-//! full, whoever has most gives way.
+//! A connection is unauthenticated until it has sent a valid token. Those have their own limit and
+//! a short timeout, so they never evict an authenticated one. At a limit, the principal that uses
+//! the most loses a connection.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_env::Env;
@@ -17,44 +16,39 @@ use tidemark_protocol::Name;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
+use crate::constants::{
+    ACCEPT_RETRY_DELAY, AUTHENTICATION_TIMEOUT, MAX_ANONYMOUS_CALLS, REVOCATION_GRACE,
+};
 use crate::{Authenticator, Login, Socket, Unauthenticated};
 
-/// How long a connection has for its handshake and its first token.
-const STRANGER_LIMIT: Duration = Duration::from_secs(10);
-/// A connection whose token is revoked stays this long, so that its streams can say why they end.
-const FAREWELL: Duration = Duration::from_secs(1);
-/// Calls that need no token, such as health checks, on one connection at once.
-const MAX_ERRANDS: usize = 4;
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-
-/// What the callers of one port may have at once.
+/// The limits of one port, over all its callers.
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionLimits {
-    /// Connections that have shown a token.
+    /// Authenticated connections.
     pub connections: usize,
-    /// Connections that have not, yet.
+    /// Connections that have not sent a valid token yet.
     pub unauthenticated: usize,
-    /// What their [`Buffer`]s hold together.
+    /// The sum of all their [`Buffer`]s.
     pub buffer_bytes: u64,
 }
 
-/// Those among whom room is shared: tokens, or where there is none, hosts.
+/// The identity that quotas are kept for: a token or, without authentication, an IP address.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Principal {
-    /// Whoever shows the token of this name.
+    /// All callers with the token of this name.
     Token(Name),
-    /// Whoever calls from this address.
+    /// All callers from this address.
     Host(IpAddr),
 }
 
-/// Why a call is turned away.
+/// Why a call is rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejected {
-    /// It has no good token.
+    /// It has no valid token.
     #[error(transparent)]
     Unauthenticated(#[from] Unauthenticated),
-    /// There is no room for its connection.
-    #[error("this node has all the connections that it takes, and this caller has its share")]
+    /// The connection limit is reached, and its principal has no less than a fair share.
+    #[error("this node is at its connection limit, and this caller already has its fair share")]
     TooManyConnections,
 }
 
@@ -65,108 +59,110 @@ pub struct ConnectionLimiter(Arc<Shared>);
 struct Shared {
     auth: Authenticator,
     capacity: ConnectionLimits,
-    rooms: Mutex<Rooms>,
+    all: Mutex<Connections>,
     buffer_bytes: AtomicU64,
-    displaced: AtomicU64,
-    turned_away: AtomicU64,
+    evicted: AtomicU64,
+    rejected: AtomicU64,
 }
 
 #[derive(Default)]
-struct Rooms {
+struct Connections {
     next_id: u64,
-    unauthenticated: Room,
-    known: Room,
+    unauthenticated: ConnectionSet,
+    authenticated: ConnectionSet,
 }
 
 /// Each principal's connections, oldest first.
 #[derive(Default)]
-struct Room {
-    principals: BTreeMap<Principal, BTreeMap<u64, Arc<Seat>>>,
+struct ConnectionSet {
+    principals: BTreeMap<Principal, BTreeMap<u64, Arc<Entry>>>,
     len: usize,
 }
 
-/// What the limiter knows of one connection.
-struct Seat {
+/// The limiter's state for one connection.
+struct Entry {
     id: u64,
     host: IpAddr,
-    /// Set once it is no stranger.
+    /// Set once it is authenticated.
     principal: OnceLock<Principal>,
-    /// The first pass that it showed. The connection lasts no longer than that.
+    /// Its first login. The connection is closed when that is revoked.
     login: watch::Sender<Option<Login>>,
-    /// `None` once it has been told to leave, and counts no more.
+    /// `None` once it is being closed, and no longer counts toward the limit.
     buffer_bytes: Mutex<Option<u64>>,
     anonymous_calls: Arc<Semaphore>,
-    leave: Notify,
+    closed: Notify,
 }
 
-impl Room {
-    fn enter(&mut self, principal: Principal, seat: Arc<Seat>) {
-        self.principals.entry(principal).or_default().insert(seat.id, seat);
+impl ConnectionSet {
+    fn insert(&mut self, principal: Principal, entry: Arc<Entry>) {
+        self.principals.entry(principal).or_default().insert(entry.id, entry);
         self.len += 1;
     }
 
     fn remove(&mut self, principal: &Principal, id: u64) -> bool {
-        let Some(seats) = self.principals.get_mut(principal) else { return false };
-        let was_here = seats.remove(&id).is_some();
-        if seats.is_empty() {
+        let Some(entries) = self.principals.get_mut(principal) else { return false };
+        let was_present = entries.remove(&id).is_some();
+        if entries.is_empty() {
             self.principals.remove(principal);
         }
-        self.len -= usize::from(was_here);
-        was_here
+        self.len -= usize::from(was_present);
+        was_present
     }
 
     /// The oldest connection of the principal that has most, and how many that principal has.
-    fn first_to_go(&self) -> Option<(Arc<Seat>, usize)> {
-        let age = |seats: &BTreeMap<u64, _>| std::cmp::Reverse(seats.keys().next().copied());
-        let seats = self.principals.values().max_by_key(|seats| (seats.len(), age(seats)))?;
-        Some((seats.values().next()?.clone(), seats.len()))
+    fn next_victim(&self) -> Option<(Arc<Entry>, usize)> {
+        let age = |entries: &BTreeMap<u64, _>| std::cmp::Reverse(entries.keys().next().copied());
+        let entries =
+            self.principals.values().max_by_key(|entries| (entries.len(), age(entries)))?;
+        Some((entries.values().next()?.clone(), entries.len()))
     }
 
-    /// The connection that holds most, of the principal that holds most.
-    fn heaviest(&self) -> Option<Arc<Seat>> {
-        let held = |seat: &Arc<Seat>| seat.buffer_bytes.lock().unwrap_or(0);
-        let seats = self.principals.values().max_by_key(|it| it.values().map(held).sum::<u64>())?;
-        seats.values().max_by_key(|seat| held(seat)).cloned()
+    /// The connection with the most buffered bytes, of the principal with the most.
+    fn heaviest(&self) -> Option<Arc<Entry>> {
+        let held = |entry: &Arc<Entry>| entry.buffer_bytes.lock().unwrap_or(0);
+        let entries =
+            self.principals.values().max_by_key(|it| it.values().map(held).sum::<u64>())?;
+        entries.values().max_by_key(|entry| held(entry)).cloned()
     }
 }
 
 impl Shared {
-    /// Frees the seat at once. Its connection ends a moment later.
-    fn dismiss(&self, rooms: &mut Rooms, seat: &Seat) {
-        match seat.principal.get() {
-            Some(principal) => rooms.known.remove(principal, seat.id),
-            None => rooms.unauthenticated.remove(&Principal::Host(seat.host), seat.id),
+    /// Removes the entry at once. The socket closes a moment later.
+    fn close(&self, all: &mut Connections, entry: &Entry) {
+        match entry.principal.get() {
+            Some(principal) => all.authenticated.remove(principal, entry.id),
+            None => all.unauthenticated.remove(&Principal::Host(entry.host), entry.id),
         };
-        self.buffer_bytes.fetch_sub(seat.buffer_bytes.lock().take().unwrap_or(0), Relaxed);
-        seat.leave.notify_one();
+        self.buffer_bytes.fetch_sub(entry.buffer_bytes.lock().take().unwrap_or(0), Relaxed);
+        entry.closed.notify_one();
     }
 
-    /// As [`Shared::dismiss`], to make room for another.
-    fn displace(&self, rooms: &mut Rooms, seat: &Seat) {
-        self.dismiss(rooms, seat);
-        self.displaced.fetch_add(1, Relaxed);
+    /// As [`Shared::close`], to make room for another.
+    fn evict(&self, all: &mut Connections, entry: &Entry) {
+        self.close(all, entry);
+        self.evicted.fetch_add(1, Relaxed);
     }
 
-    /// Ends the heaviest connections until the buffers fit.
-    fn relieve(&self) {
-        let mut rooms = self.rooms.lock();
+    /// Evicts the connections with the largest buffers until the total is within the limit.
+    fn evict_until_buffers_fit(&self) {
+        let mut all = self.all.lock();
         while self.buffer_bytes.load(Relaxed) > self.capacity.buffer_bytes
-            && let Some(seat) = rooms.known.heaviest()
+            && let Some(entry) = all.authenticated.heaviest()
         {
-            self.displace(&mut rooms, &seat);
+            self.evict(&mut all, &entry);
         }
     }
 }
 
 impl ConnectionLimiter {
-    /// With nobody inside.
+    /// With no connections.
     pub fn new(auth: Authenticator, capacity: ConnectionLimits) -> Self {
-        let (rooms, buffer_bytes, displaced, turned_away) = Default::default();
-        Self(Arc::new(Shared { auth, capacity, rooms, buffer_bytes, displaced, turned_away }))
+        let (all, buffer_bytes, evicted, rejected) = Default::default();
+        Self(Arc::new(Shared { auth, capacity, all, buffer_bytes, evicted, rejected }))
     }
 
     /// Runs `serve` for each connection once its handshake is done, and drops it when the
-    /// connection has to go. Dropping this future stops new connections only.
+    /// connection is closed or evicted. Dropping this future stops new connections only.
     pub async fn run<F: Future<Output = ()> + Send + 'static>(
         self,
         env: Env,
@@ -177,50 +173,50 @@ impl ConnectionLimiter {
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
-                    let (connection, serve) = (self.connection(from), serve.clone());
-                    env.detach(connection.stay(env.clone(), socket, move |a, b| serve(a, b)));
-                    // Lets those who were displaced close their sockets.
+                    let (connection, serve) = (self.register(from), serve.clone());
+                    env.detach(connection.serve(env.clone(), socket, move |a, b| serve(a, b)));
+                    // Lets evicted connections close their sockets.
                     tidemark_env::yield_now().await;
                 }
                 Err(error) => {
                     tracing::debug!("cannot accept a connection: {error}");
-                    env.sleep(ACCEPT_PAUSE).await;
+                    env.sleep(ACCEPT_RETRY_DELAY).await;
                 }
             }
         }
     }
 
-    fn connection(&self, from: SocketAddr) -> ConnectionHandle {
-        let mut rooms = self.0.rooms.lock();
-        if rooms.unauthenticated.len >= self.0.capacity.unauthenticated
-            && let Some((seat, _)) = rooms.unauthenticated.first_to_go()
+    fn register(&self, from: SocketAddr) -> ConnectionHandle {
+        let mut all = self.0.all.lock();
+        if all.unauthenticated.len >= self.0.capacity.unauthenticated
+            && let Some((entry, _)) = all.unauthenticated.next_victim()
         {
-            self.0.displace(&mut rooms, &seat);
+            self.0.evict(&mut all, &entry);
         }
-        rooms.next_id += 1;
-        let (principal, login, leave) = Default::default();
-        let (id, host, buffer_bytes) = (rooms.next_id, from.ip(), Mutex::new(Some(0)));
-        let anonymous_calls = Arc::new(Semaphore::new(MAX_ERRANDS));
-        let seat =
-            Arc::new(Seat { id, host, principal, login, buffer_bytes, anonymous_calls, leave });
-        rooms.unauthenticated.enter(Principal::Host(host), seat.clone());
-        ConnectionHandle { limiter: self.0.clone(), seat }
+        all.next_id += 1;
+        let (principal, login, closed) = Default::default();
+        let (id, host, buffer_bytes) = (all.next_id, from.ip(), Mutex::new(Some(0)));
+        let anonymous_calls = Arc::new(Semaphore::new(MAX_ANONYMOUS_CALLS));
+        let entry =
+            Arc::new(Entry { id, host, principal, login, buffer_bytes, anonymous_calls, closed });
+        all.unauthenticated.insert(Principal::Host(host), entry.clone());
+        ConnectionHandle { limiter: self.0.clone(), entry }
     }
 
-    /// How many connections are open, unauthenticated included.
+    /// How many connections are open, unauthenticated ones included.
     pub fn connections(&self) -> usize {
-        let rooms = self.0.rooms.lock();
-        rooms.unauthenticated.len + rooms.known.len
+        let all = self.0.all.lock();
+        all.unauthenticated.len + all.authenticated.len
     }
 
     /// Counters and gauges, each name ending in its unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
-        let rooms = self.0.rooms.lock();
+        let all = self.0.all.lock();
         vec![
-            ("open_connections", rooms.known.len as u64),
-            ("unauthenticated_connections", rooms.unauthenticated.len as u64),
-            ("evicted_connections", self.0.displaced.load(Relaxed)),
-            ("rejected_connections", self.0.turned_away.load(Relaxed)),
+            ("open_connections", all.authenticated.len as u64),
+            ("unauthenticated_connections", all.unauthenticated.len as u64),
+            ("evicted_connections", self.0.evicted.load(Relaxed)),
+            ("rejected_connections", self.0.rejected.load(Relaxed)),
             ("connection_buffer_bytes", self.0.buffer_bytes.load(Relaxed)),
         ]
     }
@@ -230,11 +226,11 @@ impl ConnectionLimiter {
 #[derive(Clone)]
 pub struct ConnectionHandle {
     limiter: Arc<Shared>,
-    seat: Arc<Seat>,
+    entry: Arc<Entry>,
 }
 
 impl ConnectionHandle {
-    async fn stay<F: Future<Output = ()>>(
+    async fn serve<F: Future<Output = ()>>(
         self,
         env: Env,
         socket: TcpStream,
@@ -245,64 +241,65 @@ impl ConnectionHandle {
         let served = async {
             match self.limiter.auth.accept(socket).await {
                 Ok(socket) => serve(socket, self.clone()).await,
-                Err(error) => tracing::debug!(from = %self.seat.host, "TLS failed: {error}"),
+                Err(error) => tracing::debug!(from = %self.entry.host, "TLS failed: {error}"),
             }
         };
         tokio::select! {
             biased;
-            () = self.seat.leave.notified() => {}
-            () = served => self.limiter.dismiss(&mut self.limiter.rooms.lock(), &self.seat),
+            () = self.entry.closed.notified() => {}
+            () = served => self.limiter.close(&mut self.limiter.all.lock(), &self.entry),
         }
     }
 
-    /// Ends the connection if it stays a stranger, or once its token is revoked.
+    /// Closes the connection if it does not authenticate in time, or once its token is revoked.
     async fn expire(self, env: Env) {
-        let mut passes = self.seat.login.subscribe();
-        let first = async { passes.wait_for(Option::is_some).await.ok()?.clone() };
-        if let Ok(Some(login)) = env.timeout(STRANGER_LIMIT, first).await {
+        let mut logins = self.entry.login.subscribe();
+        let first = async { logins.wait_for(Option::is_some).await.ok()?.clone() };
+        if let Ok(Some(login)) = env.timeout(AUTHENTICATION_TIMEOUT, first).await {
             login.revoked().await;
-            env.sleep(FAREWELL).await;
+            env.sleep(REVOCATION_GRACE).await;
         }
-        self.limiter.dismiss(&mut self.limiter.rooms.lock(), &self.seat);
+        self.limiter.close(&mut self.limiter.all.lock(), &self.entry);
     }
 
-    /// Judges one call's `authorization`, as [`Authenticator::check`] does. After the first that is good, the
-    /// connection is no stranger.
+    /// Checks one call's `authorization`, as [`Authenticator::check`] does. The first valid one
+    /// authenticates the connection.
     pub fn admit(&self, authorization: Option<&[u8]>) -> Result<Login, Rejected> {
-        let (limiter, seat) = (&self.limiter, &self.seat);
+        let (limiter, entry) = (&self.limiter, &self.entry);
         let login = limiter.auth.check(authorization).inspect_err(|why| {
-            tracing::debug!(from = %seat.host, "a caller is turned away: {why}");
+            tracing::debug!(from = %entry.host, "authentication failed: {why}");
         })?;
-        let mut rooms = limiter.rooms.lock();
-        if seat.principal.get().is_some() {
+        let mut all = limiter.all.lock();
+        if entry.principal.get().is_some() {
             return Ok(login);
         }
         let principal = self.principal(&login);
-        if rooms.known.len >= limiter.capacity.connections {
-            let own = rooms.known.principals.get(&principal).map_or(0, BTreeMap::len);
-            let Some((other, _)) = rooms.known.first_to_go().filter(|(_, most)| *most > own + 1)
+        if all.authenticated.len >= limiter.capacity.connections {
+            let own = all.authenticated.principals.get(&principal).map_or(0, BTreeMap::len);
+            let Some((other, _)) =
+                all.authenticated.next_victim().filter(|(_, most)| *most > own + 1)
             else {
-                limiter.turned_away.fetch_add(1, Relaxed);
+                limiter.rejected.fetch_add(1, Relaxed);
                 return Err(Rejected::TooManyConnections);
             };
-            limiter.displace(&mut rooms, &other);
+            limiter.evict(&mut all, &other);
         }
-        if !rooms.unauthenticated.remove(&Principal::Host(seat.host), seat.id) {
+        if !all.unauthenticated.remove(&Principal::Host(entry.host), entry.id) {
             return Err(Rejected::TooManyConnections);
         }
-        rooms.known.enter(seat.principal.get_or_init(|| principal).clone(), seat.clone());
-        seat.login.send_replace(Some(login.clone()));
+        all.authenticated.insert(entry.principal.get_or_init(|| principal).clone(), entry.clone());
+        entry.login.send_replace(Some(login.clone()));
         Ok(login)
     }
 
-    /// A permit for a call that needs no token, unless the connection has a few of those already.
+    /// A permit for a call that needs no token, unless the connection is at its limit of those.
     pub fn anonymous_call(&self) -> Option<OwnedSemaphorePermit> {
-        self.seat.anonymous_calls.clone().try_acquire_owned().ok()
+        self.entry.anonymous_calls.clone().try_acquire_owned().ok()
     }
 
-    /// Whom a call with this pass counts for.
+    /// The principal that a call with this login is charged to.
     pub fn principal(&self, login: &Login) -> Principal {
-        login.name().map_or(Principal::Host(self.seat.host), |name| Principal::Token(name.clone()))
+        login.name().map_or(Principal::Host(self.entry.host), |name| Principal::Token(name.clone()))
     }
 
     /// Counts memory that is held for this connection, which must have been admitted.
@@ -325,20 +322,21 @@ impl Buffer {
         self.bytes
     }
 
-    /// If this passes the capacity, the heaviest connection is ended, which may be its own.
+    /// If this exceeds the limit, the connection with the largest buffers is evicted, which may be
+    /// this one.
     pub fn resize(&mut self, bytes: u64) {
-        let (ConnectionHandle { limiter, seat }, before) =
+        let (ConnectionHandle { limiter, entry }, before) =
             (&self.connection, std::mem::replace(&mut self.bytes, bytes));
         if bytes == before {
             return;
         }
         let change = bytes.wrapping_sub(before);
-        let total = seat.buffer_bytes.lock().as_mut().map(|held| {
+        let total = entry.buffer_bytes.lock().as_mut().map(|held| {
             *held = held.wrapping_add(change);
             limiter.buffer_bytes.fetch_add(change, Relaxed).wrapping_add(change)
         });
         if total.is_some_and(|total| total > limiter.capacity.buffer_bytes) {
-            limiter.relieve();
+            limiter.evict_until_buffers_fit();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The caller's side: what it shows to nodes, and how it connects to them.
+//! The client's side: its token and TLS settings, and connecting with them.
 
 use std::io;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use crate::file_contents::FileContents;
 use crate::{ClientTls, Error, Identity, Socket, Token};
 
-/// What a caller shows to nodes. The default is nothing, without TLS.
+/// A client's token and TLS settings. The default has neither.
 ///
 /// The files are read again for each new connection, so they can be replaced at any time.
 #[derive(Clone, Debug, Default)]
@@ -46,7 +46,7 @@ impl Credentials {
         credentials.check().map(|()| credentials)
     }
 
-    /// Reads the files once, to tell of a mistake before anything is sent.
+    /// Reads the files once, to report a bad one before anything is sent.
     pub fn check(&self) -> Result<(), Error> {
         self.prepare(&FileContents::read(self.paths())).map(drop)
     }
@@ -77,7 +77,7 @@ struct Prepared {
     connector: Option<TlsConnector>,
 }
 
-/// Connects to nodes with the latest credentials that were sound.
+/// Connects to nodes with the latest credentials that were valid.
 #[derive(Default)]
 pub struct Dialer {
     credentials: Credentials,
@@ -95,7 +95,7 @@ impl Dialer {
         self.credentials.tls.is_some()
     }
 
-    /// A connection to `address`, which is `host:port`, and the token to show on it.
+    /// A connection to `address`, which is `host:port`, and the token to send on it.
     pub async fn dial(&self, address: &str) -> io::Result<(Socket, Option<Token>)> {
         let Prepared { token, connector } = self.prepared().await.map_err(io::Error::other)?;
         let socket = TcpStream::connect(address).await?;
@@ -124,7 +124,7 @@ impl Dialer {
             (None, _) => self.credentials.prepare(&files)?,
             // A certificate and its key are seldom replaced in the same instant.
             (Some((_, old)), _) => self.credentials.prepare(&files).unwrap_or_else(|error| {
-                tracing::warn!("keeping the credentials as they were: {error}");
+                tracing::warn!("reload failed; keeping the previous credentials: {error}");
                 old.clone()
             }),
         };

@@ -1,4 +1,5 @@
-//! FileContents that are replaced while the process runs.
+//! The contents of keyrings, certificates and token files, read together and compared to detect a
+//! change.
 
 use std::path::{Path, PathBuf};
 
@@ -17,13 +18,13 @@ impl FileContents {
         Self(paths.into_iter().map(read).collect())
     }
 
-    /// As [`FileContents::read`], off the threads that serve: a mounted secret may be slow.
+    /// As [`FileContents::read`], on a blocking thread: a mounted secret may be slow.
     pub(crate) async fn fetch(paths: Vec<PathBuf>) -> Self {
         let files = tokio::task::spawn_blocking(|| Self::read(paths)).await;
         files.unwrap_or(Self(Vec::new()))
     }
 
-    /// Makes something of one file. An error names the file.
+    /// Parses one file. An error names the file.
     pub(crate) fn parse<T, E: ToString>(
         &self,
         path: &Path,

@@ -11,7 +11,7 @@ use tidemark_protocol::{Invalid, Name, Reason, Refusal};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Right {
-    /// Read from outside.
+    /// Read as an external reader.
     Read,
     /// Also own tasks: open, and so fence, and write.
     Write,
@@ -19,7 +19,7 @@ pub enum Right {
     Admin,
     /// See status and metrics, but no row.
     Monitor,
-    /// Speak as one node to another, but read no row.
+    /// Make the calls between nodes, but read no row.
     Node,
 }
 
@@ -42,7 +42,7 @@ pub struct Grant {
     pub right: Right,
 }
 
-/// What a request asks of a token.
+/// The right that a request requires.
 enum Need<'a> {
     Nothing,
     /// A right over one job.
@@ -62,7 +62,7 @@ fn need(request: &request::Body) -> Need<'_> {
         if job.is_empty() { Need::Cluster(Monitor) } else { Need::Job(Monitor, job) }
     }
     match request {
-        // An owner's read wakes standbys, and sees a partition that is only half replayed.
+        // An owner's read wakes idle standbys, and sees a partition that is only half replayed.
         Body::Read(read) if read.stores.iter().any(|store| store.incarnation != 0) => {
             Need::Job(Write, &read.job)
         }
@@ -75,7 +75,7 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Open(open) => over(Write, &open.partition),
         Body::Append(append) => over(Write, &append.partition),
         Body::Watch(watch) => over(Write, &watch.partition),
-        // Whoever may fill a partition may start that over.
+        // A token that may import into a partition may also restart that import.
         Body::DropStore(drop) if drop.unless_owned => over(Write, &drop.partition),
         Body::DropStore(drop) => over(Admin, &drop.partition),
         Body::Verify(verify) => over(Admin, &verify.partition),
@@ -89,7 +89,7 @@ fn need(request: &request::Body) -> Need<'_> {
 
 impl Grant {
     /// Refuses a request that is outside the grant.
-    pub fn judge(&self, request: &request::Body) -> Result<(), Refusal> {
+    pub fn authorize(&self, request: &request::Body) -> Result<(), Refusal> {
         let needed = match need(request) {
             Need::Nothing => return Ok(()),
             Need::Job(right, job) if self.covers(right, job) => return Ok(()),

@@ -60,7 +60,7 @@ impl Keyring {
         self.0.iter().map(|(name, entry)| (name, entry.grant()))
     }
 
-    /// Compares with every entry, so that the time taken says nothing.
+    /// Compares with every entry, to prevent a timing attack.
     pub(crate) fn find(&self, digest: &Digest) -> Option<(&Name, Grant)> {
         let matches = self.0.iter().filter(|(_, entry)| entry.sha256 == *digest);
         matches.fold(None, |_, (name, entry)| Some((name, entry.grant())))

@@ -1,12 +1,13 @@
 //! Tokens, what they allow, and TLS.
 //!
-//! A caller shows its [`Credentials`]. Each of a node's ports stands behind a [`Authenticator`], which finds
-//! the caller's token in the [`Keyring`] and gives it a [`Login`]. The pass's [`Grant`] then judges
-//! each request. Both sides read their files again as they change, so nothing needs a restart.
-//! A port's [`ConnectionLimiter`] takes its connections, and keeps them within limits.
+//! A client connects with its [`Credentials`]. On a node, the [`Authenticator`] finds the token in
+//! the [`Keyring`] and returns a [`Login`], whose [`Grant`] authorizes each request. Both sides
+//! reload their files when those change, so rotation needs no restart. Each port's
+//! [`ConnectionLimiter`] accepts connections and limits their number and buffers.
 
 mod authenticator;
 mod connection_limiter;
+mod constants;
 mod credentials;
 mod file_contents;
 mod grant;

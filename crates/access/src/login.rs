@@ -1,4 +1,4 @@
-//! What the auth gives a caller whom it has let in.
+//! The result of authentication: a token's name and grant, and a signal for its revocation.
 
 use tidemark_protocol::Name;
 use tokio::sync::watch;
@@ -6,7 +6,7 @@ use tokio::sync::watch;
 use crate::token::Digest;
 use crate::{Grant, Keyring, Right};
 
-/// What a caller who was let in may do.
+/// An authenticated caller, and what it may do.
 #[derive(Clone)]
 pub struct Login(Option<Bearer>);
 
@@ -20,7 +20,7 @@ struct Bearer {
 
 impl Login {
     /// Where nobody needs a token.
-    pub(crate) const FOR_ANYONE: Self = Self(None);
+    pub(crate) const ANONYMOUS: Self = Self(None);
 
     /// For the token with this digest, if the keyring has it.
     pub(crate) fn find(digest: Digest, keyring: watch::Receiver<Keyring>) -> Option<Self> {
@@ -29,7 +29,7 @@ impl Login {
         Some(Self(Some(Bearer { name, grant, digest, keyring })))
     }
 
-    /// The token's name in the keyring, which is fit for a log. `None` if nobody needs a token.
+    /// The token's name in the keyring, which is safe to log. `None` if nobody needs a token.
     pub fn name(&self) -> Option<&Name> {
         self.0.as_ref().map(|bearer| &bearer.name)
     }
@@ -39,12 +39,12 @@ impl Login {
         self.0.as_ref().map(|bearer| &bearer.grant)
     }
 
-    /// Whether the caller may see the status and the metrics, which tell of all jobs.
+    /// Whether the caller may see the status and the metrics, which cover all jobs.
     pub fn may_monitor(&self) -> bool {
         self.grant().is_none_or(|grant| grant.covers_cluster(Right::Monitor))
     }
 
-    /// Whether the caller may speak as a node.
+    /// Whether the caller may make the calls between nodes.
     pub fn is_node(&self) -> bool {
         self.grant().is_none_or(|grant| grant.covers_cluster(Right::Node))
     }

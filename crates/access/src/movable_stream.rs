@@ -1,6 +1,6 @@
-//! A TCP stream that follows its task from one runtime to another.
+//! A TCP stream that re-registers itself when its task moves to another Tokio runtime.
 //!
-//! Each thread that answers requests is a runtime of its own, and waits only for its own sockets.
+//! Each serving thread has its own runtime, which polls only its own sockets.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;

@@ -7,10 +7,10 @@ use aws_lc_rs::{constant_time, digest, rand};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Error;
+use crate::constants::MAX_TOKEN_BYTES;
 
-/// Lets a scanner for secrets know a token that has strayed.
+/// Lets secret scanners recognize a leaked token.
 const PREFIX: &str = "tidemark_";
-const MAX_TOKEN_BYTES: usize = 512;
 
 /// A caller's secret. Nothing prints it but [`Token::reveal`].
 #[derive(Clone)]
@@ -20,7 +20,8 @@ impl Token {
     /// 256 random bits.
     pub fn generate() -> Result<Self, Error> {
         let mut bits = [0; 32];
-        rand::fill(&mut bits).map_err(|_| Error("the system has no randomness to give".into()))?;
+        rand::fill(&mut bits)
+            .map_err(|_| Error("the system's random number generator failed".into()))?;
         Ok(Self(format!("{PREFIX}{}", hex::encode(bits))))
     }
 

@@ -1,4 +1,4 @@
-//! jemalloc, whose threads share their pages. See journal/memory.md.
+//! Configures jemalloc with few arenas, and purges its free pages. See journal/memory.md.
 #![expect(unsafe_code, reason = "it is configured and purged through its C interface")]
 
 use std::ptr::null_mut;
@@ -6,8 +6,9 @@ use std::ptr::null_mut;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Each arena has free pages of its own, so there are few. The buffers of whole files are used
-/// again like any others. Large allocations, filters above all, get no extra page to stagger them.
+/// Two arenas, since each keeps free pages of its own. No separate arena for huge allocations, so
+/// that the buffers of whole SSTs are reused. No extra page for the cache-line offset of large
+/// allocations, such as filters.
 #[cfg(target_os = "linux")]
 const OPTIONS: &std::ffi::CStr = c"narenas:2,oversize_threshold:0,cache_oblivious:false,thp:always";
 

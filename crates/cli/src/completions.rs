@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap_complete::Shell;
 
-use crate::exit_code::unwritten;
+use crate::exit_code::stdout_error;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,6 +16,6 @@ pub struct Args {
 pub fn run(Args { shell }: Args, mut command: clap::Command) -> anyhow::Result<ExitCode> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut command, "tidemark", &mut script);
-    std::io::stdout().write_all(&script).map_err(unwritten)?;
+    std::io::stdout().write_all(&script).map_err(stdout_error)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,4 +1,4 @@
-//! What the exit code says.
+//! The exit codes, and which error gives which.
 
 use std::io;
 use std::process::ExitCode;
@@ -25,7 +25,7 @@ pub enum Exit {
     Unavailable = 4,
     Corrupt = 5,
     Denied = 6,
-    Unwell = 7,
+    Unhealthy = 7,
 }
 
 /// An error with a code of its own.
@@ -65,7 +65,7 @@ impl From<Exit> for ExitCode {
     }
 }
 
-/// Prints the error, unless it is only that `head` or the like has read enough.
+/// Prints the error, unless it is a broken pipe, as from `| head`.
 pub fn report(error: anyhow::Error) -> ExitCode {
     if error.is::<Closed>() {
         return ExitCode::SUCCESS;
@@ -83,6 +83,6 @@ pub fn report(error: anyhow::Error) -> ExitCode {
 struct Closed;
 
 /// For an error in writing to stdout.
-pub fn unwritten(error: io::Error) -> anyhow::Error {
+pub fn stdout_error(error: io::Error) -> anyhow::Error {
     if error.kind() == io::ErrorKind::BrokenPipe { Closed.into() } else { error.into() }
 }

@@ -8,6 +8,7 @@
 mod allocator;
 mod completions;
 mod connect;
+mod constants;
 mod exit_code;
 #[cfg(feature = "lab")]
 mod lab;

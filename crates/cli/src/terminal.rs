@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
-use crate::exit_code::{Exit, unwritten};
+use crate::exit_code::{Exit, stdout_error};
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Output {
@@ -21,7 +21,7 @@ impl Output {
     /// One line of JSON, or the text.
     pub fn print<T: Display>(self, value: &impl Serialize, text: impl FnOnce() -> T) -> Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text().to_string() };
-        writeln!(io::stdout(), "{line}").map_err(unwritten)
+        writeln!(io::stdout(), "{line}").map_err(stdout_error)
     }
 
     /// A line for people, which stays out of the way of JSON.
@@ -32,13 +32,13 @@ impl Output {
 }
 
 #[derive(Clone, Copy, clap::Args)]
-pub struct Consent {
+pub struct Confirmation {
     /// Do not ask first
     #[arg(long, short, help_heading = None::<&str>)]
     yes: bool,
 }
 
-impl Consent {
+impl Confirmation {
     /// Says what is about to happen, and fails unless the answer is `word`.
     pub fn ask(self, warning: &str, word: &str) -> Result<()> {
         if self.yes {
@@ -67,7 +67,7 @@ pub fn progress(doing: &'static str, length: Option<u64>) -> ProgressBar {
     }
 }
 
-/// For work that has no measure.
+/// A spinner, for work of unknown length.
 pub fn waiting(doing: &'static str) -> ProgressBar {
     show(ProgressBar::no_length(), "{spinner} {msg} {elapsed}", doing)
 }

@@ -1,4 +1,4 @@
-//! Direct I/O wants its memory, its offset and its length aligned.
+//! Buffers for direct I/O, whose address, file offset and length must be aligned.
 
 use std::ops::Range;
 
@@ -7,14 +7,14 @@ use bytes::Bytes;
 /// Suits every device.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
-/// Memory for the aligned stretch of a file that covers a wanted range.
+/// Memory for the aligned range of a file that covers a wanted range.
 pub(crate) struct Buffer {
     memory: Vec<u8>,
-    /// Where the stretch starts in the file.
+    /// Where the aligned range starts in the file.
     pub offset: u64,
-    /// Where the stretch is in `memory`.
-    stretch: Range<usize>,
-    /// Where the wanted range is in the stretch.
+    /// Where the aligned range is in `memory`.
+    aligned: Range<usize>,
+    /// Where the wanted range is in the aligned one.
     wanted: Range<usize>,
     pub alignment: usize,
 }
@@ -26,16 +26,16 @@ impl Buffer {
         let length = wanted.end.next_multiple_of(alignment);
         let memory = vec![0; length + alignment - 1];
         let skip = memory.as_ptr().align_offset(alignment);
-        Self { memory, offset, stretch: skip..skip + length, wanted, alignment }
+        Self { memory, offset, aligned: skip..skip + length, wanted, alignment }
     }
 
-    pub fn stretch(&mut self) -> &mut [u8] {
-        &mut self.memory[self.stretch.clone()]
+    pub fn aligned(&mut self) -> &mut [u8] {
+        &mut self.memory[self.aligned.clone()]
     }
 
-    /// The wanted range, if it lies within the first `filled` bytes of the stretch.
+    /// The wanted range, if it lies within the first `filled` bytes of the aligned one.
     pub fn into_wanted(self, filled: usize) -> Option<Bytes> {
-        let (skip, Range { start, end }) = (self.stretch.start, self.wanted);
+        let (skip, Range { start, end }) = (self.aligned.start, self.wanted);
         (filled >= end).then(|| Bytes::from(self.memory).slice(skip + start..skip + end))
     }
 }

@@ -1,4 +1,4 @@
-//! The cache as the tree sees it.
+//! The disk cache's interface: the tree's [`FileCache`], over the index, the reader and the writer.
 
 use std::io;
 use std::ops::Range;
@@ -14,24 +14,24 @@ use tidemark_tree::FileCache;
 use crate::file_name::Key;
 use crate::folder::{Folder, OpenError};
 use crate::index::{Entry, Index};
-use crate::reader::{Reader, Way};
+use crate::reader::{ReadMethod, Reader};
 use crate::writer::Writer;
 
 /// A [`FileCache`] in a local folder. Whatever happens to the disk, callers only see misses. They
 /// must be on a Tokio runtime that has timers and does I/O.
 pub struct DiskCache {
-    shelf: Arc<Shelf>,
+    shared: Arc<Shared>,
     reader: Reader,
     writer: Writer,
 }
 
 /// What the reader and the writer share.
-pub(crate) struct Shelf {
+pub(crate) struct Shared {
     pub folder: Folder,
     pub index: RwLock<Index>,
 }
 
-impl Shelf {
+impl Shared {
     /// Removes this copy of a file, and no later one. False if it was gone already.
     pub fn forget(&self, entry: &Entry) -> bool {
         let mut index = self.index.write();
@@ -48,21 +48,26 @@ impl DiskCache {
     /// there. Other files in it are left alone. This blocks.
     pub fn open(path: &Path, capacity_bytes: u64) -> Result<Self, OpenError> {
         let folder = Folder::lock(path)?;
-        let way = if folder.in_memory { Way::Inline } else { Way::FOR_A_DISK };
-        Ok(Self::start(folder, path, capacity_bytes, way)?)
+        let method = if folder.in_memory { ReadMethod::Inline } else { ReadMethod::FOR_A_DISK };
+        Ok(Self::start(folder, path, capacity_bytes, method)?)
     }
 
-    fn start(folder: Folder, path: &Path, capacity_bytes: u64, way: Way) -> io::Result<Self> {
+    fn start(
+        folder: Folder,
+        path: &Path,
+        capacity_bytes: u64,
+        method: ReadMethod,
+    ) -> io::Result<Self> {
         let mut index = Index::default();
         for name in folder.scan(path)? {
             index.add(name);
             index.set_wanted(name.key, false);
         }
-        tracing::info!(?path, ?way, found_bytes = index.used_bytes, "opened the disk cache");
-        let shelf = Arc::new(Shelf { folder, index: index.into() });
-        let reader = Reader::start(shelf.clone(), way)?;
-        let writer = Writer::start(shelf.clone(), capacity_bytes)?;
-        Ok(Self { shelf, reader, writer })
+        tracing::info!(?path, ?method, found_bytes = index.used_bytes, "opened the disk cache");
+        let shared = Arc::new(Shared { folder, index: index.into() });
+        let reader = Reader::start(shared.clone(), method)?;
+        let writer = Writer::start(shared.clone(), capacity_bytes)?;
+        Ok(Self { shared, reader, writer })
     }
 }
 
@@ -70,7 +75,7 @@ impl DiskCache {
 impl FileCache for DiskCache {
     async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
         let key = Key::of(path);
-        let entry = self.shelf.index.read().get(key)?.clone();
+        let entry = self.shared.index.read().get(key)?.clone();
         if range.start > range.end || range.end > entry.name.size_bytes {
             return None;
         }
@@ -85,7 +90,7 @@ impl FileCache for DiskCache {
     }
 
     fn contains(&self, path: &str) -> bool {
-        self.shelf.index.read().get(Key::of(path)).is_some()
+        self.shared.index.read().get(Key::of(path)).is_some()
     }
 
     fn is_busy(&self) -> bool {
@@ -101,11 +106,11 @@ impl FileCache for DiskCache {
     }
 
     fn set_wanted(&self, path: &str, wanted: bool) {
-        self.shelf.index.write().set_wanted(Key::of(path), wanted);
+        self.shared.index.write().set_wanted(Key::of(path), wanted);
     }
 
     fn remove(&self, path: &str) {
-        self.shelf.index.write().remove(Key::of(path));
+        self.shared.index.write().remove(Key::of(path));
     }
 }
 

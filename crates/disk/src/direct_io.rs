@@ -1,4 +1,5 @@
-//! What only Linux offers. Elsewhere the cache goes through the page cache.
+//! `O_DIRECT`, `O_NOATIME` and detecting tmpfs, on Linux. Elsewhere reads go through the page
+//! cache.
 
 pub(crate) use self::this::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
 
@@ -8,7 +9,7 @@ mod this {
 
     use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, fstatfs};
 
-    /// Noting the time of a read can wait for the file system's journal, even under io_uring.
+    /// Updating a file's access time can wait for the file system's journal, even under io_uring.
     pub const NO_ACCESS_TIME: OFlags = OFlags::NOATIME;
     const TMPFS_MAGIC: u32 = 0x0102_1994;
 

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 const SUFFIX: &str = ".tidemark";
 
-/// Stands for a path in object storage, which may be too long for a file's name.
+/// The hash of a path in object storage, which may be too long for a file's name.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Key(u128);
 
@@ -22,18 +22,18 @@ pub(crate) struct Name {
     /// A file of any other size was left unfinished.
     pub size_bytes: u64,
     /// Random, so that deleting an old copy of a file never hits a new one.
-    pub copy: u32,
+    pub nonce: u32,
 }
 
 impl Name {
     /// `None` for any file that the cache did not make.
     pub fn parse(text: &str) -> Option<Self> {
         let (key, rest) = text.strip_suffix(SUFFIX)?.split_once('-')?;
-        let (copy, size_bytes) = rest.split_once('-')?;
+        let (nonce, size_bytes) = rest.split_once('-')?;
         let name = Self {
             key: Key(u128::from_str_radix(key, 16).ok()?),
             size_bytes: size_bytes.parse().ok()?,
-            copy: u32::from_str_radix(copy, 16).ok()?,
+            nonce: u32::from_str_radix(nonce, 16).ok()?,
         };
         (name.to_string() == text).then_some(name)
     }
@@ -41,6 +41,6 @@ impl Name {
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:032x}-{:08x}-{}{SUFFIX}", self.key.0, self.copy, self.size_bytes)
+        write!(f, "{:032x}-{:08x}-{}{SUFFIX}", self.key.0, self.nonce, self.size_bytes)
     }
 }

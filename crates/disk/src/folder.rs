@@ -5,24 +5,18 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
 use rustix::process::{Resource, getrlimit};
 
 use crate::aligned_buffer::{Buffer, PAGE_BYTES};
+use crate::constants::{
+    LOCK_ATTEMPTS, LOCK_RETRY_DELAY, MAX_OPEN_FILES, READS_PER_RECENCY_UPDATE, WRITE_BYTES,
+};
 use crate::direct_io::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
 use crate::file_name::Name;
 use crate::index::Entry;
-
-/// Larger writes cost less CPU, but reads wait behind them.
-const WRITE_BYTES: usize = 1 << 20;
-const MAX_OPEN_FILES: u64 = 1 << 17;
-const READS_PER_NOTED_USE: u64 = 16;
-/// A node that was just killed may take a moment to let go of the folder.
-const LOCK_ATTEMPTS: u32 = 20;
-const LOCK_PAUSE: Duration = Duration::from_millis(50);
 
 /// Why a folder cannot be the disk cache.
 #[derive(Debug, thiserror::Error)]
@@ -54,7 +48,7 @@ impl Folder {
                     let open_files = Cache::new(allowed.min(MAX_OPEN_FILES) as usize);
                     return Ok(Self { in_memory: is_in_memory(&handle), handle, open_files });
                 }
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
                 Err(TryLockError::Error(error)) => return Err(error.into()),
             }
         }
@@ -78,8 +72,8 @@ impl Folder {
 
     /// The file, if it is open already. This never blocks.
     pub fn opened(&self, entry: &Entry) -> Option<Arc<File>> {
-        // Now and then a read goes the long way, so that the file counts as used.
-        let is_noted = entry.reads.load(Relaxed).is_multiple_of(READS_PER_NOTED_USE);
+        // Some reads look the file up in `open_files`, so that it counts as recently used there.
+        let is_noted = entry.reads.load(Relaxed).is_multiple_of(READS_PER_RECENCY_UPDATE);
         let file = if is_noted { None } else { entry.opened.lock().upgrade() };
         file.or_else(|| {
             let file = self.open_files.get(&entry.name)?;
@@ -101,7 +95,7 @@ impl Folder {
         Ok(file)
     }
 
-    /// Nothing is synced: those who read check what they get.
+    /// Nothing is synced: readers verify checksums.
     pub fn write(&self, name: Name, bytes: &[u8]) -> io::Result<()> {
         let mut file = self.open_with(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
         let written =
@@ -117,7 +111,7 @@ impl Folder {
     }
 
     fn open_with(&self, name: Name, flags: OFlags) -> io::Result<File> {
-        // Rows are for this user's eyes only.
+        // Mode 0600, since the files hold users' rows.
         let (flags, mode) = (flags | OFlags::CLOEXEC | OFlags::NOFOLLOW, Mode::RUSR | Mode::WUSR);
         let file = File::from(openat(&self.handle, name.to_string(), flags, mode)?);
         if !self.in_memory {
@@ -130,8 +124,8 @@ impl Folder {
 fn write_aligned(mut file: File, bytes: &[u8]) -> io::Result<()> {
     let mut buffer = Buffer::covering(0..bytes.len().min(WRITE_BYTES) as u64, PAGE_BYTES);
     for part in bytes.chunks(WRITE_BYTES) {
-        buffer.stretch()[..part.len()].copy_from_slice(part);
-        file.write_all(&buffer.stretch()[..part.len().next_multiple_of(PAGE_BYTES)])?;
+        buffer.aligned()[..part.len()].copy_from_slice(part);
+        file.write_all(&buffer.aligned()[..part.len().next_multiple_of(PAGE_BYTES)])?;
     }
     file.set_len(bytes.len() as u64)
 }

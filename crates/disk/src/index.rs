@@ -1,4 +1,4 @@
-//! What is cached, and what goes next. No I/O.
+//! The index of cached files, and the eviction policy. No I/O.
 
 use std::fs::File;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -9,12 +9,8 @@ use indexmap::{IndexMap, IndexSet};
 use parking_lot::Mutex;
 
 use crate::aligned_buffer::PAGE_BYTES;
+use crate::constants::{EVICTION_SAMPLE, NEW_FRACTION};
 use crate::file_name::{Key, Name};
-
-/// The coldest of this many files is evicted.
-const SAMPLE: usize = 32;
-/// A file is new, and spared, until this fraction of the cache has been written after it.
-const NEW_FRACTION: u64 = 8;
 
 pub(crate) struct Entry {
     pub name: Name,
@@ -30,13 +26,13 @@ pub(crate) struct Entry {
 pub(crate) struct Index {
     entries: IndexMap<Key, Arc<Entry>, foldhash::fast::RandomState>,
     pub used_bytes: u64,
-    /// The files that no tree has open, which go first, and what they take.
-    spare: IndexSet<Key, foldhash::fast::RandomState>,
-    pub spare_bytes: u64,
+    /// The files that no tree has open, which are evicted first, and their total size.
+    unwanted: IndexSet<Key, foldhash::fast::RandomState>,
+    pub unwanted_bytes: u64,
     /// All that was ever added. It is the clock by which files age.
     written_bytes: u64,
     /// Files that have left the index but not yet the disk. They go before any more is written.
-    pub doomed: Vec<Name>,
+    pub to_delete: Vec<Name>,
 }
 
 /// What a file takes on disk.
@@ -61,10 +57,10 @@ impl Index {
     pub fn set_wanted(&mut self, key: Key, wanted: bool) {
         let Some(entry) = self.entries.get(&key) else { return };
         let size_bytes = footprint_bytes(entry.name.size_bytes);
-        if wanted && self.spare.swap_remove(&key) {
-            self.spare_bytes -= size_bytes;
-        } else if !wanted && self.spare.insert(key) {
-            self.spare_bytes += size_bytes;
+        if wanted && self.unwanted.swap_remove(&key) {
+            self.unwanted_bytes -= size_bytes;
+        } else if !wanted && self.unwanted.insert(key) {
+            self.unwanted_bytes += size_bytes;
         }
     }
 
@@ -73,7 +69,7 @@ impl Index {
         if let Some(entry) = self.entries.swap_remove(&key) {
             entry.removed.store(true, SeqCst);
             self.used_bytes -= footprint_bytes(entry.name.size_bytes);
-            self.doomed.push(entry.name);
+            self.to_delete.push(entry.name);
         }
     }
 
@@ -82,22 +78,22 @@ impl Index {
         if self.used_bytes <= limit_bytes {
             return false;
         }
-        if let Some(&key) = self.spare.first() {
+        if let Some(&key) = self.unwanted.first() {
             self.remove(key);
             return true;
         }
         let count = self.entries.len();
-        let pick = |draw| if count <= SAMPLE { draw } else { fastrand::usize(..count) };
-        let sample = (0..count.min(SAMPLE)).map(|draw| &self.entries[pick(draw)]);
+        let pick = |draw| if count <= EVICTION_SAMPLE { draw } else { fastrand::usize(..count) };
+        let sample = (0..count.min(EVICTION_SAMPLE)).map(|draw| &self.entries[pick(draw)]);
         let coldest =
-            sample.min_by_key(|entry| self.worth(entry)).expect("something uses the bytes");
+            sample.min_by_key(|entry| self.eviction_rank(entry)).expect("something uses the bytes");
         self.remove(coldest.name.key);
         true
     }
 
-    /// The lowest goes first. A new file ranks above an old one, and one that was read above one that
-    /// never was, as a standby's is not. Among equals, the rate of reads for each byte decides.
-    fn worth(&self, entry: &Entry) -> (bool, bool, u64) {
+    /// The lowest is evicted first. New files rank above old ones, then files that have been read
+    /// above those that have not (such as a standby's), then by reads per byte and unit of age.
+    fn eviction_rank(&self, entry: &Entry) -> (bool, bool, u64) {
         let age_bytes = self.written_bytes - entry.added_at;
         let cost = footprint_bytes(entry.name.size_bytes) as f64 * (age_bytes + 1) as f64;
         let reads = entry.reads.load(Relaxed);

@@ -1,12 +1,13 @@
-//! The disk cache: whole files in a local folder, read past the page cache.
+//! The disk cache: whole files in a local folder, read with direct I/O.
 //!
 //! The `index` knows what is cached and chooses what to evict. The `folder` is the only part that
-//! touches files. One `writer` thread adds and deletes them. The `reader` answers on the caller's
-//! thread if the folder is in memory, and through a `uring` or a pool of threads if it is not. A
-//! `watchdog` on each side turns a disk that hangs into misses.
+//! touches files. One `writer` thread adds and deletes them. The `reader` reads on the caller's
+//! thread if the folder is on tmpfs, and otherwise through `uring` or a thread pool. A `watchdog`
+//! on each side turns a hung disk into cache misses.
 
 mod aligned_buffer;
 mod cache;
+mod constants;
 mod direct_io;
 mod file_name;
 mod folder;

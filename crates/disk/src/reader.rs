@@ -1,4 +1,5 @@
-//! Reads, by the cheapest way that never blocks the caller's thread on a disk.
+//! Reads from cached files: inline on tmpfs, otherwise through io_uring or a thread pool, so that
+//! the caller's thread never blocks on a disk.
 
 use std::io;
 use std::ops::Range;
@@ -7,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,24 +15,16 @@ use rustix::io::Errno;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::aligned_buffer::{Buffer, PAGE_BYTES};
-use crate::cache::{Shelf, start_thread};
+use crate::cache::{Shared, start_thread};
+use crate::constants::{MAX_CONCURRENT_READS, MAX_QUEUED_READS, POOL_THREADS, READ_TIMEOUT};
 use crate::index::Entry;
 use crate::watchdog::Watchdog;
 
-/// Past this, object storage would have answered.
-const DEADLINE: Duration = Duration::from_millis(250);
-/// Enough for a disk's full rate. More would fill the device's queue, where they starve its writes,
-/// and where each read that finds no place takes a thread of the kernel's.
-const READS_AT_ONCE: usize = 96;
-const MAX_QUEUED: usize = 16_384;
-const POOL_THREADS: usize = 32;
-#[cfg(target_os = "linux")]
-const MAX_RING_BYTES: u64 = 64 << 10;
 /// Most devices allow this. One that does not says so, and gets whole pages from then on.
 const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Way {
+pub(crate) enum ReadMethod {
     /// On the caller's thread. Only for a folder in memory.
     Inline,
     /// Through io_uring as far as possible, and else the pool.
@@ -44,7 +36,7 @@ pub(crate) enum Way {
 
 pub(crate) struct Reader {
     source: Arc<Source>,
-    places: Semaphore,
+    permits: Semaphore,
     /// `None` when reading inline.
     pool: Option<SyncSender<Request>>,
     #[cfg(target_os = "linux")]
@@ -57,14 +49,14 @@ pub(crate) struct Request {
     pub answer: oneshot::Sender<Option<Bytes>>,
 }
 
-/// The steps of a read before and after the system call, whichever way that is made.
+/// The steps of a read before and after the system call, for all three methods.
 pub(crate) struct Source {
-    shelf: Arc<Shelf>,
+    shared: Arc<Shared>,
     alignment: AtomicUsize,
     pub watchdog: Watchdog,
 }
 
-impl Way {
+impl ReadMethod {
     #[cfg(target_os = "linux")]
     pub const FOR_A_DISK: Self = Self::Ring;
     #[cfg(not(target_os = "linux"))]
@@ -72,22 +64,22 @@ impl Way {
 }
 
 impl Reader {
-    pub fn start(shelf: Arc<Shelf>, way: Way) -> io::Result<Self> {
-        let alignment = if shelf.folder.in_memory { 1 } else { SECTOR_BYTES }.into();
-        let watchdog = Watchdog::new(DEADLINE);
-        let source = Arc::new(Source { shelf: shelf.clone(), alignment, watchdog });
-        let pool = (way != Way::Inline).then(|| start_pool(&source)).transpose()?;
+    pub fn start(shared: Arc<Shared>, method: ReadMethod) -> io::Result<Self> {
+        let alignment = if shared.folder.in_memory { 1 } else { SECTOR_BYTES }.into();
+        let watchdog = Watchdog::new(READ_TIMEOUT);
+        let source = Arc::new(Source { shared: shared.clone(), alignment, watchdog });
+        let pool = (method != ReadMethod::Inline).then(|| start_pool(&source)).transpose()?;
         Ok(Self {
             source,
-            places: Semaphore::new(READS_AT_ONCE),
+            permits: Semaphore::new(MAX_CONCURRENT_READS),
             pool,
             #[cfg(target_os = "linux")]
-            rings: (way == Way::Ring).then(Default::default),
+            rings: (method == ReadMethod::Ring).then(Default::default),
         })
     }
 
     pub fn is_busy(&self) -> bool {
-        self.places.available_permits() == 0
+        self.permits.available_permits() == 0
     }
 
     pub async fn read(&self, entry: Arc<Entry>, range: Range<u64>) -> Option<Bytes> {
@@ -97,7 +89,7 @@ impl Reader {
         }
         let size_bytes = range.end - range.start;
         let read = async {
-            let (_place, (answer, answered)) = (self.places.acquire().await, oneshot::channel());
+            let (_permit, (answer, answered)) = (self.permits.acquire().await, oneshot::channel());
             self.try_ring(Request { entry, range, answer })
                 .or_else(|request| pool.try_send(request))
                 .ok()?;
@@ -110,8 +102,8 @@ impl Reader {
     fn try_ring(&self, request: Request) -> Result<(), Request> {
         #[cfg(target_os = "linux")]
         if let Some(rings) = &self.rings
-            && request.range.end - request.range.start <= MAX_RING_BYTES
-            && let Some(file) = self.source.shelf.folder.opened(&request.entry)
+            && request.range.end - request.range.start <= crate::constants::MAX_RING_BYTES
+            && let Some(file) = self.source.shared.folder.opened(&request.entry)
         {
             return rings.offer(&self.source, request, file);
         }
@@ -120,7 +112,7 @@ impl Reader {
 }
 
 fn start_pool(source: &Arc<Source>) -> io::Result<SyncSender<Request>> {
-    let (queue, requests) = sync_channel::<Request>(MAX_QUEUED);
+    let (queue, requests) = sync_channel::<Request>(MAX_QUEUED_READS);
     let requests = Arc::new(Mutex::new(requests));
     (0..POOL_THREADS).try_for_each(|_| {
         let (source, requests) = (source.clone(), requests.clone());
@@ -138,10 +130,10 @@ fn start_pool(source: &Arc<Source>) -> io::Result<SyncSender<Request>> {
 
 impl Source {
     fn read(&self, entry: &Entry, range: Range<u64>) -> Option<Bytes> {
-        let file = self.shelf.folder.open(entry).map_err(|error| self.fail(entry, &error)).ok()?;
+        let file = self.shared.folder.open(entry).map_err(|error| self.fail(entry, &error)).ok()?;
         let mut buffer = self.buffer(range);
         let offset = buffer.offset;
-        let filled = file.read_at(buffer.stretch(), offset);
+        let filled = file.read_at(buffer.aligned(), offset);
         self.finish(entry, buffer, filled)
     }
 
@@ -168,11 +160,12 @@ impl Source {
         None
     }
 
-    /// Forgets the file, unless the trouble is the process's.
+    /// Forgets the file, unless the error is transient, such as a lack of descriptors.
     fn fail(&self, entry: &Entry, error: &io::Error) {
-        let passing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::INTR];
-        let is_passing = Errno::from_io_error(error).is_some_and(|errno| passing.contains(&errno));
-        if !is_passing && self.shelf.forget(entry) {
+        let transient = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::INTR];
+        let is_transient =
+            Errno::from_io_error(error).is_some_and(|errno| transient.contains(&errno));
+        if !is_transient && self.shared.forget(entry) {
             tracing::warn!(file = %entry.name, %error, "dropping a file from the disk cache");
         }
     }

@@ -8,7 +8,6 @@ use std::mem::ManuallyDrop;
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
 use std::thread::ThreadId;
-use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use io_uring::types::Fd;
@@ -19,11 +18,8 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 
 use crate::aligned_buffer::Buffer;
+use crate::constants::{MAX_QUEUED_READS, RESUBMIT_AFTER, RING_ENTRIES};
 use crate::reader::{Request, Source};
-
-const MAX_IN_FLIGHT: usize = 128;
-const RESUBMIT_AFTER: Duration = Duration::from_millis(1);
-const MAX_QUEUED: usize = 16_384;
 
 type Queue = Sender<(Request, Arc<File>)>;
 
@@ -48,7 +44,7 @@ impl Rings {
             None => {}
         }
         let queue = Ring::new(source).map(|ring| {
-            let (queue, requests) = channel(MAX_QUEUED);
+            let (queue, requests) = channel(MAX_QUEUED_READS);
             tokio::spawn(ring.run(requests));
             queue
         });
@@ -64,11 +60,11 @@ struct Ring {
     source: Weak<Source>,
     ring: AsyncFd<IoUring>,
     /// By the number that the kernel hands back. Not even a panic frees what it may be writing to.
-    flights: Vec<Option<ManuallyDrop<Flight>>>,
+    flights: Vec<Option<ManuallyDrop<InFlight>>>,
     vacant: Vec<usize>,
 }
 
-struct Flight {
+struct InFlight {
     request: Request,
     buffer: Buffer,
     _file: Arc<File>,
@@ -77,15 +73,15 @@ struct Flight {
 impl Ring {
     /// Must be on a Tokio runtime that does I/O.
     fn new(source: &Arc<Source>) -> io::Result<Self> {
-        let ring = IoUring::new(MAX_IN_FLIGHT as u32)?;
+        let ring = IoUring::new(RING_ENTRIES as u32)?;
         // SAFETY: a ring owns its descriptor, and neither closes nor changes it while it lives.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
-        let flights = (0..MAX_IN_FLIGHT).map(|_| None).collect();
+        let flights = (0..RING_ENTRIES).map(|_| None).collect();
         Ok(Self {
             source: Arc::downgrade(source),
             ring,
             flights,
-            vacant: (0..MAX_IN_FLIGHT).collect(),
+            vacant: (0..RING_ENTRIES).collect(),
         })
     }
 
@@ -99,7 +95,7 @@ impl Ring {
             tokio::select! {
                 biased;
                 1.. = requests.recv_many(&mut taken, room), if room > 0 => {}
-                Ok(mut ready) = self.ring.readable(), if room < MAX_IN_FLIGHT => ready.clear_ready(),
+                Ok(mut ready) = self.ring.readable(), if room < RING_ENTRIES => ready.clear_ready(),
                 () = async { tokio::time::sleep(RESUBMIT_AFTER).await }, if is_unsent => {}
                 else => return,
             }
@@ -120,11 +116,11 @@ impl Ring {
         }
         let mut buffer = source.buffer(request.range.clone());
         let number = self.vacant.pop().expect("a request is taken only when there is room");
-        let (offset, stretch) = (buffer.offset, buffer.stretch());
-        let length = u32::try_from(stretch.len()).unwrap_or(u32::MAX);
-        let read = opcode::Read::new(Fd(file.as_raw_fd()), stretch.as_mut_ptr(), length);
+        let (offset, aligned) = (buffer.offset, buffer.aligned());
+        let length = u32::try_from(aligned.len()).unwrap_or(u32::MAX);
+        let read = opcode::Read::new(Fd(file.as_raw_fd()), aligned.as_mut_ptr(), length);
         let read = read.offset(offset).build().user_data(number as u64);
-        self.flights[number] = Some(ManuallyDrop::new(Flight { request, buffer, _file: file }));
+        self.flights[number] = Some(ManuallyDrop::new(InFlight { request, buffer, _file: file }));
         // SAFETY: the flight owns the file and the buffer, whose memory is on the heap and does not
         // move. It is neither touched nor dropped until `reap` has seen this read complete.
         unsafe { self.ring.get_mut().submission().push(&read) }
@@ -136,7 +132,7 @@ impl Ring {
             let number = completion.user_data() as usize;
             let flight = self.flights[number].take().expect("a read completes once");
             self.vacant.push(number);
-            let Flight { request, buffer, .. } = ManuallyDrop::into_inner(flight);
+            let InFlight { request, buffer, .. } = ManuallyDrop::into_inner(flight);
             let result = completion.result();
             let filled = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
             source.watchdog.note_progress();

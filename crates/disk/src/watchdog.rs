@@ -1,4 +1,4 @@
-//! A deadline for requests to the disk, which stops asking a disk that has hung.
+//! Timeouts for requests to the disk, and a circuit breaker for a disk that has hung.
 
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
@@ -7,26 +7,22 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-const SLOWEST_BYTES_PER_S: f64 = 20e6;
-/// A hung disk is left alone for this many deadlines, or until it finishes something.
-const REST_DEADLINES: u32 = 10;
-/// A disk that finishes this many requests within a deadline is only busy, and object storage could
-/// not take its place. A request waits for it longer, up to a number of deadlines.
-const BUSY_REQUESTS: u64 = 256;
-const BUSY_DEADLINES: u32 = 8;
+use crate::constants::{
+    BUSY_REQUESTS, HUNG_BACKOFF_TIMEOUTS, MAX_BUSY_TIMEOUTS, SLOWEST_BYTES_PER_S,
+};
 
 pub(crate) struct Watchdog {
     deadline: Duration,
     finished: AtomicU64,
     /// The value of `finished` at which a request last saw none finish within its deadline.
     hung_at: AtomicU64,
-    rest_ends: Mutex<Instant>,
+    retry_at: Mutex<Instant>,
 }
 
 impl Watchdog {
     pub fn new(deadline: Duration) -> Self {
-        let rest_ends = Mutex::new(Instant::now());
-        Self { deadline, finished: 0.into(), hung_at: u64::MAX.into(), rest_ends }
+        let retry_at = Mutex::new(Instant::now());
+        Self { deadline, finished: 0.into(), hung_at: u64::MAX.into(), retry_at }
     }
 
     pub fn note_progress(&self) {
@@ -35,7 +31,7 @@ impl Watchdog {
 
     pub fn is_hung(&self) -> bool {
         self.finished.load(Relaxed) == self.hung_at.load(Relaxed)
-            && Instant::now() < *self.rest_ends.lock()
+            && Instant::now() < *self.retry_at.lock()
     }
 
     /// The answer to a request for `size_bytes`, if one comes in time.
@@ -43,7 +39,7 @@ impl Watchdog {
         let limit =
             self.deadline + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
         let (mut answer, mut before) = (pin!(answer), 0);
-        for _ in 0..BUSY_DEADLINES {
+        for _ in 0..MAX_BUSY_TIMEOUTS {
             before = self.finished.load(Relaxed);
             let began = tokio::time::Instant::now();
             if let Ok(answer) = tokio::time::timeout(limit, &mut answer).await {
@@ -56,9 +52,9 @@ impl Watchdog {
             }
         }
         if self.finished.load(Relaxed) == before {
-            *self.rest_ends.lock() = Instant::now() + self.deadline * REST_DEADLINES;
+            *self.retry_at.lock() = Instant::now() + self.deadline * HUNG_BACKOFF_TIMEOUTS;
             if self.hung_at.swap(before, Relaxed) != before {
-                tracing::warn!("the cache's disk does not answer; carrying on without it");
+                tracing::warn!("the disk cache is not responding; bypassing it");
             }
         }
         None

@@ -5,26 +5,21 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
-use crate::cache::{Shelf, start_thread};
+use crate::cache::{Shared, start_thread};
+use crate::constants::{
+    DELETE_INTERVAL, DISK_FULL_BACKOFF, MAX_QUEUED_WRITE_BYTES, MAX_QUEUED_WRITES, WRITE_TIMEOUT,
+};
 use crate::file_name::{Key, Name};
 use crate::index::footprint_bytes;
 use crate::watchdog::Watchdog;
 
-const DEADLINE: Duration = Duration::from_secs(1);
-const MAX_QUEUED: usize = 1024;
-const MAX_QUEUED_BYTES: u64 = 256 << 20;
-/// Removed files are deleted before the next write, or after this long.
-const SWEEP_PERIOD: Duration = Duration::from_millis(200);
-/// After a write has failed, the cache does not try to grow for this long.
-const CRAMPED_FOR: Duration = Duration::from_secs(30);
-
 pub(crate) struct Writer {
-    desk: Arc<Desk>,
+    state: Arc<WriterState>,
     queue: SyncSender<Offer>,
 }
 
@@ -35,8 +30,8 @@ struct Offer {
 }
 
 /// What the thread shares with those who offer it files.
-struct Desk {
-    shelf: Arc<Shelf>,
+struct WriterState {
+    shared: Arc<Shared>,
     capacity_bytes: u64,
     /// The capacity, or less while the disk seems to be full.
     limit_bytes: AtomicU64,
@@ -45,21 +40,22 @@ struct Desk {
 }
 
 impl Writer {
-    pub fn start(shelf: Arc<Shelf>, capacity_bytes: u64) -> io::Result<Self> {
+    pub fn start(shared: Arc<Shared>, capacity_bytes: u64) -> io::Result<Self> {
         let (limit_bytes, queued_bytes) = (capacity_bytes.into(), 0.into());
-        let watchdog = Watchdog::new(DEADLINE);
-        let desk = Arc::new(Desk { shelf, capacity_bytes, limit_bytes, queued_bytes, watchdog });
-        desk.shrink_to(capacity_bytes);
-        let (queue, offers) = sync_channel(MAX_QUEUED);
-        let writer = Self { desk: desk.clone(), queue };
-        start_thread("disk-write", move || desk.run(&offers)).map(|()| writer)
+        let watchdog = Watchdog::new(WRITE_TIMEOUT);
+        let state =
+            Arc::new(WriterState { shared, capacity_bytes, limit_bytes, queued_bytes, watchdog });
+        state.shrink_to(capacity_bytes);
+        let (queue, offers) = sync_channel(MAX_QUEUED_WRITES);
+        let writer = Self { state: state.clone(), queue };
+        start_thread("disk-write", move || state.run(&offers)).map(|()| writer)
     }
 
     /// Returns once the file is readable, declined or overdue.
     pub async fn offer(&self, key: Key, bytes: Bytes) {
-        let Desk { queued_bytes, watchdog, .. } = &*self.desk;
+        let WriterState { queued_bytes, watchdog, .. } = &*self.state;
         let size_bytes = footprint_bytes(bytes.len() as u64);
-        let admit = |queued| (queued < MAX_QUEUED_BYTES).then_some(queued + size_bytes);
+        let admit = |queued| (queued < MAX_QUEUED_WRITE_BYTES).then_some(queued + size_bytes);
         if watchdog.is_hung() || queued_bytes.fetch_update(Relaxed, Relaxed, admit).is_err() {
             return;
         }
@@ -72,30 +68,30 @@ impl Writer {
     }
 
     pub fn limit_bytes(&self) -> u64 {
-        self.desk.limit_bytes.load(Relaxed)
+        self.state.limit_bytes.load(Relaxed)
     }
 
     /// Zero while offers are declined, so that nobody downloads a file for nothing.
     pub fn free_bytes(&self) -> u64 {
-        let Desk { shelf, limit_bytes, queued_bytes, watchdog, .. } = &*self.desk;
+        let WriterState { shared, limit_bytes, queued_bytes, watchdog, .. } = &*self.state;
         let queued_bytes = queued_bytes.load(Relaxed);
-        if watchdog.is_hung() || queued_bytes >= MAX_QUEUED_BYTES {
+        if watchdog.is_hung() || queued_bytes >= MAX_QUEUED_WRITE_BYTES {
             return 0;
         }
-        let index = shelf.index.read();
+        let index = shared.index.read();
         limit_bytes
             .load(Relaxed)
-            .saturating_sub(index.used_bytes - index.spare_bytes + queued_bytes)
+            .saturating_sub(index.used_bytes - index.unwanted_bytes + queued_bytes)
     }
 }
 
-impl Desk {
+impl WriterState {
     fn run(&self, offers: &Receiver<Offer>) {
-        let mut cramped_until = Instant::now();
+        let mut full_until = Instant::now();
         loop {
-            let offer = offers.recv_timeout(SWEEP_PERIOD);
-            self.sweep();
-            if Instant::now() >= cramped_until {
+            let offer = offers.recv_timeout(DELETE_INTERVAL);
+            self.delete_removed();
+            if Instant::now() >= full_until {
                 self.limit_bytes.store(self.capacity_bytes, Relaxed);
             }
             let Offer { key, bytes, done } = match offer {
@@ -105,10 +101,10 @@ impl Desk {
             };
             if let Err(error) = self.write(key, &bytes) {
                 // From here on a new file takes the place of an old one, which a full disk allows.
-                let used_bytes = self.shelf.index.read().used_bytes;
+                let used_bytes = self.shared.index.read().used_bytes;
                 if self.limit_bytes.swap(used_bytes, Relaxed) == self.capacity_bytes {
                     tracing::warn!(%error, used_bytes, "cannot write to the disk cache");
-                    cramped_until = Instant::now() + CRAMPED_FOR;
+                    full_until = Instant::now() + DISK_FULL_BACKOFF;
                 }
             }
             self.queued_bytes.fetch_sub(footprint_bytes(bytes.len() as u64), Relaxed);
@@ -118,24 +114,24 @@ impl Desk {
     }
 
     fn write(&self, key: Key, bytes: &[u8]) -> io::Result<()> {
-        let name = Name { key, size_bytes: bytes.len() as u64, copy: fastrand::u32(..) };
+        let name = Name { key, size_bytes: bytes.len() as u64, nonce: fastrand::u32(..) };
         let room = self.limit_bytes.load(Relaxed).checked_sub(footprint_bytes(name.size_bytes));
-        if let Some(rest_bytes) = room.filter(|_| self.shelf.index.read().get(key).is_none()) {
+        if let Some(rest_bytes) = room.filter(|_| self.shared.index.read().get(key).is_none()) {
             self.shrink_to(rest_bytes);
-            self.shelf.folder.write(name, bytes)?;
-            self.shelf.index.write().add(name);
+            self.shared.folder.write(name, bytes)?;
+            self.shared.index.write().add(name);
         }
         Ok(())
     }
 
     fn shrink_to(&self, limit_bytes: u64) {
         // The lock is let go after each file, since every read needs it.
-        while self.shelf.index.write().evict_above(limit_bytes) {}
-        self.sweep();
+        while self.shared.index.write().evict_above(limit_bytes) {}
+        self.delete_removed();
     }
 
-    fn sweep(&self) {
-        let doomed = std::mem::take(&mut self.shelf.index.write().doomed);
-        doomed.into_iter().for_each(|name| self.shelf.folder.delete(name));
+    fn delete_removed(&self) {
+        let to_delete = std::mem::take(&mut self.shared.index.write().to_delete);
+        to_delete.into_iter().for_each(|name| self.shared.folder.delete(name));
     }
 }

@@ -1,3 +1,5 @@
+//! A monotonic instant that the simulation can construct.
+
 use std::ops::{Add, Sub};
 use std::time::Duration;
 

@@ -26,9 +26,9 @@ pub use crate::task::{Spawned, yield_now};
 pub enum Pool {
     /// Answers requests. Nothing here may compute for long.
     Serve,
-    /// Long computation that writers wait for.
+    /// Flushes and other long computation that writers wait for.
     Flush,
-    /// Long computation that can wait, at low priority.
+    /// Compactions, at low priority.
     Compaction,
 }
 

@@ -1,4 +1,4 @@
-//! The platforms that run on Tokio.
+//! The real machine's platform on Tokio, and a seeded one for tests.
 #![expect(clippy::disallowed_methods, reason = "this is the one place that reaches the machine")]
 
 use std::sync::{Arc, LazyLock};

@@ -1,3 +1,5 @@
+//! The handle of a spawned task, which aborts it on drop.
+
 use std::pin::Pin;
 use std::task::{Context, Poll};
 

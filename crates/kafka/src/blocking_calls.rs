@@ -1,4 +1,4 @@
-//! Calling Kafka's client, which blocks, and what its errors mean to us.
+//! Runs librdkafka's blocking calls, with retries, and classifies their errors.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use tidemark_client::LogError;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+use crate::constants::CALL_RETRY_DELAY;
 
 pub(crate) fn invalid(error: impl ToString) -> LogError {
     LogError::Invalid(error.to_string())
@@ -47,7 +47,7 @@ pub(crate) fn retry_for<T>(
     let since = Instant::now();
     loop {
         match call().map_err(log_error) {
-            Err(LogError::Unavailable(_)) if since.elapsed() < timeout => sleep(RETRY_PAUSE),
+            Err(LogError::Unavailable(_)) if since.elapsed() < timeout => sleep(CALL_RETRY_DELAY),
             outcome => return outcome,
         }
     }

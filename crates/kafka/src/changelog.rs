@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -15,34 +15,31 @@ use tidemark_protocol::{
 };
 
 use crate::blocking_calls::{blocking, invalid, retry_for};
-use crate::consumer_pool::{Cursors, Place};
+use crate::constants::{MARKER_POLL_INTERVAL, MARKER_TIMEOUT};
+use crate::consumer_pool::{ConsumerPool, Position};
 use crate::librdkafka_ffi::{Polled, describe_topic};
 use crate::producer::{KafkaProducer, TIME_HEADER};
 use crate::store_format::Scratch;
 use crate::{KafkaConfig, StoreFormat};
-
-/// How long a commit's markers may take to reach a partition.
-const MARKER_LIMIT: Duration = Duration::from_secs(10);
-const MARKER_PAUSE: Duration = Duration::from_millis(50);
 
 /// The changelogs in one Kafka cluster. Clones share the connections.
 ///
 /// A store of the Rust client has the topic `JOB-STORE-tidemark`, which must exist, with a partition
 /// for each task. Those of Kafka Streams can only be read.
 ///
-/// Kafka does not tell how far it has compacted. So a store must not stay behind its log for as long
-/// as the topic's `delete.retention.ms`. An [`Importer`](crate::Importer) sees to that.
+/// Kafka does not expose how far log compaction has got. So a store must not stay behind its log
+/// for as long as the topic's `delete.retention.ms`. An [`Importer`](crate::Importer) sees to that.
 #[derive(Clone)]
 pub struct KafkaLog {
     pub(crate) shared: Arc<Shared>,
-    /// What is read after this may lack deletes.
+    /// Log compaction may have removed tombstones from what is read after this.
     deadline: Option<SystemTime>,
 }
 
 pub(crate) struct Shared {
     pub(crate) config: KafkaConfig,
     pub(crate) admin: AdminClient<DefaultClientContext>,
-    pub(crate) cursors: Cursors,
+    pub(crate) consumers: ConsumerPool,
     /// By job and store, as they were last described.
     topics: Mutex<BTreeMap<(Name, Name), Topic>>,
 }
@@ -56,8 +53,8 @@ pub(crate) struct Topic {
 }
 
 impl Topic {
-    pub(crate) fn place(&self, partition: u32, offset: Offset) -> Place {
-        Place {
+    pub(crate) fn position(&self, partition: u32, offset: Offset) -> Position {
+        Position {
             topic: self.name.clone(),
             topic_id: self.id,
             partition: partition.cast_signed(),
@@ -76,17 +73,17 @@ impl Shared {
         Ok(found.map(|(id, partitions)| Topic { name, format, id, partitions }))
     }
 
-    /// The partition's topic, as it was last described unless `afresh`.
-    pub(crate) fn topic(&self, partition: &PartitionId, afresh: bool) -> Result<Topic, LogError> {
+    /// The partition's topic, as it was last described unless `refresh`.
+    pub(crate) fn topic(&self, partition: &PartitionId, refresh: bool) -> Result<Topic, LogError> {
         let (job, store) = (&partition.task.job, partition.store.as_str());
         let key = (job.clone(), partition.store.clone());
         let known = self.topics.lock().get(&key).cloned();
-        let kinds = match known {
-            Some(topic) if !afresh && partition.task.index < topic.partitions => return Ok(topic),
+        let formats = match known {
+            Some(topic) if !refresh && partition.task.index < topic.partitions => return Ok(topic),
             Some(topic) => vec![topic.format],
             None => StoreFormat::ALL.into(),
         };
-        for format in kinds {
+        for format in formats {
             let Some(own) = store.strip_suffix(format.store_ending()) else { continue };
             let topic = self.describe(format.topic(job, own), format)?;
             if let Some(topic) = topic.filter(|topic| partition.task.index < topic.partitions) {
@@ -97,7 +94,7 @@ impl Shared {
         Err(LogError::Invalid(format!("Kafka has no changelog for {partition}")))
     }
 
-    /// The first offset, and the end of what is decided.
+    /// The first offset, and the last stable offset.
     pub(crate) fn bounds(&self, topic: &Topic, index: u32) -> Result<(Offset, Offset), LogError> {
         let (admin, timeout) = (self.admin.inner(), self.config.timeout);
         let ask = || admin.fetch_watermarks(&topic.name, index.cast_signed(), timeout);
@@ -139,8 +136,8 @@ impl Shared {
             pushed.map_err(|why| LogError::Invalid(format!("{partition} at {offset}: {why}")))?;
             Ok(records.len_bytes() < max_bytes)
         };
-        let place = topic.place(partition.task.index, from);
-        let end = self.cursors.read(&self.config, place, until, take)?;
+        let position = topic.position(partition.task.index, from);
+        let end = self.consumers.read(&self.config, position, until, take)?;
         Ok(Segment { start: from, end, records: records.finish() })
     }
 }
@@ -157,7 +154,7 @@ impl KafkaLog {
     pub fn new(config: KafkaConfig) -> Result<Self, LogError> {
         let admin = config.admin()?;
         let shared =
-            Shared { config, admin, cursors: Cursors::default(), topics: Mutex::default() };
+            Shared { config, admin, consumers: ConsumerPool::default(), topics: Mutex::default() };
         Ok(Self { shared: Arc::new(shared), deadline: None })
     }
 
@@ -196,10 +193,10 @@ impl Changelog for KafkaLog {
         let since = Instant::now();
         loop {
             let extent = self.extent(partition).await?;
-            if extent.end >= end || since.elapsed() >= MARKER_LIMIT {
+            if extent.end >= end || since.elapsed() >= MARKER_TIMEOUT {
                 return Ok(extent);
             }
-            tokio::time::sleep(MARKER_PAUSE).await;
+            tokio::time::sleep(MARKER_POLL_INTERVAL).await;
         }
     }
 
@@ -219,7 +216,7 @@ impl Changelog for KafkaLog {
         if self.deadline.is_some_and(|deadline| SystemTime::now() > deadline) {
             return Err(LogError::Lost(format!(
                 "{partition} has been behind for over half of its topic's delete.retention.ms, \
-                 so Kafka may have forgotten deletes"
+                 so log compaction may have removed tombstones"
             )));
         }
         Ok(segment)

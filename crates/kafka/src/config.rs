@@ -12,7 +12,8 @@ use rdkafka::error::KafkaError;
 use rdkafka::producer::{ProducerContext, ThreadedProducer};
 use tidemark_client::LogError;
 
-/// What the user's properties may change. Each keeps a reader from idling, or bounds its memory.
+/// Defaults that the user's properties may override. Each keeps a reader from idling, or bounds its
+/// memory.
 const CONSUMER_DEFAULTS: [(&str, &str); 3] = [
     ("fetch.queue.backoff.ms", "5"),
     ("fetch.wait.max.ms", "20"),

@@ -1,7 +1,7 @@
-//! Consumers that read a stretch of a partition, and are kept for the next stretch.
+//! A pool of consumers. One that has read a range of offsets is kept, with what it prefetched, for
+//! the next range.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rdkafka::TopicPartitionList;
@@ -12,18 +12,15 @@ use tidemark_protocol::Offset;
 
 use crate::KafkaConfig;
 use crate::blocking_calls::{coded_error, log_error};
+use crate::constants::{MAX_IDLE_CONSUMERS, POLL_TIMEOUT};
 use crate::librdkafka_ffi::Polled;
 
-/// Beyond this many, the one that has been idle longest is used again, and loses its read-ahead.
-const MAX_IDLE: usize = 16;
-/// A read that hears nothing for this long gives what it has.
-const WAIT: Duration = Duration::from_millis(500);
-/// Only librdkafka wants one. No cursor joins it or commits to it.
+/// librdkafka requires a group id. No consumer joins the group or commits to it.
 const GROUP: &str = "tidemark-reader";
 
-/// A record's place in Kafka.
+/// A topic, a partition and an offset.
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) struct Place {
+pub(crate) struct Position {
     pub(crate) topic: String,
     /// What was read ahead of an earlier topic of the same name must not be used.
     pub(crate) topic_id: [u8; 16],
@@ -31,71 +28,82 @@ pub(crate) struct Place {
     pub(crate) offset: Offset,
 }
 
-struct Cursor {
+struct IdleConsumer {
     consumer: BaseConsumer,
     /// Where it goes on, unless it has stopped fetching.
-    next: Option<Place>,
+    next: Option<Position>,
 }
 
 #[derive(Default)]
-pub(crate) struct Cursors(Mutex<VecDeque<Cursor>>);
+pub(crate) struct ConsumerPool(Mutex<VecDeque<IdleConsumer>>);
 
-impl Cursors {
+impl ConsumerPool {
     /// Gives `take` the committed records from `from` on and below `until`, for as long as it wants
     /// more. Returns the offset below which there are no others. It blocks.
     pub(crate) fn read(
         &self,
         config: &KafkaConfig,
-        from: Place,
+        from: Position,
         until: Offset,
         take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
     ) -> Result<Offset, LogError> {
         let consumer = self.consumer_at(config, &from)?;
         let offset = poll(&consumer, from.offset, until, take)?;
-        let next = (offset < until).then_some(Place { offset, ..from });
+        let next = (offset < until).then_some(Position { offset, ..from });
         if next.is_none() {
             consumer.unassign().map_err(log_error)?;
         }
-        self.0.lock().push_back(Cursor { consumer, next });
+        self.0.lock().push_back(IdleConsumer { consumer, next });
         Ok(offset)
     }
 
-    /// Stops those that are reading ahead for nobody.
-    pub(crate) fn rest(&self) {
-        self.0.lock().retain_mut(|cursor| {
-            cursor.next.take().is_none() || cursor.consumer.unassign().is_ok()
+    /// Unassigns the idle consumers, so that they stop fetching.
+    pub(crate) fn stop_prefetching(&self) {
+        self.0.lock().retain_mut(|pooled| {
+            pooled.next.take().is_none() || pooled.consumer.unassign().is_ok()
         });
     }
 
-    fn consumer_at(&self, config: &KafkaConfig, place: &Place) -> Result<BaseConsumer, LogError> {
-        let cursor = {
+    fn consumer_at(
+        &self,
+        config: &KafkaConfig,
+        position: &Position,
+    ) -> Result<BaseConsumer, LogError> {
+        let pooled = {
             let mut idle = self.0.lock();
-            let at = |next| idle.iter().position(|cursor| cursor.next.as_ref() == next);
-            let index = at(Some(place)).or(at(None)).or((idle.len() >= MAX_IDLE).then_some(0));
+            let at = |next| idle.iter().position(|pooled| pooled.next.as_ref() == next);
+            let index =
+                at(Some(position)).or(at(None)).or((idle.len() >= MAX_IDLE_CONSUMERS).then_some(0));
             index.and_then(|index| idle.remove(index))
         };
-        let consumer = match cursor {
-            Some(Cursor { consumer, next }) if next.as_ref() == Some(place) => return Ok(consumer),
-            Some(cursor) => cursor.consumer,
+        let consumer = match pooled {
+            Some(IdleConsumer { consumer, next }) if next.as_ref() == Some(position) => {
+                return Ok(consumer);
+            }
+            Some(pooled) => pooled.consumer,
             None => config.consumer(GROUP)?,
         };
-        let (mut list, offset) = (TopicPartitionList::new(), place.offset.0.cast_signed());
-        list.add_partition_offset(&place.topic, place.partition, rdkafka::Offset::Offset(offset))
-            .and_then(|()| consumer.assign(&list))
-            .map_err(log_error)?;
+        let (mut list, offset) = (TopicPartitionList::new(), position.offset.0.cast_signed());
+        list.add_partition_offset(
+            &position.topic,
+            position.partition,
+            rdkafka::Offset::Offset(offset),
+        )
+        .and_then(|()| consumer.assign(&list))
+        .map_err(log_error)?;
         Ok(consumer)
     }
 }
 
-impl Drop for Cursors {
+impl Drop for ConsumerPool {
     /// Or the wrapper would log each end that they have met as an error.
     fn drop(&mut self) {
-        self.rest();
+        self.stop_prefetching();
     }
 }
 
-/// Markers, aborted records and what compaction has removed never show. They are known to be passed
-/// once a later record comes, or the end.
+/// Markers, aborted records and what log compaction has removed are never delivered. They are known
+/// to be passed once a later record comes, or the end.
 fn poll(
     consumer: &BaseConsumer,
     from: Offset,
@@ -104,7 +112,7 @@ fn poll(
 ) -> Result<Offset, LogError> {
     let mut reached = from;
     while reached < until
-        && let Some(polled) = Polled::next(consumer, WAIT)
+        && let Some(polled) = Polled::next(consumer, POLL_TIMEOUT)
     {
         let offset = Offset(polled.offset().try_into().unwrap_or(0));
         match polled.code() {

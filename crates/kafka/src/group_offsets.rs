@@ -1,4 +1,5 @@
-//! A consumer group's committed offsets, each with a little text. We keep our own facts there.
+//! Reads and commits a consumer group's offsets. Their metadata holds our checkpoints and input
+//! positions.
 
 use std::time::Duration;
 

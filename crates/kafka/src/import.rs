@@ -11,22 +11,16 @@ use tidemark_protocol::{Name, Offset, PartitionId, Settings, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::KafkaLog;
+use crate::constants::{
+    FOLLOW_POLL_INTERVAL, IMPORT_RETRY_DELAY, MAX_IMPORT_FAILURES, PROGRESS_POLL_INTERVAL,
+    SAVES_PER_CHECKPOINT_LIFETIME,
+};
 use crate::import_checkpoint::ImportCheckpoint;
-
-/// How often a follower looks for more records, and for an owner.
-const FOLLOW_PAUSE: Duration = Duration::from_secs(1);
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const REPORT_PAUSE: Duration = Duration::from_millis(100);
-/// A follower saves its mark this many times within the time for which one is good, but no more
-/// often than it looks.
-const SAVES_PER_MARK: u32 = 100;
-/// An import that does not follow gives up after this many failures with no progress between them.
-const MAX_FAILURES: u32 = 3;
 
 /// How an import ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// All that the log had decided, up to this offset, is durable.
+    /// All that the log had committed, up to this offset, is durable.
     Filled(Offset),
     /// The job owns the partition, and replays the rest itself.
     Yielded,
@@ -38,7 +32,7 @@ pub struct Progress {
     start: AtomicU64,
     applied: AtomicU64,
     end: AtomicU64,
-    in_step: AtomicBool,
+    caught_up: AtomicBool,
 }
 
 impl Progress {
@@ -51,11 +45,11 @@ impl Progress {
     }
 
     /// Whether it has caught up with the log, and made that durable.
-    pub fn is_in_step(&self) -> bool {
-        self.in_step.load(Relaxed)
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up.load(Relaxed)
     }
 
-    fn aim_at(&self, extent: &Extent) {
+    fn set_extent(&self, extent: &Extent) {
         self.start.store(extent.intact_from.0, Relaxed);
         self.end.store(extent.end.0, Relaxed);
     }
@@ -65,12 +59,12 @@ impl Progress {
 pub struct Importer {
     client: Client,
     log: KafkaLog,
-    /// Of the group that keeps the marks.
-    marks: Arc<BaseConsumer>,
+    /// A consumer of the group whose offsets are the checkpoints.
+    checkpoints: Arc<BaseConsumer>,
     /// For partitions that are far behind. It bounds the consumers, and the tails that are full.
-    turns: Semaphore,
-    /// For those that are in step, which must not wait for hours behind the others.
-    short_turns: Semaphore,
+    backfill_permits: Semaphore,
+    /// For those that have caught up, which must not wait for hours behind the others.
+    follow_permits: Semaphore,
     ceiling: Option<Timestamp>,
 }
 
@@ -82,9 +76,9 @@ impl Importer {
         job: &Name,
         parallel: NonZeroUsize,
     ) -> Result<Self, LogError> {
-        let marks = Arc::new(log.shared.config.consumer(&format!("{job}-tidemark-import"))?);
-        let [turns, short_turns] = [parallel.get(); 2].map(Semaphore::new);
-        Ok(Self { client, log, marks, turns, short_turns, ceiling: None })
+        let checkpoints = Arc::new(log.shared.config.consumer(&format!("{job}-tidemark-import"))?);
+        let [backfill_permits, follow_permits] = [parallel.get(); 2].map(Semaphore::new);
+        Ok(Self { client, log, checkpoints, backfill_permits, follow_permits, ceiling: None })
     }
 
     /// Gives each partition a timestamp [ceiling](tidemark_client::Ceiling), for what its log has
@@ -94,8 +88,8 @@ impl Importer {
         Self { ceiling, ..self }
     }
 
-    /// Fills a partition up to the end of its log, and if it `follows`, goes on until an owner opens
-    /// it. It takes up an earlier import if that is safe, and otherwise starts over.
+    /// Fills a partition up to the end of its log, and if it `follows`, goes on until an owner
+    /// opens it. It resumes an earlier import if that is safe, and otherwise starts over.
     pub async fn import(
         &self,
         partition: &PartitionId,
@@ -117,7 +111,7 @@ impl Importer {
             failures = if failed_at < Some(applied) { 1 } else { failures + 1 };
             failed_at = failed_at.max(Some(applied));
             let goes_on = match error {
-                Error::Retry(_) | Error::Reopen(_) => follows || failures < MAX_FAILURES,
+                Error::Retry(_) | Error::Reopen(_) => follows || failures < MAX_IMPORT_FAILURES,
                 // The next attempt finds out whether the log has moved on, and then starts over.
                 Error::Corrupt(_) => failures < 2,
                 Error::Fenced(_) | Error::Invalid(_) | Error::Denied(_) => false,
@@ -126,7 +120,7 @@ impl Importer {
                 return Err(error);
             }
             tracing::warn!(%partition, %error, "the import will try again");
-            tokio::time::sleep(RETRY_PAUSE).await;
+            tokio::time::sleep(IMPORT_RETRY_DELAY).await;
         }
     }
 
@@ -138,7 +132,7 @@ impl Importer {
             if !is_fenced || since.elapsed() >= self.log.shared.config.timeout {
                 return false;
             }
-            tokio::time::sleep(REPORT_PAUSE).await;
+            tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
         }
         true
     }
@@ -161,46 +155,49 @@ impl Importer {
         follows: bool,
         progress: &Progress,
     ) -> Result<Outcome, Error> {
-        progress.aim_at(&self.log.extent(partition).await?);
-        let turn = self.turns.acquire().await;
-        let Some(mut filling) = self.begin(partition, settings).await? else {
+        progress.set_extent(&self.log.extent(partition).await?);
+        let permit = self.backfill_permits.acquire().await;
+        let Some(mut open) = self.begin(partition, settings).await? else {
             return Ok(Outcome::Yielded);
         };
-        filling.catch_up(progress).await?;
-        filling.import.flush().await?;
-        self.save(partition, filling.mark).await?;
-        drop(turn);
-        progress.applied.store(filling.mark.offset.0, Relaxed);
-        progress.in_step.store(true, Relaxed);
+        open.catch_up(progress).await?;
+        open.import.flush().await?;
+        self.save(partition, open.checkpoint).await?;
+        drop(permit);
+        progress.applied.store(open.checkpoint.offset.0, Relaxed);
+        progress.caught_up.store(true, Relaxed);
         if !follows {
-            return Ok(Outcome::Filled(filling.mark.offset));
+            return Ok(Outcome::Filled(open.checkpoint.offset));
         }
-        let (mut saved, mut unsaved) = (filling.mark, filling.mark);
+        let (mut saved, mut unsaved) = (open.checkpoint, open.checkpoint);
         while !self.client.describe(partition).await?.owned {
-            tokio::time::sleep(FOLLOW_PAUSE).await;
-            let _turn = self.short_turns.acquire().await;
-            filling.catch_up(progress).await?;
+            tokio::time::sleep(FOLLOW_POLL_INTERVAL).await;
+            let _permit = self.follow_permits.acquire().await;
+            open.catch_up(progress).await?;
             let age = saved.time.elapsed().unwrap_or(Duration::MAX);
-            // A mark waits until the node has flushed what it stands for.
-            if filling.kept.is_some_and(|kept| age >= kept / 2 / SAVES_PER_MARK)
-                && unsaved.offset <= filling.import.durable()?
+            // A checkpoint is saved only once its offset is durable.
+            if open.delete_retention.is_some_and(|delete_retention| {
+                age >= delete_retention / 2 / SAVES_PER_CHECKPOINT_LIFETIME
+            }) && unsaved.offset <= open.import.durable()?
             {
-                let is_durable = filling.mark.offset <= filling.import.durable()?;
-                saved = if is_durable { filling.mark } else { unsaved };
-                unsaved = filling.mark;
+                let is_durable = open.checkpoint.offset <= open.import.durable()?;
+                saved = if is_durable { open.checkpoint } else { unsaved };
+                unsaved = open.checkpoint;
                 self.save(partition, saved).await?;
             }
         }
         Ok(Outcome::Yielded)
     }
 
-    /// Opens the partition, unless it has an owner. What cannot be taken up is dropped first.
+    /// Opens the partition, unless it has an owner. An import that cannot be resumed is dropped
+    /// first.
     async fn begin<'a>(
         &'a self,
         partition: &'a PartitionId,
         settings: Settings,
-    ) -> Result<Option<Filling<'a>>, Error> {
-        let kept = self.log.policy(&self.log.topic(partition).await?.name).await?.deletes_kept;
+    ) -> Result<Option<OpenImport<'a>>, Error> {
+        let delete_retention =
+            self.log.policy(&self.log.topic(partition).await?.name).await?.delete_retention;
         // Timestamps decide nothing in a key-value store, so that need not start over.
         let is_timed = self.log.uses_stream_time(partition, settings).await?;
         let ceiling = self.ceiling.filter(|_| is_timed);
@@ -224,19 +221,25 @@ impl Importer {
                     incarnation,
                     offset: offset.min(extent.end),
                     time: now,
-                    kept,
+                    delete_retention,
                 };
-                let mark = match kept {
+                let checkpoint = match delete_retention {
                     _ if offset == Offset::ZERO => Some(fresh),
                     _ if !(extent.intact_from..=extent.end).contains(&offset) => None,
-                    Some(kept) if offset < extent.end => (self.load(partition).await?)
-                        .map(|mark| mark.limited_by(kept))
-                        .filter(|mark| mark.vouches_for((incarnation, offset), now)),
+                    Some(delete_retention) if offset < extent.end => (self.load(partition).await?)
+                        .map(|checkpoint| checkpoint.limited_by(delete_retention))
+                        .filter(|checkpoint| checkpoint.covers((incarnation, offset), now)),
                     _ => Some(fresh),
                 };
-                if let Some(mark) = mark {
-                    self.save(partition, mark).await?;
-                    return Ok(Some(Filling { log: &self.log, partition, import, kept, mark }));
+                if let Some(checkpoint) = checkpoint {
+                    self.save(partition, checkpoint).await?;
+                    return Ok(Some(OpenImport {
+                        log: &self.log,
+                        partition,
+                        import,
+                        delete_retention,
+                        checkpoint,
+                    }));
                 }
                 "the log may have forgotten records that it lacks"
             };
@@ -246,40 +249,50 @@ impl Importer {
     }
 
     async fn load(&self, partition: &PartitionId) -> Result<Option<ImportCheckpoint>, LogError> {
-        let (topic, marks) = (self.log.topic(partition).await?.name, self.marks.clone());
+        let (topic, checkpoints) =
+            (self.log.topic(partition).await?.name, self.checkpoints.clone());
         let index = partition.task.index.cast_signed();
         self.log
-            .call(move |log| ImportCheckpoint::load(&marks, (&topic, index), log.config.timeout))
+            .call(move |log| {
+                ImportCheckpoint::load(&checkpoints, (&topic, index), log.config.timeout)
+            })
             .await
     }
 
-    async fn save(&self, partition: &PartitionId, mark: ImportCheckpoint) -> Result<(), LogError> {
-        let (topic, marks) = (self.log.topic(partition).await?.name, self.marks.clone());
+    async fn save(
+        &self,
+        partition: &PartitionId,
+        checkpoint: ImportCheckpoint,
+    ) -> Result<(), LogError> {
+        let (topic, checkpoints) =
+            (self.log.topic(partition).await?.name, self.checkpoints.clone());
         let index = partition.task.index.cast_signed();
-        self.log.call(move |log| mark.save(&marks, (&topic, index), log.config.timeout)).await
+        self.log
+            .call(move |log| checkpoint.save(&checkpoints, (&topic, index), log.config.timeout))
+            .await
     }
 }
 
 /// A partition that is open for an import.
-struct Filling<'a> {
+struct OpenImport<'a> {
     log: &'a KafkaLog,
     partition: &'a PartitionId,
     import: Import,
-    /// How long the log keeps deletes, unless for ever.
-    kept: Option<Duration>,
-    /// Holds for what has been read, durable or not.
-    mark: ImportCheckpoint,
+    /// The topic's `delete.retention.ms`, if it has log compaction.
+    delete_retention: Option<Duration>,
+    /// Covers what has been read, durable or not.
+    checkpoint: ImportCheckpoint,
 }
 
-impl Filling<'_> {
+impl OpenImport<'_> {
     async fn catch_up(&mut self, progress: &Progress) -> Result<(), Error> {
         let (time, extent) = (SystemTime::now(), self.log.extent(self.partition).await?);
-        progress.aim_at(&extent);
-        let log = self.log.until(self.mark.deadline());
+        progress.set_extent(&extent);
+        let log = self.log.until(self.checkpoint.deadline());
         let report = async {
             while let Ok(applied) = self.import.applied() {
                 progress.applied.store(applied.0, Relaxed);
-                tokio::time::sleep(REPORT_PAUSE).await;
+                tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
             }
             std::future::pending().await
         };
@@ -287,7 +300,12 @@ impl Filling<'_> {
             replayed = self.import.replay(&log, &extent) => replayed?,
             () = report => {}
         }
-        self.mark = ImportCheckpoint { offset: extent.end, time, kept: self.kept, ..self.mark };
+        self.checkpoint = ImportCheckpoint {
+            offset: extent.end,
+            time,
+            delete_retention: self.delete_retention,
+            ..self.checkpoint
+        };
         Ok(())
     }
 }

@@ -1,12 +1,14 @@
 //! Kafka topics as Tidemark's changelogs.
 //!
-//! A [`KafkaLog`] reads the changelogs of Kafka Streams jobs as rows (`store_format`), and reads and writes
-//! those of jobs that use the Rust client (`producer`). An [`Importer`] fills the store from them,
-//! and keeps a `import_checkpoint` of how recently it was in step, since a compacted topic forgets its deletes.
+//! A [`KafkaLog`] reads the changelogs of Kafka Streams jobs as rows (`store_format`), and reads
+//! and writes those of jobs that use the Rust client (`producer`). An [`Importer`] fills the store
+//! from them. Its `import_checkpoint` records when it last caught up, since log compaction removes
+//! old tombstones.
 
 mod blocking_calls;
 mod changelog;
 mod config;
+mod constants;
 mod consumer_pool;
 mod group_offsets;
 mod import;

@@ -1,6 +1,6 @@
-//! Two things that librdkafka knows and its Rust wrapper keeps back: a topic's id, which tells a
-//! changelog from one that was made anew, and the offset at which a consumer found the end, without
-//! which a gap cannot be told from a broker that is behind.
+//! Direct calls to librdkafka for two things that the Rust wrapper does not expose. A topic's id
+//! tells a changelog from a recreated one. The offset of an end-of-partition event tells a gap in
+//! the offsets from a broker that is behind.
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, CString, c_char, c_void};
@@ -15,7 +15,7 @@ use tidemark_client::LogError;
 
 use crate::blocking_calls::coded_error;
 
-/// Something of librdkafka's that is ours to destroy.
+/// A librdkafka object, which is destroyed on drop.
 struct Owned<T>(NonNull<T>, unsafe extern "C" fn(*mut T));
 
 impl<T> Owned<T> {

@@ -22,11 +22,11 @@ use tidemark_protocol::{Name, Offset, Records, TaskId};
 use crate::StoreFormat;
 use crate::blocking_calls::{blocking, coded_error, invalid, log_error};
 use crate::changelog::Shared;
+use crate::constants::PRODUCER_POLL_INTERVAL;
 use crate::group_offsets::{add_offset, committed};
 
 /// Holds a record's timestamp, which may be any number. Kafka's own must be near the wall clock.
 pub(crate) const TIME_HEADER: &CStr = c"tidemark-time";
-const PAUSE: Duration = Duration::from_millis(1);
 
 /// For each store, the offset after the last record that Kafka has acknowledged, if any has been
 /// since the transaction began.
@@ -136,7 +136,7 @@ impl Transactions {
                 if !is_full || since.elapsed() >= self.timeout {
                     return Err(error);
                 }
-                std::thread::sleep(PAUSE);
+                std::thread::sleep(PRODUCER_POLL_INTERVAL);
                 message = again;
             }
         }
@@ -162,7 +162,7 @@ impl Transactions {
             if since.elapsed() >= self.timeout {
                 return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
             }
-            std::thread::sleep(PAUSE);
+            std::thread::sleep(PRODUCER_POLL_INTERVAL);
         }
         match commits {
             true => self.producer.commit_transaction(self.timeout)?,

@@ -59,7 +59,7 @@ impl StoreFormat {
             _ => ms.saturating_add(1),
         };
         let retention_ms = retention.and_then(|time| time.as_millis().try_into().ok());
-        match self.stamp_bytes() {
+        match self.key_suffix_bytes() {
             0 => Settings::default(),
             _ => Settings {
                 retention_ms: retention_ms.map_or(0, with_slack),
@@ -69,7 +69,7 @@ impl StoreFormat {
     }
 
     /// The length of the numbers with which a key ends. The first of them is the row's timestamp.
-    const fn stamp_bytes(self) -> usize {
+    const fn key_suffix_bytes(self) -> usize {
         match self {
             Self::Plain | Self::KeyValue => 0,
             Self::Window => TIME_BYTES + 4,
@@ -79,8 +79,8 @@ impl StoreFormat {
 
     /// The time in a record's or a row's key, if it has one.
     fn time(self, key: &[u8]) -> Option<i64> {
-        let stamp = &key[key.len().checked_sub(self.stamp_bytes())?..];
-        stamp.first_chunk().copied().map(i64::from_be_bytes)
+        let suffix = &key[key.len().checked_sub(self.key_suffix_bytes())?..];
+        suffix.first_chunk().copied().map(i64::from_be_bytes)
     }
 
     /// Reads the timestamp from a row's key, if this format has it there.
@@ -92,8 +92,8 @@ impl StoreFormat {
         }
     }
 
-    /// Those of windows and sessions that would find dates in all of `keys`.
-    pub(crate) fn fitting(keys: &[Vec<u8>]) -> Vec<Self> {
+    /// The formats, of window and session, under which all of `keys` hold plausible timestamps.
+    pub(crate) fn candidates_for(keys: &[Vec<u8>]) -> Vec<Self> {
         let is_date = |time: Option<i64>| time.is_some_and(|ms| (0..MAX_LIKELY_TIME).contains(&ms));
         let is_window = |key: &Vec<u8>| is_date(Self::Window.time(key));
         let is_session = |key: &Vec<u8>| {
@@ -114,20 +114,20 @@ impl StoreFormat {
         scratch.value.extend(time.to_be_bytes());
         scratch.value.extend(value.unwrap_or_default());
         let value = value.map(|_| &scratch.value[..]);
-        if self.stamp_bytes() == 0 {
+        if self.key_suffix_bytes() == 0 {
             return Ok(Record { key, value, timestamp: timestamp(time) });
         }
         time = self
             .time(key)
             .ok_or_else(|| Invalid::new("a key is too short for its kind of store"))?;
-        let (own, stamp) = key.split_at(key.len() - self.stamp_bytes());
+        let (own, suffix) = key.split_at(key.len() - self.key_suffix_bytes());
         scratch.key.clear();
         for &byte in own {
             scratch.key.push(byte);
             scratch.key.extend((byte == 0).then_some(0xff));
         }
         scratch.key.extend([0x00, 0x01]);
-        scratch.key.extend(stamp);
+        scratch.key.extend(suffix);
         Ok(Record { key: &scratch.key, value, timestamp: timestamp(time) })
     }
 }
@@ -187,12 +187,15 @@ mod tests {
     fn windows_are_told_from_sessions_unless_the_keys_could_be_either() {
         let (now, zero) = (1_800_000_000_000i64.to_be_bytes(), [0; 8]);
         let key = |parts: &[&[u8]]| [&b"card"[..], &parts.concat()].concat();
-        assert_eq!(StoreFormat::fitting(&[key(&[&now, &[0, 0, 0, 7]])]), [StoreFormat::Window]);
-        assert_eq!(StoreFormat::fitting(&[key(&[&now, &now])]), [StoreFormat::Session]);
         assert_eq!(
-            StoreFormat::fitting(&[key(&[&zero, &zero])]),
+            StoreFormat::candidates_for(&[key(&[&now, &[0, 0, 0, 7]])]),
+            [StoreFormat::Window]
+        );
+        assert_eq!(StoreFormat::candidates_for(&[key(&[&now, &now])]), [StoreFormat::Session]);
+        assert_eq!(
+            StoreFormat::candidates_for(&[key(&[&zero, &zero])]),
             [StoreFormat::Window, StoreFormat::Session]
         );
-        assert_eq!(StoreFormat::fitting(&[key(&[&now, &now]), key(&[])]), []);
+        assert_eq!(StoreFormat::candidates_for(&[key(&[&now, &now]), key(&[])]), []);
     }
 }

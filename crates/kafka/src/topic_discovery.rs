@@ -1,4 +1,4 @@
-//! Finds a job's changelogs, and what format of store wrote each.
+//! Finds a job's changelogs, and what kind of store wrote each.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -9,10 +9,8 @@ use tidemark_protocol::{Invalid, Name, PartitionId, Settings};
 
 use crate::blocking_calls::{coded_error, invalid, log_error};
 use crate::changelog::{Shared, Topic};
+use crate::constants::SAMPLE_KEYS;
 use crate::{KafkaLog, StoreFormat};
-
-/// How many keys tell windows from sessions.
-const SAMPLE_KEYS: usize = 200;
 
 /// A store to import, as in `cards`, `seen.window` or `visits.session`. Without an ending, its format
 /// is found out.
@@ -43,16 +41,16 @@ pub struct Source {
 }
 
 /// When Kafka removes a topic's records.
-pub(crate) struct Policy {
-    /// How long deletes are kept, if it is compacted.
-    pub(crate) deletes_kept: Option<Duration>,
+pub(crate) struct CleanupPolicy {
+    /// `delete.retention.ms`, if the topic has log compaction.
+    pub(crate) delete_retention: Option<Duration>,
     /// Whether old records are removed, as those of windows and sessions are.
     expires: bool,
     retention: Option<Duration>,
 }
 
 impl KafkaLog {
-    pub(crate) async fn policy(&self, topic: &str) -> Result<Policy, LogError> {
+    pub(crate) async fn policy(&self, topic: &str) -> Result<CleanupPolicy, LogError> {
         let options = AdminOptions::new().request_timeout(Some(self.shared.config.timeout));
         let resources = [ResourceSpecifier::Topic(topic)];
         let asked = self.shared.admin.describe_configs(&resources, &options);
@@ -65,8 +63,8 @@ impl KafkaLog {
         // Below zero is for ever.
         let time = |name| text(name).map(|ms| ms.parse().ok().map(Duration::from_millis));
         let cleanup = text("cleanup.policy")?;
-        Ok(Policy {
-            deletes_kept: time("delete.retention.ms")?.filter(|_| cleanup.contains("compact")),
+        Ok(CleanupPolicy {
+            delete_retention: time("delete.retention.ms")?.filter(|_| cleanup.contains("compact")),
             expires: cleanup.contains("delete"),
             retention: time("retention.ms")?,
         })
@@ -167,7 +165,7 @@ fn guess(shared: &Shared, name: String) -> Result<Option<StoreFormat>, LogError>
             topic.name
         ))
     };
-    match StoreFormat::fitting(&keys)[..] {
+    match StoreFormat::candidates_for(&keys)[..] {
         [] => Ok(Some(StoreFormat::KeyValue)),
         [format] => Ok(Some(format)),
         _ => Err(unclear()),
@@ -182,13 +180,17 @@ fn sample(shared: &Shared, topic: &Topic) -> Result<Vec<Vec<u8>>, LogError> {
             if since.elapsed() >= shared.config.timeout {
                 return Err(LogError::Unavailable(format!("{} gives no records", topic.name)));
             }
-            from =
-                shared.cursors.read(&shared.config, topic.place(index, from), end, |polled| {
+            from = shared.consumers.read(
+                &shared.config,
+                topic.position(index, from),
+                end,
+                |polled| {
                     keys.extend(polled.key().map(Vec::from));
                     Ok(keys.len() < SAMPLE_KEYS)
-                })?;
+                },
+            )?;
         }
     }
-    shared.cursors.rest();
+    shared.consumers.stop_prefetching();
     Ok(keys)
 }

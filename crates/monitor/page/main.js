@@ -56,7 +56,7 @@ function showJobs({ jobs }) {
       COLUMNS.map(([, , cell, tone]) => element("td", { className: tone?.(job) || "" }, cell(job))),
     );
   const head = element("tr", {}, element("th", {}, "Job"), COLUMNS.map(([name, title]) => element("th", { title }, name)));
-  const none = element("tr", {}, element("td", { className: "empty", colSpan: COLUMNS.length + 1 }, "No node holds a partition of any job."));
+  const none = element("tr", {}, element("td", { className: "empty", colSpan: COLUMNS.length + 1 }, "No partition of any job is loaded."));
   put("jobs", head, ...(jobs.length ? jobs.filter((job) => shown.has(job)).map(row) : [none]));
   put("jobs-note", jobs.length > shown.size ? `the ${shown.size} busiest of ${whole(jobs.length)}` : "");
 }

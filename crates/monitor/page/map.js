@@ -1,14 +1,14 @@
-// A card for each node, with a square for each partition that it holds.
+// A card for each node, with a square for each partition whose primary it is.
 
 import { age, bytes, count, element, pageLink, some, whole } from "./text.js";
 
 /** A node with more jobs than this shows them as one field. */
 const JOBS_APART = 4;
-const LEGEND = { "": "well", "cold-standby": "cold standby", "compactions-behind": "compactions or flush behind", "held-back": "writes held back or future time", unknown: "no word" };
+const LEGEND = { "": "healthy", "cold-standby": "cold standby", "compactions-behind": "compactions or flush behind", "write-stall": "write stall or future time", unknown: "no report" };
 
 const [nodes, tip] = ["#nodes", "#tip"].map((id) => document.querySelector(id));
-/** By address: what each node held when it last answered. */
-let lastHeld = new Map();
+/** By address: each node's partitions when it last answered. */
+let lastPartitions = new Map();
 let pointer = null;
 
 const key = ([kind, name]) => element("span", {}, element("i", { className: `cell ${kind}` }), name);
@@ -17,12 +17,12 @@ nodes.onpointermove = ({ clientX, clientY }) => explain((pointer = [clientX, cli
 nodes.onpointerleave = () => explain((pointer = null));
 
 export function showMap(status) {
-  const held = Map.groupBy(status.partitions, (partition) => partition.primary);
-  const known = (node) => (node.state === "silent" ? lastHeld : held).get(node.address) ?? [];
-  lastHeld = new Map(status.nodes.map((node) => [node.address, known(node)]));
-  const most = Math.max(...[...lastHeld.values()].map((partitions) => partitions.length));
+  const partitionsByNode = Map.groupBy(status.partitions, (partition) => partition.primary);
+  const known = (node) => (node.state === "silent" ? lastPartitions : partitionsByNode).get(node.address) ?? [];
+  lastPartitions = new Map(status.nodes.map((node) => [node.address, known(node)]));
+  const most = Math.max(...[...lastPartitions.values()].map((partitions) => partitions.length));
   nodes.style.setProperty("--size", `${most <= 60 ? 18 : most <= 160 ? 13 : most <= 500 ? 9 : 6}px`);
-  nodes.replaceChildren(...status.nodes.map((node) => card(node, lastHeld.get(node.address))));
+  nodes.replaceChildren(...status.nodes.map((node) => card(node, lastPartitions.get(node.address))));
   explain();
 }
 
@@ -43,7 +43,7 @@ function card(node, partitions) {
     element("h3", {}, pageLink(node), node.planner && element("small", {}, "planner"), element("span", { className: "badge" }, node.state === "lapsed" ? "no lease" : node.state)),
     fields.map(field),
     hidden > 0 && element("h4", {}, `and ${whole(hidden)} more`),
-    !isSilent && !node.partitions && element("h4", {}, "It holds no partition."),
+    !isSilent && !node.partitions && element("h4", {}, "It is the primary of no partition."),
     element("footer", {}, isSilent ? "It does not answer." : facts(node)),
   );
 }

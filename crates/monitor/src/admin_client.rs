@@ -1,4 +1,4 @@
-//! An operator's way to the nodes.
+//! The client that operators' commands and the status page call nodes with.
 
 use std::sync::Arc;
 use std::time::Duration;

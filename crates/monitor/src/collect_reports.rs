@@ -1,4 +1,4 @@
-//! One report from every node.
+//! Collects a report from every node, discovering the members from the seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,16 +11,16 @@ use crate::admin_client::no_address;
 use crate::{AdminClient, Detail, Overview};
 
 #[derive(Default)]
-pub(crate) struct Survey {
+pub(crate) struct ClusterReports {
     /// By the address that each node gives itself.
     pub reports: BTreeMap<String, NodeReport>,
     /// The members that gave none.
     pub silent: BTreeSet<String>,
-    /// The admin's wall clock, once all had answered.
+    /// The local wall clock, once all had answered.
     pub clock_ms: u64,
 }
 
-impl Survey {
+impl ClusterReports {
     /// What each node says of each job.
     pub fn by_job(&self) -> BTreeMap<&str, Vec<(&NodeReport, &JobReport)>> {
         let mut jobs = BTreeMap::<_, Vec<_>>::new();
@@ -33,7 +33,7 @@ impl Survey {
     }
 }
 
-/// Their addresses. After a reset of the placement, one seat has none.
+/// The members' addresses. After a reset of the placement, one member has none.
 pub(crate) fn members(report: &NodeReport) -> impl Iterator<Item = &String> {
     let members = report.status.iter().flat_map(|status| &status.members);
     members.filter(|address| !address.is_empty())
@@ -47,15 +47,15 @@ pub(crate) fn cluster(report: &NodeReport) -> u64 {
 impl AdminClient {
     /// How the whole cluster stands. It fails only if no node answers.
     pub async fn overview(&self, detail: &Detail) -> Result<Overview, CallError> {
-        Ok(Overview::new(&self.survey(&detail.to_wire(), None).await?, detail))
+        Ok(Overview::new(&self.collect_reports(&detail.to_wire(), None).await?, detail))
     }
 
     /// Asks the seeds, and then each member that any answer names, beginning with `own`.
-    pub(crate) async fn survey(
+    pub(crate) async fn collect_reports(
         &self,
         request: &wire::Report,
         own: Option<NodeReport>,
-    ) -> Result<Survey, CallError> {
+    ) -> Result<ClusterReports, CallError> {
         let ask = async |cluster: u64, address: String| {
             (self.report(cluster, &address, request.clone()).await, address)
         };
@@ -83,12 +83,12 @@ impl AdminClient {
 }
 
 /// A seed that is no member may be long gone, so only members count as silent. If the seeds lead to
-/// several clusters, the survey is of the one with the most running leases.
+/// several clusters, the result is that of the one with the most running leases.
 fn conclude(
     mut reports: BTreeMap<String, NodeReport>,
     failures: BTreeMap<String, CallError>,
     clock_ms: u64,
-) -> Result<Survey, CallError> {
+) -> Result<ClusterReports, CallError> {
     let statuses = || reports.values().filter_map(|report| report.status.as_ref());
     let mut leases = BTreeMap::<u64, usize>::new();
     for status in statuses() {
@@ -103,11 +103,11 @@ fn conclude(
     };
     let mut silent: BTreeSet<_> = failures.into_keys().collect();
     // A node that has not joined is shown, unless it has taken a member's address.
-    let is_stranger = |address: &String, report: &mut NodeReport| match cluster(report) {
+    let is_foreign = |address: &String, report: &mut NodeReport| match cluster(report) {
         0 => members(report).next().is_none() && newest.members.contains(address),
         other => other != newest.cluster && newest.cluster != 0,
     };
-    silent.extend(reports.extract_if(.., is_stranger).map(|(address, _)| address));
+    silent.extend(reports.extract_if(.., is_foreign).map(|(address, _)| address));
     silent.retain(|address| newest.members.contains(address) && !reports.contains_key(address));
-    Ok(Survey { silent, reports, clock_ms })
+    Ok(ClusterReports { silent, reports, clock_ms })
 }

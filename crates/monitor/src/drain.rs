@@ -1,4 +1,4 @@
-//! Taking a node out of its cluster, and seeing it go.
+//! Drains a node, and waits until it has left its cluster.
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -10,8 +10,7 @@ use tokio::net::TcpStream;
 
 use crate::AdminClient;
 use crate::collect_reports::{cluster, members};
-
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+use crate::constants::DRAIN_POLL_INTERVAL;
 
 /// A node that may be drained.
 pub struct Drain<'a> {
@@ -21,7 +20,7 @@ pub struct Drain<'a> {
     has_move_target: bool,
 }
 
-fn held(report: &NodeReport) -> u32 {
+fn primary_partitions(report: &NodeReport) -> u32 {
     report.jobs.iter().filter_map(|job| job.health).map(|health| health.partitions).sum()
 }
 
@@ -45,17 +44,18 @@ impl AdminClient {
         join_all(asked).await.into_iter().flatten().collect()
     }
 
-    /// Whether the host is there, and says that nothing listens. Silence would prove nothing.
-    async fn is_vacant(&self, address: &str) -> bool {
+    /// Whether a connection is refused, which shows that the process is gone. A timeout would prove
+    /// nothing.
+    async fn refuses_connections(&self, address: &str) -> bool {
         let connected = self.env.timeout(self.timeout, TcpStream::connect(address)).await;
         matches!(connected, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
 }
 
 impl Drain<'_> {
-    /// How many partitions it held at first.
+    /// How many partitions it was the primary of at first.
     pub fn partitions(&self) -> u32 {
-        held(&self.before)
+        primary_partitions(&self.before)
     }
 
     /// Whether any other node answered at first, and was not draining itself.
@@ -63,15 +63,15 @@ impl Drain<'_> {
         self.has_move_target
     }
 
-    /// Asks the node to hand over all that it holds, and then to exit. That cannot be taken back.
+    /// Asks the node to hand over all its partitions, and then to exit. That cannot be taken back.
     pub async fn begin(&self) -> Result<(), CallError> {
         let drain = request::Body::Drain(wire::Drain {});
         self.admin.call(cluster(&self.before), self.address, drain, Duration::ZERO).await.map(drop)
     }
 
-    /// Waits until the node has left. `progress` is told how many partitions it still holds.
-    /// It fails, with the node's last error, once no node has told anything for the admin's
-    /// timeout. The drain may then be over or not.
+    /// Waits until the node has left. `progress` is told how many partitions it still has. It
+    /// fails, with the node's last error, once no node has answered for the client's timeout. The
+    /// drain may then be over or not.
     pub async fn finished(&self, progress: impl Fn(u32)) -> Result<(), CallError> {
         let AdminClient { env, timeout, .. } = self.admin;
         let (mut last, mut heard) = (self.before.clone(), env.now());
@@ -80,11 +80,11 @@ impl Drain<'_> {
                 // Whatever supervises it has started it again.
                 Ok(report) if report.uptime_s < last.uptime_s => return Ok(()),
                 Ok(report) => {
-                    progress(held(&report));
+                    progress(primary_partitions(&report));
                     (last, heard) = (report, env.now());
                 }
-                // It may only be cut off from us, so the others have the last word.
-                Err(error) => match self.is_seated(&last).await {
+                // It may only be cut off from us, so the other members decide.
+                Err(error) => match self.is_member(&last).await {
                     Some(true) => heard = env.now(),
                     Some(false) => return Ok(()),
                     None if !self.has_move_target && self.all_have_exited(&last).await => {
@@ -94,23 +94,24 @@ impl Drain<'_> {
                     None => {}
                 },
             }
-            env.sleep(LOOK_EVERY).await;
+            env.sleep(DRAIN_POLL_INTERVAL).await;
         }
     }
 
-    /// By the word of the others, if any answers that knows as much as its `last` report did.
-    async fn is_seated(&self, last: &NodeReport) -> Option<bool> {
+    /// Whether the other members still list the node. `None` unless one answers with a placement as
+    /// new as that of its `last` report.
+    async fn is_member(&self, last: &NodeReport) -> Option<bool> {
         let mut others = self.admin.others(last).await;
         others.retain(|other| placement_version(other) >= placement_version(last));
-        let seats = |other: &NodeReport| members(other).any(|member| *member == last.address);
-        (!others.is_empty()).then(|| others.iter().any(seats))
+        let lists_it = |other: &NodeReport| members(other).any(|member| *member == last.address);
+        (!others.is_empty()).then(|| others.iter().any(lists_it))
     }
 
-    /// The last node leaves no witness but its closed port. A firewall can feign that, so it does
-    /// not count while some node was meant to stay.
+    /// When the last node leaves, only its closed port shows it. A firewall can fake that, so it
+    /// counts only if no node was meant to stay.
     async fn all_have_exited(&self, last: &NodeReport) -> bool {
         let addresses = members(last).map(String::as_str).chain([self.address]);
-        let probes = addresses.map(|address| self.admin.is_vacant(address));
-        join_all(probes).await.into_iter().all(|is_vacant| is_vacant)
+        let probes = addresses.map(|address| self.admin.refuses_connections(address));
+        join_all(probes).await.into_iter().all(|refuses_connections| refuses_connections)
     }
 }

@@ -1,4 +1,4 @@
-//! What is wrong, in sentences. No I/O.
+//! Diagnoses the nodes' reports into findings: one sentence for each problem. No I/O.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,27 +7,12 @@ use serde::Serialize;
 use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 
 use crate::NodeState;
-use crate::collect_reports::Survey;
+use crate::collect_reports::ClusterReports;
+use crate::constants::{
+    AHEAD_MS, COLD_MS, DEBT_RUNS, FAILING_DELETES_MS, FAILURE_SHARE, MAX_FINDINGS, MIN_FAILURES,
+    MIN_MISSES, MISS_SHARE, SLOW_FLUSH_MS, STALL_MS,
+};
 use crate::humanize::{Names, percent, time};
-
-/// A move or a slow request can hold segments back, or fill a tail, for less than this.
-const STALL_MS: u64 = 2000;
-/// A standby that has just been named needs some time.
-const COLD_MS: u64 = 5000;
-const SLOW_FLUSH_MS: u64 = 10_000;
-/// A delete that fails by chance succeeds on a retry well within this time.
-const FAILING_DELETES_MS: u64 = 5000;
-/// A tree whose compactions keep up has fewer runs than this. At one more, its writer is slowed.
-const DEBT_RUNS: u32 = 11;
-const FAILURE_SHARE: f64 = 0.05;
-/// With more misses than this, the slowest 1% of reads wait for object storage.
-const MISS_SHARE: f64 = 0.01;
-/// A share of fewer events says little.
-const FEWEST_FAILURES: u64 = 5;
-const FEWEST_MISSES: u64 = 100;
-/// By default, clients refuse timestamps that are further ahead of their clocks than this.
-const AHEAD_MS: u64 = 3_600_000;
-const MAX_FINDINGS: usize = 20;
 
 /// How much a finding matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -50,28 +35,28 @@ pub struct Finding {
     pub text: String,
 }
 
-/// The worst that is amiss with a partition.
+/// A partition's worst problem, as a short label.
 pub(crate) fn trouble(health: &Health, clock_ms: u64) -> Option<&'static str> {
     let troubles = [
         (health.stream_time_ms.saturating_sub(clock_ms) > AHEAD_MS, "future time"),
         (health.blocked_ms >= STALL_MS, "full tail"),
-        (health.write_stall_ms >= STALL_MS, "held back"),
+        (health.write_stall_ms >= STALL_MS, "write stall"),
         (health.flushing_ms >= SLOW_FLUSH_MS, "slow flush"),
         (health.max_runs >= DEBT_RUNS, "compactions behind"),
         (health.cold_standbys > 0, "cold standby"),
     ];
-    troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble))
+    troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble))
 }
 
 /// The worst first.
-pub(crate) fn findings(survey: &Survey) -> Vec<Finding> {
-    let mut list = List { survey, outage: outage(survey), found: Vec::new() };
+pub(crate) fn findings(collected: &ClusterReports) -> Vec<Finding> {
+    let mut list = List { collected, outage: outage(collected), found: Vec::new() };
     list.stalls();
     list.storage();
     list.deletes();
     list.nodes();
-    list.room();
-    for (job, parts) in survey.by_job() {
+    list.capacity();
+    for (job, parts) in collected.by_job() {
         list.stream_time(&parts);
         list.job(job, &parts);
     }
@@ -82,7 +67,7 @@ pub(crate) fn findings(survey: &Survey) -> Vec<Finding> {
 }
 
 struct List<'a> {
-    survey: &'a Survey,
+    collected: &'a ClusterReports,
     outage: Option<String>,
     found: Vec<Finding>,
 }
@@ -92,16 +77,16 @@ impl<'a> List<'a> {
         self.found.push(Finding { severity, text });
     }
 
-    /// The nodes for which `holds`, named, if there are any.
-    fn nodes_where(&self, holds: impl Fn(&NodeReport) -> bool) -> Option<Names<'a>> {
-        let nodes = self.survey.reports.values().filter(|node| holds(node));
+    /// The nodes for which `applies`, named, if there are any.
+    fn nodes_where(&self, applies: impl Fn(&NodeReport) -> bool) -> Option<Names<'a>> {
+        let nodes = self.collected.reports.values().filter(|node| applies(node));
         Names::of("node", nodes.map(|node| node.address.as_str()))
     }
 
     /// Jobs that suffer from one cause share a sentence.
     fn stalls(&mut self) {
         let mut stalls = BTreeMap::<(bool, String), Vec<&str>>::new();
-        for (job, parts) in self.survey.by_job() {
+        for (job, parts) in self.collected.by_job() {
             let healths = parts.iter().filter_map(|(node, job)| Some((*node, job.health?)));
             let stalled =
                 healths.filter(|(_, it)| it.write_stall_ms.max(it.blocked_ms) >= STALL_MS);
@@ -111,10 +96,10 @@ impl<'a> List<'a> {
                 stalls.entry(stall).or_default().push(job);
             }
         }
-        for ((has_room, cause), jobs) in stalls {
+        for ((is_unblocked, cause), jobs) in stalls {
             let Some(jobs) = Names::of("job", jobs) else { continue };
-            let text = match has_room {
-                true => format!("writes to {jobs} are held back: {cause}"),
+            let text = match is_unblocked {
+                true => format!("writes to {jobs} are stalled: {cause}"),
                 false => format!("tasks of {jobs} are blocked with full tails: {cause}"),
             };
             self.say(Severity::Critical, text);
@@ -143,14 +128,14 @@ impl<'a> List<'a> {
 
     fn storage(&mut self) {
         use Severity::{Critical, Warning};
-        let reports = || self.survey.reports.values();
+        let reports = || self.collected.reports.values();
         let recent: Activity = reports().filter_map(|it| it.usage.as_ref()?.recent.as_ref()).sum();
         let failing = recent.failures as f64 / (recent.gets as f64 + recent.puts as f64).max(1.0);
         let corrupt: BTreeSet<_> = reports().flat_map(|node| &node.corrupt).collect();
         match self.outage.clone() {
             Some(outage) if self.found.iter().any(|it| it.text.ends_with(&outage)) => {}
             Some(outage) => self.say(Critical, outage),
-            None if recent.failures >= FEWEST_FAILURES && failing >= FAILURE_SHARE => {
+            None if recent.failures >= MIN_FAILURES && failing >= FAILURE_SHARE => {
                 self.say(
                     Warning,
                     format!("{} of requests to object storage fail", percent(failing)),
@@ -173,16 +158,16 @@ impl<'a> List<'a> {
     fn deletes(&mut self) {
         let failing = self.nodes_where(|node| node.deletes_failing_ms >= FAILING_DELETES_MS);
         let Some(nodes) = failing.filter(|_| self.outage.is_none()) else { return };
-        let lengths = self.survey.reports.values().map(|node| node.deletes_failing_ms);
+        let lengths = self.collected.reports.values().map(|node| node.deletes_failing_ms);
         let longest = time(lengths.max().unwrap_or_default());
-        let effect = "so the bucket keeps dead files: the log has the error";
+        let effect = "so the bucket keeps obsolete files: the log has the error";
         let text = format!("deletes have failed for {longest} on {nodes}, {effect}");
         self.say(Severity::Warning, text);
     }
 
     fn nodes(&mut self) {
         use Severity::{Notice, Warning};
-        let Survey { reports, silent, .. } = self.survey;
+        let ClusterReports { reports, silent, .. } = self.collected;
         if let Some(nodes) = Names::of("node", silent.iter().map(String::as_str)) {
             let effect =
                 nodes.pick("its tasks read from standbys", "their tasks read from standbys");
@@ -214,8 +199,9 @@ impl<'a> List<'a> {
         }
     }
 
-    /// A standby counts as warm once it has all that it has room for, so a lack of room shows only here.
-    fn room(&mut self) {
+    /// A standby counts as warm once it has cached all that fits, so too small a cache shows only
+    /// here.
+    fn capacity(&mut self) {
         for (metric, lack) in [
             ("evicted_filter_bytes", "memory for all indexes and filters, so reads are slow"),
             ("standbys_without_disk_cache", "disk for all standbys, so a failover would be slow"),
@@ -234,7 +220,7 @@ impl<'a> List<'a> {
     fn stream_time(&mut self, parts: &[(&NodeReport, &JobReport)]) {
         let times = parts.iter().filter_map(|(_, it)| Some((it.health?, it.latest.as_ref()?)));
         let Some((health, id)) = times.max_by_key(|(it, _)| it.stream_time_ms) else { return };
-        let ahead_ms = health.stream_time_ms.saturating_sub(self.survey.clock_ms);
+        let ahead_ms = health.stream_time_ms.saturating_sub(self.collected.clock_ms);
         if ahead_ms > AHEAD_MS {
             let (id, ahead) = (format!("{}/{}/{}", id.job, id.store, id.task), time(ahead_ms));
             let effect = "so its older rows have expired and newer ones will not";
@@ -270,19 +256,19 @@ impl<'a> List<'a> {
                 "a failover of job {job} would be slow: the standby is cold for {which}, and has been for {since}"
             ));
         }
-        if misses >= FEWEST_MISSES && missing > MISS_SHARE {
+        if misses >= MIN_MISSES && missing > MISS_SHARE {
             let share = percent(missing);
             warn(format!("reads of job {job} are slow: {share} of them wait for object storage"));
         }
     }
 }
 
-fn outage(survey: &Survey) -> Option<String> {
-    let reports = survey.reports.values();
+fn outage(collected: &ClusterReports) -> Option<String> {
+    let reports = collected.reports.values();
     let cut_off: Vec<_> = reports.filter(|node| node.storage_silence_ms >= STALL_MS).collect();
     let longest = time(cut_off.iter().map(|node| node.storage_silence_ms).max()?);
     let nodes = Names::of("node", cut_off.iter().map(|node| node.address.as_str()))?;
-    Some(match cut_off.len() == survey.reports.len() {
+    Some(match cut_off.len() == collected.reports.len() {
         true => format!("object storage has failed for {longest}"),
         false => format!("object storage has failed for {longest} on {nodes}"),
     })
@@ -305,7 +291,10 @@ mod tests {
 
     fn sentences(reports: [NodeReport; 2]) -> Vec<String> {
         let reports = reports.map(|report| (report.address.clone(), report)).into();
-        findings(&Survey { reports, ..Survey::default() }).into_iter().map(|it| it.text).collect()
+        findings(&ClusterReports { reports, ..ClusterReports::default() })
+            .into_iter()
+            .map(|it| it.text)
+            .collect()
     }
 
     #[test]
@@ -322,7 +311,7 @@ mod tests {
         assert_eq!(
             sentences([cut_off, node("b", 1000, Health::default())]),
             [
-                "writes to jobs j0, j1, j10 and 997 more are held back: object storage has failed for 3 min on node a"
+                "writes to jobs j0, j1, j10 and 997 more are stalled: object storage has failed for 3 min on node a"
             ]
         );
     }
@@ -334,7 +323,7 @@ mod tests {
         assert_eq!(
             sentences([full(node("a", 2, Health::default())), full(stalled)]),
             [
-                "writes to jobs j0 and j1 are held back: the memory of node b is full of unflushed segments"
+                "writes to jobs j0 and j1 are stalled: the memory of node b is full of unflushed segments"
             ]
         );
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -18,8 +17,7 @@ use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidemark_access::{
-    Authenticator, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Jobs, Login, Rejected,
-    Socket,
+    Authenticator, ConnectionHandle, ConnectionLimiter, Jobs, Login, Rejected, Socket,
 };
 use tidemark_env::{Env, Instant, Pool};
 use tidemark_node::Node;
@@ -27,19 +25,13 @@ use tidemark_protocol::{Name, wire};
 use tidemark_rpc::{Network, Service};
 use tokio::net::TcpListener;
 
+use crate::constants::{
+    HTTP_IDLE_TIMEOUT, HTTP_LIMITS, MAX_HEADER_BYTES, MAX_HTTP2_STREAMS, MAX_PARTITIONS_ON_PAGE,
+    REPORT_TIMEOUT, STATUS_CACHE_TTL,
+};
 use crate::metrics::Labels;
 use crate::{AdminClient, Detail, Overview};
 
-const CAPACITY: ConnectionLimits =
-    ConnectionLimits { connections: 64, unauthenticated: 64, buffer_bytes: 64 << 20 };
-const HEAD_BYTES: usize = 16 << 10;
-const MAX_STREAMS: u32 = 8;
-const SILENCE: Duration = Duration::from_secs(30);
-/// The page goes on without a node that has not reported by then.
-const TIMEOUT: Duration = Duration::from_secs(2);
-/// Viewers share a survey for this long, so many of them cost the cluster no more than one.
-const SHARED_FOR: Duration = Duration::from_millis(500);
-const PARTITIONS_ON_THE_MAP: usize = 2048;
 /// The browser enforces that the page fetches nothing from elsewhere.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -70,7 +62,7 @@ struct Inner {
     admin: AdminClient,
     node: OnceLock<Arc<Node>>,
     labels: Mutex<Labels>,
-    surveys: Mutex<BTreeMap<Option<Name>, (Instant, Json)>>,
+    cached_status: Mutex<BTreeMap<Option<Name>, (Instant, Json)>>,
 }
 
 /// What the page polls.
@@ -84,12 +76,12 @@ struct Status {
 impl HttpServer {
     /// It reaches the other nodes through `network`.
     pub fn new(env: Env, network: Arc<dyn Network>) -> Self {
-        let admin = AdminClient::new(env.clone(), network, Vec::new(), TIMEOUT);
-        let (node, labels, surveys) = Default::default();
-        Self(Arc::new(Inner { env, admin, node, labels, surveys }))
+        let admin = AdminClient::new(env.clone(), network, Vec::new(), REPORT_TIMEOUT);
+        let (node, labels, cached_status) = Default::default();
+        Self(Arc::new(Inner { env, admin, node, labels, cached_status }))
     }
 
-    /// From now on it tells of `node`.
+    /// From now on it serves the status and the metrics of `node`.
     pub fn attach(&self, node: Arc<Node>) {
         assert!(self.0.node.set(node).is_ok(), "a port has one node");
     }
@@ -97,19 +89,24 @@ impl HttpServer {
     /// Serves on `listener` behind `auth`. Dropping the future stops new connections.
     pub async fn serve(self, auth: Authenticator, listener: TcpListener) -> Infallible {
         let env = self.0.env.clone();
-        let connection = move |socket, connection| self.clone().connection(socket, connection);
-        ConnectionLimiter::new(auth, CAPACITY).run(env, listener, connection).await
+        let on_accept = move |socket, connection| self.clone().connection(socket, connection);
+        ConnectionLimiter::new(auth, HTTP_LIMITS).run(env, listener, on_accept).await
     }
 
     async fn connection(self, socket: Socket, connection: ConnectionHandle) {
         let answer = service_fn(|request| {
-            let (port, connection) = (self.clone(), connection.clone());
-            async move { Ok::<_, Infallible>(response(port.answer(&connection, &request).await)) }
+            let (server, connection) = (self.clone(), connection.clone());
+            async move { Ok::<_, Infallible>(response(server.answer(&connection, &request).await)) }
         });
         let mut http = auto::Builder::new(TokioExecutor::new());
-        http.http1().timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(HEAD_BYTES);
-        http.http2().timer(TokioTimer::new()).keep_alive_interval(SILENCE);
-        http.http2().max_concurrent_streams(MAX_STREAMS).max_header_list_size(HEAD_BYTES as u32);
+        http.http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HTTP_IDLE_TIMEOUT)
+            .max_buf_size(MAX_HEADER_BYTES);
+        http.http2().timer(TokioTimer::new()).keep_alive_interval(HTTP_IDLE_TIMEOUT);
+        http.http2()
+            .max_concurrent_streams(MAX_HTTP2_STREAMS)
+            .max_header_list_size(MAX_HEADER_BYTES as u32);
         if let Err(error) = http.serve_connection(TokioIo::new(socket), answer).await {
             tracing::debug!("an HTTP connection has ended: {error}");
         }
@@ -170,13 +167,13 @@ impl HttpServer {
 
     fn status(&self, node: Arc<Node>, job: Option<Name>) -> Json {
         let (inner, now) = (self.0.clone(), self.0.env.now());
-        let detail = Detail { job: job.clone(), partitions: PARTITIONS_ON_THE_MAP, history: true };
-        let mut surveys = self.0.surveys.lock();
-        surveys.retain(|_, (began, _)| now - *began < SHARED_FOR);
+        let detail = Detail { job: job.clone(), partitions: MAX_PARTITIONS_ON_PAGE, history: true };
+        let mut cached_status = self.0.cached_status.lock();
+        cached_status.retain(|_, (began, _)| now - *began < STATUS_CACHE_TTL);
         // Off the threads that answer reads, since a large cluster's overview takes milliseconds.
         let start =
             || self.0.env.spawn_on(Pool::Flush, inner.status(node, detail)).boxed().shared();
-        surveys.entry(job).or_insert_with(|| (now, start())).1.clone()
+        cached_status.entry(job).or_insert_with(|| (now, start())).1.clone()
     }
 }
 
@@ -185,8 +182,9 @@ impl Inner {
         let request = detail.to_wire();
         let own = node.report(&request);
         let served_by = own.address.clone();
-        let survey = self.admin.survey(&request, Some(own)).await.map_err(|it| it.to_string())?;
-        let status = Status { served_by, overview: Overview::new(&survey, &detail) };
+        let collected =
+            self.admin.collect_reports(&request, Some(own)).await.map_err(|it| it.to_string())?;
+        let status = Status { served_by, overview: Overview::new(&collected, &detail) };
         serde_json::to_vec(&status).map(Bytes::from).map_err(|error| error.to_string())
     }
 }

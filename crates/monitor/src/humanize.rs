@@ -1,6 +1,6 @@
 //! Times, shares and lists of names, as they stand in a sentence.
 
-const NAMES_SHOWN: usize = 3;
+use crate::constants::NAMES_SHOWN;
 
 pub(crate) fn time(ms: u64) -> String {
     match ms / 1000 {

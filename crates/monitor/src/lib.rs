@@ -1,11 +1,12 @@
 //! What an operator sees of a cluster: status, metrics and the status page.
 //!
-//! An [`AdminClient`] asks every node for its report (`collect_reports`). The reports make one [`Overview`],
-//! whose `findings` say in sentences what is wrong. `tidemark status` prints that, and each node's
-//! [`HttpServer`] serves it to the page, beside the node's own `metrics`.
+//! An [`AdminClient`] asks every node for its report (`collect_reports`). The reports make one
+//! [`Overview`], whose `findings` say in sentences what is wrong. `tidemark status` prints that,
+//! and each node's [`HttpServer`] serves it to the page, beside the node's own `metrics`.
 
 mod admin_client;
 mod collect_reports;
+mod constants;
 mod drain;
 mod findings;
 mod http;

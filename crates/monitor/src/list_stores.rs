@@ -1,6 +1,4 @@
-//! The stores that are in the bucket.
-
-use std::time::Duration;
+//! Lists the stores in the bucket, from their manifests.
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -10,10 +8,7 @@ use tidemark_rpc::CallError;
 
 use crate::AdminClient;
 use crate::admin_client::not_a_node;
-
-/// Longer than a node waits for object storage.
-const STORAGE_LIMIT: Duration = Duration::from_secs(65);
-const PEEKS_AT_ONCE: usize = 32;
+use crate::constants::{MAX_CONCURRENT_PEEKS, STORAGE_CALL_TIMEOUT};
 
 /// One store, as its manifests have it.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -30,7 +25,7 @@ pub struct StoreView {
     pub durable: u64,
     /// The size of its files.
     pub stored_bytes: u64,
-    /// Of its deepest tree.
+    /// The most sorted runs of any of its partitions.
     pub max_runs: u32,
     /// 0 if rows never expire.
     pub retention_ms: u64,
@@ -76,7 +71,7 @@ impl AdminClient {
     ) -> Result<Vec<StoreView>, CallError> {
         let job = job.map_or("", Name::as_str);
         let (node, list) = (self.any_node(job).await?, wire::List { job: job.into() });
-        let reply = self.call(0, node, request::Body::List(list), STORAGE_LIMIT).await?;
+        let reply = self.call(0, node, request::Body::List(list), STORAGE_CALL_TIMEOUT).await?;
         let reply::Body::Listing(wire::Listing { stores: mut listed }) = reply else {
             return Err(not_a_node(node));
         };
@@ -91,7 +86,7 @@ impl AdminClient {
         let all: Vec<_> = (0..listed.len()).flat_map(tasks).collect();
         let peek =
             async |&(index, task): &(usize, u32)| self.peek(node, &listed[index], task).await;
-        let mut peeks = stream::iter(&all).map(peek).buffered(PEEKS_AT_ONCE).enumerate();
+        let mut peeks = stream::iter(&all).map(peek).buffered(MAX_CONCURRENT_PEEKS).enumerate();
         while let Some((done, peeked)) = peeks.next().await {
             let (index, task) = all[done];
             views[index].count(task, peeked)?;
@@ -110,7 +105,7 @@ impl AdminClient {
         let partition = PartitionId::new(&store.job, &store.store, task)
             .map_err(|invalid| CallError::Refused(Refusal::from(invalid).into()))?;
         let peek = request::Body::Peek(wire::Peek { partition: Some(partition.to_wire()) });
-        match self.call(0, node, peek, STORAGE_LIMIT).await? {
+        match self.call(0, node, peek, STORAGE_CALL_TIMEOUT).await? {
             reply::Body::Description(description) => Ok(description),
             _ => Err(not_a_node(node)),
         }

@@ -9,10 +9,9 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 
-use crate::metric_defs::{JOB_COUNTERS, JOB_GAUGES, NODE_VALUES, meaning};
+use crate::constants::MAX_LABELLED_JOBS;
+use crate::metric_defs::{JOB_COUNTERS, JOB_GAUGES, NODE_VALUES, definition};
 
-/// Only this many jobs have series of their own on one node. No series is a store's or a partition's.
-const MAX_JOBS: usize = 50;
 /// Stands for all further jobs, so that alerts cover them too. No job can have this name.
 const OTHERS: &str = "(others)";
 /// Prometheus keeps `job` for itself.
@@ -28,7 +27,7 @@ impl Labels {
         self.0.retain(|name| jobs.iter().any(|job| job.job == *name));
         let (mut named, mut others) = (Vec::new(), None::<Health>);
         for job in jobs {
-            if self.0.len() < MAX_JOBS || self.0.contains(&job.job) {
+            if self.0.len() < MAX_LABELLED_JOBS || self.0.contains(&job.job) {
                 self.0.insert(job.job.clone());
                 named.push(job);
             } else {
@@ -84,7 +83,7 @@ impl Exposition {
             families.entry(name).or_default().insert(reason, value);
         }
         for (name, series) in families {
-            let ((kind, help), (name, per_unit)) = (meaning(name), in_seconds(name));
+            let ((kind, help), (name, per_unit)) = (definition(name), in_seconds(name));
             let mut family = encoder.encode_descriptor(&name, help, None, kind)?;
             if let Some(&value) = series.get(&None) {
                 put(family, kind, value as f64 / per_unit)?;
@@ -135,7 +134,7 @@ fn read_times(encoder: &mut DescriptorEncoder, total: &Activity) -> fmt::Result 
         (bound, total.timed_reads.get(bucket).copied().unwrap_or(0))
     };
     let buckets: Vec<_> = (0..Activity::BUCKETS).map(bucket).collect();
-    let help = "How long a request to read takes inside the node. One in 16 is timed.";
+    let help = "The latency of read requests inside the node. One in 16 is sampled.";
     let mut metric =
         encoder.encode_descriptor("read_seconds", help, None, MetricType::Histogram)?;
     let (sum, count) = (total.timed_us as f64 / 1e6, total.timed_reads.iter().sum());

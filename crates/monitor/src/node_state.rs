@@ -1,19 +1,19 @@
-//! How a node stands in its cluster.
+//! A node's state in its cluster, as `status` shows it.
 
 use serde::Serialize;
 use tidemark_protocol::wire::NodeReport;
 
-/// How a node stands in its cluster.
+/// A node's membership and lease, in one word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
-    /// It has a seat, and its lease runs.
+    /// It is a member of the placement, and its lease is valid.
     Serving,
-    /// It has no seat yet.
+    /// It is not a member of the placement yet.
     Joining,
-    /// It is handing over what it holds.
+    /// It is handing over its partitions.
     Draining,
-    /// Its lease has run out. It answers owners' reads, and takes no segment.
+    /// Its lease has expired. It answers owners' reads, and takes no segment.
     Lapsed,
     /// It did not answer.
     Silent,

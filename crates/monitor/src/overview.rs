@@ -1,4 +1,4 @@
-//! The reports of all nodes, as one picture. No I/O.
+//! Aggregates the reports of all nodes by node, job and partition. No I/O.
 
 use std::cmp::Reverse;
 
@@ -6,7 +6,7 @@ use serde::Serialize;
 use tidemark_protocol::Name;
 use tidemark_protocol::wire::{self, Activity, Health, NodeReport};
 
-use crate::collect_reports::Survey;
+use crate::collect_reports::ClusterReports;
 use crate::findings::{Finding, findings, trouble};
 use crate::{NodeState, Rates, Severity};
 
@@ -21,7 +21,7 @@ pub struct Detail {
     pub history: bool,
 }
 
-/// How a cluster stands. This is what `--json` prints, and what the page draws.
+/// A cluster's status. This is what `--json` prints, and what the page draws.
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
     /// The job that it is limited to, if any.
@@ -36,12 +36,13 @@ pub struct Overview {
     pub jobs: Vec<JobView>,
     /// By job, task and store.
     pub partitions: Vec<PartitionView>,
-    /// Oldest first. It is what the nodes that answered remember, so it lacks what the dead did.
+    /// Oldest first. It is what the nodes that answered remember, so it lacks the activity of dead
+    /// nodes.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     history: Vec<Second>,
 }
 
-/// How some partitions stand, and what is being done with them.
+/// The health and the rates of a set of partitions.
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
     /// Counts and offsets are sums; runs and times are the highest.
@@ -57,7 +58,7 @@ pub struct Figures {
 pub struct NodeView {
     /// Where clients reach it.
     pub address: String,
-    /// How it stands. Nothing else is known of one that is silent.
+    /// Its state. Nothing else is known of one that is silent.
     pub state: NodeState,
     /// Whether it writes the placement.
     pub planner: bool,
@@ -67,11 +68,11 @@ pub struct NodeView {
     pub version: String,
     /// Since its process started.
     pub uptime_s: u64,
-    /// Its resident size. Not told to one job.
+    /// Its resident size. Omitted if the overview is limited to one job.
     pub rss_bytes: Option<u64>,
     /// What its `--memory` says.
     pub memory_bytes: u64,
-    /// Of the partitions that it holds.
+    /// Of the partitions whose primary it is.
     #[serde(flatten)]
     pub figures: Figures,
 }
@@ -101,7 +102,7 @@ pub struct PartitionView {
     pub standby: String,
     /// Its owner's epoch.
     pub epoch: u64,
-    /// The worst that is amiss with it, in two words.
+    /// Its worst problem, in two words.
     pub trouble: Option<&'static str>,
     /// Its offsets, runs and times.
     #[serde(flatten)]
@@ -123,15 +124,15 @@ impl Detail {
 }
 
 impl Overview {
-    pub(crate) fn new(survey: &Survey, detail: &Detail) -> Self {
-        let reports = || survey.reports.values();
-        let silent = survey.silent.iter().map(|address| NodeView {
+    pub(crate) fn new(collected: &ClusterReports, detail: &Detail) -> Self {
+        let reports = || collected.reports.values();
+        let silent = collected.silent.iter().map(|address| NodeView {
             state: NodeState::Silent,
             ..node(&NodeReport { address: address.clone(), ..NodeReport::default() })
         });
         let mut nodes: Vec<_> = reports().map(node).chain(silent).collect();
         nodes.sort_by(|a, b| a.address.cmp(&b.address));
-        let jobs = survey.by_job().into_iter().map(|(job, parts)| JobView {
+        let jobs = collected.by_job().into_iter().map(|(job, parts)| JobView {
             job: job.into(),
             figures: Figures {
                 health: parts.iter().filter_map(|(_, job)| job.health.as_ref()).sum(),
@@ -142,20 +143,20 @@ impl Overview {
         });
         Self {
             job: detail.job.clone(),
-            findings: findings(survey),
+            findings: findings(collected),
             total: Figures {
                 health: nodes.iter().map(|node| &node.figures.health).sum(),
                 rates: Rates::of(reports().filter_map(|node| Some((node, node.usage.as_ref()?)))),
             },
             nodes,
             jobs: jobs.filter(|job| job.figures.health.partitions > 0).collect(),
-            partitions: partitions(survey, detail.partitions),
-            history: history(survey),
+            partitions: partitions(collected, detail.partitions),
+            history: history(collected),
         }
     }
 
     /// Whether there is nothing worse than a notice.
-    pub fn is_well(&self) -> bool {
+    pub fn is_healthy(&self) -> bool {
         self.findings.iter().all(|finding| finding.severity == Severity::Notice)
     }
 }
@@ -178,15 +179,15 @@ fn node(report: &NodeReport) -> NodeView {
     }
 }
 
-fn partitions(survey: &Survey, limit: usize) -> Vec<PartitionView> {
+fn partitions(collected: &ClusterReports, limit: usize) -> Vec<PartitionView> {
     let view = |(node, report): (&NodeReport, &wire::PartitionReport)| {
         let (wire::Partition { job, store, task }, health) =
             (report.partition.clone()?, report.health?);
         let (primary, standby) = (node.address.clone(), report.standby.clone());
-        let (epoch, trouble) = (report.epoch, trouble(&health, survey.clock_ms));
+        let (epoch, trouble) = (report.epoch, trouble(&health, collected.clock_ms));
         Some(PartitionView { job, store, task, primary, standby, epoch, trouble, health })
     };
-    let reports = survey.reports.values();
+    let reports = collected.reports.values();
     let all = reports.flat_map(|node| node.partitions.iter().map(move |report| (node, report)));
     let mut views: Vec<_> = all.filter_map(view).collect();
     views.sort_by_key(|view| (Reverse(view.trouble.is_some()), view.task));
@@ -196,8 +197,8 @@ fn partitions(survey: &Survey, limit: usize) -> Vec<PartitionView> {
 }
 
 /// Nodes share no clock, so their seconds are lined up from the last one back.
-fn history(survey: &Survey) -> Vec<Second> {
-    let histories = || survey.reports.values().map(|report| &report.history);
+fn history(collected: &ClusterReports) -> Vec<Second> {
+    let histories = || collected.reports.values().map(|report| &report.history);
     let second = |ago: usize| {
         let all: Activity = histories().filter_map(|history| history.iter().nth_back(ago)).sum();
         Second { max_runs: all.max_runs, rates: Rates::of_second(&all) }

@@ -1,4 +1,4 @@
-//! Counts over spans of time, turned into what people ask about.
+//! Turns counters into rates, hit rates, latency quantiles and the cost of requests.
 
 use serde::Serialize;
 use tidemark_protocol::wire::{Activity, NodeReport, Usage};
@@ -27,7 +27,7 @@ pub struct Rates {
     pub miss_rate: Option<f64>,
     /// The median time of a request to read, inside its node.
     pub read_p50_ms: Option<f64>,
-    /// The time that one in a hundred takes.
+    /// The 99th percentile of that time.
     pub read_p99_ms: Option<f64>,
     /// What requests to object storage cost at S3's prices, if the last few minutes went on.
     pub request_usd_per_month: f64,
@@ -74,7 +74,7 @@ impl Rates {
     }
 }
 
-/// Takes the times in a bucket to be spread evenly over it.
+/// Interpolates linearly within a histogram's bucket.
 fn quantile_ms(buckets: &[u64], share: f64) -> Option<f64> {
     let mut left = buckets.iter().map(|&count| count as f64).sum::<f64>() * share;
     let mut lower_ms = 0.0;

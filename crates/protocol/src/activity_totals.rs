@@ -1,4 +1,4 @@
-//! Sums of what nodes have done.
+//! Adds up [`Activity`] counters, and defines the buckets of their latency histogram.
 
 use std::iter::Sum;
 use std::ops::AddAssign;

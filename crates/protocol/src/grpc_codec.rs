@@ -1,7 +1,8 @@
 //! Protobuf for gRPC, with a limit on what a message of requests may decode into.
 //!
-//! An empty entry of a list takes two bytes on the wire and up to a hundred times that in memory, so
-//! a limit on bytes alone is none. The entries are counted before anything is allocated for them.
+//! An empty entry of a list takes two bytes on the wire and up to a hundred times that in memory,
+//! so a limit on bytes does not bound memory. The entries are counted before anything is allocated
+//! for them.
 
 use std::marker::PhantomData;
 
@@ -18,7 +19,7 @@ use crate::{Invalid, MAX_ENTRIES_PER_MESSAGE};
 /// A buffer of this size is worth keeping for the next message.
 const SMALL_MESSAGE_BYTES: usize = 32 << 10;
 
-/// A message that is sent by itself.
+/// A top-level gRPC message.
 pub trait Parcel: Message + Default + 'static {
     /// How many entries the encoded message holds. `None` if it is malformed.
     fn count_entries(bytes: &[u8]) -> Option<usize>;

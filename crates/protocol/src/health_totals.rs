@@ -1,4 +1,4 @@
-//! How several partitions stand, taken together.
+//! Adds up the [`Health`] of several partitions.
 
 use std::iter::Sum;
 use std::ops::AddAssign;

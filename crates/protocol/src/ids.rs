@@ -1,6 +1,6 @@
-//! Numbers that must not be mixed up.
+//! Offsets, epochs, generations and timestamps, as distinct types so that they cannot be mixed up.
 
-macro_rules! counter {
+macro_rules! id {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,27 +26,27 @@ macro_rules! counter {
     };
 }
 
-counter! {
+id! {
     /// A position in a changelog partition. State at an offset holds the committed records below it.
     Offset
 }
-counter! {
+id! {
     /// Fences a partition's earlier owners. The store issues it at open; an import is epoch 0.
     Epoch
 }
-counter! {
+id! {
     /// Orders a task's owners, where the log issues such a number.
     LogEpoch
 }
-counter! {
+id! {
     /// Fences a partition's earlier primaries.
     Generation
 }
-counter! {
+id! {
     /// Tells a partition from an earlier one of the same name that was dropped. Starts at 1.
     Incarnation
 }
-counter! {
+id! {
     /// Milliseconds of stream time: a record's timestamp, or the highest of them so far.
     Timestamp
 }

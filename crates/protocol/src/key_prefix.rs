@@ -1,3 +1,5 @@
+//! A store's prefix extractor, as RocksDB calls it.
+
 use crate::KeyRange;
 
 /// Ends an escaped prefix.

@@ -1,3 +1,5 @@
+//! Ranges of keys, and the direction in which they are read.
+
 use std::cmp::Ordering;
 
 use bytes::Bytes;

@@ -1,4 +1,4 @@
-//! The words that all of Tidemark shares, and the gRPC schema.
+//! The types that all of Tidemark shares, the protocol's limits, and the gRPC schema.
 
 mod activity_totals;
 mod grpc_codec;

@@ -1,3 +1,5 @@
+//! The names of jobs, stores, tasks, partitions and changelogs, and their validation.
+
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;

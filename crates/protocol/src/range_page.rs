@@ -45,8 +45,8 @@ impl Page {
     }
 }
 
-/// Lays `newer` rows and deletes over `older` ones, both sorted in `direction`. If `older` has `more`
-/// that is not known, the result ends where `older` does.
+/// A two-way merge in `direction`, in which `newer` rows and deletes replace `older` ones. If
+/// `older` has `more` that is not known, the result ends where `older` does.
 #[inline]
 pub fn lay_over<'a>(
     newer: impl Iterator<Item = Record<'a>>,

@@ -100,7 +100,7 @@ pub struct Records {
 }
 
 impl Records {
-    /// Checks bytes that came from outside.
+    /// Checks untrusted bytes.
     pub fn parse(bytes: Bytes) -> Result<Self, Invalid> {
         let (mut rest, mut count, mut latest) = (&bytes[..], 0, Timestamp::ZERO);
         while !rest.is_empty() {
@@ -243,12 +243,12 @@ impl RecordsBuilder {
         self.bytes.len()
     }
 
-    /// The records, for a short life: spare room stays with them.
+    /// The records, without shrinking their buffer. For short-lived ones.
     pub fn finish_loosely(self) -> Records {
         Records { bytes: self.bytes.into(), count: self.count, latest: self.latest }
     }
 
-    /// The records, holding no spare room.
+    /// The records, with their buffer shrunk to fit.
     pub fn finish(self) -> Records {
         Records {
             bytes: self.bytes.into_boxed_slice().into(),

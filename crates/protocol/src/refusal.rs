@@ -1,3 +1,5 @@
+//! A node's refusal of a request, and the error for invalid input.
+
 use std::fmt;
 
 pub use crate::wire::Refusal;

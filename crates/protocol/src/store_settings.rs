@@ -1,3 +1,5 @@
+//! A store's retention and key prefix.
+
 use crate::{Prefix, Timestamp, wire};
 
 /// What is fixed when a store is first opened.

@@ -1,4 +1,4 @@
-//! The caller's side of one stream.
+//! The client's side of one stream: batches waiting requests, and matches replies by id.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tidemark_protocol::TARGET_MESSAGE_BYTES;
 use tidemark_protocol::wire::{Replies, Request, Requests, reply};
 use tokio::sync::oneshot;
 
-use crate::server_stream::MAX_BATCH_LEN;
+use crate::constants::MAX_BATCH_LEN;
 use crate::{Broken, Network};
 
 pub(crate) struct Connection {
@@ -61,7 +61,7 @@ impl Connection {
             calls.waiting.insert(id, sender);
             (id, calls.sender.take())
         };
-        let _withdraw = Withdraw { calls: &self.calls, id };
+        let _cancel = CancelOnDrop { calls: &self.calls, id };
         waker.into_iter().for_each(Waker::wake);
         reply.await.map_err(|_| self.calls.lock().broken.clone().unwrap_or_else(closed))
     }
@@ -73,12 +73,12 @@ impl Drop for Connection {
     }
 }
 
-struct Withdraw<'a> {
+struct CancelOnDrop<'a> {
     calls: &'a Mutex<Calls>,
     id: u64,
 }
 
-impl Drop for Withdraw<'_> {
+impl Drop for CancelOnDrop<'_> {
     fn drop(&mut self) {
         let mut calls = self.calls.lock();
         calls.unsent.remove(&self.id);

@@ -1,3 +1,5 @@
+//! A process's pool of connections: one for each node and lane, shared by all callers.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +17,8 @@ use crate::{Broken, Network};
 
 /// A request must fit a message even behind a nearly full batch.
 const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES - 2 * TARGET_MESSAGE_BYTES;
-/// With each entry counted as this large, what keeps to the limit on bytes keeps to that on entries.
+/// With each entry counted as this large, a message within the limit on bytes is also within the
+/// limit on entries.
 const ENTRY_BYTES: usize = MAX_MESSAGE_BYTES / MAX_ENTRIES_PER_MESSAGE;
 
 /// Each lane has its own connection, so that a small read never queues behind a large segment.
@@ -30,7 +33,7 @@ pub enum Lane {
 /// Why a call has no answer.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum CallError {
-    /// The node said no, and changed nothing.
+    /// The node refused it, and changed nothing.
     #[error("{0}")]
     Refused(Box<Refusal>),
     /// The stream broke or could not be opened. The request may have been carried out.
@@ -54,8 +57,8 @@ impl Peers {
         Self { env, network, lanes: Default::default() }
     }
 
-    /// Sends one request once, and waits up to `limit` for its reply. Dropping the future takes the
-    /// request back if it has not left yet.
+    /// Sends one request once, and waits up to `limit` for its reply. Dropping the future cancels
+    /// the request if it has not been sent yet.
     pub async fn call(
         &self,
         address: &str,

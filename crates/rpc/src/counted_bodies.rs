@@ -1,5 +1,5 @@
-//! The two directions of one call, as bytes. Here its buffers are counted, and it is cut off when
-//! its token is revoked.
+//! Wraps the HTTP bodies of a gRPC call, to count their buffers against the connection's limit and
+//! to end the call when its token is revoked.
 
 use std::pin::Pin;
 use std::sync::Arc;

@@ -1,9 +1,8 @@
-//! The real network, from the caller's side.
+//! The gRPC client: a [`Network`] over HTTP/2, with TLS and a bearer token.
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future};
@@ -17,21 +16,17 @@ use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Status};
 
+use crate::constants::{
+    CLIENT_KEEPALIVE_INTERVAL, CLIENT_KEEPALIVE_TIMEOUT, CONNECT_TIMEOUT, FRAME_BYTES, WINDOW_BYTES,
+};
 use crate::{Broken, Network};
-
-const CONNECT_LIMIT: Duration = Duration::from_secs(2);
-/// A silent peer is pinged after this long, and given up after [`PING_LIMIT`] more.
-const PING_AFTER: Duration = Duration::from_secs(2);
-const PING_LIMIT: Duration = Duration::from_secs(5);
-pub(crate) const WINDOW_BYTES: u32 = 4 << 20;
-pub(crate) const FRAME_BYTES: u32 = 1 << 20;
 
 /// gRPC over TCP. It needs a Tokio runtime. The default has no token and no TLS.
 #[derive(Clone, Default)]
 pub struct Grpc(Arc<Dialer>);
 
 impl Grpc {
-    /// Shows `credentials` on each stream.
+    /// Sends `credentials` on each stream.
     pub fn new(credentials: Credentials) -> Self {
         Self(Arc::new(Dialer::new(credentials)))
     }
@@ -43,7 +38,7 @@ impl Grpc {
     ) -> Result<impl Stream<Item = Result<Replies, Broken>>, Broken> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
             .map_err(|_| Broken::Lost("an address is written host:port".into()))?;
-        let dialled = Env::system().timeout(CONNECT_LIMIT, self.0.dial(&address)).await;
+        let dialled = Env::system().timeout(CONNECT_TIMEOUT, self.0.dial(&address)).await;
         let dialled = dialled.map_err(|_| Broken::Lost("timed out while connecting".into()))?;
         let (socket, token) = dialled.map_err(|error| lost(&error))?;
         let channel = channel(endpoint, socket).await.map_err(|why| self.hinted(why))?;
@@ -61,7 +56,7 @@ impl Grpc {
         Ok(replies.into_inner().map_err(|status| failed(&status)))
     }
 
-    /// To a caller without TLS, a node that has it only seems to talk nonsense.
+    /// Adds a hint about TLS: a plaintext client of a TLS port sees only a protocol error.
     fn hinted(&self, broken: Broken) -> Broken {
         match broken {
             Broken::Lost(why) if !self.0.has_tls() => {
@@ -87,8 +82,8 @@ async fn channel(endpoint: Endpoint, socket: Socket) -> Result<Channel, Broken> 
     let mut socket = Some(TokioIo::new(socket));
     let once = move |_| future::ready(socket.take().ok_or("the connection has ended"));
     endpoint
-        .http2_keep_alive_interval(PING_AFTER)
-        .keep_alive_timeout(PING_LIMIT)
+        .http2_keep_alive_interval(CLIENT_KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(CLIENT_KEEPALIVE_TIMEOUT)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)

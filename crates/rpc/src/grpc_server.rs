@@ -1,10 +1,9 @@
-//! The real network, from the node's side.
+//! The gRPC server: HTTP/2 settings, authentication of each call, and the limits on callers.
 
 use std::convert::Infallible;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
@@ -24,28 +23,20 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use crate::Service;
+use crate::constants::{
+    CALL_BYTES, FRAME_BYTES, MAX_CALLS_PER_CONNECTION, MIN_WINDOW_BYTES, SEND_BUFFER_BYTES,
+    SERVER_KEEPALIVE, WINDOW_BUDGET_BYTES, WINDOW_BYTES,
+};
 use crate::counted_bodies::{Inbound, Outbound};
-use crate::grpc_client::{FRAME_BYTES, WINDOW_BYTES};
 use crate::grpc_services::{HEALTH_PATH, routes};
 use crate::principal::{PrincipalStream, Refusals};
 use crate::quota::Pool;
 use crate::serving_threads::Threads;
 
-/// A node is patient with its callers, which may be pausing to collect garbage.
-const CALLER_PING: Duration = Duration::from_secs(30);
-/// A new connection's window is this, divided by the number that are open. A window is memory that
-/// the caller may fill at will, so the sum must grow slowly.
-const WINDOWS_BYTES: u32 = 64 << 20;
-const SMALLEST_WINDOW_BYTES: u32 = 128 << 10;
-const SEND_BUFFER_BYTES: u32 = 256 << 10;
-/// What a call counts for at least: its buffers when they are small.
-const CALL_BYTES: u64 = 64 << 10;
-const MAX_CALLS_PER_CONNECTION: u32 = 128;
-
-/// What all callers together may hold of a node.
+/// A node's limits, over all its callers.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections that have shown a token. A quarter as many again may have yet to.
+    /// Authenticated connections. A quarter as many unauthenticated ones are allowed on top.
     pub connections: usize,
     /// Half is for the buffers of connections, and half for requests and replies that wait.
     pub memory_bytes: u64,
@@ -73,9 +64,9 @@ pub struct Server {
 
 /// Keeps a connection's streams on its thread.
 #[derive(Clone)]
-struct Beside(Env);
+struct SameThreadExecutor(Env);
 
-impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Beside {
+impl<F: Future<Output = ()> + Send + 'static> Executor<F> for SameThreadExecutor {
     fn execute(&self, stream: F) {
         self.0.detach(stream);
     }
@@ -102,18 +93,19 @@ impl Server {
     pub async fn serve(self, service: Arc<dyn Service>, listener: TcpListener) -> Infallible {
         let (env, limiter, routes) =
             (self.env.clone(), self.limiter.clone(), routes(&self.env, service));
-        let connection = move |socket, connection| {
+        let on_accept = move |socket, connection| {
             let (server, routes) = (self.clone(), routes.clone());
-            let connection = |env| Self { env, ..server }.connection(routes, socket, connection);
+            let serve = |env| Self { env, ..server }.serve_connection(routes, socket, connection);
             match &self.threads {
-                Some(threads) => threads.run(connection),
-                None => self.env.spawn(connection(self.env.clone())),
+                Some(threads) => threads.run(serve),
+                None => self.env.spawn(serve(self.env.clone())),
             }
         };
-        limiter.run(env, listener, connection).await
+        limiter.run(env, listener, on_accept).await
     }
 
-    /// Counters and gauges, the auth's too, each name ending in its unit.
+    /// Counters and gauges, the limiter's and the authenticator's too, each name ending in its
+    /// unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         let own = vec![
             ("denied_requests", self.refusals.denied.load(Relaxed)),
@@ -124,15 +116,15 @@ impl Server {
         [own, self.limiter.metrics(), self.auth.metrics()].concat()
     }
 
-    async fn connection(self, routes: Routes, socket: Socket, connection: ConnectionHandle) {
-        let window_bytes = WINDOWS_BYTES / self.limiter.connections().max(1) as u32;
-        let window_bytes = window_bytes.clamp(SMALLEST_WINDOW_BYTES, WINDOW_BYTES);
-        let beside = Beside(self.env.clone());
+    async fn serve_connection(self, routes: Routes, socket: Socket, connection: ConnectionHandle) {
+        let window_bytes = WINDOW_BUDGET_BYTES / self.limiter.connections().max(1) as u32;
+        let window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, WINDOW_BYTES);
+        let executor = SameThreadExecutor(self.env.clone());
         let call = move |call| self.clone().call(routes.clone(), connection.clone(), call);
-        let served = http2::Builder::new(beside)
+        let served = http2::Builder::new(executor)
             .timer(TokioTimer::new())
-            .keep_alive_interval(CALLER_PING)
-            .keep_alive_timeout(CALLER_PING)
+            .keep_alive_interval(SERVER_KEEPALIVE)
+            .keep_alive_timeout(SERVER_KEEPALIVE)
             .initial_stream_window_size(window_bytes)
             .initial_connection_window_size(window_bytes)
             .max_frame_size(FRAME_BYTES.min(window_bytes / 4))
@@ -144,7 +136,7 @@ impl Server {
         }
     }
 
-    /// Every call of every service passes here, and only a health check passes without a token.
+    /// Authenticates every call of every service. Only a health check needs no token.
     async fn call(
         self,
         routes: Routes,

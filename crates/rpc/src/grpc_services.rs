@@ -1,7 +1,6 @@
 //! The gRPC services of a node: Tidemark's own, health and reflection.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, future};
@@ -17,13 +16,11 @@ use tonic_health::pb::health_server::{Health, HealthServer};
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use crate::Service;
+use crate::constants::{HEALTH_POLL_INTERVAL, MAX_HEALTH_OR_REFLECTION_BYTES};
 use crate::principal::PrincipalStream;
 use crate::server_stream::{answer, exchange_with, reply};
 
 pub(crate) const HEALTH_PATH: &str = "/grpc.health.v1.Health/";
-const HEALTH_EVERY: Duration = Duration::from_millis(500);
-/// A question about health or the schema is one name.
-const MAX_QUESTION_BYTES: usize = 1024;
 
 pub(crate) fn routes(env: &Env, service: Arc<dyn Service>) -> Routes {
     let adapter = Adapter { env: env.clone(), service };
@@ -35,9 +32,11 @@ pub(crate) fn routes(env: &Env, service: Arc<dyn Service>) -> Routes {
     let sound = "the schema was compiled with the program";
     let (v1, alpha) = (reflection().build_v1(), reflection().build_v1alpha());
     Routes::new(TidemarkServer::new(adapter.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .add_service(HealthServer::new(adapter).max_decoding_message_size(MAX_QUESTION_BYTES))
-        .add_service(v1.expect(sound).max_decoding_message_size(MAX_QUESTION_BYTES))
-        .add_service(alpha.expect(sound).max_decoding_message_size(MAX_QUESTION_BYTES))
+        .add_service(
+            HealthServer::new(adapter).max_decoding_message_size(MAX_HEALTH_OR_REFLECTION_BYTES),
+        )
+        .add_service(v1.expect(sound).max_decoding_message_size(MAX_HEALTH_OR_REFLECTION_BYTES))
+        .add_service(alpha.expect(sound).max_decoding_message_size(MAX_HEALTH_OR_REFLECTION_BYTES))
         .prepare()
 }
 
@@ -48,7 +47,10 @@ struct Adapter {
 }
 
 fn caller<T>(call: &tonic::Request<T>) -> Result<Arc<PrincipalStream>, Status> {
-    call.extensions().get().cloned().ok_or_else(|| Status::unauthenticated("nobody is calling"))
+    call.extensions()
+        .get()
+        .cloned()
+        .ok_or_else(|| Status::unauthenticated("the call is not authenticated"))
 }
 
 #[tonic::async_trait]
@@ -78,7 +80,7 @@ impl Tidemark for Adapter {
 
     async fn call(&self, call: tonic::Request<Request>) -> Result<Response<Reply>, Status> {
         let (caller, request) = (caller(&call)?, call.into_inner());
-        // The caller may have held its request back since its token was checked.
+        // The token may have been revoked between the call's headers and its request.
         if caller.login.clone().revoked().now_or_never().is_some() {
             return Err(Status::unauthenticated("the token was revoked, or its rights changed"));
         }
@@ -121,7 +123,7 @@ impl Health for Adapter {
         &self,
         call: tonic::Request<HealthCheckRequest>,
     ) -> Result<Response<Self::WatchStream>, Status> {
-        // The whole call is kept, since what lets it in without a token is a part of it.
+        // The whole call is kept, since it holds the permit for an anonymous call.
         let changes =
             stream::unfold((self.clone(), call, None), |(adapter, call, told)| async move {
                 loop {
@@ -130,15 +132,16 @@ impl Health for Adapter {
                         let told = Some(health.status);
                         return Some((Ok(health), (adapter, call, told)));
                     }
-                    adapter.env.sleep(HEALTH_EVERY).await;
+                    adapter.env.sleep(HEALTH_POLL_INTERVAL).await;
                 }
             });
         Ok(Response::new(changes.boxed()))
     }
 }
 
-/// The decoder uses its buffer again whenever nothing else has a part of it, so one large segment
-/// would cost its stream 2 MB for good. While the last segment is held, it makes a new one to size.
+/// The decoder reuses its buffer once nothing refers to it, so one large segment would cost its
+/// stream 2 MB for good. Keeping a reference to the last segment makes it allocate a new buffer of
+/// the right size.
 fn shed_buffers(requests: impl Stream<Item = Requests>) -> impl Stream<Item = Requests> {
     requests.scan(None, |held, batch| {
         let last = batch.requests.iter().rev().find_map(|request| match &request.body {

@@ -1,18 +1,21 @@
 //! Batched calls to nodes, over gRPC or any other network.
 //!
 //! A caller's [`Peers`] keeps a few streams to each node and packs whatever calls are waiting into
-//! one message. The node's side of a stream is an [`exchange()`]. Between the two lies a [`Network`]:
-//! [`Grpc`] in production, something crueller in the simulation. A [`Server`] learns who is calling
-//! once for each stream, and keeps what its callers hold within [`Limits`].
+//! one message. The node's side of a stream is an [`exchange()`]. Between the two lies a
+//! [`Network`]: [`Grpc`] in production, one that injects faults in the simulation. A [`Server`]
+//! authenticates each stream once, and keeps its callers' connections and memory within [`Limits`].
 //!
-//! - The caller's side: `connection_pool` has a `client_stream` for each node and lane, which `grpc_client` carries.
-//! - The node's side: `grpc_server` takes a call to one of the `grpc_services`. An `server_stream` starts each
-//!   request, and gathers the replies in an `reply_batcher`.
-//! - What a `principal` holds is counted: its buffers in `counted_bodies`, and what waits in its `quota`.
-//! - Connections run on `serving_threads`, as `thread_assignment` deals them out.
+//! - The client's side: the `connection_pool` has a `client_stream` for each node and lane, which
+//!   `grpc_client` carries.
+//! - The node's side: `grpc_server` routes a call to one of the `grpc_services`. A `server_stream`
+//!   starts each request, and the `reply_batcher` groups the replies into messages.
+//! - Memory is charged to the stream's `principal`: buffers in `counted_bodies`, and waiting requests
+//!   and replies against its `quota`.
+//! - Connections run on `serving_threads`, where `thread_assignment` puts them.
 
 mod client_stream;
 mod connection_pool;
+mod constants;
 mod counted_bodies;
 mod grpc_client;
 mod grpc_server;

@@ -1,4 +1,5 @@
-//! Who is at the other end of a stream. It is settled once, as the stream opens.
+//! Authorizes a stream's requests and charges their memory to its principal, who is authenticated
+//! once, when the stream opens.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -9,13 +10,8 @@ use tidemark_env::Env;
 use tidemark_protocol::wire::{Request, reply, request};
 use tidemark_protocol::{Reason, Refusal};
 
+use crate::constants::{DECODED_ENTRY_BYTES, DECODED_REQUEST_BYTES, WAITING_REQUEST_BYTES};
 use crate::quota::{Charge, Share};
-
-/// What a request holds while it waits, roughly, beside its message and its entries.
-const WAITING_BYTES: u64 = 4 << 10;
-/// What a request, and each of its stores, keys and ranges, takes once it is decoded, at most.
-const REQUEST_BYTES: u64 = 512;
-const ENTRY_BYTES: u64 = 256;
 
 pub(crate) type Answer = Result<reply::Body, Refusal>;
 
@@ -26,7 +22,7 @@ pub(crate) struct Refusals {
 }
 
 pub(crate) struct PrincipalStream {
-    /// What is started by way of this runs on the connection's thread.
+    /// Tasks spawned through this run on the connection's thread.
     pub env: Env,
     pub connection: ConnectionHandle,
     pub login: Login,
@@ -38,9 +34,10 @@ pub(crate) struct PrincipalStream {
 }
 
 impl PrincipalStream {
-    /// Refuses what the token does not allow, and everything while the caller has too much waiting.
+    /// Refuses what the token does not allow, and everything while the principal is over its memory
+    /// quota.
     pub fn admit(&self, request: &request::Body) -> Result<(), Refusal> {
-        if let Some(Err(refusal)) = self.login.grant().map(|grant| grant.judge(request)) {
+        if let Some(Err(refusal)) = self.login.grant().map(|grant| grant.authorize(request)) {
             self.refusals.denied.fetch_add(1, Relaxed);
             if !self.was_denied.swap(true, Relaxed) {
                 let token = self.login.name().map(|name| name.as_str());
@@ -48,15 +45,18 @@ impl PrincipalStream {
             }
             return Err(refusal);
         }
-        self.check_room()
+        self.check_quota()
     }
 
-    fn check_room(&self) -> Result<(), Refusal> {
+    fn check_quota(&self) -> Result<(), Refusal> {
         if !self.share.is_full() {
             return Ok(());
         }
         self.refusals.over_quota.fetch_add(1, Relaxed);
-        Err(Refusal::new(Reason::Busy, "this caller has too many requests and replies waiting"))
+        Err(Refusal::new(
+            Reason::Busy,
+            "this caller is over its memory quota for waiting requests and replies",
+        ))
     }
 
     pub fn charge_message(&self) -> Charge {
@@ -64,25 +64,27 @@ impl PrincipalStream {
     }
 
     pub fn charge_request(&self, entries: usize) -> Charge {
-        self.share.charge(WAITING_BYTES + entries as u64 * ENTRY_BYTES)
+        self.share.charge(WAITING_REQUEST_BYTES + entries as u64 * DECODED_ENTRY_BYTES)
     }
 
     /// Counts requests that are not yet started. Decoded, they may be far larger than their message.
-    pub fn hold(&self, requests: &[Request]) -> Buffer {
-        let size_bytes = |request: &Request| REQUEST_BYTES + request.entries() as u64 * ENTRY_BYTES;
+    pub fn charge_unread(&self, requests: &[Request]) -> Buffer {
+        let size_bytes = |request: &Request| {
+            DECODED_REQUEST_BYTES + request.entries() as u64 * DECODED_ENTRY_BYTES
+        };
         self.connection.buffer(requests.iter().map(size_bytes).sum())
     }
 
-    /// Counts an answer until the stream takes it. Rows that there is no room for are dropped,
-    /// since they can be read again.
-    pub fn keep(&self, answer: &mut Answer) -> Charge {
+    /// Counts an answer until the stream takes it. Over the quota its rows are dropped, since they
+    /// can be read again.
+    pub fn charge_answer(&self, answer: &mut Answer) -> Charge {
         if matches!(answer, Ok(reply::Body::Answers(_)))
-            && let Err(refusal) = self.check_room()
+            && let Err(refusal) = self.check_quota()
         {
             *answer = Err(refusal);
         }
         let size_bytes =
             answer.as_ref().map_or_else(Message::encoded_len, reply::Body::encoded_len);
-        self.share.charge(size_bytes as u64 + ENTRY_BYTES)
+        self.share.charge(size_bytes as u64 + DECODED_ENTRY_BYTES)
     }
 }

@@ -1,4 +1,4 @@
-//! The node's side of one stream.
+//! The node's side of one stream: starts each request, with back-pressure from the replies.
 
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -14,18 +14,14 @@ use tidemark_protocol::{Reason, Refusal};
 use tokio::sync::mpsc;
 
 use crate::Session;
+use crate::constants::MAX_UNANSWERED;
 use crate::principal::{Answer, PrincipalStream};
 use crate::quota::Charge;
 use crate::reply_batcher::ReplyBatcher;
 
-/// The most requests or replies in one message.
-pub(crate) const MAX_BATCH_LEN: usize = 1024;
-/// With this many requests unanswered, a stream is not read any further.
-const MAX_UNANSWERED: usize = 16_384;
-
 /// Answers a stream of requests with a stream of replies, which ends after the last of them.
 ///
-/// Requests are read only as fast as replies are taken, so a slow caller holds back only itself.
+/// Requests are read only as fast as replies are taken, so a slow caller stalls only itself.
 pub fn exchange(
     env: Env,
     session: Arc<dyn Session>,
@@ -34,7 +30,7 @@ pub fn exchange(
     exchange_with(env, session, None, requests)
 }
 
-/// As [`exchange`], held to the caller's rights and its share of memory.
+/// As [`exchange`], with the principal's rights and memory quota enforced.
 pub(crate) fn exchange_with(
     env: Env,
     session: Arc<dyn Session>,
@@ -125,7 +121,7 @@ impl Exchange {
             caller.as_ref().map(|it| (self.charge_message(it), it.charge_request(entries)));
         self.env.detach(answer.map(move |mut answer| {
             drop(charges);
-            let charge = caller.map(|caller| caller.keep(&mut answer));
+            let charge = caller.map(|caller| caller.charge_answer(&mut answer));
             drop(finish.send((reply(id, answer), charge)));
         }));
         None
@@ -148,7 +144,8 @@ impl Stream for Exchange {
             self.batcher.push(reply);
         }
         if self.unread.len() > 0 && self.held.is_none() {
-            self.held = self.caller.as_ref().map(|caller| caller.hold(self.unread.as_slice()));
+            self.held =
+                self.caller.as_ref().map(|caller| caller.charge_unread(self.unread.as_slice()));
         }
         let Self { batcher, env, .. } = &mut *self;
         if let Some(replies) = batcher.take(env, cx) {

@@ -1,7 +1,7 @@
 //! The threads that serve connections.
 //!
 //! All that a connection starts, from its streams to the disk reads of its requests, runs on one
-//! thread, so that no other has to wake. It moves as a whole when [`pack`] says so.
+//! thread, so that no other has to wake. It moves as a whole when [`rebalance`] says so.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,12 +21,8 @@ use parking_lot::Mutex;
 use tidemark_env::{Env, Instant, Platform, Pool, Spawned};
 use tokio::runtime::{Builder, Handle};
 
-use crate::thread_assignment::{Seat, pack};
-
-const PACK_EVERY: Duration = Duration::from_millis(50);
-/// The weight of the last period in a connection's load. One that is above the load counts for more.
-const FALLING_WEIGHT: f64 = 0.1;
-const RISING_WEIGHT: f64 = 0.3;
+use crate::constants::{FALLING_WEIGHT, REBALANCE_INTERVAL, RISING_WEIGHT};
+use crate::thread_assignment::{Assignment, rebalance};
 
 type Job = BoxFuture<'static, ()>;
 
@@ -34,14 +30,14 @@ type Job = BoxFuture<'static, ()>;
 pub(crate) struct Threads {
     env: Env,
     runtimes: Arc<[Handle]>,
-    roster: Arc<Roster>,
-    _packer: Spawned<()>,
+    registry: Arc<Registry>,
+    _rebalancer: Spawned<()>,
     _alive: Vec<oneshot::Sender<()>>,
 }
 
 #[derive(Default)]
-struct Roster {
-    arrivals: Mutex<Vec<Weak<Group>>>,
+struct Registry {
+    new_groups: Mutex<Vec<Weak<Group>>>,
     threads_in_use: AtomicU64,
 }
 
@@ -49,13 +45,13 @@ struct Roster {
 struct Group {
     env: Env,
     new_jobs: mpsc::UnboundedSender<Job>,
-    /// Where it should run.
+    /// The thread that it is assigned to.
     thread: AtomicUsize,
     busy_ns: AtomicU64,
 }
 
 /// Runs a group until its last task ends, or it moves on.
-struct Stay {
+struct GroupRunner {
     group: Arc<Group>,
     runtimes: Arc<[Handle]>,
     thread: usize,
@@ -75,18 +71,24 @@ impl Threads {
                 .name("serve".into())
                 .spawn(move || runtime.block_on(dropped))?;
         }
-        let roster = Arc::<Roster>::default();
-        let _packer = env.spawn(keep_packed(env.clone(), roster.clone(), count.get()));
-        Ok(Self { env: env.clone(), runtimes: runtimes.into(), roster, _packer, _alive: alive })
+        let registry = Arc::<Registry>::default();
+        let _rebalancer = env.spawn(rebalance_loop(env.clone(), registry.clone(), count.get()));
+        Ok(Self {
+            env: env.clone(),
+            runtimes: runtimes.into(),
+            registry,
+            _rebalancer,
+            _alive: alive,
+        })
     }
 
-    /// How many have a connection.
+    /// How many threads have a connection.
     pub(crate) fn in_use(&self) -> u64 {
-        self.roster.threads_in_use.load(Relaxed)
+        self.registry.threads_in_use.load(Relaxed)
     }
 
-    /// Runs the future that `make` gives, together with all that it starts by way of its argument.
-    /// Dropping the result ends that future alone.
+    /// Runs the future that `make` gives, together with all tasks that it spawns through its
+    /// argument. Dropping the result ends that future alone.
     pub(crate) fn run<F>(&self, make: impl FnOnce(Env) -> F) -> Spawned<()>
     where
         F: Future<Output = ()> + Send + 'static,
@@ -94,39 +96,41 @@ impl Threads {
         let (new_jobs, inbox) = mpsc::unbounded();
         let (thread, busy_ns) = Default::default();
         let group = Arc::new(Group { env: self.env.clone(), new_jobs, thread, busy_ns });
-        self.roster.arrivals.lock().push(Arc::downgrade(&group));
+        self.registry.new_groups.lock().push(Arc::downgrade(&group));
         let env = Env::new(group.clone());
         let first = env.spawn(make(env.clone()));
         let (runtimes, jobs) = (self.runtimes.clone(), Some((inbox, FuturesUnordered::new())));
-        self.runtimes[0].spawn(Stay { group, runtimes, thread: 0, jobs });
+        self.runtimes[0].spawn(GroupRunner { group, runtimes, thread: 0, jobs });
         first
     }
 }
 
-async fn keep_packed(env: Env, roster: Arc<Roster>, threads: usize) {
+async fn rebalance_loop(env: Env, registry: Arc<Registry>, threads: usize) {
     let (mut groups, mut began) = (Vec::new(), env.now());
     loop {
-        env.sleep(PACK_EVERY).await;
+        env.sleep(REBALANCE_INTERVAL).await;
         let period = env.now() - std::mem::replace(&mut began, env.now());
-        groups.extend(roster.arrivals.lock().drain(..).map(|group| (group, 0.0)));
-        let (mut live, mut seats) = (Vec::new(), Vec::new());
+        groups.extend(registry.new_groups.lock().drain(..).map(|group| (group, 0.0)));
+        let (mut live, mut assignments) = (Vec::new(), Vec::new());
         groups.retain_mut(|(group, load)| {
             let Some(group) = group.upgrade() else { return false };
             let busy = Duration::from_nanos(group.busy_ns.swap(0, Relaxed));
-            let change = busy.div_duration_f64(period.max(PACK_EVERY)).min(1.0) - *load;
+            let change = busy.div_duration_f64(period.max(REBALANCE_INTERVAL)).min(1.0) - *load;
             *load += change * if change > 0.0 { RISING_WEIGHT } else { FALLING_WEIGHT };
-            seats.push(Seat { thread: group.thread.load(Relaxed), load: *load });
+            assignments.push(Assignment { thread: group.thread.load(Relaxed), load: *load });
             live.push(group);
             true
         });
-        pack(&mut seats, threads);
-        let in_use: BTreeSet<_> = seats.iter().map(|seat| seat.thread).collect();
-        roster.threads_in_use.store(in_use.len() as u64, Relaxed);
-        live.iter().zip(seats).for_each(|(group, seat)| group.thread.store(seat.thread, Relaxed));
+        rebalance(&mut assignments, threads);
+        let in_use: BTreeSet<_> = assignments.iter().map(|assignment| assignment.thread).collect();
+        registry.threads_in_use.store(in_use.len() as u64, Relaxed);
+        live.iter()
+            .zip(assignments)
+            .for_each(|(group, assignment)| group.thread.store(assignment.thread, Relaxed));
     }
 }
 
-impl Future for Stay {
+impl Future for GroupRunner {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
@@ -218,15 +222,15 @@ mod tests {
             connections.push((near, seen, threads.run(|_| echo(far, tell))));
         }
         for round in 0..10_000_u32 {
-            let mut homes = Vec::new();
+            let mut thread_ids = Vec::new();
             for (near, ..) in &mut connections {
                 near.write_u8(round as u8).await.unwrap();
             }
             for (near, seen, _) in &mut connections {
                 assert_eq!(near.read_u8().await.unwrap(), round as u8);
-                homes.push(seen.next().await.unwrap());
+                thread_ids.push(seen.next().await.unwrap());
             }
-            if homes[0] != homes[1] {
+            if thread_ids[0] != thread_ids[1] {
                 return;
             }
         }

@@ -1,5 +1,5 @@
-//! AWS's shared files, `~/.aws/config` and `~/.aws/credentials`: the one link of the usual chain of
-//! credentials that `object_store` lacks.
+//! AWS's shared files, `~/.aws/config` and `~/.aws/credentials`: the one step of AWS's credential
+//! provider chain that `object_store` lacks.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -13,12 +13,10 @@ use serde::Deserialize;
 use tidemark_env::Env;
 use tokio::process::Command;
 
+use crate::constants::{
+    CREDENTIAL_PROCESS_INTERVAL, MIN_CREDENTIAL_PROCESS_INTERVAL, PROFILE_RELOAD_INTERVAL,
+};
 use crate::credential_refresh::Refreshing;
-
-/// Other programs put new keys into the files.
-const READ_AGAIN_AFTER: Duration = Duration::from_secs(60);
-const RUN_AGAIN_AFTER: Duration = Duration::from_secs(3600);
-const SHORTEST_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One profile's settings, from both files.
 struct Profile {
@@ -112,7 +110,7 @@ impl Profile {
                 |key| self.get(key).map(String::from).ok_or_else(|| format!("it has no {key}"));
             let (key_id, secret_key) = (get("aws_access_key_id")?, get("aws_secret_access_key")?);
             let token = get("aws_session_token").ok();
-            return Ok((AwsCredential { key_id, secret_key, token }, READ_AGAIN_AFTER));
+            return Ok((AwsCredential { key_id, secret_key, token }, PROFILE_RELOAD_INTERVAL));
         };
         command.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true);
         let output = async { command.spawn()?.wait_with_output().await }.await;
@@ -126,15 +124,16 @@ impl Profile {
             session_token: token,
             expiration,
         } = printed;
-        let lasts = expiration.map_or(RUN_AGAIN_AFTER, |time| half_way_to(&time));
+        let lasts = expiration.map_or(CREDENTIAL_PROCESS_INTERVAL, |time| half_way_to(&time));
         Ok((AwsCredential { key_id, secret_key, token }, lasts))
     }
 }
 
 #[expect(clippy::disallowed_methods, reason = "AWS's keys expire by the wall clock")]
 fn half_way_to(time: &str) -> Duration {
-    let Ok(time) = humantime::parse_rfc3339_weak(time) else { return READ_AGAIN_AFTER };
-    (time.duration_since(SystemTime::now()).unwrap_or_default() / 2).max(SHORTEST_INTERVAL)
+    let Ok(time) = humantime::parse_rfc3339_weak(time) else { return PROFILE_RELOAD_INTERVAL };
+    (time.duration_since(SystemTime::now()).unwrap_or_default() / 2)
+        .max(MIN_CREDENTIAL_PROCESS_INTERVAL)
 }
 
 /// The settings under `[name]` or `[profile name]`. Indented ones belong to one service.

@@ -1,3 +1,5 @@
+//! The [`Bucket`] trait: single attempts at GET, PUT, LIST and DELETE, and their types.
+
 use std::ops::Range;
 
 use async_trait::async_trait;

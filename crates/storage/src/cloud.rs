@@ -19,14 +19,9 @@ use tidemark_env::Env;
 use url::Url;
 
 use crate::aws_profile::{self, variable};
+use crate::constants::{IDLE_LONG_CONNECTIONS, IDLE_SHORT_CONNECTIONS, LONG_RANGE_BYTES};
 use crate::credential_refresh::Refreshing;
 use crate::{Bucket, Condition, Error, Listed, Object, Tag};
-
-/// A connection that has carried a long answer keeps a buffer of up to 400 kB. So ranges of over
-/// this size have connections of their own, of which few are kept idle.
-const LONG_RANGE_BYTES: u64 = 32 << 10;
-const IDLE_LONG_CONNECTIONS: usize = 24;
-const IDLE_SHORT_CONNECTIONS: usize = 256;
 
 /// A [`Bucket`] at a cloud provider, or at anything that speaks S3.
 pub struct Cloud {

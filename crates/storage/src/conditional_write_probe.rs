@@ -1,11 +1,10 @@
-//! The proof, at start, that storage honours conditional writes. All fencing rests on them.
+//! Checks at startup that storage honours conditional writes, on which all fencing depends.
 
 use bytes::Bytes;
 use futures::future::join_all;
 
+use crate::constants::PROBE_WRITERS;
 use crate::{Error, Storage, Swap, Tag};
-
-const RACERS: usize = 8;
 
 /// Why a node must not run on this storage.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -13,7 +12,7 @@ pub enum ProbeError {
     /// It gave no answer. Trying later may help.
     #[error("{0}")]
     Storage(#[from] Error),
-    /// It gave a wrong one.
+    /// It does not honour conditional writes.
     #[error(
         "this storage does not honour conditional writes, so Tidemark would lose data on it: {0}"
     )]
@@ -38,7 +37,7 @@ impl Storage {
             }
         };
         let verdict = rounds.await;
-        // A probe that stays behind is a few bytes of litter, and no reason not to start.
+        // A leftover probe object is a few bytes, and no reason not to start.
         let _ = self.delete(&[path]).await;
         verdict
     }
@@ -49,8 +48,8 @@ impl Storage {
         expected: Option<&Tag>,
         what: &str,
     ) -> Result<Tag, ProbeError> {
-        let racers =
-            (0..RACERS).map(|racer| self.swap(path, expected, format!("{what} {racer}").into()));
+        let racers = (0..PROBE_WRITERS)
+            .map(|racer| self.swap(path, expected, format!("{what} {racer}").into()));
         let mut winners = Vec::new();
         for outcome in join_all(racers).await {
             if let Swap::Won(tag) = outcome? {
@@ -59,7 +58,7 @@ impl Storage {
         }
         <[Tag; 1]>::try_from(winners).map(|[winner]| winner).map_err(|winners| {
             ProbeError::Unsafe(format!(
-                "{} of {RACERS} writers won a race to {what}",
+                "{} of {PROBE_WRITERS} writers won a race to {what}",
                 winners.len()
             ))
         })

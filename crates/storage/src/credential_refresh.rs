@@ -16,11 +16,9 @@ use object_store::CredentialProvider;
 use tidemark_env::{Backoff, Env, Spawned};
 use tokio::sync::watch;
 
-/// `object_store`'s sources do not tell when their keys expire. They answer from a cache until then.
-const POLL_EVERY: Duration = Duration::from_secs(2);
-/// Long enough for a command that signs in, and leaves ten attempts in the keys' last five minutes.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
-const WARN_EVERY: Duration = Duration::from_secs(60);
+use crate::constants::{
+    CREDENTIAL_FETCH_TIMEOUT, CREDENTIAL_POLL_INTERVAL, CREDENTIAL_WARN_INTERVAL,
+};
 
 type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
 /// The keys and when to fetch them again, or an error that quotes no secret.
@@ -48,7 +46,7 @@ impl<T: Send + Sync + 'static> Refreshing<T> {
         let fetch = move || {
             let source = source.clone();
             let keys = async move { source.get_credential().await.map_err(|it| it.to_string()) };
-            keys.map(|keys| Ok((keys?, POLL_EVERY))).boxed()
+            keys.map(|keys| Ok((keys?, CREDENTIAL_POLL_INTERVAL))).boxed()
         };
         Self::provider(io, Arc::new(fetch))
     }
@@ -58,8 +56,8 @@ async fn refresh<T>(io: Env, fetch: Arc<Fetch<T>>, latest: watch::Sender<Latest<
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
     let mut warned_at = None;
     loop {
-        let timed_out = |_| format!("their source gave no answer in {FETCH_TIMEOUT:?}");
-        match io.timeout(FETCH_TIMEOUT, fetch()).await.map_err(timed_out).flatten() {
+        let timed_out = |_| format!("their source gave no answer in {CREDENTIAL_FETCH_TIMEOUT:?}");
+        match io.timeout(CREDENTIAL_FETCH_TIMEOUT, fetch()).await.map_err(timed_out).flatten() {
             Ok((keys, interval)) => {
                 latest.send_replace(Some(Ok(keys)));
                 if warned_at.take().is_some() {
@@ -69,7 +67,7 @@ async fn refresh<T>(io: Env, fetch: Arc<Fetch<T>>, latest: watch::Sender<Latest<
                 io.sleep(interval).await;
             }
             Err(error) => {
-                if warned_at.is_none_or(|at| io.now() - at >= WARN_EVERY) {
+                if warned_at.is_none_or(|at| io.now() - at >= CREDENTIAL_WARN_INTERVAL) {
                     warned_at = Some(io.now());
                     tracing::warn!(error, "cannot refresh credentials; keeping any earlier ones");
                 }
@@ -118,12 +116,12 @@ mod tests {
         let counted = fetches.clone();
         let fetch = move || match counted.fetch_add(1, Relaxed) {
             0 | 2 => async { Err("refused".to_owned()) }.boxed(),
-            1 => async { Ok((Arc::new("old"), POLL_EVERY)) }.boxed(),
+            1 => async { Ok((Arc::new("old"), CREDENTIAL_POLL_INTERVAL)) }.boxed(),
             3 => std::future::pending().boxed(),
-            _ => async { Ok((Arc::new("new"), POLL_EVERY)) }.boxed(),
+            _ => async { Ok((Arc::new("new"), CREDENTIAL_POLL_INTERVAL)) }.boxed(),
         };
         let provider = Refreshing::provider(&env, Arc::new(fetch));
-        env.sleep(FETCH_TIMEOUT).await;
+        env.sleep(CREDENTIAL_FETCH_TIMEOUT).await;
         assert_eq!(fetches.load(Relaxed), 0);
         assert!(provider.get_credential().await.unwrap_err().to_string().contains("refused"));
         let mut seen = Vec::new();

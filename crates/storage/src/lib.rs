@@ -2,15 +2,17 @@
 //!
 //! A [`Bucket`] makes single attempts. [`Storage`] is what the rest of the store uses.
 //!
-//! The buckets are a `cloud`, several of those `striped`, and a `metrics` around either. A node starts
-//! with a `conditional_write_probe` of its storage, and the `circuit_breaker` holds requests back while that is away. A cloud's
-//! `credential_refresh` are refreshed in the background, and may come from an AWS `aws_profile`.
+//! The buckets are a `cloud`, several of those `striped`, and a wrapper that keeps `metrics`. A
+//! node starts with the `conditional_write_probe`, and the `circuit_breaker` stops most requests
+//! during an outage. `credential_refresh` renews a cloud's keys in the background, which may come
+//! from an `aws_profile`.
 
 mod aws_profile;
 mod bucket;
 mod circuit_breaker;
 mod cloud;
 mod conditional_write_probe;
+mod constants;
 mod credential_refresh;
 mod metrics;
 mod striped;
@@ -27,15 +29,9 @@ pub use crate::bucket::{Bucket, Condition, Error, Listed, Object, Tag};
 use crate::circuit_breaker::CircuitBreaker;
 pub use crate::cloud::{Cloud, OpenError};
 pub use crate::conditional_write_probe::ProbeError;
+use crate::constants::{ATTEMPT_TIMEOUT, MAX_ATTEMPTS, SLOWEST_BYTES_PER_S, UNKNOWN_SIZE_BYTES};
 pub use crate::metrics::{MeteredBucket, Requests};
 pub use crate::striped::Striped;
-
-/// An attempt is given up after this long, plus its size at [`SLOWEST_BYTES_PER_S`].
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(3);
-const SLOWEST_BYTES_PER_S: f64 = 2e6;
-/// Whole objects and listings have no known size; they are taken to be this large.
-const UNKNOWN_SIZE_BYTES: u64 = 4 << 20;
-const ATTEMPTS: u32 = 4;
 
 /// A bucket with a deadline on every request. [`Error::Unavailable`] comes only after a few
 /// attempts; callers that must succeed go on trying.
@@ -47,9 +43,9 @@ pub struct Storage {
     uses_breaker: bool,
 }
 
-/// What an attempt moves.
+/// The direction and the size in bytes of an attempt.
 #[derive(Clone, Copy)]
-enum Load {
+enum Transfer {
     Read(u64),
     Write(u64),
 }
@@ -70,21 +66,21 @@ impl Storage {
         Self { env, bucket, breaker: Arc::new(CircuitBreaker::new()), uses_breaker: false }
     }
 
-    /// The same storage, for work that comes in thousands. While storage is away only a few of its
-    /// attempts are sent, and the others wait until any request has an answer.
+    /// The same storage behind the circuit breaker, for bulk work. During an outage only a few
+    /// attempts are sent, and the others wait until any request is answered.
     pub fn with_circuit_breaker(&self) -> Self {
         Self { uses_breaker: true, ..self.clone() }
     }
 
     /// A whole object.
     pub async fn get(&self, path: &str) -> Result<Object, Error> {
-        self.retry(Load::Read(UNKNOWN_SIZE_BYTES), || self.bucket.get(path, None)).await
+        self.retry(Transfer::Read(UNKNOWN_SIZE_BYTES), || self.bucket.get(path, None)).await
     }
 
     /// A whole object, unless it still has the tag `known`.
     pub async fn get_if_changed(&self, path: &str, known: &Tag) -> Result<Option<Object>, Error> {
         match self
-            .retry(Load::Read(UNKNOWN_SIZE_BYTES), || self.bucket.get(path, Some(known)))
+            .retry(Transfer::Read(UNKNOWN_SIZE_BYTES), || self.bucket.get(path, Some(known)))
             .await
         {
             Err(Error::ConditionFailed) => Ok(None),
@@ -92,16 +88,17 @@ impl Storage {
         }
     }
 
-    /// Part of an object. Shorter than asked for if the object ends first. Each attempt but the
-    /// first waits for `turn`, and is not made if that gives false.
+    /// Part of an object. Shorter than asked for if the object ends first. Each retry waits for
+    /// `permit`, and is not made if that returns false.
     pub async fn get_range<F: Future<Output = bool>>(
         &self,
         path: &str,
         range: Range<u64>,
-        turn: impl Fn() -> F,
+        permit: impl Fn() -> F,
     ) -> Result<Bytes, Error> {
-        let load = Load::Read(range.end.saturating_sub(range.start));
-        self.retry_in_turn(load, || self.bucket.get_range(path, range.clone()), turn).await
+        let transfer = Transfer::Read(range.end.saturating_sub(range.start));
+        self.retry_with_permit(transfer, || self.bucket.get_range(path, range.clone()), permit)
+            .await
     }
 
     /// Writes an object whose name is never used for other bytes. Gives the number of attempts that
@@ -112,7 +109,7 @@ impl Storage {
             attempts.fetch_add(1, Relaxed);
             self.bucket.put(path, bytes.clone(), Condition::None)
         };
-        self.retry(Load::Write(bytes.len() as u64), attempt).await?;
+        self.retry(Transfer::Write(bytes.len() as u64), attempt).await?;
         Ok(attempts.into_inner())
     }
 
@@ -147,72 +144,72 @@ impl Storage {
                 _ => Ok(Swap::Lost(found)),
             }
         };
-        self.retry(Load::Write(bytes.len() as u64), attempt).await
+        self.retry(Transfer::Write(bytes.len() as u64), attempt).await
     }
 
     /// Every object under the folder `prefix`, at any depth, in order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        self.retry(Load::Read(UNKNOWN_SIZE_BYTES * 8), || self.bucket.list(prefix)).await
+        self.retry(Transfer::Read(UNKNOWN_SIZE_BYTES * 8), || self.bucket.list(prefix)).await
     }
 
     /// Deletes objects. One that is gone already is no error.
     pub async fn delete(&self, paths: &[String]) -> Result<(), Error> {
-        self.retry(Load::Write(UNKNOWN_SIZE_BYTES), || self.bucket.delete(paths)).await
+        self.retry(Transfer::Write(UNKNOWN_SIZE_BYTES), || self.bucket.delete(paths)).await
     }
 
     /// As [`Storage::delete`] in one attempt, for a caller that has retries of its own.
     pub async fn delete_once(&self, paths: &[String]) -> Result<(), Error> {
-        self.attempt(Load::Write(UNKNOWN_SIZE_BYTES), || self.bucket.delete(paths)).await
+        self.attempt(Transfer::Write(UNKNOWN_SIZE_BYTES), || self.bucket.delete(paths)).await
     }
 
-    async fn retry<T, F>(&self, load: Load, attempt: impl Fn() -> F) -> Result<T, Error>
+    async fn retry<T, F>(&self, transfer: Transfer, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.retry_in_turn(load, attempt, || std::future::ready(true)).await
+        self.retry_with_permit(transfer, attempt, || std::future::ready(true)).await
     }
 
-    async fn retry_in_turn<T, F, G>(
+    async fn retry_with_permit<T, F, G>(
         &self,
-        load: Load,
+        transfer: Transfer,
         attempt: impl Fn() -> F,
-        turn: impl Fn() -> G,
+        permit: impl Fn() -> G,
     ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
         G: Future<Output = bool>,
     {
         let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
-        let mut attempts_left = ATTEMPTS;
+        let mut attempts_left = MAX_ATTEMPTS;
         loop {
-            let result = self.attempt(load, &attempt).await;
+            let result = self.attempt(transfer, &attempt).await;
             attempts_left -= 1;
             if attempts_left == 0 || !matches!(result, Err(Error::Unavailable(_))) {
                 return result;
             }
             backoff.wait(&self.env).await;
-            if !turn().await {
+            if !permit().await {
                 return result;
             }
         }
     }
 
-    async fn attempt<T, F>(&self, load: Load, attempt: impl Fn() -> F) -> Result<T, Error>
+    async fn attempt<T, F>(&self, transfer: Transfer, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let (Load::Read(size_bytes) | Load::Write(size_bytes)) = load;
+        let (Transfer::Read(size_bytes) | Transfer::Write(size_bytes)) = transfer;
         let limit =
-            ATTEMPT_LIMIT + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
+            ATTEMPT_TIMEOUT + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
         let timed_out = |_| Error::Unavailable(format!("no answer in {limit:.0?}"));
-        let _place = if self.uses_breaker {
-            let pass = self.breaker.pass(matches!(load, Load::Write(_)));
-            self.env.timeout(limit, pass).await.map_err(timed_out)?
+        let _permit = if self.uses_breaker {
+            let admit = self.breaker.admit(matches!(transfer, Transfer::Write(_)));
+            self.env.timeout(limit, admit).await.map_err(timed_out)?
         } else {
             None
         };
         let result = self.env.timeout(limit, attempt()).await.map_err(timed_out).flatten();
-        self.breaker.note(!matches!(result, Err(Error::Unavailable(_))));
+        self.breaker.record(!matches!(result, Err(Error::Unavailable(_))));
         result
     }
 }

@@ -1,4 +1,4 @@
-//! Counts the requests to a bucket, and notices when they go unanswered.
+//! Counts the requests to a bucket by account, and measures how long an outage has lasted.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,12 +10,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant};
 
-use crate::{ATTEMPT_LIMIT, Bucket, Condition, Error, Listed, Object, Storage, Tag};
-
-/// After this long without an attempt, nothing is known about the storage.
-const FORGET_AFTER: Duration = Duration::from_secs(5);
-/// A silence gets a line in the log once it has lasted this long.
-const WARN_AFTER: Duration = Duration::from_secs(2);
+use crate::constants::{ATTEMPT_TIMEOUT, SILENCE_EXPIRY, SILENCE_WARN_AFTER};
+use crate::{Bucket, Condition, Error, Listed, Object, Storage, Tag};
 
 /// How many attempts were made, by what they cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,7 +27,7 @@ pub struct Requests {
 /// Gives the account that a request for this path is charged to.
 type AccountOf = fn(&str) -> Option<&str>;
 
-/// A bucket that counts.
+/// A [`Bucket`] that counts its requests and failures.
 pub struct MeteredBucket {
     env: Env,
     bucket: Arc<dyn Bucket>,
@@ -42,10 +38,10 @@ pub struct MeteredBucket {
 #[derive(Default)]
 struct State {
     accounts: BTreeMap<String, Requests>,
-    /// Apart, since reads may work while writes do not.
+    /// Separate, since reads may work while writes do not.
     reads: Silence,
     writes: Silence,
-    /// In no account and no silence: a bucket that refuses only deletes stops no job.
+    /// Counted apart from accounts and outages: a bucket that refuses only deletes stops no job.
     failed_deletes: u64,
 }
 
@@ -66,11 +62,11 @@ enum Kind {
 }
 
 impl Storage {
-    /// The same storage, with all its requests counted by the meter.
+    /// The same storage, with all its requests counted by the returned bucket.
     pub fn metered(self, account_of: AccountOf) -> (Self, Arc<MeteredBucket>) {
         let (env, bucket) = (self.env.clone(), self.bucket.clone());
-        let meter = Arc::new(MeteredBucket { env, bucket, account_of, state: Mutex::default() });
-        (Self { bucket: meter.clone(), ..self }, meter)
+        let metered = Arc::new(MeteredBucket { env, bucket, account_of, state: Mutex::default() });
+        (Self { bucket: metered.clone(), ..self }, metered)
     }
 }
 
@@ -119,14 +115,14 @@ impl State {
 
 impl Silence {
     fn length(&self, now: Instant) -> Duration {
-        let is_known = self.in_flight > 0 || now - self.last_ended < FORGET_AFTER;
+        let is_known = self.in_flight > 0 || now - self.last_ended < SILENCE_EXPIRY;
         self.since.filter(|_| is_known).map_or(Duration::ZERO, |since| now - since)
     }
 }
 
-/// It is settled as it is dropped, which is how a timeout ends it.
+/// Its outcome is recorded on drop, since a timeout drops the request's future.
 struct Attempt<'a> {
-    meter: &'a MeteredBucket,
+    metered: &'a MeteredBucket,
     kind: Kind,
     account: &'a str,
     began: Instant,
@@ -134,8 +130,8 @@ struct Attempt<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    fn begin(meter: &'a MeteredBucket, kind: Kind, account: &'a str) -> Self {
-        let (began, mut state) = (meter.env.now(), meter.state.lock());
+    fn begin(metered: &'a MeteredBucket, kind: Kind, account: &'a str) -> Self {
+        let (began, mut state) = (metered.env.now(), metered.state.lock());
         let requests = state.account(account);
         requests.gets += u64::from(kind == Kind::Get);
         requests.puts += u64::from(matches!(kind, Kind::Put | Kind::List));
@@ -144,14 +140,14 @@ impl<'a> Attempt<'a> {
             silence.since = Some(began);
         }
         silence.in_flight += 1;
-        Self { meter, kind, account, began, outcome: None }
+        Self { metered, kind, account, began, outcome: None }
     }
 }
 
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
-        let (now, mut state) = (self.meter.env.now(), self.meter.state.lock());
-        let timed_out = (now - self.began >= ATTEMPT_LIMIT).then(|| Err("no answer".into()));
+        let (now, mut state) = (self.metered.env.now(), self.metered.state.lock());
+        let timed_out = (now - self.began >= ATTEMPT_TIMEOUT).then(|| Err("no answer".into()));
         let outcome = self.outcome.take().or(timed_out);
         state.account(self.account).failures += u64::from(matches!(outcome, Some(Err(_))));
         let silence = state.silence(self.kind);
@@ -164,7 +160,7 @@ impl Drop for Attempt<'_> {
                     tracing::info!("object storage answers again");
                 }
             }
-            Some(Err(error)) if !silence.is_logged && silence.length(now) >= WARN_AFTER => {
+            Some(Err(error)) if !silence.is_logged && silence.length(now) >= SILENCE_WARN_AFTER => {
                 silence.is_logged = true;
                 drop(state);
                 tracing::warn!(error, "object storage is failing");
@@ -212,28 +208,28 @@ mod tests {
 
     #[tokio::test]
     async fn a_request_is_charged_to_its_account_once() {
-        let (storage, meter) = metered();
+        let (storage, metered) = metered();
         storage.put("a/1", Bytes::new()).await.unwrap();
         storage.get("a/2").await.unwrap_err();
         storage.list("b").await.unwrap();
         let requests = |gets, puts| Requests { gets, puts, failures: 0 };
         let expected = [("".into(), requests(0, 1)), ("a".into(), requests(1, 1))];
-        assert_eq!(meter.take_requests(), expected.into());
-        assert!(meter.take_requests().is_empty());
+        assert_eq!(metered.take_requests(), expected.into());
+        assert!(metered.take_requests().is_empty());
     }
 
     #[tokio::test(start_paused = true)]
     async fn writes_that_hang_are_a_silence_though_reads_work() {
-        let (storage, meter) = metered();
+        let (storage, metered) = metered();
         for _ in 0..3 {
-            let hanging = meter.count::<()>(Kind::Put, "a/1", std::future::pending());
-            meter.env.timeout(ATTEMPT_LIMIT, hanging).await.unwrap_err();
+            let hanging = metered.count::<()>(Kind::Put, "a/1", std::future::pending());
+            metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
             storage.list("a").await.unwrap();
-            meter.env.sleep(SECOND).await;
+            metered.env.sleep(SECOND).await;
         }
-        assert_eq!(meter.silence(), 3 * (ATTEMPT_LIMIT + SECOND));
-        assert_eq!(meter.take_requests()["a"].failures, 3);
+        assert_eq!(metered.silence(), 3 * (ATTEMPT_TIMEOUT + SECOND));
+        assert_eq!(metered.take_requests()["a"].failures, 3);
         storage.put("a/1", Bytes::new()).await.unwrap();
-        assert_eq!(meter.silence(), Duration::ZERO);
+        assert_eq!(metered.silence(), Duration::ZERO);
     }
 }

@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Bucket, Condition, Error, Listed, Object, ProbeError, Storage, Swap, Tag};
 
 /// In each stripe: `CLUSTER stripe 2 of 3`.
-const PLACE: &str = "stripes/place";
-/// In each stripe, once every stripe has its place. From then on an empty bucket is not a new
+const MARKER: &str = "stripes/place";
+/// In each stripe, once every stripe has its marker. From then on an empty bucket is not a new
 /// stripe but a lost one, whose objects must not read as absent.
 const COMPLETE: &str = "stripes/complete";
 
@@ -31,21 +31,21 @@ impl Striped {
             stripes.iter().map(|stripe| Storage::new(env.clone(), stripe.clone())).collect();
         // In this order, so that a node that is marking them now does not look like a loss.
         let complete = try_join_all(each.iter().map(|stripe| read(stripe, COMPLETE))).await?;
-        let mut places = try_join_all(each.iter().map(|stripe| read(stripe, PLACE))).await?;
-        check(&places)?;
-        while let Some(index) = places.iter().position(Option::is_none) {
+        let mut markers = try_join_all(each.iter().map(|stripe| read(stripe, MARKER))).await?;
+        check(&markers)?;
+        while let Some(index) = markers.iter().position(Option::is_none) {
             if complete.iter().any(Option::is_some) {
                 let lost = format!("bucket {} of the list is not one of them", index + 1);
                 return Err(ProbeError::Mismatch(lost));
             }
             each[index].probe().await?;
-            let cluster = cluster_of(&places).map_or_else(|| env.random().to_string(), Into::into);
-            let wanted = place(&cluster, index, places.len());
-            places[index] = match each[index].swap(PLACE, None, wanted.clone().into()).await? {
+            let cluster = cluster_of(&markers).map_or_else(|| env.random().to_string(), Into::into);
+            let wanted = marker(&cluster, index, markers.len());
+            markers[index] = match each[index].swap(MARKER, None, wanted.clone().into()).await? {
                 Swap::Won(_) => Some(wanted),
                 Swap::Lost(found) => found.map(text),
             };
-            check(&places)?;
+            check(&markers)?;
         }
         if complete.contains(&None) {
             try_join_all(each.iter().map(|stripe| stripe.put(COMPLETE, Bytes::new()))).await?;
@@ -60,9 +60,9 @@ impl Striped {
     ) -> Result<Option<Self>, ProbeError> {
         let each: Vec<_> =
             stripes.iter().map(|stripe| Storage::new(env.clone(), stripe.clone())).collect();
-        let places = try_join_all(each.iter().map(|stripe| read(stripe, PLACE))).await?;
-        check(&places)?;
-        Ok((!places.is_empty() && !places.contains(&None)).then_some(Self { stripes }))
+        let markers = try_join_all(each.iter().map(|stripe| read(stripe, MARKER))).await?;
+        check(&markers)?;
+        Ok((!markers.is_empty() && !markers.contains(&None)).then_some(Self { stripes }))
     }
 
     fn index_of(&self, path: &str) -> usize {
@@ -81,20 +81,20 @@ fn text(object: Object) -> String {
     String::from_utf8_lossy(&object.bytes).into_owned()
 }
 
-fn place(cluster: &str, index: usize, count: usize) -> String {
+fn marker(cluster: &str, index: usize, count: usize) -> String {
     format!("{cluster} stripe {} of {count}", index + 1)
 }
 
-fn cluster_of(places: &[Option<String>]) -> Option<&str> {
-    places.iter().flatten().next()?.split(' ').next()
+fn cluster_of(markers: &[Option<String>]) -> Option<&str> {
+    markers.iter().flatten().next()?.split(' ').next()
 }
 
-fn check(places: &[Option<String>]) -> Result<(), ProbeError> {
-    let cluster = cluster_of(places).unwrap_or_default();
-    for (index, found) in places.iter().enumerate() {
-        let wanted = place(cluster, index, places.len());
+fn check(markers: &[Option<String>]) -> Result<(), ProbeError> {
+    let cluster = cluster_of(markers).unwrap_or_default();
+    for (index, found) in markers.iter().enumerate() {
+        let wanted = marker(cluster, index, markers.len());
         if let Some(found) = found.as_ref().filter(|found| **found != wanted) {
-            let which = format!("{PLACE} should say \"{wanted}\", and says \"{found:.80}\"");
+            let which = format!("{MARKER} should say \"{wanted}\", and says \"{found:.80}\"");
             return Err(ProbeError::Mismatch(which));
         }
     }

@@ -1,4 +1,4 @@
-//! How a command that needs no node reaches a cluster's objects.
+//! The flag that names a cluster's bucket, for commands that need no node.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use crate::exit_code::Exit;
 
 #[derive(clap::Args)]
 pub struct BucketArgs {
-    /// Where the cluster keeps everything, as its nodes are told
+    /// The cluster's object storage, as in the nodes' --storage
     #[arg(long, env = "TIDEMARK_STORAGE", value_name = "URL")]
     storage: String,
 }

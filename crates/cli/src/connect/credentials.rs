@@ -8,17 +8,17 @@ use tidemark_access::{ClientTls, Credentials, Identity};
 /// Has no flag, since anyone on the machine can read a command line.
 const TOKEN_VARIABLE: &str = "TIDEMARK_TOKEN";
 
-/// What a command shows to nodes. Every command that calls one has these flags.
+/// A command's token and TLS settings. Every command that calls one has these flags.
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Access")]
-pub struct CallerArgs {
-    /// A file that holds the token to show to nodes [default: the variable TIDEMARK_TOKEN]
+pub struct CredentialArgs {
+    /// A file that holds the token to send to nodes [default: the variable TIDEMARK_TOKEN]
     #[arg(long, env = "TIDEMARK_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// Use TLS, and trust the nodes' certificates if they come from these authorities (PEM)
     #[arg(long, env = "TIDEMARK_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
-    /// The certificate to show (PEM)
+    /// This process's certificate (PEM)
     #[arg(long, env = "TIDEMARK_TLS_CERT", value_name = "FILE", requires_all = ["tls_key", "tls_ca"])]
     tls_cert: Option<PathBuf>,
     /// The certificate's private key (PEM)
@@ -29,7 +29,7 @@ pub struct CallerArgs {
     tls_server_name: Option<String>,
 }
 
-impl CallerArgs {
+impl CredentialArgs {
     /// Fails if a file cannot be used.
     pub fn credentials(&self) -> anyhow::Result<Credentials> {
         let token = std::env::var(TOKEN_VARIABLE).ok().filter(|text| !text.is_empty());

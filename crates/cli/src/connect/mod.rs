@@ -11,7 +11,7 @@ mod nodes;
 pub use self::bucket::{BucketArgs, buckets};
 #[cfg(any(feature = "kafka", feature = "lab"))]
 pub use self::changelog::{Log, LogArgs};
-pub use self::credentials::CallerArgs;
+pub use self::credentials::CredentialArgs;
 #[cfg(feature = "kafka")]
 pub use self::kafka::KafkaArgs;
-pub use self::nodes::{NodeArgs, TIMEOUT, admin};
+pub use self::nodes::{NodeArgs, admin};

@@ -1,4 +1,4 @@
-//! How a command reaches the nodes of a running cluster.
+//! The flags that say how to connect to the nodes of a running cluster.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +10,7 @@ use tidemark_env::Env;
 use tidemark_monitor::AdminClient;
 use tidemark_rpc::Grpc;
 
-use super::CallerArgs;
-
-/// How long a node has to answer, for a command that cannot go on without it.
-pub const TIMEOUT: Duration = Duration::from_secs(30);
+use super::CredentialArgs;
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -25,7 +22,7 @@ pub struct NodeArgs {
     #[arg(long, value_parser = parse_duration, value_name = "TIME", help_heading = None::<&str>)]
     timeout: Option<Duration>,
     #[command(flatten)]
-    caller: CallerArgs,
+    caller: CredentialArgs,
 }
 
 impl NodeArgs {
@@ -40,11 +37,15 @@ impl NodeArgs {
     }
 
     /// On the current Tokio runtime.
-    pub fn admin(&self, usual_timeout: Duration) -> Result<AdminClient> {
-        admin(&self.caller, self.nodes.clone(), self.timeout.unwrap_or(usual_timeout))
+    pub fn admin(&self, default_timeout: Duration) -> Result<AdminClient> {
+        admin(&self.caller, self.nodes.clone(), self.timeout.unwrap_or(default_timeout))
     }
 }
 
-pub fn admin(caller: &CallerArgs, seeds: Vec<String>, timeout: Duration) -> Result<AdminClient> {
+pub fn admin(
+    caller: &CredentialArgs,
+    seeds: Vec<String>,
+    timeout: Duration,
+) -> Result<AdminClient> {
     Ok(AdminClient::new(Env::system(), Arc::new(Grpc::new(caller.credentials()?)), seeds, timeout))
 }

@@ -29,7 +29,7 @@ pub struct Args {
     /// Multiplies tasks, workers, nodes, data, memory and rate together
     #[arg(long, default_value = "1", value_name = "X")]
     scale: f64,
-    /// Fixes the input [default: a new one]
+    /// Seed for the input [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     /// Spread the same state and rate over this many tasks instead
@@ -84,7 +84,7 @@ pub struct LocalArgs {
 
 #[derive(clap::Args)]
 struct PeerArgs {
-    /// Run rocksdb or slatedb too, in turn, at the highest rate that both sides hold
+    /// Run rocksdb or slatedb too, in turn, at the highest rate that both sides sustain
     #[arg(long, value_name = "PEER", conflicts_with_all = ["cache_on_tmpfs", "listen"])]
     against: Option<Peer>,
     /// How many times each side runs

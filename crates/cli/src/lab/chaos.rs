@@ -17,10 +17,10 @@ const YEAR_S: u64 = 365 * 86_400;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// For how long faults strike; the cluster then gets time to converge
+    /// For how long faults are injected; the cluster then gets time to converge
     #[arg(long, default_value = "60", value_name = "N", value_parser = value_parser!(u64).range(..=YEAR_S))]
     seconds: u64,
-    /// Decides the load and the order of the faults
+    /// Seed for the load and the order of the faults
     #[arg(long, default_value = "1", value_name = "N")]
     seed: u64,
     /// Also write the report to this file

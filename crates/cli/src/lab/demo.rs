@@ -10,7 +10,7 @@ use super::report::{ReportFiles, verdict};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Fixes the input [default: a new one]
+    /// Seed for the input [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     #[command(flatten)]

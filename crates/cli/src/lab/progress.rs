@@ -1,4 +1,4 @@
-//! A long run, with its progress on stderr.
+//! Runs a scenario or a restore, with its progress on stderr.
 
 use std::io::IsTerminal;
 use std::sync::Mutex;

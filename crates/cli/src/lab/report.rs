@@ -1,4 +1,4 @@
-//! What becomes of a scenario's report.
+//! Writes a scenario's report to files, and turns its verdict into an exit code.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

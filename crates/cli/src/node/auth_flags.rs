@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::ensure;
 use tidemark_access::{AuthConfig, Authenticator, Credentials, ServerTls};
@@ -11,11 +10,11 @@ use tidemark_env::Env;
 use tidemark_protocol::wire::{self, request};
 use tidemark_rpc::{Grpc, Lane, Peers};
 
-use crate::connect::CallerArgs;
+use crate::connect::CredentialArgs;
+use crate::constants::SELF_CALL_TIMEOUT;
 
-const CALL_LIMIT: Duration = Duration::from_secs(10);
-
-/// Whom a node lets in, and what it shows to other nodes. It has one certificate for both.
+/// How a node authenticates its callers, and itself to other nodes. It has one certificate for
+/// both.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Access")]
 pub struct AuthArgs {
@@ -23,8 +22,8 @@ pub struct AuthArgs {
     #[arg(long, env = "TIDEMARK_KEYRING", value_name = "FILE")]
     keyring: Option<PathBuf>,
     #[command(flatten)]
-    caller: CallerArgs,
-    /// Require of every caller a certificate from these authorities (PEM)
+    caller: CredentialArgs,
+    /// Mutual TLS: require a client certificate from these authorities (PEM)
     #[arg(long, env = "TIDEMARK_TLS_CLIENT_CA", value_name = "FILE", requires = "tls_cert")]
     tls_client_ca: Option<PathBuf>,
     /// Listen beyond loopback even without TLS or without authentication
@@ -33,7 +32,7 @@ pub struct AuthArgs {
 }
 
 impl AuthArgs {
-    /// Refuses an address beyond this machine, unless what comes there is encrypted and checked.
+    /// Refuses an address other than loopback, unless traffic to it is encrypted and authenticated.
     pub fn check_exposure(&self, address: SocketAddr) -> anyhow::Result<()> {
         if self.insecure || address.ip().to_canonical().is_loopback() {
             return Ok(());
@@ -51,12 +50,12 @@ impl AuthArgs {
         Ok(())
     }
 
-    /// The auth for the node's ports, and its credentials for other nodes.
+    /// The authenticator for the node's ports, and its credentials for other nodes.
     pub fn load(&self) -> anyhow::Result<(Authenticator, Credentials)> {
         let (identity, client_ca) = (self.caller.identity(), self.tls_client_ca.clone());
         ensure!(
             identity.is_some() || !self.caller.has_tls(),
-            "a node that calls others with TLS serves with it too: give --tls-cert and --tls-key"
+            "a node that uses TLS as a client must also serve it: give --tls-cert and --tls-key"
         );
         let tls = identity.map(|identity| ServerTls { identity, client_ca });
         let auth = Authenticator::load(AuthConfig { keyring: self.keyring.clone(), tls })?;
@@ -76,7 +75,7 @@ impl AuthArgs {
 /// A certificate that other nodes do not accept would otherwise show only as cold standbys.
 pub async fn call_self(env: Env, network: Arc<Grpc>, address: String) {
     let (peers, status) = (Peers::new(env, network), request::Body::Status(wire::Status {}));
-    if let Err(error) = peers.call(&address, Lane::Quick, status, CALL_LIMIT).await {
+    if let Err(error) = peers.call(&address, Lane::Quick, status, SELF_CALL_TIMEOUT).await {
         tracing::warn!("this node cannot call itself, so others may not be able to: {error}");
     }
 }

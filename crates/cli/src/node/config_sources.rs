@@ -10,12 +10,10 @@ use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command, Parser, value_parser};
 use toml::{Table, Value};
 
+use crate::constants::{MIN_KEY_SIMILARITY, MIN_VARIABLE_SIMILARITY};
+
 const SUBCOMMAND: &str = "node";
 const PREFIX: &str = "TIDEMARK_";
-/// How alike two names must be for one to pass for a slip of the other.
-const LIKENESS: f64 = 0.6;
-/// More for variables, since other programs set some with our prefix.
-const VARIABLE_LIKENESS: f64 = 0.75;
 
 /// As [`Parser::parse`]: exits on an error.
 pub fn parse<P: Parser>() -> P {
@@ -30,7 +28,7 @@ fn extend(command: Command) -> Command {
         .value_name("FILE")
         .value_parser(value_parser!(PathBuf))
         .help_heading(None)
-        .help("A TOML file of settings, each named as its flag. Flags and variables come first");
+        .help("A TOML file of settings, each named as its flag. Flags and variables override it");
     command.mut_subcommand(SUBCOMMAND, |node| {
         node.arg(file).mut_args(|arg| match arg.get_long().map(variable) {
             Some(name) => arg.env(name),
@@ -44,14 +42,14 @@ fn variable(long: &str) -> String {
 }
 
 fn matches(command: &mut Command, mut args: Vec<OsString>) -> Result<ArgMatches, clap::Error> {
-    // What is required may be in the file, so the first look forgives everything.
+    // What is required may be in the file, so the first parse ignores errors.
     let first = command.clone().ignore_errors(true).try_get_matches_from(&args)?;
     let Some(given) = first.subcommand_matches(SUBCOMMAND) else {
         return command.try_get_matches_from_mut(args);
     };
     command.build();
     let node = command.find_subcommand(SUBCOMMAND).expect("it was just matched");
-    warn_of_slips(node);
+    warn_of_typos(node);
     let Some(path) = given.get_one::<PathBuf>("config") else {
         return command.try_get_matches_from_mut(args);
     };
@@ -121,35 +119,37 @@ fn unknown(key: &str, value: &Value, node: &Command) -> String {
     let inner = value.as_table().and_then(|table| table.keys().next());
     let key = inner.map_or_else(|| key.to_owned(), |inner| format!("{key}.{inner}"));
     let keys = settings(node).map(|(long, _)| long.replace('-', "_"));
-    match likest(&key.to_lowercase().replace(['-', '.'], "_"), keys, LIKENESS) {
+    match most_similar(&key.to_lowercase().replace(['-', '.'], "_"), keys, MIN_KEY_SIMILARITY) {
         Some(known) => format!("unknown key `{key}`: did you mean `{known}`?"),
         None => format!("unknown key `{key}`: `tidemark node --help` lists them"),
     }
 }
 
-fn warn_of_slips(node: &Command) {
+fn warn_of_typos(node: &Command) {
     let known = || node.get_arguments().filter_map(Arg::get_long).map(variable);
     for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
         let Some(rest) = name.strip_prefix(PREFIX) else { continue };
         let rests = known().map(|name| name[PREFIX.len()..].to_owned());
-        if let Some(meant) = likest(rest, rests, VARIABLE_LIKENESS).filter(|meant| meant != rest) {
+        if let Some(meant) =
+            most_similar(rest, rests, MIN_VARIABLE_SIMILARITY).filter(|meant| meant != rest)
+        {
             eprintln!("warning: {name} is ignored: did you mean {PREFIX}{meant}?");
         }
     }
 }
 
-fn likest(name: &str, known: impl Iterator<Item = String>, at_least: f64) -> Option<String> {
-    let likeness = |other: &str| {
-        // `storage_url` is no slip of the finger, but means `storage` all the same.
+fn most_similar(name: &str, known: impl Iterator<Item = String>, at_least: f64) -> Option<String> {
+    let similarity = |other: &str| {
+        // `storage_url` is no typo, but means `storage` all the same.
         let is_part =
             name.split('_').any(|word| word == other) || other.split('_').any(|word| word == name);
         strsim::normalized_damerau_levenshtein(name, other).max(if is_part {
-            LIKENESS
+            MIN_KEY_SIMILARITY
         } else {
             0.0
         })
     };
-    let scored = known.map(|other| (likeness(&other), other));
+    let scored = known.map(|other| (similarity(&other), other));
     let best = scored.reduce(|best, next| if next.0 > best.0 { next } else { best });
-    best.filter(|(likeness, _)| *likeness >= at_least).map(|(_, other)| other)
+    best.filter(|(similarity, _)| *similarity >= at_least).map(|(_, other)| other)
 }

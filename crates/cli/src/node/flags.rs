@@ -15,16 +15,16 @@ use tidemark_tree::Warmth;
 use super::auth_flags::AuthArgs;
 use super::{cores, memory_limit};
 
-/// So that saving hot sets adds little to the PUTs of flushes and compactions.
-const FLUSHES_PER_HOT_SET: u32 = 6;
-const USUAL_PORT: u16 = 7400;
-const USUAL_HTTP_PORT: u16 = 7480;
+use crate::constants::FLUSHES_PER_HOT_SET;
+
+const DEFAULT_PORT: u16 = 7400;
+const DEFAULT_HTTP_PORT: u16 = 7480;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where the cluster keeps everything: s3://bucket/prefix, gs://..., az://..., or
-    /// http://host:port/bucket for another S3 server. Objects spread over several URLs with commas
-    /// between; that list is fixed for the cluster's life
+    /// The cluster's object storage: s3://bucket/prefix, gs://..., az://..., or
+    /// http://host:port/bucket for another S3 server. With several URLs, separated by commas,
+    /// objects are striped over them; that list is fixed for the cluster's life
     #[arg(long, value_name = "URL")]
     pub(super) storage: String,
     /// The address to serve on; port 0 picks a free one
@@ -37,11 +37,11 @@ pub struct Args {
     /// port 7480 if that has 7400, or else any free one]
     #[arg(long, value_name = "ADDR")]
     http: Option<SocketAddr>,
-    /// The budget for unflushed segments, indexes, filters, compactions and caches. The program and its
-    /// allocator take more on top
+    /// The memory budget for unflushed segments (the memtables), indexes, filters, compactions and
+    /// caches. The program and its allocator take more on top
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     pub(super) memory: ByteSize,
-    /// The resident size at which caches give way, by up to a third of --memory. Set it below a
+    /// The resident size at which the caches shrink, by up to a third of --memory. Set it below a
     /// container's limit [default: twice --memory, and at least 256MiB above it]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
@@ -54,13 +54,13 @@ pub struct Args {
     /// Flush a partition once this much is unflushed
     #[arg(long, default_value = "16MiB", value_name = "SIZE")]
     flush_size: ByteSize,
-    /// The largest file in storage. A small --memory lowers it
+    /// The largest SST. A small --memory lowers it
     #[arg(long, default_value = "32MiB", value_name = "SIZE")]
     file_size: ByteSize,
     /// Flush a partition at the latest this long after a segment
     #[arg(long, default_value = "60s", value_parser = parse_duration, value_name = "TIME")]
     flush_age: Duration,
-    /// How long a silent node keeps what it holds
+    /// Lease duration: how long after a node fails its partitions are taken over
     #[arg(long, default_value = "4s", value_parser = parse_duration, value_name = "TIME")]
     lease: Duration,
     /// How long a drain waits for other nodes to warm up, before it hands the rest over cold
@@ -70,23 +70,24 @@ pub struct Args {
     /// have. Only the node that creates the cluster decides
     #[arg(long, default_value = "5040", value_parser = clap::value_parser!(u32).range(1..=32_768), value_name = "N")]
     slots: u32,
-    /// How long a dead file stays in storage
+    /// How long an obsolete SST stays in storage before it is deleted
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     delete_grace: Duration,
     /// What to keep warm as a standby
     #[arg(long, default_value = "everything", value_name = "WHAT")]
     standby: Standby,
-    /// The most GETs a second for files and manifests, shared fairly among jobs
+    /// Rate limit on GETs to object storage, per second, for SSTs and manifests. Jobs share it
+    /// fairly
     #[arg(long, default_value = "1000", value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
     storage_get_rate: u32,
     /// The most threads that answer requests [default: three quarters of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// The most connections. When there are so many, the token that has most gives way
+    /// Connection limit. At the limit, the token with the most connections loses its oldest
     #[arg(long, default_value = "4096", value_name = "N")]
     max_connections: NonZeroUsize,
-    /// The most that callers can make the node hold in buffers and waiting requests. The caches
-    /// make room for it as far as they can
+    /// Memory limit for connection buffers and waiting requests. The caches shrink to make room for
+    /// it, as far as they can
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     request_memory: ByteSize,
     #[command(flatten)]
@@ -99,7 +100,7 @@ enum Standby {
     None,
     /// Indexes, filters and the hot set
     HotSet,
-    /// Also every file, as far as the disk cache has room
+    /// Also every SST, as far as the disk cache has room
     Everything,
 }
 
@@ -124,7 +125,7 @@ impl Args {
     }
 
     pub(super) fn http(&self) -> SocketAddr {
-        let port = if self.listen.port() == USUAL_PORT { USUAL_HTTP_PORT } else { 0 };
+        let port = if self.listen.port() == DEFAULT_PORT { DEFAULT_HTTP_PORT } else { 0 };
         self.http.unwrap_or(SocketAddr::new(self.listen.ip(), port))
     }
 
@@ -175,7 +176,7 @@ impl Args {
     }
 }
 
-/// A node would be given slots all the same, and their tasks could never reach it.
+/// Rejects a bad address early: the node would still be assigned slots, which no task could reach.
 fn parse_address(text: &str) -> Result<String, &'static str> {
     match text.rsplit_once(':').map(|(host, port)| (host, port.parse::<NonZeroU16>())) {
         Some((host, Ok(_))) if !host.is_empty() => Ok(text.into()),

@@ -25,12 +25,9 @@ use tokio::runtime::{Builder, Runtime};
 use self::auth_flags::call_self;
 pub use self::flags::Args;
 use crate::connect::buckets;
+use crate::constants::{DISK_OPEN_TIMEOUT, STARTUP_STORAGE_TIMEOUT};
 use crate::exit_code::Exit;
 use crate::signals::Signals;
-
-/// A node that starts during an outage waits this long for storage before it gives up.
-const STORAGE_TIMEOUT: Duration = Duration::from_secs(120);
-const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.check().map_err(|why| Exit::Usage.because(why.to_string()))?;
@@ -38,11 +35,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     // Large reads are spread over these, so one busy task's latency depends on their number.
-    let upkeep = threads("upkeep", cores().div_ceil(2))?;
+    let background = threads("background", cores().div_ceil(2))?;
     // Copying whole files would otherwise hold up reads.
     let storage = threads("storage", cores().div_ceil(8))?;
-    let result = upkeep.block_on(serve(args, storage.block_on(async { Env::system() })));
-    upkeep.shutdown_background();
+    let result = background.block_on(serve(args, storage.block_on(async { Env::system() })));
+    background.shutdown_background();
     storage.shutdown_background();
     result.map(|()| ExitCode::SUCCESS)
 }
@@ -55,12 +52,12 @@ fn threads(name: &str, count: usize) -> std::io::Result<Runtime> {
     Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()
 }
 
-/// A disk that fails is only a cache lost, so the node runs without it.
+/// A failed disk only loses a cache, so the node runs without it.
 async fn open_disk_cache(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache>>> {
     let Some(path) = &args.cache_dir else { return Ok(None) };
     let (folder, size_bytes) = (path.clone(), args.cache_size.as_u64());
     let opening = tokio::task::spawn_blocking(move || DiskCache::open(&folder, size_bytes));
-    let opened = match tokio::time::timeout(DISK_TIMEOUT, opening).await {
+    let opened = match tokio::time::timeout(DISK_OPEN_TIMEOUT, opening).await {
         Ok(opened) => opened?,
         Err(elapsed) => Err(OpenError::Io(elapsed.into())),
     };
@@ -94,7 +91,7 @@ async fn start(
         let storage = Storage::new(env.clone(), bucket);
         Node::start(env.clone(), storage, disk.clone(), network.clone(), config.clone()).await
     };
-    let give_up = env.now() + STORAGE_TIMEOUT;
+    let give_up = env.now() + STARTUP_STORAGE_TIMEOUT;
     loop {
         match attempt().await {
             Err(ProbeError::Storage(error)) if env.now() < give_up => {
@@ -107,7 +104,7 @@ async fn start(
 }
 
 async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
-    // First of all: a container's first process gets no signal that it has not asked for.
+    // First of all: as PID 1 in a container, a process ignores signals that it has no handler for.
     let (env, mut signals) = (Env::system(), Signals::new()?);
     let (auth, credentials) = args.auth.load()?;
     let _refresh = env.spawn(auth.clone().reload_loop(env.clone()));
@@ -115,8 +112,8 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let network = Arc::new(Grpc::new(credentials));
     let (listener, http) = (bind(args.listen).await?, bind(args.http()).await?);
     let (listening, page) = (listener.local_addr()?, args.page(http.local_addr()?, auth.has_tls()));
-    let port = HttpServer::new(env.clone(), network.clone());
-    let _showing = env.spawn(port.clone().serve(auth.clone(), http));
+    let http_server = HttpServer::new(env.clone(), network.clone());
+    let _serving_http = env.spawn(http_server.clone().serve(auth.clone(), http));
     tracing::info!(%listening, page, version = env!("CARGO_PKG_VERSION"), "starting");
 
     let config = Config { page, ..args.config(listening) };
@@ -128,7 +125,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     };
     let _serving = env.spawn(server.clone().serve(node.clone(), listener));
     node.add_metrics(move || server.metrics());
-    port.attach(node.clone());
+    http_server.attach(node.clone());
     let _checking = auth.has_tls().then(|| env.spawn(check));
     let announce = async {
         node.joined().await;
@@ -136,7 +133,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         std::future::pending().await
     };
     // A second signal stops the node at once, which is safe, but makes its tasks wait out the lease.
-    let obey = async {
+    let on_signals = async {
         signals.next().await;
         node.drain();
         signals.next().await;
@@ -145,8 +142,8 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         biased;
         () = announce => {}
         () = node.drained() => {}
-        () = obey => {}
-        never = memory_limit::keep_within(args.memory, args.memory_limit(), &env, &node) => match never {},
+        () = on_signals => {}
+        never = memory_limit::enforce_loop(args.memory, args.memory_limit(), &env, &node) => match never {},
     }
     Ok(())
 }

@@ -7,11 +7,10 @@ use anyhow::Context;
 use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
-use crate::connect::{CallerArgs, admin};
+use crate::connect::{CredentialArgs, admin};
+use crate::constants::DRAIN_CALL_TIMEOUT;
 use crate::exit_code::Exit;
-use crate::terminal::{Consent, Output, progress, some};
-
-const TIMEOUT: Duration = Duration::from_secs(10);
+use crate::terminal::{Confirmation, Output, progress, some};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,30 +21,34 @@ pub struct Args {
     #[arg(long, default_value = "1h", value_parser = parse_duration, value_name = "TIME")]
     wait: Duration,
     #[command(flatten)]
-    consent: Consent,
+    confirmation: Confirmation,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    caller: CallerArgs,
+    caller: CredentialArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { node, wait, consent, output, caller }: Args) -> anyhow::Result<ExitCode> {
-    let admin = admin(&caller, Vec::new(), TIMEOUT)?;
+pub async fn run(
+    Args { node, wait, confirmation, output, caller }: Args,
+) -> anyhow::Result<ExitCode> {
+    let admin = admin(&caller, Vec::new(), DRAIN_CALL_TIMEOUT)?;
     let drain = admin.plan_drain(&node).await?;
     if !drain.has_move_target() {
-        consent.ask("No other node can take over. Jobs will stall until one starts.", "drain")?;
+        confirmation
+            .ask("No other node can take over. Jobs will stall until one starts.", "drain")?;
     }
     drain.begin().await?;
     let partitions = u64::from(drain.partitions());
     let bar = progress("handing over partitions", Some(partitions));
-    let finished = drain.finished(|held| bar.set_position(partitions.saturating_sub(held.into())));
+    let finished = drain.finished(|left| bar.set_position(partitions.saturating_sub(left.into())));
     let outcome = tokio::time::timeout(wait, finished).await;
     bar.finish_and_clear();
     let late = format!("{node} was not seen to leave within {}", format_duration(wait));
     let unheard = format!("cannot tell whether {node} has left");
     outcome.map_err(|_| Exit::Unavailable.because(late))?.context(unheard)?;
-    let text = || format!("{node} has left; it held {}", some(partitions, "partition"));
+    let text =
+        || format!("{node} has left; it was the primary of {}", some(partitions, "partition"));
     output.print(&json!({"node": node, "partitions": partitions}), text)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -9,10 +9,9 @@ use tidemark_protocol::{Invalid, Name, PartitionId};
 
 use super::stores;
 use crate::connect::NodeArgs;
+use crate::constants::MAX_CONCURRENT_DROPS;
 use crate::exit_code::Exit;
-use crate::terminal::{Consent, Output, progress, some};
-
-const DROPS_AT_ONCE: usize = 32;
+use crate::terminal::{Confirmation, Output, progress, some};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,7 +19,7 @@ pub struct Args {
     #[arg(value_name = "JOB[/STORE[/NUMBER]]")]
     target: Target,
     #[command(flatten)]
-    consent: Consent,
+    confirmation: Confirmation,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -47,7 +46,7 @@ impl FromStr for Target {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { target, consent, output, nodes }: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(Args { target, confirmation, output, nodes }: Args) -> anyhow::Result<ExitCode> {
     let client = nodes.client()?;
     let (name, listing, partitions) = match target {
         Target::Partition(partition) => {
@@ -70,10 +69,10 @@ pub async fn run(Args { target, consent, output, nodes }: Args) -> anyhow::Resul
     }
     let count = some(partitions.len() as u64, "partition");
     let effect = "Only a changelog that still covers them can bring them back.";
-    consent.ask(&format!("{listing}This deletes all rows of {count}. {effect}"), &name)?;
+    confirmation.ask(&format!("{listing}This deletes all rows of {count}. {effect}"), &name)?;
     let bar = progress("dropping", Some(partitions.len() as u64));
     let drop = async |partition| client.drop_store(partition).await.map(|()| bar.inc(1));
-    let drops = stream::iter(&partitions).map(drop).buffer_unordered(DROPS_AT_ONCE);
+    let drops = stream::iter(&partitions).map(drop).buffer_unordered(MAX_CONCURRENT_DROPS);
     let outcome = drops.try_collect::<()>().await;
     bar.finish_and_clear();
     outcome.map_err(|error| {

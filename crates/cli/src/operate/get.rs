@@ -7,7 +7,7 @@ use humantime::parse_duration;
 use serde_json::json;
 use tidemark_client::{At, Error, Offset, PartitionId, Reader};
 
-use super::key_format::Spelling;
+use super::key_format::KeyFormat;
 use crate::connect::NodeArgs;
 use crate::exit_code::Exit;
 use crate::terminal::Output;
@@ -33,7 +33,7 @@ pub struct Reading {
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     wait: Duration,
     #[command(flatten)]
-    pub spelling: Spelling,
+    pub key_format: KeyFormat,
     #[command(flatten)]
     pub output: Output,
     #[command(flatten)]
@@ -64,12 +64,12 @@ impl Reading {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { partition, key, reading }: Args) -> anyhow::Result<ExitCode> {
-    let Reading { spelling, output, .. } = reading;
-    let key = spelling.parse(&key)?;
+    let Reading { key_format, output, .. } = reading;
+    let key = key_format.parse(&key)?;
     let At { offset, value } = reading.read(&partition, async |it| it.get(&key).await).await?;
-    let value = value.map(|value| spelling.show(&value));
+    let value = value.map(|value| key_format.show(&value));
     if output.json || value.is_some() {
-        let row = json!({"offset": offset, "key": spelling.show(&key), "value": value});
+        let row = json!({"offset": offset, "key": key_format.show(&key), "value": value});
         output.print(&row, || value.as_deref().unwrap_or_default())?;
     }
     if !output.json {

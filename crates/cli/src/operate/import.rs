@@ -33,13 +33,13 @@ pub struct Args {
     /// of windows and sessions, and are otherwise taken from the topic [default: all]
     #[arg(long = "store", value_parser = parse_store, value_name = "NAME[=RETENTION]")]
     stores: Vec<Wanted>,
-    /// Keep up with the changelogs until the job has opened every partition
+    /// Keep following the changelogs until the job has opened every partition
     #[arg(long)]
     follow: bool,
     /// How many partitions to fill at once
     #[arg(long, default_value = "8", value_name = "N")]
     parallel: NonZeroUsize,
-    /// The memory for what those have read and is not durable yet. With less, they wait for flushes
+    /// Memory for records that are read but not yet durable. With less, imports wait for flushes
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     memory: ByteSize,
     #[command(flatten)]
@@ -68,12 +68,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let client = Client::new(Config { tail_bytes, ..args.timestamps.config(args.nodes.config()?) });
     let importer = Importer::new(client, log, job, args.parallel)?;
     let importer = Arc::new(importer.with_ceiling(args.timestamps.ceiling));
-    let (mut imports, mut meter) = (JoinSet::new(), Meter::new());
+    let (mut imports, mut totals) = (JoinSet::new(), ProgressTotals::new());
     for source in sources {
         output.remark(&summary(&source));
         for partition in source.partitions {
             let (importer, progress) = (importer.clone(), Arc::new(Progress::default()));
-            meter.running.push(progress.clone());
+            totals.running.push(progress.clone());
             imports.spawn(async move {
                 let outcome =
                     importer.import(&partition, source.settings, follows, &progress).await;
@@ -82,23 +82,23 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
     }
     let pause = Duration::from_secs(if std::io::stdout().is_terminal() { 2 } else { 10 });
-    let (mut looks, mut shown) = (tokio::time::interval(pause / 20), Instant::now());
-    let (mut tally, mut is_in_step) = (Tally::default(), false);
+    let (mut ticks, mut shown) = (tokio::time::interval(pause / 20), Instant::now());
+    let (mut tally, mut is_caught_up) = (Tally::default(), false);
     while !imports.is_empty() {
         tokio::select! {
             Some(ended) = imports.join_next() => {
                 let (partition, progress, outcome) = ended?;
-                meter.end(&progress);
+                totals.end(&progress);
                 tally.count(&partition, outcome, output)?;
             }
-            _ = looks.tick() => {
-                if follows && !is_in_step && tally.failed == 0 && meter.behind() == 0 {
-                    is_in_step = true;
-                    let text = || "in step with the changelogs: the job can be switched now";
+            _ = ticks.tick() => {
+                if follows && !is_caught_up && tally.failed == 0 && totals.behind() == 0 {
+                    is_caught_up = true;
+                    let text = || "caught up with the changelogs: the job can be switched now";
                     output.print(&json!({"in_step": true}), text)?;
                 } else if shown.elapsed() >= pause {
                     shown = Instant::now();
-                    output.remark(&meter.line());
+                    output.remark(&totals.line());
                 }
             }
         }
@@ -144,7 +144,7 @@ impl Tally {
             }
             Ok(Outcome::Yielded) => {
                 self.owned += 1;
-                (json!({"owned": true}), "is the job's now".into())
+                (json!({"owned": true}), "is now owned by the job".into())
             }
             Err(error) => {
                 self.failed += 1;
@@ -157,14 +157,14 @@ impl Tally {
 }
 
 /// Adds up the partitions' progress.
-struct Meter {
+struct ProgressTotals {
     running: Vec<Arc<Progress>>,
     /// The offsets of those that have ended.
     ended: u64,
     last: (Instant, u64),
 }
 
-impl Meter {
+impl ProgressTotals {
     fn new() -> Self {
         Self { running: Vec::new(), ended: 0, last: (Instant::now(), 0) }
     }
@@ -174,9 +174,9 @@ impl Meter {
         self.ended += progress.offsets().0;
     }
 
-    /// How many partitions are not in step with their logs yet.
+    /// How many partitions have not caught up with their logs yet.
     fn behind(&self) -> usize {
-        self.running.iter().filter(|progress| !progress.is_in_step()).count()
+        self.running.iter().filter(|progress| !progress.is_caught_up()).count()
     }
 
     fn line(&mut self) -> String {

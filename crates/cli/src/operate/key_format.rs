@@ -1,17 +1,17 @@
-//! Keys and values, as they are typed and printed. What is printed can be typed again.
+//! Parses and prints keys and values, as escaped text or hex. What is printed can be parsed again.
 
 use std::fmt::Write;
 
 use crate::exit_code::Exit;
 
 #[derive(Clone, Copy, clap::Args)]
-pub struct Spelling {
+pub struct KeyFormat {
     /// Keys and values are in hex [default: text, with \xNN for any byte and \\ for a backslash]
     #[arg(long)]
     hex: bool,
 }
 
-impl Spelling {
+impl KeyFormat {
     pub fn show(self, bytes: &[u8]) -> String {
         let mut text = String::with_capacity(bytes.len());
         let spell = |text: &mut String, before: &str, bytes: &[u8]| {
@@ -72,14 +72,14 @@ mod tests {
 
     #[test]
     fn whatever_is_shown_reads_back_and_cannot_steer_a_terminal() {
-        for spelling in [Spelling { hex: true }, Spelling { hex: false }] {
+        for key_format in [KeyFormat { hex: true }, KeyFormat { hex: false }] {
             for bytes in (0..=u16::MAX).map(u16::to_be_bytes) {
-                let shown = spelling.show(&bytes);
+                let shown = key_format.show(&bytes);
                 assert!(!shown.contains(char::is_control));
-                assert_eq!(spelling.parse(&shown).unwrap(), bytes);
+                assert_eq!(key_format.parse(&shown).unwrap(), bytes);
             }
-            assert!(spelling.parse("\\x1").is_err());
+            assert!(key_format.parse("\\x1").is_err());
         }
-        assert_eq!(Spelling { hex: false }.show(b"caf\xc3\xa9\t\\\xff"), "café\\x09\\\\\\xff");
+        assert_eq!(KeyFormat { hex: false }.show(b"caf\xc3\xa9\t\\\xff"), "café\\x09\\\\\\xff");
     }
 }

@@ -38,14 +38,14 @@ pub enum Command {
     Scan(scan::Args),
     /// Delete a job's stores, one store or one partition, after asking
     Drop(drop::Args),
-    /// Have a node hand over all that it holds and exit, and wait for that
+    /// Hand a node's partitions over to the others, and wait until it exits
     Drain(drain::Args),
-    /// Show a manifest, or check a file, straight from the bucket
+    /// Show a manifest, or check an SST, straight from the bucket
     Inspect(inspect::Args),
-    /// Check a job's files against their checksums, and its rows against the log
+    /// Check a job's SSTs against their checksums, and its rows against the log
     #[cfg(any(feature = "kafka", feature = "lab"))]
     Verify(verify::Args),
-    /// Make a corrupt partition anew, from a log that still covers it
+    /// Rebuild a corrupt partition from a log that still covers it
     #[cfg(any(feature = "kafka", feature = "lab"))]
     Rebuild(rebuild::Args),
     /// Replace a placement that is corrupt or missing. The nodes can keep running

@@ -14,14 +14,14 @@ use crate::terminal::{Output, waiting};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The partition to make anew. Its owner, if it has one, is fenced and must open it again
+    /// The partition to rebuild. Its owner, if it has one, is fenced and must open it again
     #[arg(value_name = "JOB/STORE/NUMBER")]
     partition: PartitionId,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
     log: LogArgs,
-    /// The store's retention, or 0s for none. Needed if the partition cannot tell its own settings
+    /// The store's retention, or 0s for none. Needed if its manifest is corrupt or missing
     #[arg(long, value_parser = parse_duration, value_name = "TIME", requires = "prefix")]
     retention: Option<Duration>,
     /// The store's prefix length, or 0 for none. Needed with --retention
@@ -78,7 +78,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let what = match offset {
         Some(offset) => format!("is rebuilt, up to offset {offset}"),
-        None => "was dropped, and its owner is filling it anew".into(),
+        None => "was dropped, and its owner is replaying it from the log".into(),
     };
     let facts = json!({"partition": partition.to_string(), "offset": offset});
     args.output.print(&facts, || format!("{partition} {what}"))?;

@@ -10,7 +10,7 @@ use tidemark_cluster::{Config, Stored, examine_placement};
 use tidemark_env::Env;
 
 use crate::connect::BucketArgs;
-use crate::terminal::{Consent, Output, waiting};
+use crate::terminal::{Confirmation, Output, waiting};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,13 +24,15 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u32).range(1..=32_768))]
     slots: u32,
     #[command(flatten)]
-    consent: Consent,
+    confirmation: Confirmation,
     #[command(flatten)]
     output: Output,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { bucket, lease, slots, consent, output }: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(
+    Args { bucket, lease, slots, confirmation, output }: Args,
+) -> anyhow::Result<ExitCode> {
     let env = Env::system();
     let storage = bucket.open(&env).await?;
     let loss = match examine_placement(&storage).await? {
@@ -41,13 +43,14 @@ pub async fn run(Args { bucket, lease, slots, consent, output }: Args) -> anyhow
         Stored::Sound => {
             output.print(
                 &json!({"reset": false}),
-                || "the placement is sound; nothing was changed",
+                || "the placement is intact; nothing was changed",
             )?;
             return Ok(ExitCode::SUCCESS);
         }
     };
-    let effect = "A reset loses no data. It holds writes back for about two leases, and deals all tasks anew.";
-    consent.ask(&format!("The placement cannot be used: {}.\n{effect}", loss.problem), "reset")?;
+    let effect = "A reset loses no data. It stalls writes for about two lease durations, and reassigns all tasks.";
+    confirmation
+        .ask(&format!("The placement cannot be used: {}.\n{effect}", loss.problem), "reset")?;
     let spinner = waiting("waiting for the nodes to join");
     loss.reset(&env, &storage, &Config { lease, slots, ..Config::new(String::new()) }).await?;
     drop(spinner);

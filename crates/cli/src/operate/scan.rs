@@ -9,8 +9,8 @@ use serde_json::json;
 use tidemark_client::{At, KeyRange, PartitionId, Range, Row};
 
 use super::get::Reading;
-use super::key_format::Spelling;
-use crate::exit_code::unwritten;
+use super::key_format::KeyFormat;
+use crate::exit_code::stdout_error;
 use crate::terminal::{progress, some};
 
 #[derive(clap::Args)]
@@ -21,10 +21,10 @@ pub struct Args {
     /// Only keys that start with this
     #[arg(long, conflicts_with_all = ["from", "to"], value_name = "KEY")]
     prefix: Option<String>,
-    /// The lowest key
+    /// The start of the range, inclusive
     #[arg(long, value_name = "KEY")]
     from: Option<String>,
-    /// The key above the highest
+    /// The end of the range, exclusive
     #[arg(long, value_name = "KEY")]
     to: Option<String>,
     /// Highest key first
@@ -38,9 +38,9 @@ pub struct Args {
 }
 
 impl Args {
-    fn range(&self, spelling: Spelling) -> anyhow::Result<Range> {
+    fn range(&self, key_format: KeyFormat) -> anyhow::Result<Range> {
         let key =
-            |text: &Option<String>| text.as_ref().map(|text| spelling.parse(text)).transpose();
+            |text: &Option<String>| text.as_ref().map(|text| key_format.parse(text)).transpose();
         let (start, end) =
             (key(&self.from)?.unwrap_or_default().into(), key(&self.to)?.map(Into::into));
         let keys = key(&self.prefix)?.map_or(KeyRange { start, end }, |it| KeyRange::prefix(&it));
@@ -51,8 +51,8 @@ impl Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Reading { spelling, output, .. } = args.reading;
-    let range = args.range(spelling)?;
+    let Reading { key_format, output, .. } = args.reading;
+    let range = args.range(key_format)?;
     let scan = args.reading.read(&args.partition, async |reader| reader.scan(range.clone()).await);
     let At { offset, value: mut rows } = scan.await?;
     // On a terminal the rows are their own progress.
@@ -60,15 +60,15 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         if io::stdout().is_terminal() { ProgressBar::hidden() } else { progress("rows", None) };
     let mut out = BufWriter::new(io::stdout());
     while let Some(Row { key, value }) = rows.try_next().await? {
-        let (key, value) = (spelling.show(&key), spelling.show(&value));
+        let (key, value) = (key_format.show(&key), key_format.show(&value));
         let written = match output.json {
             true => writeln!(out, "{}", json!({"offset": offset, "key": key, "value": value})),
             false => writeln!(out, "{key}\t{value}"),
         };
-        written.map_err(unwritten)?;
+        written.map_err(stdout_error)?;
         bar.inc(1);
     }
-    out.flush().map_err(unwritten)?;
+    out.flush().map_err(stdout_error)?;
     bar.finish_and_clear();
     eprintln!("{} at offset {offset}", some(bar.position(), "row"));
     Ok(ExitCode::SUCCESS)

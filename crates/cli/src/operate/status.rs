@@ -1,16 +1,14 @@
 //! `tidemark status`.
 
 use std::process::ExitCode;
-use std::time::Duration;
 
 use tidemark_monitor::{Detail, Figures, JobView, NodeState, NodeView, Overview, PartitionView};
 use tidemark_protocol::Name;
 
 use crate::connect::NodeArgs;
+use crate::constants::STATUS_TIMEOUT;
 use crate::exit_code::Exit;
 use crate::terminal::{Output, size, some, table};
-
-const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,10 +24,10 @@ pub struct Args {
 pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> {
     let partitions = if job.is_some() { usize::MAX } else { 0 };
     let detail = Detail { job, partitions, history: false };
-    let overview = nodes.admin(TIMEOUT)?.overview(&detail).await?;
+    let overview = nodes.admin(STATUS_TIMEOUT)?.overview(&detail).await?;
     output.print(&overview, || text(&overview))?;
-    Ok(match overview.is_well() {
-        false => Exit::Unwell.into(),
+    Ok(match overview.is_healthy() {
+        false => Exit::Unhealthy.into(),
         true if detail.job.is_some() && overview.jobs.is_empty() => Exit::Absent.into(),
         true => ExitCode::SUCCESS,
     })
@@ -44,8 +42,8 @@ fn text(overview: &Overview) -> String {
     }
     parts.push(nodes(&overview.nodes));
     parts.push(match (&overview.jobs[..], job) {
-        ([], None) => "No node holds a partition.".into(),
-        ([], Some(job)) => format!("No node holds a partition of job {job}."),
+        ([], None) => "No partition is loaded.".into(),
+        ([], Some(job)) => format!("No partition of job {job} is loaded."),
         (all, _) => jobs(all),
     });
     let mut lines = vec![format!(
@@ -55,7 +53,7 @@ fn text(overview: &Overview) -> String {
         dollars(total),
     )];
     lines.extend(findings.iter().map(|it| format!("{}: {}", word(it.severity), it.text)));
-    lines.extend(overview.is_well().then(|| "Nothing is wrong.".into()));
+    lines.extend(overview.is_healthy().then(|| "Nothing is wrong.".into()));
     parts.push(lines.join("\n"));
     parts.join("\n\n")
 }

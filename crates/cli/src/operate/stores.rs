@@ -7,7 +7,8 @@ use humantime::format_duration;
 use tidemark_monitor::StoreView;
 use tidemark_protocol::Name;
 
-use crate::connect::{NodeArgs, TIMEOUT};
+use crate::connect::NodeArgs;
+use crate::constants::COMMAND_TIMEOUT;
 use crate::exit_code::Exit;
 use crate::terminal::{Output, progress, size, table};
 
@@ -27,8 +28,8 @@ pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> 
     output.print(&stores, || {
         if stores.is_empty() { "There is no store.".into() } else { text(&stores) }
     })?;
-    let is_sound = stores.iter().all(|store| store.corrupt.is_empty());
-    Ok(if is_sound { ExitCode::SUCCESS } else { Exit::Corrupt.into() })
+    let is_intact = stores.iter().all(|store| store.corrupt.is_empty());
+    Ok(if is_intact { ExitCode::SUCCESS } else { Exit::Corrupt.into() })
 }
 
 pub async fn list(
@@ -41,7 +42,7 @@ pub async fn list(
         bar.set_length(all as u64);
         bar.set_position(done as u64);
     };
-    Ok(nodes.admin(TIMEOUT)?.stores(job, store, step).await?)
+    Ok(nodes.admin(COMMAND_TIMEOUT)?.stores(job, store, step).await?)
 }
 
 pub fn text(stores: &[StoreView]) -> String {

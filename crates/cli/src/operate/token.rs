@@ -70,7 +70,7 @@ pub fn run(Args { action, keyring: path }: Args) -> Result<ExitCode> {
                 ensure!(keyring.remove(&name), "{} has no token named {name}", path.display());
                 ensure!(
                     keyring.grants().len() > 0,
-                    "nodes take no empty keyring: add a token first"
+                    "nodes reject an empty keyring: add another token first"
                 );
                 Ok(())
             })?;
@@ -93,7 +93,7 @@ fn parse(path: &Path, text: std::io::Result<String>) -> Result<Keyring> {
     keyring.with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// Replaces the file whole, so that no node sees half of it.
+/// Replaces the file atomically, so that no node sees half of it.
 fn change(path: &Path, edit: impl FnOnce(&mut Keyring) -> Result<()>) -> Result<()> {
     let cannot = || format!("cannot write {}", path.display());
     let path =

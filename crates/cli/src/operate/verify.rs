@@ -103,5 +103,5 @@ async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Ve
 }
 
 fn summary(Verified { files, stored_bytes, offset, rows, .. }: Verified) -> String {
-    format!("{rows} rows at offset {offset}, {files} sound files of {}", ByteSize(stored_bytes))
+    format!("{rows} rows at offset {offset}, {files} intact files of {}", ByteSize(stored_bytes))
 }

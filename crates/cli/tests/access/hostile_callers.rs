@@ -20,13 +20,13 @@ const HALF_BYTES: u64 = 64 << 20;
 const VALUE_BYTES: usize = 1 << 20;
 
 /// One node, with the jobs `hostile` and `honest`.
-struct Siege {
+struct Attack {
     world: World,
     hostile: Credentials,
     honest: Credentials,
 }
 
-impl Siege {
+impl Attack {
     async fn start(node_args: &str) -> Self {
         let world = World::start(1, &format!("--request-memory 128MiB {node_args}")).await;
         let hostile = world.make_token("hostile", "hostile", "write").await;
@@ -80,22 +80,22 @@ fn get(key: &'static str, at_least: u64) -> request::Body {
 
 #[tokio::test]
 async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
-    let siege = Siege::start("--max-connections 64").await;
-    let (address, stranger) = (siege.world.address(), siege.world.showing(None));
-    let mut task = siege.world.open(&siege.honest, "honest").await;
+    let attack = Attack::start("--max-connections 64").await;
+    let (address, anonymous) = (attack.world.address(), attack.world.showing(None));
+    let mut task = attack.world.open(&attack.honest, "honest").await;
     let mut sockets = Vec::<tidemark_access::Socket>::new();
     for _ in 0..50 {
         // One is silent, one stops within its handshake, and one after it.
         sockets.push(Box::new(TcpStream::connect(&address).await.unwrap()));
         sockets.push(Box::new(TcpStream::connect(&address).await.unwrap()));
         sockets.last_mut().unwrap().write_all(&[0x16, 3, 1, 2, 0, 1]).await.unwrap();
-        sockets.push(Dialer::new(stranger.clone()).dial(&address).await.unwrap().0);
+        sockets.push(Dialer::new(anonymous.clone()).dial(&address).await.unwrap().0);
     }
-    assert!(siege.world.metric("unauthenticated_connections").await <= 16);
+    assert!(attack.world.metric("unauthenticated_connections").await <= 16);
     write(&mut task, b"key", b"value").await;
-    siege.expect_honest_job_served().await;
+    attack.expect_honest_job_served().await;
 
-    let watcher = Connection::open(&address, &stranger).await;
+    let watcher = Connection::open(&address, &anonymous).await;
     let mut watches = Vec::new();
     for _ in 0..20 {
         let watch = watches.push_mut(watcher.start("/grpc.health.v1.Health/Watch").await);
@@ -105,71 +105,71 @@ async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
     assert_eq!(answers.iter().filter(|answer| answer.is_ok()).count(), 4);
     join_all(sockets.into_iter().map(closed)).await;
     tokio::time::timeout(TIMEOUT, watcher.ended).await.expect("the node kept the connection");
-    assert_eq!(siege.world.metric("unauthenticated_connections").await, 0);
+    assert_eq!(attack.world.metric("unauthenticated_connections").await, 0);
 }
 
 #[tokio::test]
 async fn a_token_that_has_taken_every_connection_gives_way_to_another() {
-    let siege = Siege::start("--max-connections 32").await;
-    siege.until("open_connections", |open| open == 1).await;
+    let attack = Attack::start("--max-connections 32").await;
+    attack.until("open_connections", |open| open == 1).await;
     let (mut streams, mut refused) = (Vec::new(), 0);
     for _ in 0..100 {
-        let (_, call) = streams.push_mut(siege.stream().await);
+        let (_, call) = streams.push_mut(attack.stream().await);
         refused += usize::from(call.admitted().await.err() == Some(Code::ResourceExhausted));
     }
     assert!(refused >= 100 - 32, "{refused}");
-    siege.expect_honest_job_served().await;
-    let metrics = siege.world.metrics().await;
+    attack.expect_honest_job_served().await;
+    let metrics = attack.world.metrics().await;
     assert!(metrics["open_connections"] <= 32 && metrics["evicted_connections"] > 0);
 }
 
 #[tokio::test]
 async fn huge_messages_are_refused_and_unfinished_ones_cost_their_sender_its_connections() {
-    let siege = Siege::start("").await;
+    let attack = Attack::start("").await;
     for len in [MAX_MESSAGE_BYTES as u32 + 1, u32::MAX] {
-        let (_connection, mut call) = siege.stream().await;
+        let (_connection, mut call) = attack.stream().await;
         call.send(header(len));
         assert_eq!(call.next::<Replies>().await, Err(Code::OutOfRange));
     }
-    let mut task = siege.world.open(&siege.honest, "honest").await;
+    let mut task = attack.world.open(&attack.honest, "honest").await;
     let (mut streams, most) = (Vec::new(), Bytes::from(vec![0; 15 << 20]));
     for _ in 0..20 {
-        let (_, call) = streams.push_mut(siege.stream().await);
+        let (_, call) = streams.push_mut(attack.stream().await);
         call.send(header(most.len() as u32 + 1));
         call.send(most.clone());
     }
     // Four of them fit.
-    siege.until("evicted_connections", |count| count >= 16).await;
+    attack.until("evicted_connections", |count| count >= 16).await;
     write(&mut task, b"key", &[1; VALUE_BYTES]).await;
-    assert!(siege.world.metric("connection_buffer_bytes").await <= HALF_BYTES);
-    assert!(siege.world.metric("evicted_connections").await <= 17);
+    assert!(attack.world.metric("connection_buffer_bytes").await <= HALF_BYTES);
+    assert!(attack.world.metric("evicted_connections").await <= 17);
     drop((streams, task));
-    siege.until_all_is_freed().await;
+    attack.until_all_is_freed().await;
 }
 
 #[tokio::test]
 async fn replies_that_are_never_read_do_not_pile_up() {
-    let siege = Siege::start("").await;
-    let mut task = siege.world.open(&siege.hostile, "hostile").await;
+    let attack = Attack::start("").await;
+    let mut task = attack.world.open(&attack.hostile, "hostile").await;
     write(&mut task, b"big", &[1; VALUE_BYTES]).await;
-    let (next, before) = (task.offsets(STORE).committed.0 + 1, siege.world.metrics().await);
+    let (next, before) = (task.offsets(STORE).committed.0 + 1, attack.world.metrics().await);
     // These wait for an offset, and are then all answered at once: 2 GB of replies.
-    let (_connection, mut call) = siege.stream().await;
+    let (_connection, mut call) = attack.stream().await;
     call.send_all(repeat_n(get("big", next), 2000));
-    siege.until("reads", |reads| reads == before["reads"] + 2000).await;
+    attack.until("reads", |reads| reads == before["reads"] + 2000).await;
     // These would be answered at once: 100 GB.
     let mut streams = Vec::new();
     for _ in 0..10 {
-        let (_, call) = streams.push_mut(siege.stream().await);
+        let (_, call) = streams.push_mut(attack.stream().await);
         call.send_all(repeat_n(get("big", 0), 10_000));
     }
-    siege.until("reads", |reads| reads >= before["reads"] + 2010).await;
+    attack.until("reads", |reads| reads >= before["reads"] + 2010).await;
     task.put(STORE, b"small", b"value", Default::default()).unwrap();
     task.commit(0).await.unwrap();
-    siege.until("rejected_requests.request_memory", |count| count >= 1900).await;
+    attack.until("rejected_requests.request_memory", |count| count >= 1900).await;
 
-    siege.expect_honest_job_served().await;
-    let after = siege.world.metrics().await;
+    attack.expect_honest_job_served().await;
+    let after = attack.world.metrics().await;
     assert!(after["waiting_request_bytes"] <= HALF_BYTES, "{after:?}");
     assert!(after["reads"] < before["reads"] + 2100, "{after:?}");
     let grown_bytes = after.get("rss_bytes").map(|now| now.saturating_sub(before["rss_bytes"]));
@@ -180,79 +180,79 @@ async fn replies_that_are_never_read_do_not_pile_up() {
 
 #[tokio::test]
 async fn small_messages_of_many_requests_count_for_what_they_take_in_memory() {
-    let siege = Siege::start("").await;
+    let attack = Attack::start("").await;
     // Each is 130 kB on the wire and 10 MB decoded, and stays, since its replies are not read.
     let mut streams = Vec::new();
     for _ in 0..20 {
-        let (_, call) = streams.push_mut(siege.stream().await);
+        let (_, call) = streams.push_mut(attack.stream().await);
         call.send_all(repeat_n(request::Body::Follow(Default::default()), 25_000));
     }
-    siege.until("evicted_connections", |count| count >= 14).await;
-    siege.expect_honest_job_served().await;
+    attack.until("evicted_connections", |count| count >= 14).await;
+    attack.expect_honest_job_served().await;
     drop(streams);
-    siege.until_all_is_freed().await;
+    attack.until_all_is_freed().await;
 }
 
 #[tokio::test]
 async fn reads_that_wait_are_bounded_however_often_their_caller_comes_back() {
-    let siege = Siege::start("").await;
-    let mut task = siege.world.open(&siege.hostile, "hostile").await;
+    let attack = Attack::start("").await;
+    let mut task = attack.world.open(&attack.hostile, "hostile").await;
     let next = task.offsets(STORE).committed.0 + 1;
     for _ in 0..4 {
-        let (_connection, mut call) = siege.stream().await;
+        let (_connection, mut call) = attack.stream().await;
         // The last is answered at once, after the node has taken in the others.
         let last = request::Body::Unpin(Default::default());
         call.send_all(repeat_n(get("key", next), 10_000).chain([last]));
         while call.next::<Replies>().await.unwrap().replies.iter().all(|it| it.id <= 10_000) {}
     }
-    let metrics = siege.world.metrics().await;
+    let metrics = attack.world.metrics().await;
     assert!(metrics["waiting_request_bytes"] <= HALF_BYTES, "{metrics:?}");
     assert!(metrics["rejected_requests.request_memory"] > 20_000, "{metrics:?}");
-    siege.expect_honest_job_served().await;
+    attack.expect_honest_job_served().await;
 
     // The job's own token is locked out by now, and another ends the wait.
     task.put(STORE, b"key", b"value", Default::default()).unwrap();
     task.commit(0).await.unwrap();
     drop(task);
-    siege.world.expect_served(&siege.world.admin(), "hostile").await;
-    siege.until_all_is_freed().await;
-    siege.world.expect_served(&siege.hostile, "hostile").await;
+    attack.world.expect_served(&attack.world.admin(), "hostile").await;
+    attack.until_all_is_freed().await;
+    attack.world.expect_served(&attack.hostile, "hostile").await;
 }
 
 #[tokio::test]
 async fn open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs() {
-    let siege = Siege::start("").await;
+    let attack = Attack::start("").await;
     // With this many ranges the pages are small, so each read leaves something out.
     let empty = wire::Range { end: Some(Bytes::new()), ..Default::default() };
     let ranges: Vec<_> = repeat_n(empty, 31).chain([wire::Range::default()]).collect();
     let store = wire::StoreRead { ranges, pin: true, ..Default::default() };
     let mut tasks = Vec::new();
     for job in ["hostile", "honest"] {
-        let task = tasks.push_mut(siege.world.open(&siege.world.admin(), job).await);
+        let task = tasks.push_mut(attack.world.open(&attack.world.admin(), job).await);
         write(task, b"a", &[1; 33 << 10]).await;
         write(task, b"b", b"value").await;
     }
     let (mut streams, mut pinned) = (Vec::new(), Vec::new());
     for _ in 0..5 {
-        let (_, call) = streams.push_mut(siege.stream().await);
+        let (_, call) = streams.push_mut(attack.stream().await);
         call.send_all(repeat_n(read("hostile", store.clone(), 0), 300));
         pinned.push(300 - count_busy(call, 300).await);
     }
     assert_eq!(pinned, [256, 256, 256, 0, 0]);
-    assert_eq!(siege.world.metric("pinned_views").await, 768);
+    assert_eq!(attack.world.metric("pinned_views").await, 768);
 
-    let honest = Connection::open(&siege.world.address(), &siege.honest).await;
+    let honest = Connection::open(&attack.world.address(), &attack.honest).await;
     let mut call = honest.start(EXCHANGE).await;
     call.send_all(repeat_n(read("honest", store, 0), 100));
     assert_eq!(count_busy(&mut call, 100).await, 0);
     drop((streams, honest, call));
-    siege.until("pinned_views", |count| count == 0).await;
+    attack.until("pinned_views", |count| count == 0).await;
 }
 
 #[tokio::test]
 async fn asking_about_countless_names_does_not_fill_a_node() {
-    let siege = Siege::start("").await;
-    let (_connection, mut call) = siege.stream().await;
+    let attack = Attack::start("").await;
+    let (_connection, mut call) = attack.stream().await;
     // These are turned down as soon as the name is noted. Asking again keeps it from being forgotten.
     let ask = |task| {
         let store = wire::StoreRead { store: "rows".into(), view: 1, ..Default::default() };
@@ -265,7 +265,7 @@ async fn asking_about_countless_names_does_not_fill_a_node() {
         count_busy(&mut call, 40_000).await > 0
     })
     .await;
-    assert!(siege.world.metric("loaded_partitions").await <= 16_384);
-    siege.expect_honest_job_served().await;
-    siege.until("loaded_partitions", |count| count <= 1).await;
+    assert!(attack.world.metric("loaded_partitions").await <= 16_384);
+    attack.expect_honest_job_served().await;
+    attack.until("loaded_partitions", |count| count <= 1).await;
 }

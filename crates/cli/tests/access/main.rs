@@ -111,7 +111,7 @@ impl World {
         self.client(credentials).open(id, log, &[StoreSpec::new("rows")]).await.unwrap()
     }
 
-    /// Writes a row, makes it durable and reads it from outside, all on new connections.
+    /// Writes a row, makes it durable and reads it as an external reader, all on new connections.
     async fn expect_served(&self, credentials: &Credentials, job: &str) {
         let mut task = self.open(credentials, job).await;
         let value = task.epoch(STORE).to_string();

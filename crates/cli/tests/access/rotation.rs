@@ -15,15 +15,15 @@ impl World {
     /// Which shows that the nodes can call each other.
     pub async fn until_standbys_are_warm(&self) {
         let client = self.client(&self.admin());
-        eventually("every copy is loaded, and every standby warm", async || {
-            let (mut held, mut loaded, mut cold) = (0, 0, 0);
+        eventually("every replica is loaded, and every standby warm", async || {
+            let (mut primaries, mut loaded, mut cold) = (0, 0, 0);
             for node in self.cluster.node_addresses() {
                 let metrics = client.status(&node.to_string()).await.unwrap().metrics;
-                held += metrics["primary_partitions"];
+                primaries += metrics["primary_partitions"];
                 loaded += metrics["loaded_partitions"];
                 cold += metrics["cold_standby_partitions"];
             }
-            held > 0 && loaded == 2 * held && cold == 0
+            primaries > 0 && loaded == 2 * primaries && cold == 0
         })
         .await;
     }

@@ -69,7 +69,7 @@ impl World {
         [port.page("/metrics").await, port.page("/status.json").await]
     }
 
-    async fn damage_files(&self) {
+    async fn corrupt_files(&self) {
         let storage = self.cluster.storage();
         self.cluster.nodes[0].kill().await;
         let objects = self.cluster.control().list(BUCKET).await.unwrap();
@@ -111,7 +111,7 @@ async fn no_key_value_or_token_appears_in_a_log_a_metric_or_an_error() {
     call.send([&header(24)[..], KEY.as_bytes(), VALUE.as_bytes()].concat().into());
     note(&call.next::<wire::Replies>().await.unwrap_err());
 
-    world.damage_files().await;
+    world.corrupt_files().await;
     let reader = client.reader(partition("job"), Offset(0), TIMEOUT);
     note(&reader.get(KEY.as_bytes()).await.unwrap_err());
     note(&world.printed("verify job", &good).await);

@@ -13,17 +13,17 @@ use tokio::net::TcpListener;
 /// Sees every answer, and may spoil it.
 pub type Lie = Box<dyn FnMut(&mut Answer) + Send>;
 
-struct Liar {
+struct CorruptingProxy {
     node: String,
     lie: Mutex<Lie>,
 }
 
-struct Front(Arc<Liar>);
+struct Front(Arc<CorruptingProxy>);
 
-struct Relay(Arc<Liar>, Peers);
+struct Relay(Arc<CorruptingProxy>, Peers);
 
 pub fn serve(listener: TcpListener, node: String, lie: Lie) -> Spawned<()> {
-    let front = Arc::new(Front(Arc::new(Liar { node, lie: Mutex::new(lie) })));
+    let front = Arc::new(Front(Arc::new(CorruptingProxy { node, lie: Mutex::new(lie) })));
     let serving = tidemark_rpc::serve(Env::system(), front, listener);
     Env::system().spawn(async { match serving.await {} })
 }
@@ -44,10 +44,10 @@ impl Session for Relay {
             read.packed = false;
         }
         Box::pin(async move {
-            let Relay(liar, peers) = &*self;
-            match peers.call(&liar.node, Lane::Bulk, request, Duration::from_secs(60)).await {
+            let Relay(proxy, peers) = &*self;
+            match peers.call(&proxy.node, Lane::Bulk, request, Duration::from_secs(60)).await {
                 Ok(reply::Body::Answers(mut answers)) => {
-                    answers.stores.iter_mut().for_each(&mut *liar.lie.lock().unwrap());
+                    answers.stores.iter_mut().for_each(&mut *proxy.lie.lock().unwrap());
                     Ok(reply::Body::Answers(answers))
                 }
                 Ok(reply) => Ok(reply),

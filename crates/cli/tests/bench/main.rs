@@ -201,7 +201,7 @@ fn children(parent: u32) -> Vec<PathBuf> {
     processes.filter_map(|entry| Some(entry.ok()?.path())).filter(is_child).collect()
 }
 
-/// Starts every part on its own, as on separate machines, with a liar in front of the only node.
+/// Starts every part on its own, as on separate machines, with a proxy in front of the only node.
 async fn run_with(lie: corrupting_proxy::Lie) -> Ended {
     let dir = TempDir::new().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -209,7 +209,7 @@ async fn run_with(lie: corrupting_proxy::Lie) -> Ended {
     let node_args = vec![format!("--advertise={front}"), "--flush-age=1s".into()];
     let spec = ClusterSpec { node_args, ..ClusterSpec::new(BINARY, dir.path()) };
     let cluster = Cluster::start(spec).await.unwrap();
-    let _liar = corrupting_proxy::serve(listener, cluster.nodes[0].address().to_string(), lie);
+    let _proxy = corrupting_proxy::serve(listener, cluster.nodes[0].address().to_string(), lie);
     let (nodes, logs) =
         (format!("--nodes={front}"), format!("--logs={}", cluster.logs[0].address()));
     let mut bench = Bench::start(TINY, &["--seconds=2", "--listen=127.0.0.1:0", &nodes, &logs]);

@@ -51,7 +51,7 @@ impl World {
 
     /// Flips a bit in the one object of `job/cards/0` that is its manifest, or its file, and has
     /// the node forget what it knew.
-    async fn damage(&self, manifest: bool) -> String {
+    async fn corrupt(&self, manifest: bool) -> String {
         let listed = self.cluster.control().list(BUCKET).await.unwrap().into_iter();
         let mut paths = listed.map(|object| object.key).filter(|path| path.contains("cards"));
         let folder = if manifest { "manifests/" } else { "files/" };
@@ -76,7 +76,7 @@ impl World {
 async fn a_corrupt_file_is_named_and_the_partition_is_rebuilt() {
     let (world, client) = filled().await;
     world.expect("verify job", true, "job/cards/0 ok: 2000 rows").await;
-    let path = world.damage(false).await;
+    let path = world.corrupt(false).await;
     world.expect("verify job", false, &path).await;
     world.expect("verify job", false, "job/other/0 ok").await;
     world.expect("rebuild job/cards/0", true, "is rebuilt").await;
@@ -86,7 +86,7 @@ async fn a_corrupt_file_is_named_and_the_partition_is_rebuilt() {
 #[tokio::test]
 async fn a_partition_with_a_corrupt_manifest_is_rebuilt_once_its_settings_are_given() {
     let (world, client) = filled().await;
-    let path = world.damage(true).await;
+    let path = world.corrupt(true).await;
     world.expect("verify job", false, &path).await;
     world.expect("rebuild job/cards/0", false, "settings").await;
     world.expect("rebuild job/cards/0 --retention 60s --prefix-bytes 0", true, "is rebuilt").await;

@@ -44,7 +44,7 @@ async fn deletes_that_the_bucket_refuses_are_reported_until_it_allows_them() {
     let control = world.cluster.control();
     control.set_faults(&Faults { denies_deletes: true, ..Faults::default() }).await.unwrap();
     world.fill_and_drop().await;
-    let effect = "so the bucket keeps dead files: the log has the error";
+    let effect = "so the bucket keeps obsolete files: the log has the error";
     world.until_status(&format!("warning: deletes have failed for * s on node * {effect}")).await;
     let metrics = Client::new(world.config()).status(&world.address(0)).await.unwrap().metrics;
     assert!(metrics["undeleted_files"] > 0 && metrics["failed_deletes"] > 0, "{metrics:?}");

@@ -70,7 +70,7 @@ async fn a_real_node_has_every_metric_that_a_rule_or_a_runbook_names() {
     }
     assert!(!metrics.contains(CARD));
     let unexplained: Vec<_> = metrics.lines().filter(|line| line.ends_with(" unknown")).collect();
-    assert_eq!(unexplained, [""; 0], "each metric needs a line in meanings.rs");
+    assert_eq!(unexplained, [""; 0], "each metric needs a line in metric_defs.rs");
 
     // This is the one command of promtool that reads OpenMetrics, which wants a time on each line.
     let stamp = |line: &str| format!("{line}{}\n", if line.starts_with('#') { "" } else { " 1" });

@@ -14,7 +14,7 @@ use crate::{TIMEOUT, World, eventually, http_client};
 
 const TASKS: u32 = 6;
 
-/// Reads from outside, again and again. No offset that it has seen may be lost.
+/// Reads as an external reader, again and again. No offset that it has seen may be lost.
 async fn keep_reading(client: &Client) -> ! {
     let mut seen = [Offset::ZERO; TASKS as usize];
     loop {

@@ -38,7 +38,7 @@ async fn a_sound_cluster_shows_each_jobs_offsets_hits_standbys_and_cost() {
     let end = offsets[1];
     world.until_status(&format!("fraud * * {end} {end} 0 * * * * 1/1 *")).await;
     assert_eq!(world.until_status(WELL).await.code, 0);
-    world.run("status frodo").await.expect(3, "No node holds a partition of job frodo");
+    world.run("status frodo").await.expect(3, "No partition of job frodo is loaded");
     let one = world.run("status fraud").await;
     assert!(one.out.contains("fraud/cards/0") && !one.out.contains("idle"), "{one:#?}");
 }
@@ -51,7 +51,7 @@ async fn an_outage_holds_writes_back_and_is_named_as_the_cause() {
         load.progress().await;
         world.set_outage(Some(outage)).await;
         let sentence =
-            "critical: writes to job fraud are held back: object storage has failed for * s";
+            "critical: writes to job fraud are stalled: object storage has failed for * s";
         assert_eq!(world.until_status(sentence).await.code, 7);
         assert!(world.json("status").await["jobs"][0]["lag"].as_u64() > Some(0));
         world.set_outage(None).await;
@@ -165,7 +165,7 @@ async fn reads_that_no_cache_holds_are_told_of() {
 async fn a_corrupt_placement_is_named_and_reset_under_load() {
     let world = World::start(2, "--flush-age 1s").await;
     let load = Load::start(&world, 4, world.config()).await;
-    world.run("reset-placement --yes").await.expect(0, "the placement is sound");
+    world.run("reset-placement --yes").await.expect(0, "the placement is intact");
     world.cluster.storage().put("cluster/placement", "noise noise noise".into()).await.unwrap();
     let effect = "so no node can join or take over: run `tidemark reset-placement`";
     world.until_status(&format!("critical: the placement is corrupt or missing, {effect}")).await;

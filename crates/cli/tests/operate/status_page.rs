@@ -35,8 +35,12 @@ async fn the_page_shows_the_whole_cluster_and_follows_its_failures() {
 
     // Nobody is revoked during an outage, so the dead node stays on the map.
     world.set_outage(Some(Outage::Refuse)).await;
-    browser.until("/Writes to job fraud are held back: object storage has failed/.test(text('#findings'))").await;
-    browser.until("all('#nodes .held-back').length > 0").await;
+    browser
+        .until(
+            "/Writes to job fraud are stalled: object storage has failed/.test(text('#findings'))",
+        )
+        .await;
+    browser.until("all('#nodes .write-stall').length > 0").await;
     world.cluster.nodes[2].kill().await;
     browser.until(&format!("text('.node.silent').includes('{}')", world.address(2))).await;
     world.set_outage(None).await;

@@ -8,12 +8,12 @@ use tempfile::{TempDir, tempdir};
 
 use super::*;
 
-const WAYS: [Way; 3] = [Way::Inline, Way::Pool, Way::FOR_A_DISK];
+const WAYS: [ReadMethod; 3] = [ReadMethod::Inline, ReadMethod::Pool, ReadMethod::FOR_A_DISK];
 const PAGE: u64 = 4096;
 
-fn open(folder: &TempDir, capacity_bytes: u64, way: Way) -> DiskCache {
+fn open(folder: &TempDir, capacity_bytes: u64, method: ReadMethod) -> DiskCache {
     let path = folder.path();
-    DiskCache::start(Folder::lock(path).unwrap(), path, capacity_bytes, way).unwrap()
+    DiskCache::start(Folder::lock(path).unwrap(), path, capacity_bytes, method).unwrap()
 }
 
 fn contents(size_bytes: u64) -> Bytes {
@@ -56,9 +56,9 @@ async fn until(mut holds: impl AsyncFnMut() -> bool) {
 
 #[tokio::test]
 async fn any_range_reads_back_in_every_way() {
-    for way in WAYS {
+    for method in WAYS {
         let folder = tempdir().unwrap();
-        let cache = &open(&folder, 1 << 30, way);
+        let cache = &open(&folder, 1 << 30, method);
         for size in [0, 1, 511, PAGE, 70_001, (2 << 20) + 13] {
             let path = &format!("{}/{size}", "long".repeat(200));
             let bytes = &insert(cache, path, size).await;
@@ -81,7 +81,7 @@ async fn any_range_reads_back_in_every_way() {
 #[tokio::test]
 async fn a_stream_of_unread_files_evicts_no_hot_one_and_stays_within_the_size() {
     let folder = tempdir().unwrap();
-    let cache = open(&folder, 100 * PAGE, Way::Inline);
+    let cache = open(&folder, 100 * PAGE, ReadMethod::Inline);
     let hot: Vec<_> = (0..20).map(|number| format!("hot/{number}")).collect();
     for path in &hot {
         insert(&cache, path, PAGE).await;
@@ -101,7 +101,7 @@ async fn a_stream_of_unread_files_evicts_no_hot_one_and_stays_within_the_size() 
 #[tokio::test]
 async fn a_restart_keeps_whole_files_and_deletes_only_its_own() {
     let folder = tempdir().unwrap();
-    let cache = open(&folder, 1 << 20, Way::Inline);
+    let cache = open(&folder, 1 << 20, ReadMethod::Inline);
     insert(&cache, "torn", 9000).await;
     File::options().write(true).open(&files(&folder)[0]).unwrap().set_len(PAGE).unwrap();
     let whole = insert(&cache, "whole", 5000).await;
@@ -128,15 +128,15 @@ async fn a_restart_keeps_whole_files_and_deletes_only_its_own() {
 #[test]
 fn two_caches_never_share_a_folder() {
     let folder = tempdir().unwrap();
-    let _first = open(&folder, PAGE, Way::Inline);
+    let _first = open(&folder, PAGE, ReadMethod::Inline);
     assert!(matches!(DiskCache::open(folder.path(), PAGE), Err(OpenError::InUse)));
 }
 
 #[tokio::test]
 async fn a_file_that_is_cut_short_or_gone_is_a_miss_and_can_be_cached_again() {
-    for way in WAYS {
+    for method in WAYS {
         let folder = tempdir().unwrap();
-        let cache = open(&folder, 1 << 20, way);
+        let cache = open(&folder, 1 << 20, method);
         let cut = |path| File::options().write(true).open(path).unwrap().set_len(100).unwrap();
         let harms: [&dyn Fn(PathBuf); 2] = [&cut, &|path| fs::remove_file(path).unwrap()];
         for harm in harms {
@@ -152,7 +152,7 @@ async fn a_file_that_is_cut_short_or_gone_is_a_miss_and_can_be_cached_again() {
 #[tokio::test]
 async fn a_folder_that_cannot_be_written_declines_files_and_shows_no_room() {
     let folder = tempdir().unwrap();
-    let cache = open(&folder, 1 << 20, Way::FOR_A_DISK);
+    let cache = open(&folder, 1 << 20, ReadMethod::FOR_A_DISK);
     fs::remove_dir(&folder).unwrap();
     fs::create_dir(&folder).unwrap();
     cache.insert("file", contents(100)).await;
@@ -162,9 +162,9 @@ async fn a_folder_that_cannot_be_written_declines_files_and_shows_no_room() {
 
 #[tokio::test]
 async fn a_hung_read_is_a_miss_and_later_reads_do_not_wait_for_it() {
-    for way in [Way::Pool, Way::FOR_A_DISK] {
+    for method in [ReadMethod::Pool, ReadMethod::FOR_A_DISK] {
         let folder = tempdir().unwrap();
-        let cache = open(&folder, 1 << 20, way);
+        let cache = open(&folder, 1 << 20, method);
         insert(&cache, "hangs", 100).await;
         // Opening a pipe blocks until it has a writer.
         let pipe = files(&folder).remove(0);
@@ -181,12 +181,12 @@ async fn a_hung_read_is_a_miss_and_later_reads_do_not_wait_for_it() {
 #[tokio::test]
 async fn files_that_no_tree_wants_count_as_room_and_go_first() {
     let folder = tempdir().unwrap();
-    let cache = open(&folder, 3 * PAGE, Way::Inline);
+    let cache = open(&folder, 3 * PAGE, ReadMethod::Inline);
     for path in ["kept", "left behind", "let go"] {
         insert(&cache, path, PAGE).await;
     }
     drop(cache);
-    let cache = open(&folder, 3 * PAGE, Way::Inline);
+    let cache = open(&folder, 3 * PAGE, ReadMethod::Inline);
     assert_eq!(cache.free_bytes(), 3 * PAGE);
     cache.set_wanted("kept", true);
     cache.set_wanted("let go", true);
@@ -200,7 +200,7 @@ async fn files_that_no_tree_wants_count_as_room_and_go_first() {
 #[tokio::test]
 async fn a_small_file_that_was_never_read_goes_before_a_large_one_that_was() {
     let folder = tempdir().unwrap();
-    let cache = open(&folder, 30 * PAGE, Way::Inline);
+    let cache = open(&folder, 30 * PAGE, ReadMethod::Inline);
     insert(&cache, "held", 20 * PAGE).await;
     read(&cache, "held", 0..1).await.unwrap();
     for (path, pages) in [("stood by for", 1), ("young", 9), ("new", 1)] {

@@ -1,0 +1,23 @@
+//! The policy constants of this crate: tunable choices, with their units and reasons.
+
+use std::time::Duration;
+
+// Connections
+
+/// Time for a new connection to finish its TLS handshake and send a valid token.
+pub(crate) const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection stays open this long after its token is revoked, so that its streams can return the
+/// reason.
+pub(crate) const REVOCATION_GRACE: Duration = Duration::from_secs(1);
+/// Concurrent calls without a token, such as health checks, on one connection.
+pub(crate) const MAX_ANONYMOUS_CALLS: usize = 4;
+/// Delay after a failed `accept`, which would otherwise spin while descriptors are exhausted.
+pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+// Keyrings, certificates and tokens
+
+/// How often the files are polled. A change applies once two polls in a row agree, so a
+/// half-written file is never used.
+pub(crate) const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest token. A generated one has 73 bytes; the rest is for tokens made elsewhere.
+pub(crate) const MAX_TOKEN_BYTES: usize = 512;

@@ -1,0 +1,70 @@
+//! The policy constants of this crate: tunable choices, with their units and reasons.
+
+use std::time::Duration;
+
+// Reads
+
+/// A read counts as a miss after this long, when object storage would have answered.
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_millis(250);
+/// The queue depth: enough for a disk's full rate. More would fill the device's queue and starve
+/// its writes, and io_uring would start a kernel thread for each read that does not fit.
+pub(crate) const MAX_CONCURRENT_READS: usize = 96;
+/// The length of the queue of the thread pool, and of each ring. A read that finds it full is a
+/// miss.
+pub(crate) const MAX_QUEUED_READS: usize = 16_384;
+/// Threads for blocking reads: long ones, those that must open a file, and all without io_uring.
+pub(crate) const POOL_THREADS: usize = 32;
+/// Longer reads go to the thread pool, since submitting them would stall a serving thread.
+#[cfg(target_os = "linux")]
+pub(crate) const MAX_RING_BYTES: u64 = 64 << 10;
+/// The size of each thread's io_uring.
+#[cfg(target_os = "linux")]
+pub(crate) const RING_ENTRIES: usize = 128;
+/// Delay before submitting again what the kernel did not accept.
+#[cfg(target_os = "linux")]
+pub(crate) const RESUBMIT_AFTER: Duration = Duration::from_millis(1);
+
+// Writes
+
+/// A caller stops waiting for a write after this long.
+pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Files that may wait for the writer thread. Further ones are not cached.
+pub(crate) const MAX_QUEUED_WRITES: usize = 1024;
+/// The same limit in bytes, since each is in memory until it is written.
+pub(crate) const MAX_QUEUED_WRITE_BYTES: u64 = 256 << 20;
+/// Evicted files are deleted before the next write, or after this long.
+pub(crate) const DELETE_INTERVAL: Duration = Duration::from_millis(200);
+/// After a write has failed, the cache does not try to grow for this long.
+pub(crate) const DISK_FULL_BACKOFF: Duration = Duration::from_secs(30);
+/// The size of one write. Larger ones cost less CPU, but reads wait behind them.
+pub(crate) const WRITE_BYTES: usize = 1 << 20;
+
+// Eviction
+
+/// Sampled eviction: the coldest of this many random files goes.
+pub(crate) const EVICTION_SAMPLE: usize = 32;
+/// A new file is protected until one part in this many of the cache has been written after it.
+pub(crate) const NEW_FRACTION: u64 = 8;
+
+// The watchdog
+
+/// A request's timeout is extended by its size at this rate.
+pub(crate) const SLOWEST_BYTES_PER_S: f64 = 20e6;
+/// A hung disk is bypassed for this many timeouts, or until it finishes a request.
+pub(crate) const HUNG_BACKOFF_TIMEOUTS: u32 = 10;
+/// A disk that finishes this many requests within a timeout is busy, not hung, and object storage
+/// could not take over its load.
+pub(crate) const BUSY_REQUESTS: u64 = 256;
+/// A request waits for a busy disk for up to this many timeouts.
+pub(crate) const MAX_BUSY_TIMEOUTS: u32 = 8;
+
+// The folder
+
+/// The size of the cache of file descriptors, unless a quarter of the process's limit is less.
+pub(crate) const MAX_OPEN_FILES: u64 = 1 << 17;
+/// One read in this many updates its file's recency in that cache. The others skip the lookup.
+pub(crate) const READS_PER_RECENCY_UPDATE: u64 = 16;
+/// Attempts to lock the folder. A node that was just killed may keep its lock for a moment.
+pub(crate) const LOCK_ATTEMPTS: u32 = 20;
+/// Delay between those attempts.
+pub(crate) const LOCK_RETRY_DELAY: Duration = Duration::from_millis(50);

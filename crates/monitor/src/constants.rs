@@ -1,0 +1,63 @@
+//! The policy constants of this crate: tunable choices, with their units and reasons.
+
+use std::time::Duration;
+
+use tidemark_access::ConnectionLimits;
+
+// Thresholds of findings
+
+/// A write stall, a full tail or an outage is reported from this length. A move or a slow request
+/// can cause a shorter one.
+pub(crate) const STALL_MS: u64 = 2000;
+/// A cold standby is reported after this long, since a new one needs time to warm up.
+pub(crate) const COLD_MS: u64 = 5000;
+/// A flush is reported as slow once it has run this long.
+pub(crate) const SLOW_FLUSH_MS: u64 = 10_000;
+/// Failing deletes are reported after this long. A transient failure is retried well within it.
+pub(crate) const FAILING_DELETES_MS: u64 = 5000;
+/// Compaction debt is reported from this many sorted runs. At one more, writes are slowed.
+pub(crate) const DEBT_RUNS: u32 = 11;
+/// The fraction of failed requests to object storage that is reported.
+pub(crate) const FAILURE_SHARE: f64 = 0.05;
+/// Above this miss rate, the p99 of reads is that of object storage.
+pub(crate) const MISS_SHARE: f64 = 0.01;
+/// The failure rate of fewer failures than this is noise.
+pub(crate) const MIN_FAILURES: u64 = 5;
+/// The miss rate of fewer misses than this is noise.
+pub(crate) const MIN_MISSES: u64 = 100;
+/// Stream time is reported if it is this far ahead of the clock: the clients' default limit.
+pub(crate) const AHEAD_MS: u64 = 3_600_000;
+/// Only this many are shown, the worst first.
+pub(crate) const MAX_FINDINGS: usize = 20;
+/// A finding lists this many nodes or jobs, and counts the rest.
+pub(crate) const NAMES_SHOWN: usize = 3;
+
+// The HTTP port
+
+/// Enough for scrapers, probes and a few browsers.
+pub(crate) const HTTP_LIMITS: ConnectionLimits =
+    ConnectionLimits { connections: 64, unauthenticated: 64, buffer_bytes: 64 << 20 };
+/// The largest request head.
+pub(crate) const MAX_HEADER_BYTES: usize = 16 << 10;
+/// Concurrent requests on one connection.
+pub(crate) const MAX_HTTP2_STREAMS: u32 = 8;
+/// The timeout for an HTTP/1 request's head, and the keepalive interval of HTTP/2.
+pub(crate) const HTTP_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The status page shows a node as silent if its report takes longer than this.
+pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Viewers share one round of reports for this long, so many cost the cluster no more than one.
+pub(crate) const STATUS_CACHE_TTL: Duration = Duration::from_millis(500);
+/// The most partitions that the status page draws.
+pub(crate) const MAX_PARTITIONS_ON_PAGE: usize = 2048;
+/// Limits cardinality: only this many jobs get their own series on a node. Stores and partitions
+/// never do.
+pub(crate) const MAX_LABELLED_JOBS: usize = 50;
+
+// Commands
+
+/// How often `drain` asks the node for its progress.
+pub(crate) const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Added to a call that reads the bucket. It is longer than a node waits for object storage.
+pub(crate) const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(65);
+/// Manifests that `stores` reads at once.
+pub(crate) const MAX_CONCURRENT_PEEKS: usize = 32;

@@ -1,0 +1,75 @@
+//! The policy constants of this crate: tunable choices, with their units and reasons.
+
+use std::time::Duration;
+
+// Batching
+
+/// The most requests or replies in one message.
+pub(crate) const MAX_BATCH_LEN: usize = 1024;
+/// Back-pressure: with this many requests unanswered, a node stops reading the stream.
+pub(crate) const MAX_UNANSWERED: usize = 16_384;
+/// Replies to the reads of one message wait this long to leave in one message, like Kafka's
+/// `linger.ms`. A disk answers within it, and a message costs as much as several reads.
+pub(crate) const LINGER: Duration = Duration::from_millis(1);
+/// Only this many reads of a message are waited for, since each reply searches their list.
+pub(crate) const MAX_LINGERING_READS: usize = 32;
+
+// The client's connections
+
+/// For TCP and the TLS handshake together.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client sends an HTTP/2 ping to a node that has been silent this long.
+pub(crate) const CLIENT_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A client closes the connection if a ping has no answer for this long.
+pub(crate) const CLIENT_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+// HTTP/2 on both sides
+
+/// The flow-control window of a connection and of a stream: room for a few full messages.
+pub(crate) const WINDOW_BYTES: u32 = 4 << 20;
+/// The largest frame, so that a full message needs only one or two.
+pub(crate) const FRAME_BYTES: u32 = 1 << 20;
+
+// The node's connections
+
+/// A node's keepalive interval and timeout. It is long, since a JVM may pause for garbage
+/// collection.
+pub(crate) const SERVER_KEEPALIVE: Duration = Duration::from_secs(30);
+/// A new connection's window is this, divided by the number of open connections. A caller can fill
+/// its window at will, so the sum must grow slowly.
+pub(crate) const WINDOW_BUDGET_BYTES: u32 = 64 << 20;
+/// The smallest window, however many connections there are.
+pub(crate) const MIN_WINDOW_BYTES: u32 = 128 << 10;
+/// The most unsent bytes that HTTP/2 buffers for one stream.
+pub(crate) const SEND_BUFFER_BYTES: u32 = 256 << 10;
+/// HTTP/2's limit on concurrent streams.
+pub(crate) const MAX_CALLS_PER_CONNECTION: u32 = 128;
+/// How often a health watch checks whether readiness has changed.
+pub(crate) const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The largest health or reflection request, which holds only a name.
+pub(crate) const MAX_HEALTH_OR_REFLECTION_BYTES: usize = 1024;
+
+// Estimates for memory accounting
+
+/// The least that a gRPC call is charged: its buffers while they are small.
+pub(crate) const CALL_BYTES: u64 = 64 << 10;
+/// The future and the state of a request that waits, without its message and its entries.
+pub(crate) const WAITING_REQUEST_BYTES: u64 = 4 << 10;
+/// A decoded request without its entries, at most.
+pub(crate) const DECODED_REQUEST_BYTES: u64 = 512;
+/// Each decoded store, key or range of a request, at most.
+pub(crate) const DECODED_ENTRY_BYTES: u64 = 256;
+
+// Assigning connections to threads: see journal/serving-threads.md
+
+/// A thread whose utilization is above this sheds connections, down to [`TARGET_UTILIZATION`].
+pub(crate) const SHED_UTILIZATION: f64 = 0.6;
+/// A thread takes connections up to this utilization, which leaves room for a burst.
+pub(crate) const TARGET_UTILIZATION: f64 = 0.45;
+/// How often loads are sampled and connections moved.
+pub(crate) const REBALANCE_INTERVAL: Duration = Duration::from_millis(50);
+/// A connection's load is an exponentially weighted moving average. This is the weight of a sample
+/// below it.
+pub(crate) const FALLING_WEIGHT: f64 = 0.1;
+/// The weight of a sample above it: higher, so that a burst gets more threads quickly.
+pub(crate) const RISING_WEIGHT: f64 = 0.3;
