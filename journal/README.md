@@ -112,3 +112,4 @@ either what was chosen or a target that was missed.
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? | Workers send hashes to a model in another process. |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | Turning compression off was the one clear gain. |
 | [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB? | By a job whose output depends on its input alone. |
+| [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`, which the benchmarks use. |
