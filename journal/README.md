@@ -12,7 +12,7 @@ failed, and the wrong guesses. Designs that were built and lost are in [alternat
 **How to read an entry.** It tells what we knew when it was written, and a long one goes through several
 passes in the order of time. A note that begins with **Later** marks what has been overtaken since.
 [docs/](../docs) describes the store as it is, and [performance.md](../docs/performance.md) has the present
-figures. Entries use today's words. Older commits use [the former names](../docs/glossary.md#former-names).
+figures. Entries, and the commands in them, have today's flags and fault names. To repeat a run at `e916ed7` or earlier, use [the former names](../docs/glossary.md#former-names), such as `--patience` for `--timeout`.
 
 Unless an entry says otherwise, its figures come from a 32-core machine that was busy with other work, so
 trust its ratios more than its times. "A load of 120" is that machine's load average. "Scale 0.1" is

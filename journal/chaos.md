@@ -333,7 +333,7 @@ the earlier ones had found weaker:
 The reviewer made one other change. Chaos's search for orphans listed the
 bucket once, and then verified each partition in turn. With 360 partitions, some hot set was always
 replaced in between, or so it seems: see seed 303 above. A retry now goes on from the partition that
-differed. Each must still match exactly, within the same timeout. Someone else read that change,
+differed. Each must still match exactly, within the same time limit. Someone else read that change,
 and found it as strict for each partition.
 
 A fourth review read the changes from 85c9bc4 to 440b83e, and the broker's restart again. No scenario changed.

@@ -11,7 +11,7 @@ Two faults were found from outside, and their obvious fixes undo each other.
 - A node on a copy of a live bucket handed out the copied routes for one lease. `tidemark drop` through it took
   production's store.
 - After `cluster/` was deleted, versions started over. Clients believed only higher ones, so a task that did nothing but
-  write blocked in `commit` for good. A read that ran out of timeout did reset the version, and an existing test
+  write blocked in `commit` for good. A read that timed out did reset the version, and an existing test
   restarted its one node at the same address, so neither showed it.
 
 A client that accepts any new cluster accepts the copy too. With both steps added as faults, 156 of the simulation's

@@ -31,7 +31,7 @@ go on top:
 
 ## The other side: tiering over a levelled last run
 
-[alternatives/tiering.patch](alternatives/tiering.patch) compactions four runs of about one size, or the two
+[alternatives/tiering.patch](alternatives/tiering.patch) compacts four runs of about one size, or the two
 most alike if there are over ten. It shares the rules above, so only the schedule differs.
 
 Real trees. Each cell is bounded, then tiering. Small trees hold 50 flushes (125,000 rows) and large
@@ -120,7 +120,7 @@ seeds. **Later** it was made to [cut compactions short](simulation.md#what-a-see
 
 ## Debt
 
-The policy never takes the twelfth run, so a flush at the cap can always compaction into it and waits for
+The policy never takes the twelfth run, so a flush at the cap can always merge into it and waits for
 nobody. The partition's segments are then held back as if by a limit of 512 MB/s, which halves for each
 16 MB in that run. So pressure follows the work that a partition causes. An earlier rule halved it with
 each flush, and would in the end have stopped a tree that flushes a kilobyte.

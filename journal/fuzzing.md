@@ -15,7 +15,7 @@ Behind a checksum, random damage tests only the checksum. So stored formats are 
 
 - **Checksum left broken.** The answer must be right, or an error that names the object. It must never
   be "absent". A corrupt disk cache must cause no error at all.
-- **Checksum repaired** (`resealed`). This stands for a bug in a writer. Any rows may come out, but
+- **Checksum repaired** (`checksummed`). This stands for a bug in a writer. Any rows may come out, but
   nothing may panic, hang or take much memory.
 
 The tree needed no hook: a seal's seed can be worked out from the good piece. The log's pure modules
@@ -70,7 +70,7 @@ With checksums left broken, nothing was found.
 ## A wrong guess
 
 The first `tree-checksummed` passed 30,000 inputs. It flushed three times and was meant to cause compactions,
-but a tree compactions only above eight runs. With ten flushes, finding 2 came within the first 10,000 inputs.
+but a tree compacts only above eight runs. With ten flushes, finding 2 came within the first 10,000 inputs.
 
 To see that the checks can fail, three were taken out of the code, once: the tree's seal, the cluster's
 checksum, and the log's test of whether a bad group is the last. `tree-object`, `tree-cache`,

@@ -31,7 +31,7 @@ missed a delete could reach the log's end, where it looks whole. Starting over d
 - **The end of a gap.** A segment must say how far it goes, and the last offsets are nearly always a
   marker. librdkafka's end-of-partition event has the offset, but its Rust wrapper drops it. Believing
   the bare event would skip records whenever a new leader is behind. That and the topic's id are why
-  `native.rs` is unsafe.
+  `librdkafka_ffi.rs` is unsafe.
 - **Kinds are guessed.** Windows and sessions have the same topic settings, but only one reading of a key
   gives dates. The kind is in the store's name, so a wrong guess wastes an import and harms nothing.
 - **A commit returns before its markers are written**, so a store can be ahead of what the log calls

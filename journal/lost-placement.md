@@ -11,7 +11,7 @@ It also starts the placement's version over, which clients and salvaged manifest
    a member may have acted on it. Then two members hold one slot.
 2. The nodes run the procedure below by themselves. It is safe, but it deals every task anew and so cools
    every cache, on no more evidence than one bad read. Running nodes do well without the object until one
-   of them dies, so there is time to call someone. And whatever corrupt it may not have finished.
+   of them dies, so there is time to call someone. And whatever corrupted it may not have finished.
 3. **A command**, `tidemark reset-placement`, with a finding and an alert that name it.
 
 The command revokes every lease by compare-and-swap. Then it writes a placement that gives all slots to a

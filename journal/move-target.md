@@ -1,4 +1,4 @@
-# The floor and the move target of a move
+# The floor and the move target
 
 **Decision.** The floor does not wait for the target of a move. The move's last step waits for the target instead: after
 its release the primary flushes no more, has the target switch to its last manifest, and only then lets the placement change.
@@ -12,7 +12,7 @@ or that it had given up on its disk, as its log said. Neither was the cause, tho
 
 **How we knew.** We logged each load of a manifest by a follower, each claim, and each read that missed. In seconds since the node woke, for one partition:
 
-| s | on the woken node, which is the *move target*: the target of a planned move |
+| s | on the woken node, which is the *move target* |
 | --- | --- |
 | 1.0 | It is asked to load the primary's manifest, and those of 20 other partitions. |
 | 2.8 | It has all 80 files. That took under 2 s, so it counts as warm. It is asked to load the next manifest. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-"The newest 10 under this prefix" is the dearest read of a typical job. A plain compacting iterator opens a
+"The newest 10 under this prefix" is the dearest read of a typical job. A plain merging iterator opens a
 block in every run before it yields a row, and a prefix filter does not help a busy prefix, which is in
 every run.
 

@@ -27,8 +27,8 @@ Only the last was built.
 - **Keep blocks.** Three fifths of `history` are old events of busy cards, which no read reaches. But a standby cannot
   know which blocks of a new file those are, and the disk cache keeps whole files.
 - **Compress harder.** Half of each value is random, so there is a tenth to gain, and every read would pay for it.
-- **Always compaction more keenly.** Every user would pay, and most have room.
-- **Compaction more keenly as the disk fills (chosen).** From 85%, a compaction into the oldest run starts if it would free half of
+- **Always compact more keenly.** Every user would pay, and most have room.
+- **Compact more keenly as the disk fills (chosen).** From 85%, a compaction into the oldest run starts if it would free half of
   what it reads. By 95% a fifth is enough. So it settles where the files just fit, and does no more than that takes.
 
 It goes by the primary's disk or its standby's, whichever is fuller. With only the primary's, a node that came back took

@@ -135,7 +135,7 @@ tests:
           - exp_labels: { job: tidemark, instance: b, severity: warning }
             exp_annotations: { summary: "Node b is down, or has no lease." }
 
-  - name: damage is told at once
+  - name: corruption is told at once
     interval: 1m
     input_series:
       - { series: 'tidemark_corrupt_partitions{job="tidemark", instance="a"}', values: 0 1 }
