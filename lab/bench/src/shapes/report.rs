@@ -149,6 +149,10 @@ impl Draw {
         fields.insert("name".into(), json!(self.workload.name));
         fields.insert("targets_missed".into(), json!(self.missed()));
         fields.insert("wrong_answers".into(), json!(self.wrong().count()));
+        if let Some(Measured { tasks, .. }) = &self.ours {
+            fields.insert("reads_checked".into(), json!(tasks.reads_checked));
+            fields.insert("rows_checked".into(), json!(tasks.rows_checked));
+        }
         fields.insert("workload".into(), json!(self.workload.to_toml()));
         fields.into()
     }

@@ -315,3 +315,6 @@ impl<S: Transactional + 'static> TaskLoop<S> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;
