@@ -8,7 +8,7 @@ overwritten, and in others every row dies of age.
 
 There are three sources of figures. Amplification always includes the flush.
 
-- **The model**, `crates/tree/src/write/policy/tests.rs`, runs the policy on sizes alone.
+- **The model**, `crates/tree/src/compaction/picker/tests.rs`, runs the policy on sizes alone.
 - **Real trees**, `crates/tree/examples/compacting.rs`: one thread, a bucket in memory, rows of 200 bytes.
   Flushes differ in size by up to 30 times. One run of each. Its times wander by a fifth or more.
 - **`peak`** at scale 0.03 for 120 s, four variants at once on the same 8 cores, caches on tmpfs.

@@ -3,15 +3,17 @@ use std::time::Duration;
 /// How a node's trees behave.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// One budget for all trees: unflushed batches, metadata, compaction buffers and the caches.
+    /// One budget for all trees: unflushed batches, indexes and filters, buffers, and the caches.
     pub memory_bytes: u64,
-    /// A file is closed once it is this large, or sooner where memory is too small for such buffers.
+    /// An SST is closed once it is this large, or sooner where memory is too small for such
+    /// buffers.
     pub file_bytes: usize,
     /// A block is closed once it is this large, before compression.
     pub block_bytes: usize,
-    /// A compaction swaps in its output so far once that is this many files, or more if it is very long.
+    /// A compaction commits its output so far once that is this many SSTs, or more if it is very
+    /// long.
     pub stage_files: u64,
-    /// How long a dead file stays, for the sake of copies that still read it.
+    /// How long an obsolete file stays, for the sake of replicas that still read it.
     pub delete_grace: Duration,
     /// The most GETs a second for files and manifests.
     pub gets_per_s: u32,

@@ -16,9 +16,9 @@ pub enum Error {
     #[error("the view is too old")]
     Outdated,
     /// The lookup needs more memory than its request may have now. Ask for it in another.
-    #[error("there is no room for the result")]
+    #[error("the node has no memory to spare for the result")]
     NoRoom,
-    /// Another primary has claimed the tree, or the permit has ended. Drop the writer.
+    /// Another primary has claimed the tree, or this node may no longer claim it. Drop the writer.
     #[error("another primary has claimed the partition")]
     Superseded,
 }
@@ -33,6 +33,15 @@ impl Error {
         matches!(self, Self::Corrupt { problem, .. } if problem == MISSING)
     }
 
+    /// For work whose task was dropped.
+    pub(crate) fn stopping() -> Self {
+        Self::Unavailable("the node is stopping".into())
+    }
+
+    pub(crate) fn missing(object: &str) -> Self {
+        Self::corrupt(object, MISSING)
+    }
+
     pub(crate) fn corrupt(object: &str, problem: Problem) -> Self {
         Self::Corrupt { object: object.into(), problem: problem.into() }
     }
@@ -40,7 +49,7 @@ impl Error {
     /// For a request about an object that has to exist.
     pub(crate) fn from_storage(object: &str, error: tidemark_storage::Error) -> Self {
         match error {
-            tidemark_storage::Error::NotFound => Self::corrupt(object, MISSING),
+            tidemark_storage::Error::NotFound => Self::missing(object),
             other => Self::Unavailable(other.to_string()),
         }
     }

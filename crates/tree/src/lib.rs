@@ -1,39 +1,50 @@
-//! One LSM tree on object storage: files, manifest, compacting and caches.
+//! One LSM tree on object storage: SSTs, manifests, compaction and caches.
 //!
-//! A node has one [`Forest`], and a [`Tree`] for each partition of which it keeps a copy. Reads go
+//! A node has one [`Forest`], and a [`Tree`] for each partition of which it keeps a replica. Reads go
 //! through a [`View`], and the primary changes the tree through a [`Writer`].
 //!
-//! - `format`: the bytes of files and manifests. No I/O.
-//! - `forest`: what trees share: memory, the GET budget, the compaction queue, the deletion of files.
-//! - `file`, `version`, `tree`, `warmer`: what a copy has loaded, and how it moves on.
+//! The modules are layers, each of which imports only those before it:
+//!
+//! - `constants`, `config`, `error`.
+//! - `format`: the bytes of SSTs and manifests. No I/O.
+//! - `resources`: memory, the GET scheduler, metrics.
+//! - `sst`: a file's handle, its index and filters, block reads.
+//! - `version`: sorted runs, and unflushed batches.
+//! - `row_cache`: cached rows and pages, and the hot set.
 //! - `read`: gets and ranges.
-//! - `rows`: the cache of rows and pages, and the hot set.
-//! - `write`: claims, flushes, compactions and sweeps.
-//! - `outline`: what manifests and files say of themselves, for operators.
+//! - `manifest`: the current version, claims and commits.
+//! - `gc`, `compaction`, `flush`, `warm`: the background work.
+//! - `inspect`, `tree_inner`, `writer`, `tree`, `forest`: the public API, and the wiring.
 
-mod batch;
+mod compaction;
 mod config;
+mod constants;
 mod error;
-mod file;
+mod flush;
 mod forest;
 mod format;
-mod head;
-mod home;
-mod outline;
+mod gc;
+mod inspect;
+mod manifest;
 mod read;
-mod rows;
+mod resources;
+mod row_cache;
+mod sst;
 mod tree;
+mod tree_inner;
 mod version;
-mod warmer;
-mod write;
+mod warm;
+mod writer;
 
-pub use crate::batch::UnflushedBatch;
 pub use crate::config::{Config, Warmth};
+pub use crate::constants::LATE_PUT_WINDOW;
 pub use crate::error::Error;
-pub use crate::forest::{Allowance, FileCache, Forest, Hits, LATE_PUT_WINDOW, ReadMemory};
-pub use crate::head::PartitionMeta;
-pub use crate::home::{job_of, partition_of};
-pub use crate::outline::{FileSummary, ManifestSummary};
-pub use crate::read::{Get, RangeRead, Row, SoundFiles, View};
+pub use crate::forest::Forest;
+pub use crate::format::{PartitionMeta, Row, job_of, partition_of};
+pub use crate::inspect::{FileSummary, ManifestSummary};
+pub use crate::manifest::ManifestUpdate;
+pub use crate::read::{Get, RangeRead, SoundFiles, View};
+pub use crate::resources::{Allowance, FileCache, Hits, ReadMemory};
 pub use crate::tree::Tree;
-pub use crate::write::{ManifestUpdate, Writer};
+pub use crate::version::UnflushedBatch;
+pub use crate::writer::Writer;

@@ -3,7 +3,7 @@
 //! ```text
 //! row:    written u64, key length u16 (top bit: a tombstone), key, value
 //! block:  rows, the start of each u16, their count u16
-//! packed: the block in lz4 or as it is, its length u32 (0: as it is), seal
+//! packed: the block in lz4 or as it is, its length u32 (0: as it is), checksum
 //! ```
 //!
 //! Keys are whole, so rows are searched, read backwards and handed out without copying. What they
@@ -13,8 +13,9 @@ use bytes::Bytes;
 use lz4::block::{compress_bound, compress_to_buffer, decompress_to_buffer};
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp};
 
-use super::seal::{seal, unseal};
-use super::{FileInfo, Place};
+use super::checksum::{append_checksum, verify_checksum};
+use super::index::BlockHandle;
+use super::sst_meta::SstMeta;
 use crate::error::Problem;
 
 /// A block is closed at this size at the latest, so that every row's start fits 16 bits.
@@ -122,23 +123,29 @@ impl Block {
     }
 }
 
-/// A block as it is in a file, with its seal checked and removed.
+/// A block as it is in a file, with its checksum checked and removed.
 #[derive(Clone)]
-pub struct Packed(Bytes);
+pub struct PackedBlock(Bytes);
 
-impl Packed {
-    pub fn check(mut sealed: Bytes, seed: u32) -> Result<Self, Problem> {
-        sealed.truncate(unseal(&sealed, seed)?.len());
-        Ok(Self(sealed))
+impl PackedBlock {
+    pub fn check(mut checksummed: Bytes, seed: u32) -> Result<Self, Problem> {
+        checksummed.truncate(verify_checksum(&checksummed, seed)?.len());
+        Ok(Self(checksummed))
     }
 
-    /// The block at `place`, out of `bytes`, which begin at `start` in its file and include it.
-    pub fn cut(info: &FileInfo, place: Place, bytes: &Bytes, start: u32) -> Result<Self, Problem> {
-        let sealed = bytes.slice((place.start - start) as usize..(place.end - start) as usize);
-        Self::check(sealed, info.id().seed(place.start))
+    /// The block at `handle`, out of `bytes`, which begin at `start` in its file and include it.
+    pub fn cut(
+        meta: &SstMeta,
+        handle: BlockHandle,
+        bytes: &Bytes,
+        start: u32,
+    ) -> Result<Self, Problem> {
+        let checksummed =
+            bytes.slice((handle.start - start) as usize..(handle.end - start) as usize);
+        Self::check(checksummed, meta.id().seed(handle.start))
     }
 
-    /// What [`Packed::unpack`] allocates.
+    /// What [`PackedBlock::unpack`] allocates.
     pub fn unpacked_bytes(&self) -> u64 {
         let length = self.0.last_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
         (if length == 0 { self.0.len() } else { length.min(MAX_BLOCK_BYTES) }) as u64
@@ -203,7 +210,7 @@ impl BlockBuilder {
         let start = out.len();
         out.extend_from_slice(payload);
         out.extend_from_slice(&length.to_le_bytes());
-        seal(out, start, seed);
+        append_checksum(out, start, seed);
         let block = keep.then(|| Block { bytes: Bytes::copy_from_slice(&self.rows), table });
         self.rows.clear();
         block

@@ -7,9 +7,8 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{ChangelogId, Epoch, Generation, LogEpoch};
 
-use super::manifest::sealed;
-use super::seal::unseal;
-use crate::PartitionMeta;
+use super::checksum::{encode_with_checksum, verify_checksum};
+use super::partition_meta::PartitionMeta;
 
 const SEED: u32 = u32::from_le_bytes(*b"fenc");
 
@@ -35,44 +34,46 @@ struct StoredFence {
     owned: bool,
     #[prost(bytes = "bytes", tag = 5)]
     changelog: Bytes,
-    /// Lets a writer whose answer was lost tell its own write from a rival's.
+    /// Lets a writer whose response was lost tell its own write from a rival's.
     #[prost(fixed64, tag = 6)]
     nonce: u64,
 }
 
 impl Fence {
-    pub fn new(generation: Generation, head: Option<&PartitionMeta>) -> Self {
+    pub fn new(generation: Generation, meta: Option<&PartitionMeta>) -> Self {
         let PartitionMeta { epoch, log_epoch, owned, changelog, .. } =
-            head.cloned().unwrap_or_default();
+            meta.cloned().unwrap_or_default();
         Self { generation, epoch, log_epoch, owned, changelog: changelog.bytes().clone() }
     }
 
-    /// The head of a manifest of `generation`, with every epoch that it has forgotten fenced off.
+    /// `meta`, from a manifest of `generation`, with its epochs raised past all that this fence has
+    /// seen.
     ///
-    /// The fence is also ahead if an open or a drop wrote it, and never got to write the manifest.
-    /// That fences nobody who was not about to be, and the open may be sent again. A later
-    /// generation has seen to that case, or never heard of it, and so takes no notice of the fence.
+    /// The fence is also ahead if an open or a drop wrote it, and then failed to write the
+    /// manifest. Raising then fences only an owner that was about to be fenced, and the open may be
+    /// sent again. A manifest of a later generation has already been raised, or never saw that
+    /// write, so it ignores the fence.
     pub fn raise(
         &self,
         generation: Generation,
-        head: Option<PartitionMeta>,
+        meta: Option<PartitionMeta>,
     ) -> Option<PartitionMeta> {
-        let epoch = head.as_ref().map_or(Epoch::ZERO, |head| head.epoch);
+        let epoch = meta.as_ref().map_or(Epoch::ZERO, |meta| meta.epoch);
         if self.generation < generation || self.epoch <= epoch {
-            return head;
+            return meta;
         }
-        let mut head = head.unwrap_or(PartitionMeta { dropped: true, ..PartitionMeta::default() });
-        head.epoch = self.epoch.next();
-        if !head.exists() {
+        let mut meta = meta.unwrap_or(PartitionMeta { dropped: true, ..PartitionMeta::default() });
+        meta.epoch = self.epoch.next();
+        if !meta.exists() {
             // A tombstone refuses its own log epoch too.
             let refused = |last: LogEpoch| last.0.checked_sub(self.owned.into()).map(LogEpoch);
-            head.log_epoch = self.log_epoch.and_then(refused);
-            head.changelog = ChangelogId::new(&self.changelog).unwrap_or_default();
-        } else if *head.changelog.bytes() == self.changelog {
-            head.log_epoch = head.log_epoch.max(self.log_epoch);
-            head.owned |= self.owned;
+            meta.log_epoch = self.log_epoch.and_then(refused);
+            meta.changelog = ChangelogId::new(&self.changelog).unwrap_or_default();
+        } else if *meta.changelog.bytes() == self.changelog {
+            meta.log_epoch = meta.log_epoch.max(self.log_epoch);
+            meta.owned |= self.owned;
         }
-        Some(head)
+        Some(meta)
     }
 
     pub fn encode(&self, nonce: u64) -> Bytes {
@@ -84,12 +85,12 @@ impl Fence {
             changelog: self.changelog.clone(),
             nonce,
         };
-        sealed(&stored, SEED)
+        encode_with_checksum(&stored, SEED)
     }
 
     /// `None` if it is corrupt.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
-        let stored = StoredFence::decode(unseal(bytes, SEED).ok()?).ok()?;
+        let stored = StoredFence::decode(verify_checksum(bytes, SEED).ok()?).ok()?;
         Some(Self {
             generation: Generation(stored.generation),
             epoch: Epoch(stored.epoch),

@@ -111,7 +111,7 @@ impl Filter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::key::hash;
+    use crate::format::abbreviated_key::hash;
 
     #[test]
     fn a_filter_of_any_size_holds_its_hashes_and_few_others_even_if_they_repeat() {

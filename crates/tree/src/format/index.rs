@@ -11,20 +11,20 @@ use std::ops::Range;
 use prost::encoding::{decode_varint, encode_varint};
 use smallvec::SmallVec;
 
-use super::key::{shared_bytes, suffix};
+use super::abbreviated_key::{shared_bytes, suffix};
 use crate::error::Problem;
 
 const GROUP_BLOCKS: u32 = 16;
 
 /// Where a block is in its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct BlockHandle {
     pub number: u32,
     pub start: u32,
     pub end: u32,
 }
 
-impl Place {
+impl BlockHandle {
     pub fn range(&self) -> Range<u64> {
         self.start.into()..self.end.into()
     }
@@ -125,38 +125,38 @@ impl Index {
         self.blocks
     }
 
-    /// The only block that can hold `key`. No block before it holds a higher key.
-    pub fn block_of(&self, key: &[u8]) -> Place {
+    /// The only block that can contain `key`. No block before it holds a higher key.
+    pub fn block_of(&self, key: &[u8]) -> BlockHandle {
         self.search(key, Ordering::is_le)
     }
 
-    /// The last block that can hold a key below `end`.
-    pub fn block_below(&self, end: Option<&[u8]>) -> Place {
-        end.map_or_else(|| self.place(self.blocks - 1), |end| self.search(end, Ordering::is_lt))
+    /// The last block that can contain a key below `end`.
+    pub fn block_below(&self, end: Option<&[u8]>) -> BlockHandle {
+        end.map_or_else(|| self.handle(self.blocks - 1), |end| self.search(end, Ordering::is_lt))
     }
 
-    pub fn place(&self, number: u32) -> Place {
-        self.places(number).next().expect("there is no such block")
+    pub fn handle(&self, number: u32) -> BlockHandle {
+        self.handles(number).next().expect("there is no such block")
     }
 
     /// The blocks from `number` on.
-    pub fn places(&self, number: u32) -> impl Iterator<Item = Place> {
+    pub fn handles(&self, number: u32) -> impl Iterator<Item = BlockHandle> {
         let group = (number / GROUP_BLOCKS) as usize;
-        self.walk(group).map(|(_, place)| place).skip((number % GROUP_BLOCKS) as usize)
+        self.entries_from(group).map(|(_, handle)| handle).skip((number % GROUP_BLOCKS) as usize)
     }
 
     /// The last block whose separator compares with `key` as `fits` wants, or else the first.
-    fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> Place {
+    fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> BlockHandle {
         let has_stem = shared_bytes(key, &self.stem) == self.stem.len();
         let lead = has_stem.then(|| lead(key, self.stem.len()));
         let group = self.groups[1..].partition_point(|group| {
             let order = lead.map_or(Ordering::Equal, |lead| group.lead.cmp(&lead));
             fits(order.then_with(|| group.first(&self.entries).cmp(key)))
         });
-        let mut entries = self.walk(group).take(GROUP_BLOCKS as usize);
+        let mut entries = self.entries_from(group).take(GROUP_BLOCKS as usize);
         let (first, mut found) = entries.next().expect("no group is empty");
         let mut matched_bytes = shared_bytes(first.rest, key);
-        for (separator, place) in entries {
+        for (separator, handle) in entries {
             // One that shares more keeps the byte that put its predecessor below the key.
             if separator.shared_bytes <= matched_bytes {
                 let key = &key[separator.shared_bytes..];
@@ -166,19 +166,19 @@ impl Index {
                 }
                 matched_bytes = separator.shared_bytes + same_bytes;
             }
-            found = place;
+            found = handle;
         }
         found
     }
 
-    fn walk(&self, group: usize) -> impl Iterator<Item = (Separator<'_>, Place)> {
+    fn entries_from(&self, group: usize) -> impl Iterator<Item = (Separator<'_>, BlockHandle)> {
         let mut rest = &self.entries[self.groups[group].entry as usize..];
         let mut end = self.groups[group].block_start;
         (group as u32 * GROUP_BLOCKS..self.blocks).map(move |number| {
             let separator = Separator::take(&mut rest).expect("the index was checked");
             let start = end;
             end += separator.block_bytes;
-            (separator, Place { number, start, end })
+            (separator, BlockHandle { number, start, end })
         })
     }
 }
@@ -236,9 +236,9 @@ mod tests {
             }
             let index = Index::parse(&builder.finish(), 200 * keys.len() as u32).unwrap();
             for (number, key) in (0..).zip(&keys) {
-                let place = Place { number, start: 200 * number, end: 200 * number + 200 };
-                prop_assert_eq!(index.block_of(key), place);
-                prop_assert_eq!(index.place(number), place);
+                let handle = BlockHandle { number, start: 200 * number, end: 200 * number + 200 };
+                prop_assert_eq!(index.block_of(key), handle);
+                prop_assert_eq!(index.handle(number), handle);
             }
             let below = keys.partition_point(|key| *key < probe) as u32;
             for found in [index.block_of(&probe), index.block_below(Some(&probe))] {

@@ -1,12 +1,12 @@
 //! Which manifests a manifest descends from, as in PostgreSQL's timeline history.
 //!
-//! Counters cannot tell that: once an operator restores an older manifest, versions and editions are
-//! used again for other contents. But one claim's versions form a line, so a claim and a version
-//! name one manifest for ever.
+//! Counters cannot tell that: once an operator restores an older manifest, versions and flush ids
+//! are used again for other contents. But one claim's versions form a line, so a claim and a
+//! version name one manifest for ever.
 
 use tidemark_protocol::Generation;
 
-/// A copy that has missed more claims than this starts cold.
+/// A replica that has missed more claims than this starts cold.
 const MAX_CLAIMS: usize = 8;
 
 /// The last claims that led to a manifest, oldest first.
@@ -40,7 +40,8 @@ impl Lineage {
         Self([kept, &[Claim { id, first_version }]].concat())
     }
 
-    /// Whether this lineage, up to `version`, has the manifest of lineage `other` at `other_version`.
+    /// Whether this lineage, up to `version`, has the manifest of lineage `other` at
+    /// `other_version`.
     pub fn contains(&self, version: u64, other: &Self, other_version: u64) -> bool {
         let is_others = |claim: &Claim| other.0.last().is_some_and(|last| last.id == claim.id);
         self.0.iter().rposition(is_others).is_some_and(|index| match self.0.get(index + 1) {

@@ -1,4 +1,4 @@
-//! The one object that says what a partition is: a sealed protocol buffer.
+//! The manifest: a checksummed protocol buffer that lists a partition's runs, offsets and epochs.
 
 use bytes::Bytes;
 use prost::Message;
@@ -7,38 +7,39 @@ use tidemark_protocol::{
     Settings, Timestamp, wire,
 };
 
-use super::FileInfo;
+use super::checksum::{encode_with_checksum, verify_checksum};
 use super::lineage::{Claim, Lineage};
-use super::seal::{seal, unseal};
-use crate::PartitionMeta;
+use super::partition_meta::PartitionMeta;
+use super::sst_meta::SstMeta;
 use crate::error::Problem;
 
-/// No manifest has more runs, whatever the debt.
+/// No manifest has more runs, whatever the compaction debt.
 pub const MAX_RUNS: usize = 12;
 const MANIFEST_FORMAT: u32 = 1;
 pub const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
 const UPDATE_SEED: u32 = u32::from_le_bytes(*b"news");
 const MALFORMED: Problem = "it is malformed";
 
-/// Stands for a state of the rows and the head: it is the version of the manifest that published
-/// them. Claims and compactions keep it.
+/// Identifies a state of the rows and the [`PartitionMeta`]: it is the version of the manifest that
+/// published them. Claims and compactions leave it unchanged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Edition(pub u64);
+pub struct FlushId(pub u64);
 
-/// A partition's files and head.
+/// A partition's files and its [`PartitionMeta`].
 #[derive(Default)]
 pub struct Manifest {
     pub generation: Generation,
-    /// Rises with every swap.
+    /// Rises with every commit.
     pub version: u64,
     pub lineage: Lineage,
-    /// `None` if nothing has been published yet, and the manifest only vouches for uploads.
-    pub head: Option<PartitionMeta>,
+    /// `None` if nothing has been published yet. Such a manifest only shows that uploads are no
+    /// corruption.
+    pub meta: Option<PartitionMeta>,
     /// Oldest first.
     pub runs: Vec<RunInfo>,
-    pub edition: Edition,
-    /// The last edition whose tombstones a compaction may have dropped, along with the rows they hid.
-    pub purged: Edition,
+    pub flush_id: FlushId,
+    /// The last flush whose tombstones a compaction may have dropped, along with the rows they hid.
+    pub purged: FlushId,
     pub hot_set: Option<HotSetInfo>,
 }
 
@@ -47,24 +48,24 @@ pub struct Manifest {
 pub struct RunInfo {
     /// In key order.
     #[prost(message, repeated, tag = 1)]
-    pub files: Vec<FileInfo>,
+    pub files: Vec<SstMeta>,
     /// How many rows the compaction that made it dropped for newer ones.
     #[prost(uint64, tag = 2)]
     pub replaced_rows: u64,
-    /// The last edition of which it has changes.
+    /// The last flush whose changes it contains.
     #[prost(uint64, tag = 3)]
-    pub edition: u64,
+    pub flush_id: u64,
 }
 
 #[derive(Message)]
 #[prost(skip_debug)]
 pub struct HotSetInfo {
-    /// What its answers are right for.
+    /// The flush as of which its entries are valid.
     #[prost(uint64, tag = 1)]
-    pub edition: u64,
-    /// These have no metadata and no bounds.
+    pub flush_id: u64,
+    /// These have no index, no filters and no key bounds.
     #[prost(message, repeated, tag = 2)]
-    pub parts: Vec<FileInfo>,
+    pub parts: Vec<SstMeta>,
 }
 
 #[derive(Message)]
@@ -78,15 +79,15 @@ struct StoredManifest {
     generation: u64,
     #[prost(uint64, tag = 4)]
     version: u64,
-    /// Lets a writer whose answer was lost tell its own write from a rival's.
+    /// Lets a writer whose response was lost tell its own write from a rival's.
     #[prost(fixed64, tag = 5)]
     nonce: u64,
     #[prost(message, optional, tag = 6)]
-    head: Option<StoredMeta>,
+    meta: Option<StoredMeta>,
     #[prost(message, repeated, tag = 7)]
     runs: Vec<RunInfo>,
     #[prost(uint64, tag = 8)]
-    edition: u64,
+    flush_id: u64,
     #[prost(message, optional, tag = 9)]
     hot_set: Option<HotSetInfo>,
     #[prost(uint64, tag = 10)]
@@ -127,7 +128,7 @@ struct StoredMeta {
 
 impl Manifest {
     /// The files of its runs, and then the parts of its hot set.
-    pub fn files(&self) -> impl Iterator<Item = &FileInfo> {
+    pub fn files(&self) -> impl Iterator<Item = &SstMeta> {
         let parts = self.hot_set.iter().flat_map(|hot_set| &hot_set.parts);
         self.runs.iter().flat_map(|run| &run.files).chain(parts)
     }
@@ -144,19 +145,19 @@ impl Manifest {
             generation: self.generation.0,
             version: self.version,
             nonce,
-            head: self.head.map(StoredMeta::new),
+            meta: self.meta.map(StoredMeta::new),
             runs: self.runs,
-            edition: self.edition.0,
+            flush_id: self.flush_id.0,
             purged: self.purged.0,
             hot_set: self.hot_set,
             claims: self.lineage.into_claims(),
         };
-        sealed(&stored, MANIFEST_SEED)
+        encode_with_checksum(&stored, MANIFEST_SEED)
     }
 
     pub fn parse(bytes: &[u8], partition: &PartitionId) -> Result<Self, Problem> {
-        let stored =
-            StoredManifest::decode(unseal(bytes, MANIFEST_SEED)?).map_err(|_| MALFORMED)?;
+        let stored = StoredManifest::decode(verify_checksum(bytes, MANIFEST_SEED)?)
+            .map_err(|_| MALFORMED)?;
         if stored.format != MANIFEST_FORMAT {
             return Err("its format is unknown to this version of Tidemark");
         }
@@ -168,10 +169,10 @@ impl Manifest {
             generation: Generation(stored.generation),
             version: stored.version,
             lineage: Lineage::parse(stored.claims, Generation(stored.generation)),
-            head: stored.head.map(StoredMeta::parse).transpose()?,
+            meta: stored.meta.map(StoredMeta::parse).transpose()?,
             runs: stored.runs,
-            edition: Edition(stored.edition),
-            purged: Edition(stored.purged),
+            flush_id: FlushId(stored.flush_id),
+            purged: FlushId(stored.purged),
             hot_set: stored.hot_set,
         })
     }
@@ -185,30 +186,23 @@ fn check(runs: &[RunInfo]) -> Result<(), Problem> {
     (runs.len() <= MAX_RUNS && runs.iter().all(is_sorted)).then_some(()).ok_or(MALFORMED)
 }
 
-pub(super) fn sealed(message: &impl Message, seed: u32) -> Bytes {
-    let mut bytes = message.encode_to_vec();
-    bytes.reserve_exact(size_of::<u32>());
-    seal(&mut bytes, 0, seed);
-    bytes.into()
-}
-
 impl StoredMeta {
-    fn new(head: PartitionMeta) -> Self {
-        let (prefix_bytes, escaped_prefix) = head.settings.prefix.to_fields();
+    fn new(meta: PartitionMeta) -> Self {
+        let (prefix_bytes, escaped_prefix) = meta.settings.prefix.to_fields();
         Self {
-            incarnation: head.incarnation.0,
-            dropped: head.dropped,
-            epoch: head.epoch.0,
-            log_epoch: head.log_epoch.map(|epoch| epoch.0),
-            owned: head.owned,
-            changelog: head.changelog.bytes().clone(),
-            retention_ms: head.settings.retention_ms,
+            incarnation: meta.incarnation.0,
+            dropped: meta.dropped,
+            epoch: meta.epoch.0,
+            log_epoch: meta.log_epoch.map(|epoch| epoch.0),
+            owned: meta.owned,
+            changelog: meta.changelog.bytes().clone(),
+            retention_ms: meta.settings.retention_ms,
             prefix_bytes,
             escaped_prefix,
-            offset: head.offset.0,
-            stream_time: head.stream_time.0,
-            ready_at: head.ready_at.0,
-            ceiling: head.ceiling.map(Ceiling::into),
+            offset: meta.offset.0,
+            stream_time: meta.stream_time.0,
+            ready_at: meta.ready_at.0,
+            ceiling: meta.ceiling.map(Ceiling::into),
         }
     }
 
@@ -236,23 +230,23 @@ impl StoredMeta {
 #[derive(Message)]
 #[prost(skip_debug)]
 pub struct StoredManifestUpdate {
-    /// The bytes that it last swapped in.
+    /// The bytes that it last committed.
     #[prost(bytes = "bytes", tag = 1)]
     pub manifest: Bytes,
     /// What its running compactions have uploaded so far.
     #[prost(message, repeated, tag = 2)]
-    pub upcoming: Vec<FileInfo>,
-    /// How many blocks its reads have lately needed that were not in memory, in a minute.
+    pub upcoming: Vec<SstMeta>,
+    /// About how many of its block reads in the last minute missed the block cache.
     #[prost(uint64, tag = 3)]
     pub heat: u64,
 }
 
 impl StoredManifestUpdate {
     pub fn to_bytes(&self) -> Bytes {
-        sealed(self, UPDATE_SEED)
+        encode_with_checksum(self, UPDATE_SEED)
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self, Problem> {
-        Self::decode(unseal(bytes, UPDATE_SEED)?).map_err(|_| MALFORMED)
+        Self::decode(verify_checksum(bytes, UPDATE_SEED)?).map_err(|_| MALFORMED)
     }
 }

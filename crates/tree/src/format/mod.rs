@@ -1,43 +1,51 @@
-//! The bytes of files and manifests.
+//! The bytes of SSTs and manifests, and their paths. No I/O.
 //!
-//! A file is its blocks, then its metadata (index and filters) in one piece. It has no footer: the
-//! manifest says where the metadata starts. Numbers are little-endian.
+//! An SST is its blocks, and then its index and filters in one piece. It has no footer: the manifest
+//! says where that piece starts. Numbers are little-endian.
 
+pub(crate) mod abbreviated_key;
 mod block;
-mod builder;
+mod checksum;
 mod fence;
 mod filter;
 mod hot_set;
 mod index;
-mod info;
-pub(crate) mod key;
+mod index_filter;
 mod lineage;
 mod manifest;
-mod metadata;
-mod seal;
+mod page;
+mod partition_meta;
+mod paths;
+mod sst_builder;
+mod sst_meta;
 #[cfg(test)]
 mod tests;
 
 use bytes::Bytes;
 
-pub(crate) use self::block::{Block, Entry, Packed};
-pub(crate) use self::builder::{Built, FileBuilder};
+pub(crate) use self::block::{Block, Entry, PackedBlock};
 pub(crate) use self::fence::Fence;
-pub(crate) use self::hot_set::{HotPart, StoredAnswer};
-pub(crate) use self::index::Place;
-pub(crate) use self::info::{FileId, FileInfo};
+pub(crate) use self::hot_set::{HotSetPart, StoredEntry};
+pub(crate) use self::index::BlockHandle;
+pub(crate) use self::index_filter::IndexFilter;
 pub(crate) use self::lineage::Lineage;
 pub(crate) use self::manifest::{
-    Edition, HotSetInfo, MAX_RUNS, Manifest, RunInfo, StoredManifestUpdate,
+    FlushId, HotSetInfo, MAX_RUNS, Manifest, RunInfo, StoredManifestUpdate,
 };
-pub(crate) use self::metadata::Metadata;
+pub(crate) use self::page::PageBuilder;
+pub use self::page::Row;
+pub use self::partition_meta::PartitionMeta;
+pub(crate) use self::paths::{MANIFESTS, Paths};
+pub use self::paths::{job_of, partition_of};
+pub(crate) use self::sst_builder::{BuiltSst, SstBuilder};
+pub(crate) use self::sst_meta::{SstId, SstMeta};
 use crate::error::Problem;
 
-/// Checks all the bytes of a run's file, or of a hot set's part.
-pub(crate) fn verify_file(info: &FileInfo, bytes: &Bytes) -> Result<(), Problem> {
-    if info.has_blocks() {
-        Metadata::verify(info, bytes)
+/// Checks all the bytes of an SST, or of a hot set's part.
+pub(crate) fn verify_file(meta: &SstMeta, bytes: &Bytes) -> Result<(), Problem> {
+    if meta.has_blocks() {
+        IndexFilter::verify(meta, bytes)
     } else {
-        HotPart::parse(info, bytes).map(drop)
+        HotSetPart::parse(meta, bytes).map(drop)
     }
 }

@@ -1,4 +1,4 @@
-//! Looks a key up: in the unflushed batches, the cache of rows, and then the runs that may have it.
+//! Looks a key up: in the unflushed batches, the row cache, and then the runs that may have it.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,16 +7,17 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::join_all;
 
+use super::filter_probe::{RunSet, Several, probe_filters};
 use super::layers::{Layer, Layers};
-use super::sieve::{RunSet, Several, sift};
-use super::{Row, View};
-use crate::file::{File, Resident};
-use crate::forest::{Allowance, ReadMemory, Urgency};
-use crate::format::{Entry, key};
-use crate::rows::{Answer, Question};
-use crate::{Error, UnflushedBatch};
+use super::view::View;
+use crate::error::Error;
+use crate::format::{Entry, Row, abbreviated_key};
+use crate::resources::{Allowance, Priority, ReadMemory};
+use crate::row_cache::{CacheEntry, CacheKey};
+use crate::sst::{LoadedIndex, Sst};
+use crate::version::UnflushedBatch;
 
-/// A key of which it is known which runs may have it.
+/// A point read whose filters have been probed.
 pub struct Get<'a> {
     view: &'a View,
     key: &'a Bytes,
@@ -28,7 +29,7 @@ impl View {
     /// One row, unless it is absent, deleted or expired.
     pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
         let get = self.gets([key]).next().expect("there is one for each key");
-        get.row(ReadMemory::new(&self.version.home.forest.reads).allowance(true)).await
+        get.row(ReadMemory::new(&self.version.io.resources.reads).allowance(true)).await
     }
 
     /// Begins to look up each of `keys`. Together that costs far less than one by one.
@@ -36,20 +37,21 @@ impl View {
         &'a self,
         keys: impl IntoIterator<Item = &'a Bytes>,
     ) -> impl Iterator<Item = Get<'a>> {
-        let keys: Several<_> = keys.into_iter().map(|key| (key, key::hash(key))).collect();
+        let keys: Several<_> =
+            keys.into_iter().map(|key| (key, abbreviated_key::hash(key))).collect();
         if !keys.is_empty() {
             self.version.rows.note_get();
         }
-        let sets = sift(
+        let sets = probe_filters(
             &self.version.runs,
             &keys,
             |run, (key, _)| run.files_for(key),
-            |_, metadata, &(_, hash)| metadata.may_hold_key(hash),
+            |_, index_filter, &(_, hash)| index_filter.may_hold_key(hash),
         );
         keys.into_iter().zip(sets).map(|((key, hash), runs)| Get { view: self, key, hash, runs })
     }
 
-    /// What `found` makes of the key's youngest row or tombstone, and of what that is a slice of.
+    /// Applies `found` to the key's youngest row or tombstone, and to the buffer that contains it.
     async fn search<T>(
         &self,
         batches: &[UnflushedBatch],
@@ -63,28 +65,29 @@ impl View {
         for layer in Layers::new(batches, &runs) {
             let run = match layer {
                 Layer::Run(run) => run,
-                Layer::Held(held) => match held.find(key) {
-                    Some(entry) => return Ok(Some(found(entry, held.bytes()))),
+                Layer::Batch(batch) => match batch.find(key) {
+                    Some(entry) => return Ok(Some(found(entry, batch.bytes()))),
                     None => continue,
                 },
             };
             for file in run.files_for(key) {
-                if file.info.expired(settings, self.now) {
+                if file.meta.expired(settings, self.now) {
                     continue;
                 }
-                let locate = |metadata: &Arc<Resident>| metadata.locate(&file.info, key, hash);
-                let located = file.metadata().as_ref().map(locate);
+                let locate =
+                    |index_filter: &Arc<LoadedIndex>| index_filter.locate(&file.meta, key, hash);
+                let located = file.index_filter().as_ref().map(locate);
                 let located = match located {
                     Some(located) => located,
-                    None => locate(&Box::pin(self.load_metadata(file, key)).await?),
+                    None => locate(&Box::pin(self.load_index_filter(file, key)).await?),
                 };
-                let Some(place) = located else { continue };
-                let (block, loan) = match file.block(place.number) {
-                    // The cache may let go of it before the reply does.
+                let Some(handle) = located else { continue };
+                let (block, loan) = match file.block(handle.number) {
+                    // The block cache may evict it while the reply still uses it.
                     Some(block) => {
                         allowance.borrow(block.size_bytes()).await.map(|it| (block, it))?
                     }
-                    None => file.load_block(place, allowance).await?,
+                    None => file.load_block(handle, allowance).await?,
                 };
                 if let Some(entry) = block.find(key) {
                     allowance.keep(loan);
@@ -96,11 +99,15 @@ impl View {
     }
 
     /// Loads what the other runs need for `key` at the same time, so that a cold get waits once.
-    async fn load_metadata(&self, file: &Arc<File>, key: &[u8]) -> Result<Arc<Resident>, Error> {
-        let mut loads = vec![file.load_metadata(Urgency::Read)];
+    async fn load_index_filter(
+        &self,
+        file: &Arc<Sst>,
+        key: &[u8],
+    ) -> Result<Arc<LoadedIndex>, Error> {
+        let mut loads = vec![file.load_index_filter(Priority::Read)];
         for run in &self.version.runs {
-            let other = run.files_for(key).next().filter(|other| !other.has_metadata());
-            loads.extend(other.map(|other| other.load_metadata(Urgency::Read)));
+            let other = run.files_for(key).next().filter(|other| !other.has_index_filter());
+            loads.extend(other.map(|other| other.load_index_filter(Priority::Read)));
         }
         join_all(loads).await.swap_remove(0)
     }
@@ -133,21 +140,21 @@ impl Get<'_> {
         {
             return Ok(found);
         }
-        let (rows, question) = (&version.rows, Question::row(hash));
-        let cached = |answer: Answer| {
-            let (entry, bytes) = answer.is_of(key).then(|| answer.entry())?;
+        let (rows, cache_key) = (&version.rows, CacheKey::row(hash));
+        let cached = |found: CacheEntry| {
+            let (entry, bytes) = found.is_of(key).then(|| found.row())?;
             Some(row(entry, bytes))
         };
         // An absent key is not kept, since the filters answer for it.
         let keep = |entry: Entry<'_>, bytes: &Bytes| {
             // An expired row may not be the youngest: files that have expired are passed over.
             if !settings.expired(entry.written, now) {
-                rows.admit(question, version.edition, || Answer::of_row(entry));
+                rows.admit(cache_key, version.flush_id, || CacheEntry::of_row(entry));
             }
             row(entry, bytes)
         };
         let read =
             pin!(view.search(&[], runs, (key, hash), allowance, keep).map_ok(Option::flatten));
-        view.cached_or(question, cached, read).await
+        view.cached_or(cache_key, cached, read).await
     }
 }

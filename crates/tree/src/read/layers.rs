@@ -2,20 +2,18 @@
 
 use std::sync::Arc;
 
-use crate::UnflushedBatch;
-use crate::batch::{Contents, Held};
-use crate::version::Run;
+use crate::version::{Contents, MemoryBatch, Run, UnflushedBatch};
 
 /// Rows in key order, which hide those of older layers.
 pub enum Layer<'a> {
-    Held(&'a Held),
+    Batch(&'a MemoryBatch),
     Run(&'a Run),
 }
 
 /// Youngest first.
 pub struct Layers<'a, 'b> {
     batches: &'a [UnflushedBatch],
-    /// What is left of the batch at hand.
+    /// What is left of the current batch.
     spilled: &'a [Arc<Run>],
     runs: &'b [&'a Run],
 }
@@ -33,7 +31,7 @@ impl<'a> Iterator for Layers<'a, '_> {
     fn next(&mut self) -> Option<Layer<'a>> {
         while self.spilled.is_empty() {
             match self.batches.split_off_last().map(|batch| &*batch.0) {
-                Some(Contents::Held(held)) => return Some(Layer::Held(held)),
+                Some(Contents::InMemory(batch)) => return Some(Layer::Batch(batch)),
                 Some(Contents::Spilled { runs, .. }) => self.spilled = runs,
                 None => return self.runs.split_off_last().map(|run| Layer::Run(run)),
             }

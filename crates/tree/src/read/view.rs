@@ -3,23 +3,33 @@
 use std::pin::Pin;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_env::Pool;
 use tidemark_protocol::{Generation, Timestamp};
 
-use crate::file::File;
-use crate::forest::Counter;
-use crate::rows::{Answer, Question};
-use crate::version::Version;
-use crate::{Error, PartitionMeta, Tree, UnflushedBatch};
+use super::verify_cache::cache_agrees;
+use crate::constants::FILES_VERIFIED_AT_ONCE;
+use crate::error::Error;
+use crate::format::PartitionMeta;
+use crate::resources::Counter;
+use crate::row_cache::{CacheEntry, CacheKey, SuperVersion};
+use crate::sst::Sst;
+use crate::version::{UnflushedBatch, Version};
 
-const FILES_VERIFIED_AT_ONCE: usize = 4;
+/// Tells a read that cannot get an SST whether its view is merely too old.
+#[async_trait]
+pub trait OutdatedCheck: Send + Sync {
+    /// Whether storage has a manifest other than `version`, which does not name the SST at `path`.
+    async fn is_outdated(&self, version: &Version, path: &str) -> Result<bool, Error>;
+}
 
 /// A partition's state at one offset. While it lives, this node deletes none of its files.
 #[derive(Clone)]
 pub struct View {
-    pub(super) version: Arc<Version>,
+    pub(super) version: Arc<SuperVersion>,
+    outdated: Arc<dyn OutdatedCheck>,
     unflushed: Option<Arc<[UnflushedBatch]>>,
     pub(super) now: Timestamp,
 }
@@ -34,13 +44,17 @@ pub struct SoundFiles {
 }
 
 impl View {
-    pub(crate) fn of(version: Arc<Version>) -> Option<Self> {
-        Some(Self { now: version.head.as_ref()?.stream_time, version, unflushed: None })
+    pub(crate) fn of(
+        version: Arc<SuperVersion>,
+        outdated: &Arc<dyn OutdatedCheck>,
+    ) -> Option<Self> {
+        let now = version.meta.as_ref()?.stream_time;
+        Some(Self { version, outdated: outdated.clone(), unflushed: None, now })
     }
 
     /// What its manifest says.
     pub fn meta(&self) -> &PartitionMeta {
-        self.version.head.as_ref().expect("a view is of a published version")
+        self.version.meta.as_ref().expect("a view is of a published version")
     }
 
     /// The generation that wrote its manifest.
@@ -53,9 +67,10 @@ impl View {
         self.version.runs.len()
     }
 
-    /// Whether a compaction has swapped in a part of its output, so that younger runs repeat some rows.
+    /// Whether a compaction has committed a part of its output, so that younger runs repeat some
+    /// rows.
     pub fn is_half_compacted(&self) -> bool {
-        !self.version.runs.is_sorted_by(|older, younger| older.edition < younger.edition)
+        !self.version.runs.is_sorted_by(|older, younger| older.flush_id < younger.flush_id)
     }
 
     /// The paths of its files, the hot set's included.
@@ -70,12 +85,12 @@ impl View {
 
     /// The size of its files.
     pub fn stored_bytes(&self) -> u64 {
-        self.version.objects().map(|file| file.info.size_bytes()).sum()
+        self.version.objects().map(|file| file.meta.size_bytes()).sum()
     }
 
     /// The size of its indexes and filters, loaded or not.
     pub fn index_filter_bytes(&self) -> u64 {
-        self.version.objects().map(|file| u64::from(file.info.index_filter_bytes)).sum()
+        self.version.objects().map(|file| u64::from(file.meta.index_filter_bytes)).sum()
     }
 
     /// The state with `batches` on top, oldest first, and rows expiring as of `stream_time`.
@@ -83,17 +98,17 @@ impl View {
     pub fn with_unflushed(&self, batches: Vec<UnflushedBatch>, stream_time: Timestamp) -> Self {
         let unflushed = self.batches().iter().cloned().chain(batches).collect();
         let now = stream_time.max(self.now);
-        Self { version: self.version.clone(), unflushed: Some(unflushed), now }
+        Self { unflushed: Some(unflushed), now, ..self.clone() }
     }
 
-    /// Reads every file from object storage, past the caches, and checks all of it. A corrupt hot set
-    /// is no error, since nothing depends on it: it is not counted, and the primary drops it.
+    /// Reads every file from object storage, bypassing the caches, and checks all of it. A corrupt hot
+    /// set is no error, since nothing depends on it: it is not counted, and the primary drops it.
     pub async fn verify(&self) -> Result<SoundFiles, Error> {
-        let (home, mut sound) = (&self.version.home, SoundFiles::default());
+        let (io, mut sound) = (&self.version.io, SoundFiles::default());
         let files: Vec<_> = self.version.objects().cloned().collect();
-        let start = |file: &Arc<File>| {
+        let start = |file: &Arc<Sst>| {
             let file = file.clone();
-            home.forest.env.spawn_on(Pool::Compaction, async move { file.verify().await })
+            io.resources.env.spawn_on(Pool::Compaction, async move { file.verify().await })
         };
         for some in files.chunks(FILES_VERIFIED_AT_ONCE) {
             let checks: Vec<_> = some.iter().map(start).collect();
@@ -101,10 +116,10 @@ impl View {
                 match outcome {
                     Ok(()) => {
                         sound.files += 1;
-                        sound.bytes += file.info.size_bytes();
+                        sound.bytes += file.meta.size_bytes();
                     }
-                    Err(Error::Corrupt { .. }) if !file.info.has_blocks() => {
-                        home.lost_hot_part.send_replace(Some(file.info.id()));
+                    Err(Error::Corrupt { .. }) if !file.meta.has_blocks() => {
+                        io.stats.lost_hot_part.send_replace(Some(file.meta.id()));
                     }
                     Err(error) => return Err(self.explain(error).await),
                 }
@@ -113,49 +128,58 @@ impl View {
         Ok(sound)
     }
 
+    /// Checks each cached row and page that a read of this view could be given. If one is wrong,
+    /// the cache is emptied.
+    pub async fn verify_cache(&self) -> Result<(), Error> {
+        let version = &*self.version;
+        version.rows.warm_up.filled().await;
+        if cache_agrees(self).await? {
+            return Ok(());
+        }
+        version.rows.clear().await;
+        let cache = format!("(a node's cache of {})", version.io.paths.partition);
+        Err(Error::corrupt(&cache, "its rows differed from the files, and have been dropped"))
+    }
+
     pub(super) fn batches(&self) -> &[UnflushedBatch] {
         self.unflushed.as_deref().unwrap_or_default()
     }
 
-    /// Whether it is exactly its edition, with nothing on top.
+    /// Whether it is exactly what its manifest has, with nothing unflushed on top.
     pub(super) fn is_durable(&self) -> bool {
         self.batches().is_empty() && self.now == self.meta().stream_time
     }
 
-    /// What `cached` makes of the cache's answer, or else the result of `read`.
+    /// What `cached` makes of the cache's entry, or else the result of `read`.
     pub(super) async fn cached_or<T>(
         &self,
-        question: Question,
-        cached: impl Fn(Answer) -> Option<T>,
+        cache_key: CacheKey,
+        cached: impl Fn(CacheEntry) -> Option<T>,
         read: Pin<&mut impl Future<Output = Result<T, Error>>>,
     ) -> Result<T, Error> {
-        let Version { home, rows, edition, .. } = &*self.version;
-        let look = || rows.find(question, *edition).and_then(&cached);
+        let SuperVersion { version: Version { io, flush_id, .. }, rows } = &*self.version;
+        let look = || rows.find(cache_key, *flush_id).and_then(&cached);
         if let Some(found) = look() {
-            home.count(Counter::RowHits, 1);
+            io.stats.count(Counter::RowHits, 1);
             return Ok(found);
         }
-        home.count(Counter::RowMisses, 1);
-        if !rows.is_filling() {
+        io.stats.count(Counter::RowMisses, 1);
+        if !rows.warm_up.is_filling() {
             return read.await;
         }
         tokio::select! {
             biased;
             read = read => read,
-            Some(found) = rows.filled().map(|()| look()) => Ok(found),
+            Some(found) = rows.warm_up.filled().map(|()| look()) => Ok(found),
         }
     }
 
-    /// A bad file is damage only if the newest manifest still needs it.
+    /// A bad SST is corruption only if the newest manifest still names it.
     pub(super) async fn explain(&self, error: Error) -> Error {
         let Error::Corrupt { object, .. } = &error else { return error };
-        let needs = |newest: &Self| newest.version.files().any(|file| file.path == *object);
-        let position = |view: &Self| (view.version.generation, view.version.number);
-        match Tree::of(&self.version).refresh().await {
-            Ok(Some(newest)) if position(&newest) != position(self) && !needs(&newest) => {
-                Error::Outdated
-            }
-            Ok(_) => error,
+        match self.outdated.is_outdated(&self.version, object).await {
+            Ok(true) => Error::Outdated,
+            Ok(false) => error,
             Err(other) => other,
         }
     }

@@ -2,13 +2,13 @@
 
 mod caches;
 mod compactions;
-mod damage;
+mod corruption;
 mod fixture;
 mod late_uploads;
 mod model;
 mod primaries;
 mod restore;
 mod room;
-mod rows;
+mod row_cache;
 mod sizes;
 mod world;

@@ -1,0 +1,146 @@
+//! A k-way merge of runs into one, a few blocks at a time. An SST that overlaps no other input is
+//! reused as it is (a trivial move).
+//!
+//! A long compaction commits its output in stages, each replacing the SSTs of the oldest input that
+//! it has passed. The younger inputs stay whole until the end, and only repeat what the output has.
+//! So a tree never needs space for two copies of its oldest run.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use super::input::Input;
+use super::output::{Cause, DropRules, Output};
+use crate::constants::{MAX_CHUNKS_PER_SST, MAX_COMPACTION_STAGES, MIN_CHUNK_BYTES};
+use crate::error::Error;
+use crate::format::{Block, abbreviated_key};
+use crate::manifest::ManifestWriter;
+use crate::sst::Sst;
+use crate::version::Run;
+
+pub fn input_bytes(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.shape.bytes).sum()
+}
+
+/// An input at its next row.
+struct InputCursor {
+    /// Higher is younger.
+    rank: usize,
+    block: Block,
+    is_hot: bool,
+    row: usize,
+    lead: u128,
+}
+
+impl InputCursor {
+    fn new(rank: usize, (block, is_hot): (Block, bool)) -> Self {
+        Self { rank, lead: abbreviated_key::lead(block.key(0)), block, is_hot, row: 0 }
+    }
+
+    fn compare(&self, other: &Self) -> Ordering {
+        let whole = || self.block.key(self.row).cmp(other.block.key(other.row));
+        self.lead.cmp(&other.lead).then_with(whole)
+    }
+
+    /// Returns whether the block has another row.
+    fn step(&mut self) -> bool {
+        self.row += 1;
+        let has_more = self.row < self.block.rows();
+        if has_more {
+            self.lead = abbreviated_key::lead(self.block.key(self.row));
+        }
+        has_more
+    }
+}
+
+/// Sorts the last of `cursors` in. The lowest key comes last, and of equal ones the youngest.
+fn settle(cursors: &mut [InputCursor]) {
+    for index in (1..cursors.len()).rev() {
+        let (before, moving) = (&cursors[index - 1], &cursors[index]);
+        if moving.compare(before).then(before.rank.cmp(&moving.rank)).is_lt() {
+            break;
+        }
+        cursors.swap(index - 1, index);
+    }
+}
+
+/// One run with the youngest row of each key of `runs`, which are oldest first. `commit_stage` gets
+/// the SSTs that can replace the oldest run so far, unless a flush is the cause.
+pub async fn compact<F: Future<Output = Result<(), Error>>>(
+    manifest: &ManifestWriter,
+    runs: Vec<Arc<Run>>,
+    rules: &DropRules,
+    cause: Cause,
+    commit_stage: impl Fn(Vec<Arc<Sst>>) -> F,
+) -> Result<Option<Arc<Run>>, Error> {
+    let config = &manifest.io.resources.config;
+    let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
+    let mut output = Output::new(manifest, rules, cause, total_bytes);
+    let mut inputs = open(runs, rules, file_bytes, cause).await?;
+    let mut cursors = Vec::with_capacity(inputs.len());
+    for (rank, input) in inputs.iter_mut().enumerate() {
+        cursors.extend(input.next().await?.map(|block| InputCursor::new(rank, block)));
+        settle(&mut cursors);
+    }
+    let stage_bytes = (total_bytes / MAX_COMPACTION_STAGES).max(config.stage_files * file_bytes);
+    let mut stage_end_bytes = stage_bytes;
+    let (mut is_hidden, mut replaced_rows) = (false, 0);
+    while let Some((cursor, others)) = cursors.split_last_mut() {
+        let mut passed: &[_] = &[];
+        if cursor.row == 0 && !is_hidden {
+            let limit = others.last().map(|next| abbreviated_key::clip(next.block.key(next.row)));
+            passed = inputs[cursor.rank].pass(|file| {
+                limit.is_none_or(|limit| *file.meta.last < *limit) && output.can_adopt(file)
+            });
+        }
+        if passed.is_empty() {
+            replaced_rows += u64::from(is_hidden);
+            if !is_hidden && output.push(cursor.block.entry(cursor.row), cursor.is_hot) {
+                output.pause().await?;
+            }
+            is_hidden = others.last().is_some_and(|next| next.compare(cursor).is_eq());
+        } else {
+            output.adopt(passed).await?;
+            if cursor.rank > 0 {
+                // Another stage would name those files in two runs.
+                stage_end_bytes = u64::MAX;
+            }
+        }
+        if !passed.is_empty() || !cursor.step() {
+            let Some(block) = inputs[cursor.rank].next().await? else {
+                cursors.pop();
+                continue;
+            };
+            *cursor = InputCursor::new(cursor.rank, block);
+            if let (0, Cause::Compaction(_)) = (cursor.rank, cause)
+                && let Some(rest) = inputs[0].rest()
+                && output.written_bytes() >= stage_end_bytes
+            {
+                commit_stage([output.cut().await?, rest].concat()).await?;
+                stage_end_bytes = output.written_bytes() + stage_bytes;
+            }
+        }
+        settle(&mut cursors);
+    }
+    output.finish(replaced_rows).await
+}
+
+async fn open(
+    runs: Vec<Arc<Run>>,
+    rules: &DropRules,
+    file_bytes: u64,
+    cause: Cause,
+) -> Result<Vec<Input>, Error> {
+    let (total_bytes, mut inputs) = (input_bytes(&runs), Vec::with_capacity(runs.len()));
+    for run in runs {
+        // Each is read at a pace that follows its size, and so gets that share of the buffers.
+        let share = run.shape.bytes as f64 / total_bytes as f64;
+        let chunk_bytes = ((share * file_bytes as f64 / 3.0) as u64)
+            .max(file_bytes / MAX_CHUNKS_PER_SST)
+            .max(MIN_CHUNK_BYTES);
+        let wanted = |file: &Sst| !file.meta.expired(rules.settings, rules.now);
+        let mut input = Input::new(&run, wanted, chunk_bytes, cause.pool());
+        input.read_ahead().await?;
+        inputs.push(input);
+    }
+    Ok(inputs)
+}

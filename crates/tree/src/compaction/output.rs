@@ -1,0 +1,244 @@
+//! Cuts rows into SSTs, and sends each to storage and the caches while the next is built.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidemark_env::{Pool, Spawned, yield_now};
+use tidemark_protocol::{Settings, Timestamp};
+
+use crate::constants::{
+    BUFFERED_FILES, OUTPUT_BYTES_PER_YIELD, UNREAD_BLOCKS_PART, UPLOADS_AT_ONCE,
+};
+use crate::error::Error;
+use crate::format::{BuiltSst, Entry, PartitionMeta, SstBuilder, SstId, abbreviated_key};
+use crate::manifest::ManifestWriter;
+use crate::resources::{Charge, Counter, Purpose, Resources};
+use crate::sst::Sst;
+use crate::version::Run;
+
+/// Which rows a new run may drop.
+#[derive(Clone)]
+pub struct DropRules {
+    pub settings: Settings,
+    /// A row that has expired by then can go: the rows that it hides were written no later.
+    pub now: Timestamp,
+    /// All runs under the new one, if they are known. They can only lose keys while it is written.
+    pub older: Option<Vec<Arc<Run>>>,
+}
+
+impl DropRules {
+    pub fn new(meta: &PartitionMeta, older: Option<&[Arc<Run>]>) -> Self {
+        Self { settings: meta.settings, now: meta.stream_time, older: older.map(Vec::from) }
+    }
+
+    /// Whether the filters in memory show that a tombstone for `key` would hide nothing.
+    fn is_absent(&self, key: &[u8]) -> bool {
+        let (Some(older), hash) = (&self.older, abbreviated_key::hash(key)) else { return false };
+        let lacks = |file: &Arc<Sst>| {
+            (file.index_filter().as_ref())
+                .is_some_and(|it| it.locate(&file.meta, key, hash).is_none())
+        };
+        older.iter().rev().flat_map(|run| run.files_for(key)).all(lacks)
+    }
+}
+
+/// Why a run is written.
+#[derive(Clone, Copy)]
+pub enum Cause {
+    Flush,
+    /// A flush has to merge runs: spilled ones, or the youngest of a tree that is at its cap.
+    Overflow,
+    /// The compaction that has this number.
+    Compaction(u64),
+}
+
+impl Cause {
+    pub fn pool(self) -> Pool {
+        if let Self::Compaction(_) = self { Pool::Compaction } else { Pool::Flush }
+    }
+}
+
+pub struct Output<'a> {
+    manifest: &'a ManifestWriter,
+    rules: &'a DropRules,
+    cause: Cause,
+    expected_bytes: u64,
+    written_bytes: u64,
+    caches_hot_blocks: bool,
+    builder: Option<SstBuilder>,
+    step_bytes: usize,
+    /// How much of the current SST has been paid for in the compaction rate limit.
+    paced_bytes: usize,
+    uploads: VecDeque<Spawned<Result<Arc<Sst>, Error>>>,
+    files: Vec<Arc<Sst>>,
+    _buffers: Charge,
+}
+
+impl<'a> Output<'a> {
+    /// The memory that it takes to write a run from `input_bytes`: three files that are being
+    /// uploaded, up to two for reading, and the one that is being built. A flush reads nothing.
+    pub fn buffer_bytes(resources: &Resources, cause: Cause, input_bytes: u64) -> u64 {
+        let copies = if let Cause::Flush = cause { 1 } else { 2 };
+        (copies * input_bytes).min(BUFFERED_FILES * resources.config.file_bytes as u64)
+    }
+
+    pub fn new(
+        manifest: &'a ManifestWriter,
+        rules: &'a DropRules,
+        cause: Cause,
+        input_bytes: u64,
+    ) -> Self {
+        let resources = &manifest.io.resources;
+        Self {
+            manifest,
+            rules,
+            cause,
+            expected_bytes: input_bytes,
+            written_bytes: 0,
+            caches_hot_blocks: caches_hot_blocks(manifest),
+            builder: None,
+            step_bytes: 0,
+            paced_bytes: 0,
+            uploads: VecDeque::new(),
+            files: Vec::new(),
+            _buffers: resources
+                .memory
+                .charge(Purpose::Buffers, Self::buffer_bytes(resources, cause, input_bytes)),
+        }
+    }
+
+    /// Takes the next row in key order. Returns whether [`Output::pause`] is due.
+    pub fn push(&mut self, entry: Entry<'_>, is_hot: bool) -> bool {
+        let DropRules { settings, now, .. } = *self.rules;
+        self.step_bytes +=
+            size_of::<Entry>() + entry.key.len() + entry.value.map_or(0, <[u8]>::len);
+        if settings.expired(entry.written, now)
+            || entry.value.is_none() && self.rules.is_absent(entry.key)
+        {
+            return self.step_bytes >= OUTPUT_BYTES_PER_YIELD;
+        }
+        let builder = self.builder.get_or_insert_with(|| {
+            let resources = &self.manifest.io.resources;
+            let id = SstId { generation: self.manifest.generation, nonce: resources.env.random() };
+            SstBuilder::new(
+                id,
+                settings.prefix,
+                &resources.config,
+                self.expected_bytes.saturating_sub(self.written_bytes) as usize,
+            )
+        });
+        builder.push(entry, is_hot && self.caches_hot_blocks);
+        self.step_bytes >= OUTPUT_BYTES_PER_YIELD || builder.is_full()
+    }
+
+    pub async fn pause(&mut self) -> Result<(), Error> {
+        self.step_bytes = 0;
+        self.pace(self.builder.as_ref().map_or(0, SstBuilder::size_bytes)).await;
+        if let Some(builder) = self.builder.take_if(|builder| builder.is_full()) {
+            self.upload(builder).await?;
+        }
+        yield_now().await;
+        Ok(())
+    }
+
+    /// Whether rewriting `file` alone would gain nothing. Small files are rewritten, or they would
+    /// pile up.
+    pub fn can_adopt(&self, file: &Sst) -> bool {
+        file.meta.tombstones == 0
+            && !self.rules.settings.expired(Timestamp(file.meta.oldest), self.rules.now)
+            && file.meta.size_bytes() >= self.manifest.io.resources.config.file_bytes as u64 / 4
+    }
+
+    /// Takes `files` as they are, for the next rows.
+    pub async fn adopt(&mut self, files: &[Arc<Sst>]) -> Result<(), Error> {
+        self.drain().await?;
+        self.files.extend_from_slice(files);
+        Ok(())
+    }
+
+    /// The files so far, once they are in storage and in the caches. The next row starts another.
+    pub async fn cut(&mut self) -> Result<&[Arc<Sst>], Error> {
+        self.drain().await?;
+        Ok(&self.files)
+    }
+
+    /// The size of the new files that it has finished.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    /// The run, once all of it is in storage and in the caches. `None` if it has no rows.
+    pub async fn finish(mut self, replaced_rows: u64) -> Result<Option<Arc<Run>>, Error> {
+        self.drain().await?;
+        Ok(Run::new(self.files, replaced_rows))
+    }
+
+    async fn drain(&mut self) -> Result<(), Error> {
+        if let Some(builder) = self.builder.take() {
+            self.upload(builder).await?;
+        }
+        while !self.uploads.is_empty() {
+            self.end_upload().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the oldest upload, and announces it to standbys unless it is the run's only SST.
+    async fn end_upload(&mut self) -> Result<(), Error> {
+        let file = self.uploads.pop_front().expect("there are uploads").await?;
+        if let Cause::Compaction(number) = self.cause
+            && self.files.len() + self.uploads.len() > 0
+        {
+            self.manifest.updates.announce_upload(number, &file.meta);
+        }
+        self.files.push(file);
+        Ok(())
+    }
+
+    async fn pace(&mut self, size_bytes: usize) {
+        if let Cause::Compaction(_) = self.cause {
+            self.manifest
+                .io
+                .resources
+                .compactions
+                .pace((size_bytes - self.paced_bytes) as u64)
+                .await;
+        }
+        self.paced_bytes = size_bytes;
+    }
+
+    async fn upload(&mut self, builder: SstBuilder) -> Result<(), Error> {
+        let io = &self.manifest.io;
+        let BuiltSst { meta, bytes, index_filter, hot } = builder.finish();
+        self.pace(bytes.len()).await;
+        self.paced_bytes = 0;
+        self.written_bytes += meta.size_bytes();
+        if self.uploads.len() == UPLOADS_AT_ONCE {
+            self.end_upload().await?;
+        }
+        let file = Sst::open(io, meta);
+        file.set_obsolete(true);
+        file.cache_index_filter(index_filter);
+        hot.into_iter().for_each(|(number, block)| file.cache_block(number, block));
+        self.caches_hot_blocks = caches_hot_blocks(self.manifest);
+        let is_flush = matches!(self.cause, Cause::Flush);
+        let counter = if is_flush { Counter::FlushedBytes } else { Counter::CompactedBytes };
+        self.uploads.push_back(io.resources.env.spawn_on(self.cause.pool(), async move {
+            let (put, cache) = (file.upload(bytes.clone()), file.cache_on_disk(bytes.clone()));
+            futures::future::join(put, cache).await.0?;
+            file.io.stats.count(counter, bytes.len() as u64);
+            Ok(file)
+        }));
+        Ok(())
+    }
+}
+
+/// With a disk cache, a new block is cheap to read when it is wanted. And a bulk load's blocks,
+/// which its compactions would spread to all their output, must not push out those that other trees
+/// read.
+fn caches_hot_blocks(manifest: &ManifestWriter) -> bool {
+    let Resources { memory, disk, .. } = &*manifest.io.resources;
+    disk.is_none()
+        && (manifest.versions.rows().is_read()
+            || memory.blocks.weight() < memory.budget_bytes / UNREAD_BLOCKS_PART)
+}

@@ -1,0 +1,63 @@
+//! A primary's statistics of its tree's flushes, compactions and ranges. The picker uses them, and
+//! does well enough without them after a takeover.
+
+use crate::constants::{
+    COMPACTION_STATS_SAMPLES, FIRST_PURGE_PART, MIN_PURGE_ROWS, SKIPS_PER_COMPACTED_ROW,
+};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CompactionStats {
+    /// All that this primary has flushed.
+    pub flushed_bytes: u64,
+    /// The dead rows that ranges have skipped since the last purge: a compaction into the oldest
+    /// run.
+    pub skipped_rows: u64,
+    /// The rows that the last purge read.
+    pub purged_rows: Option<u64>,
+    per_flush: Ratio,
+    intake: Ratio,
+}
+
+/// The ratio of two exponentially decaying sums.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ratio(f64, f64);
+
+impl Ratio {
+    fn add(&mut self, above: u64, below: u64) {
+        let kept = 1.0 - 1.0 / COMPACTION_STATS_SAMPLES;
+        *self = Self(self.0 * kept + above as f64, self.1 * kept + below as f64);
+    }
+
+    fn value(self) -> Option<f64> {
+        (self.1 > 0.0).then(|| self.0 / self.1)
+    }
+}
+
+impl CompactionStats {
+    pub fn note_flush(&mut self, size_bytes: u64) {
+        self.flushed_bytes += size_bytes;
+        self.per_flush.add(size_bytes, 1);
+    }
+
+    /// Notes the end of a compaction that was chosen at `flushed_bytes`.
+    pub fn note_compaction(&mut self, input_bytes: u64, flushed_bytes: u64) {
+        self.intake.add(self.flushed_bytes - flushed_bytes, input_bytes);
+    }
+
+    /// The mean size of recent flushes.
+    pub fn flush_bytes(&self) -> Option<f64> {
+        self.per_flush.value()
+    }
+
+    /// How many bytes are flushed while one is compacted.
+    pub fn intake(&self) -> f64 {
+        self.intake.value().unwrap_or(1.0)
+    }
+
+    /// Whether ranges have spent as much on skipping dead rows as the last purge cost, in a tree of
+    /// `rows`. So purges never cost much more than the skipping did.
+    pub fn pays_for_purge(&self, rows: u64) -> bool {
+        let price_rows = self.purged_rows.unwrap_or(rows / FIRST_PURGE_PART);
+        self.skipped_rows / SKIPS_PER_COMPACTED_ROW >= price_rows.max(MIN_PURGE_ROWS)
+    }
+}

@@ -1,0 +1,340 @@
+//! The tree's policy: every tunable choice, with its unit and its reason. Constants of the stored
+//! format are in `format`.
+//!
+//! A `_PART` is a divisor, so 8 means an eighth. A `_SHARE` is a fraction.
+
+use std::time::Duration;
+
+use tidemark_protocol::TARGET_MESSAGE_BYTES;
+
+// The memory budget
+
+/// The least and the most eighths of the budget that unflushed batches get. With less, flushes are
+/// so small that they and their compactions take more memory than was saved.
+pub const UNFLUSHED_EIGHTHS: (u64, u64) = (2, 2);
+/// The same beside a disk cache, where the memory caches matter less.
+pub const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 3);
+/// The most of the budget that is given up for memory that the process uses and nothing counts.
+pub const OVERHEAD_PART: u64 = 3;
+/// Past the first share of the budget, standbys lose their filters and indexes; past the second,
+/// any tree may. Lower than with a disk cache, since an evicted row costs a GET just as a missing
+/// filter does.
+pub const INDEX_FILTER_SHARES: [f64; 2] = [0.4, 0.5];
+/// The same beside a disk cache.
+pub const INDEX_FILTER_SHARES_WITH_DISK: [f64; 2] = [0.5, 0.75];
+/// The block cache is resized in steps of 1/32 of the budget, and never shrinks below one.
+pub const BLOCK_CACHE_STEPS: u64 = 32;
+/// The block cache has a shard, and so a lock, for each this much of the budget.
+pub const BLOCK_CACHE_SHARD_BYTES: u64 = 16 << 20;
+/// The eighths of the caches' memory that rows may take. Blocks get the rest.
+pub const ROW_CACHE_EIGHTHS: u64 = 7;
+/// The same beside a disk cache, where a cached row saves far less.
+pub const ROW_CACHE_EIGHTHS_WITH_DISK: u64 = 2;
+/// With more dropped SSTs queued, their blocks are left for the block cache to evict.
+pub const PURGE_QUEUE_FILES: usize = 1 << 16;
+
+// Buffers, each a part of the memory budget
+
+/// For flushes.
+pub const FLUSH_BUFFERS_PART: u64 = 8;
+/// For compactions within flushes. Separate, so that a tree at its cap delays no other tree's
+/// flush.
+pub const OVERFLOW_BUFFERS_PART: u64 = 8;
+/// For each size class of compactions, the smallest first.
+pub const COMPACTION_BUFFERS_PARTS: [u64; 4] = [8, 16, 16, 16];
+/// For loads of indexes and filters.
+pub const INDEX_FILTER_BUFFERS_PART: u64 = 32;
+/// For downloads that a standby or reads are waiting for.
+pub const AWAITED_DOWNLOAD_BUFFERS_PART: u64 = 16;
+/// For downloading whole trees that serve reads. Large, since those reads wait for little else.
+pub const REFILL_BUFFERS_PART: u64 = 4;
+/// For downloads that only fill the disk cache.
+pub const BACKGROUND_DOWNLOAD_BUFFERS_PART: u64 = 8;
+/// For hot sets, and the SSTs that bring them up to date.
+pub const ROW_CACHE_LOAD_BUFFERS_PART: u64 = 16;
+/// For hot sets on their way to object storage.
+pub const HOT_SET_UPLOAD_BUFFERS_PART: u64 = 64;
+/// For GETs that fetch several missed blocks at once.
+pub const COALESCED_GET_BUFFERS_PART: u64 = 16;
+/// For the large blocks, read-ahead and pages that reads use.
+pub const READ_BUFFERS_PART: u64 = 8;
+/// Even the smallest job counts as this large, which bounds the number of jobs.
+pub const BUFFER_UNIT_BYTES: u64 = 64 << 10;
+/// While memory is short, a job counts as this many times its size.
+pub const SHORT_MEMORY_FACTOR: u64 = 3;
+/// The buffers of a compaction or a flush come to at most this many SSTs.
+pub const BUFFERED_FILES: u64 = 6;
+/// A small budget shrinks SSTs no further, since more requests would cost more than the memory is
+/// worth.
+pub const MIN_SST_BYTES: u64 = 1 << 20;
+/// Up to this size, four usual blocks, a read's buffer needs no loan. The node bounds those by the
+/// number of lookups that it runs.
+pub const SMALL_READ_BYTES: u64 = 16 << 10;
+/// A request with this much has enough to fill its reply, so its other lookups get no more.
+pub const MAX_REQUEST_BUFFER_BYTES: u64 = 4 * TARGET_MESSAGE_BYTES as u64;
+/// Loans are rounded up to this.
+pub const READ_BUFFER_UNIT_BYTES: u64 = 1 << 10;
+
+// GETs
+
+/// The token bucket saves up unused GETs for this long.
+pub const GET_BURST: Duration = Duration::from_millis(25);
+/// Queued background work may use only this much of the burst, which leaves the rest to reads.
+pub const BACKGROUND_GET_BURST: Duration = Duration::from_millis(5);
+/// A job's reads are refused once its queue would take this many seconds at the node's whole rate.
+pub const MAX_GET_QUEUE_S: usize = 5;
+/// How often a compaction that needs GETs checks whether the background queue has emptied.
+pub const BACKGROUND_QUEUE_POLL: Duration = Duration::from_millis(500);
+/// After this long it starts anyway.
+pub const BACKGROUND_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The first and the longest pause between retries while object storage is unavailable.
+pub const STORAGE_BACKOFF: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(4)];
+/// The most hedges for one GET.
+pub const MAX_HEDGES: usize = 3;
+/// A larger GET spends its time on transfer, which a hedge would only double.
+pub const MAX_HEDGED_BYTES: u64 = 64 << 10;
+/// Hedges get at most this part of the node's GET rate.
+pub const HEDGE_GETS_PART: u32 = 4;
+/// The token bucket saves up unused hedges for this long.
+pub const HEDGE_BURST: Duration = Duration::from_secs(2);
+/// The delay before a hedge when the bucket is empty, or before any GET has been timed.
+pub const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// The moving averages of latency are over about this many GETs.
+pub const HEDGE_LATENCY_SAMPLES: f64 = 32.0;
+/// Hedges go at once if the mean deviation of latency is over this share of its mean.
+pub const HEDGE_AT_ONCE_DEVIATION: f64 = 0.25;
+/// The most that one GET for several missed blocks may span.
+pub const MAX_COALESCED_GET_BYTES: u64 = 1 << 20;
+/// While the row cache is filling, a read waits this long before it sends a GET of its own. The few
+/// GETs of that load began earlier, and answer nearly all reads.
+pub const ROW_CACHE_HEAD_START: Duration = Duration::from_millis(250);
+
+// SSTs
+
+/// However well it compresses, an SST's rows take at most this many times its target size.
+pub const MAX_COMPRESSION: usize = 4;
+/// A block with this many rows may be closed early. That keeps the index near half a byte a row.
+pub const MIN_BLOCK_ROWS: usize = 12;
+/// One in this many blocks from the disk cache enters the block cache. Inserting one costs about as
+/// much as reading it again, and a hot one is soon picked.
+pub const DISK_READS_PER_CACHED_BLOCK: u64 = 8;
+/// An SST is downloaded whole once reads have sent a GET for each this much of it.
+pub const DOWNLOAD_BYTES_PER_MISS: u64 = 256 << 10;
+/// But never for fewer misses than this.
+pub const DOWNLOAD_MIN_MISSES: u64 = 4;
+/// Eviction of filters goes on until this part of their share is free, and loading stops there.
+pub const INDEX_EVICTION_SLACK_PART: u64 = 10;
+/// The least time between two eviction passes, each of which visits every open SST.
+pub const INDEX_EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+/// Filters that were unused for this many passes make way for those that reads want.
+pub const STALE_FILTER_PASSES: u8 = 40;
+
+// The row cache and the hot set
+
+/// A longer page is part of a scan, and is not cached.
+pub const MAX_CACHED_PAGE_ROWS: usize = 128;
+/// A larger row is not cached, and a page is cut off here.
+pub const MAX_CACHE_ENTRY_BYTES: usize = 64 << 10;
+/// One in this many results from the disk cache enters the row cache. Inserting one costs more than
+/// reading it again, and the hottest are picked in time.
+pub const DISK_READS_PER_CACHED_ROW: u32 = 64;
+/// An entry moves to the protected tier once it has been read or rewritten this often.
+pub const USES_TO_PROTECT: u8 = 2;
+/// Far more rows are written than are read again. So an entry that was read goes through probation
+/// this many more times than one that was only written.
+pub const EXTRA_PROBATION_ROUNDS: u8 = 7;
+/// The part of the row cache that protected entries cannot take from probation.
+pub const MIN_PROBATION_PART: u64 = 8;
+/// The most of the row cache that probation gets.
+pub const MAX_PROBATION_PART: u64 = 2;
+/// Eviction begins when less than this part is free, and frees as much again.
+pub const ROW_EVICTION_SLACK_PART: u64 = 32;
+/// The LRU clock counts inserted bytes. It ticks this often while they add up to the memory budget.
+pub const LRU_TICKS: u64 = 256;
+/// Bounds the time for which eviction locks a table, and so blocks its reads.
+pub const EVICTIONS_PER_LOCK: usize = 128;
+/// The same for applying a flush.
+pub const CHANGES_PER_LOCK: usize = 256;
+/// The same for loading a hot set.
+pub const HOT_SET_ENTRIES_PER_LOCK: usize = 256;
+/// A flush up to this size is applied without yielding, so that no read finds the table behind.
+pub const SMALL_FLUSH_BYTES: u64 = 256 << 10;
+/// Cached rows are dropped if the runs that they lack are more than this many times as large.
+pub const MAX_CATCH_UP_RATIO: u64 = 256;
+/// How many SSTs or parts of a hot set are read at once.
+pub const CATCH_UP_FILES_AT_ONCE: usize = 8;
+/// A hot set has at most this many files, each a quarter of an SST's size.
+pub const MAX_HOT_SET_PARTS: usize = 32;
+/// A hot set is saved again once this part of it is new.
+pub const HOT_SET_NEW_PART: u64 = 4;
+/// It is also saved again once the runs that it lacks are this many times as large.
+pub const HOT_SET_BEHIND_RATIO: u64 = 4;
+/// It is saved early once the protected tier has grown by this part. Each entry that it lacks costs
+/// the next primary a GET for every run.
+pub const HOT_SET_GROWTH_PART: u64 = 64;
+/// How often within `Config::hot_set_age` the uploader checks for that growth.
+pub const HOT_SET_CHECKS: u32 = 8;
+/// A planned move waits no longer for a new hot set.
+pub const MOVE_HOT_SET_TIMEOUT: Duration = Duration::from_secs(5);
+
+// Reads
+
+/// A range's first blocks in a run enter the block cache. After them it is a scan, which must not.
+pub const RANGE_CACHED_BLOCKS: u32 = 2;
+/// A scan reads ahead this many times as many blocks as it has passed.
+pub const READ_AHEAD_RATIO: u32 = 3;
+/// But no more than this.
+pub const MAX_READ_AHEAD_BYTES: u32 = 1 << 20;
+/// A page of this many rows or more fetches its likely part of each run in one GET.
+pub const LONG_PAGE_ROWS: usize = 256;
+/// It fetches this many times as much, since keys are not spread quite evenly.
+pub const LONG_PAGE_MARGIN: f64 = 1.25;
+/// A long page lets other reads run after this many rows, live or dead.
+pub const ROWS_PER_YIELD: usize = 1024;
+/// A stretch of this many dead rows counts toward a read-triggered compaction.
+pub const REPORTED_DEAD_ROWS: u64 = 256;
+/// Each is in memory whole while it is verified.
+pub const FILES_VERIFIED_AT_ONCE: usize = 4;
+
+// Garbage collection
+
+/// How long after its timeout a PUT is assumed to be able to land.
+pub const LATE_PUT_WINDOW: Duration = Duration::from_secs(45);
+/// Beyond this many, queued or waiting for a retry, files are left for an orphan scan to find.
+pub const DELETION_QUEUE_FILES: usize = 1 << 18;
+/// As many as S3 deletes in one request.
+pub const DELETE_BATCH_FILES: usize = 1000;
+/// A delete waits this part of the grace period longer, so that more files share its request.
+pub const DELETE_LINGER_PART: u32 = 8;
+/// A retry is split into this many requests or more. A failed request does not say which of its
+/// files failed, so each retry narrows them down.
+pub const DELETE_RETRY_BATCHES: usize = 4;
+/// The first and the longest pause between retries.
+pub const DELETE_BACKOFF: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+/// How many manifests are read at once, for the check before a delete.
+pub const DELETE_MANIFESTS_AT_ONCE: usize = 32;
+/// Failing deletes are logged this often.
+pub const DELETE_WARNING_INTERVAL: Duration = Duration::from_secs(300);
+/// The interval between orphan scans starts at twice the grace period, or at this if that is less.
+pub const MIN_ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// It doubles up to this, since each scan is a LIST.
+pub const MAX_ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
+
+// Which runs to compact
+
+/// A tree at rest has no more runs.
+pub const TARGET_RUNS: usize = 8;
+/// A tree gets one more run for each of these sizes, in flushes, that it exceeds. Otherwise its
+/// write amplification would pass 8.
+pub const EXTRA_RUN_FLUSHES: [f64; 2] = [1000.0, 4500.0];
+/// The least that a flush is assumed to write, when a tree's size is counted in flushes.
+pub const MIN_FLUSH_BYTES: f64 = 4096.0;
+/// Everything is compacted once younger runs could replace this share of the oldest.
+pub const REPLACED_SHARE: f64 = 0.8;
+/// A run is rewritten once its expired rows make up this share of the tree.
+pub const EXPIRED_SHARE: f64 = 0.45;
+/// In a smaller tree, space is cheaper than the requests to reclaim it.
+pub const SMALL_TREE_BYTES: u64 = 1 << 20;
+/// A run is left to expire once its oldest row has lived this share of the retention.
+pub const EXPIRING_SHARE: f64 = 0.45;
+/// At most this many are, so that younger runs keep some run slots.
+pub const MAX_EXPIRING_RUNS: usize = 4;
+/// A larger compaction leaves out its small young runs, to keep run slots free while it lasts.
+pub const LONG_COMPACTION_BYTES: f64 = 256e6;
+/// Those come to at most this share of its input.
+pub const MAX_LEFT_OUT_SHARE: f64 = 1.0 / 16.0;
+/// A write stall, for a tree at its cap of runs, starts at this rate.
+pub const STALL_FIRST_BYTES_PER_S: f64 = 512e6;
+/// The rate halves for each this much in the youngest run, which every flush then rewrites.
+pub const STALL_HALVING_BYTES: f64 = 16e6;
+/// The longest stall of one segment.
+pub const MAX_STALL: Duration = Duration::from_secs(1);
+/// The picker's moving averages are over about this many flushes or compactions.
+pub const COMPACTION_STATS_SAMPLES: f64 = 128.0;
+/// A tree's first compaction into its oldest run, a purge, is assumed to read this part of its
+/// rows.
+pub const FIRST_PURGE_PART: u64 = 16;
+/// Its requests make any purge cost as much as this many rows.
+pub const MIN_PURGE_ROWS: u64 = 1 << 14;
+/// A range skips about this many dead rows in the time that a compaction takes for one.
+pub const SKIPS_PER_COMPACTED_ROW: u64 = 4;
+/// Dead rows that ranges report wake the picker at most this often.
+pub const READ_TRIGGER_INTERVAL: Duration = Duration::from_millis(100);
+/// How long compactions avoid a run in which one of them met corruption.
+pub const CORRUPT_RUN_QUARANTINE: Duration = Duration::from_secs(300);
+/// Disk pressure starts when all open files would fill the first percentage of the disk cache, and
+/// is highest from the second. Beyond the third, no compaction would make them fit.
+pub const DISK_PRESSURE_PERCENTS: [u32; 3] = [85, 95, 125];
+/// At the first two of those, a compaction for space must free this share of what it reads.
+pub const RECLAIM_FREED_SHARES: [f64; 2] = [0.5, 0.2];
+/// It must also free this part of the disk, or it is not worth its requests.
+pub const RECLAIM_LEAST_FREED_PART: u64 = 1 << 16;
+/// None starts while compaction debt exceeds this part of the disk, since that work may free
+/// enough.
+pub const RECLAIM_MAX_DEBT_PART: u64 = 64;
+
+// Running compactions and flushes
+
+/// Each size class takes compactions this many times as large as the one before.
+pub const COMPACTION_SIZE_CLASS_RATIO: u64 = 8;
+/// The burst of the token bucket that limits compactions. It makes up for timers that fire late.
+pub const COMPACTION_BURST: Duration = Duration::from_millis(20);
+/// Each stage of a long compaction is a commit, so there are no more than this.
+pub const MAX_COMPACTION_STAGES: u64 = 32;
+/// A compaction reads an SST in at most this many chunks.
+pub const MAX_CHUNKS_PER_SST: u64 = 64;
+/// The smallest chunk from the disk cache.
+pub const MIN_CHUNK_BYTES: u64 = 32 << 10;
+/// The smallest chunk from object storage, since GETs are scarce.
+pub const MIN_CHUNK_GET_BYTES: u64 = 512 << 10;
+/// How many chunks are read ahead from the disk cache.
+pub const DISK_CHUNKS_AHEAD: usize = 2;
+/// How many from object storage, which takes longer.
+pub const STORAGE_CHUNKS_AHEAD: usize = 5;
+/// How many SSTs of one run are uploaded while the next is built.
+pub const UPLOADS_AT_ONCE: usize = 3;
+/// A flush or a compaction lets other work run after this many bytes of rows.
+pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
+/// A tree that nobody reads adds new blocks to the cache only while that takes less than this part
+/// of the budget.
+pub const UNREAD_BLOCKS_PART: u64 = 8;
+/// How many spilled runs are merged at once.
+pub const SPILL_FAN_IN: usize = 16;
+/// A large flush is split by key into subflushes of at least this size, or of enough to fill an
+/// SST. Small filters take more bytes a row.
+pub const MIN_SUBFLUSH_BYTES: u64 = 16 << 20;
+/// They run in parallel, so this is the most threads that one flush takes.
+pub const MAX_SUBFLUSHES: u64 = 8;
+/// How many keys are sampled to find each boundary.
+pub const SAMPLES_PER_SUBFLUSH: usize = 64;
+
+// Warming
+
+/// For one tree. They are small, so latency bounds them.
+pub const INDEX_FILTER_LOADS_AT_ONCE: usize = 64;
+/// For one tree, in the background.
+pub const DOWNLOADS_AT_ONCE: usize = 8;
+/// For a tree that serves reads. The semaphore is first come, first served, so with this many
+/// queued, trees become warm one by one and not all at the end.
+pub const REFILL_DOWNLOADS_AT_ONCE: usize = 64;
+/// A move target's SSTs may take this part of the free block cache, before they are decompressed.
+pub const MOVE_TARGET_BLOCKS_PART: u64 = 16;
+/// A standby waits no longer for downloads, since the owner's floor waits for the standby.
+pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many new standbys a node warms at once.
+pub const NEW_STANDBYS_AT_ONCE: usize = 32;
+/// How long another waits. After longer, it would download SSTs that compactions have replaced.
+pub const NEW_STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
+/// New standbys get this part of the node's GET rate. After a node dies there are very many.
+pub const NEW_STANDBY_GETS_PART: u32 = 4;
+/// A full disk cache gets this long to drop the replicas that have moved away, before a standby
+/// that does not fit counts as warm.
+pub const FULL_DISK_WAIT: Duration = Duration::from_secs(4);
+/// This part of the disk cache is left for what is written between two reviews of admission.
+pub const DISK_SLACK_PART: u64 = 64;
+/// The least time between two periodic reviews, each of which visits every tree.
+pub const ADMISSION_INTERVAL: Duration = Duration::from_millis(250);
+/// A rejected standby counts as this many times its size, or two would keep evicting each other.
+pub const ADMISSION_HYSTERESIS: u64 = 3;
+/// A tree's heat is the count of its block reads over about this long.
+pub const HEAT_WINDOW: Duration = Duration::from_secs(60);

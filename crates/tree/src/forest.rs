@@ -1,0 +1,174 @@
+//! Wires the layers together for one node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_env::{Env, Pool};
+use tidemark_protocol::{Name, PartitionId};
+use tidemark_storage::Storage;
+
+use crate::config::Config;
+use crate::error::Error;
+use crate::format::Paths;
+use crate::gc::DeletionQueue;
+use crate::inspect;
+use crate::inspect::{FileSummary, ManifestSummary};
+use crate::manifest::{VersionSet, VersionSets};
+use crate::resources::{
+    BlockCachePurge, FileCache, ObsoleteFiles, Purpose, ReadMemory, Resources, purge_loop,
+};
+use crate::row_cache::{RowCaches, row_eviction_loop};
+use crate::sst::{OpenSsts, PartitionIo, index_eviction_loop};
+use crate::tree::Tree;
+use crate::tree_inner::TreeInner;
+use crate::warm::DiskAdmission;
+
+/// What all trees of a node share: storage, caches and budgets. Cheap to clone.
+#[derive(Clone)]
+pub struct Forest {
+    resources: Arc<Resources>,
+    open_ssts: Arc<OpenSsts>,
+    row_caches: Arc<RowCaches>,
+    replicas: Arc<VersionSets>,
+    admission: Arc<DiskAdmission>,
+    deletions: Arc<DeletionQueue>,
+}
+
+impl Forest {
+    /// Makes no request.
+    pub fn new(
+        env: Env,
+        storage: Storage,
+        disk: Option<Arc<dyn FileCache>>,
+        config: Config,
+    ) -> Self {
+        let (purge, dropped) = BlockCachePurge::new();
+        let (obsolete_files, queued) = ObsoleteFiles::new(env.clone(), config.delete_grace);
+        let resources = Arc::new(Resources::new(env, storage, disk, config, purge, obsolete_files));
+        let Resources { env, memory, config, disk, disk_usage, .. } = &*resources;
+        let row_caches =
+            Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));
+        let (open_ssts, replicas) = (Arc::<OpenSsts>::default(), Arc::<VersionSets>::default());
+        let admission = DiskAdmission::new(replicas.clone());
+        let deletions = DeletionQueue::new(env.clone());
+        let evict_indexes = index_eviction_loop(env.clone(), memory.clone(), open_ssts.clone());
+        let review =
+            admission.clone().review_loop(Arc::downgrade(&resources), disk_usage.changed.clone());
+        let mut tasks = vec![
+            env.spawn_on(Pool::Flush, row_eviction_loop(row_caches.clone())),
+            env.spawn_on(Pool::Flush, evict_indexes),
+            env.spawn_on(Pool::Flush, review),
+            env.spawn_on(Pool::Flush, purge_loop(memory.clone(), dropped)),
+        ];
+        tasks.extend(deletions.start(&resources, queued));
+        resources.own(tasks);
+        Self { resources, open_ssts, row_caches, replicas, admission, deletions }
+    }
+
+    /// A new replica of a partition, with nothing loaded. Makes no request.
+    pub fn tree(&self, partition: PartitionId) -> Tree {
+        let io =
+            PartitionIo::new(self.resources.clone(), self.open_ssts.clone(), Paths::new(partition));
+        let versions = VersionSet::new(io, &self.row_caches, &self.replicas);
+        Tree(TreeInner::new(versions, self.admission.clone()))
+    }
+
+    /// The partitions of one job, or of all, that have a manifest. Dropped ones keep theirs.
+    pub async fn partitions(&self, job: Option<&Name>) -> Result<Vec<PartitionId>, Error> {
+        inspect::list_partitions(&self.resources, job).await
+    }
+
+    /// The manifest that is in storage, unless the partition never had one.
+    pub async fn inspect(&self, partition: PartitionId) -> Result<Option<ManifestSummary>, Error> {
+        inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
+    }
+
+    /// Whether it has files that its manifest does not name. They may be uploads that a primary is
+    /// about to publish, so only [`Writer::scan_for_orphans`](crate::Writer::scan_for_orphans) may
+    /// delete any.
+    pub async fn has_orphans(&self, partition: PartitionId) -> Result<bool, Error> {
+        inspect::has_orphans(&self.resources, &Paths::new(partition)).await
+    }
+
+    /// Reads a whole file and checks it against its manifest. `None` if that does not name it.
+    pub async fn check_file(&self, path: &str) -> Result<Option<FileSummary>, Error> {
+        inspect::check_file(&self.resources, path).await
+    }
+
+    /// For the lookups of one request.
+    pub fn read_memory(&self) -> ReadMemory {
+        ReadMemory::new(&self.resources.reads)
+    }
+
+    /// Whether reads are queueing for the disk cache.
+    pub fn disk_is_busy(&self) -> bool {
+        self.resources.disk.as_ref().is_some_and(|disk| disk.is_busy())
+    }
+
+    /// Memory held by all live [`UnflushedBatch`](crate::UnflushedBatch)es, as a share of what the budget allows
+    /// them. May pass 1.
+    pub fn unflushed_share(&self) -> f64 {
+        self.resources.memory.unflushed_share()
+    }
+
+    /// How much all live [`UnflushedBatch`](crate::UnflushedBatch)es may hold, for now.
+    pub fn unflushed_room_bytes(&self) -> u64 {
+        self.resources.memory.unflushed_room_bytes()
+    }
+
+    /// How full the disk cache would be with the files of all trees. 0 if there is none.
+    pub fn disk_percent(&self) -> u32 {
+        self.resources.disk_percent()
+    }
+
+    /// Takes out of the budget what the process holds beside it, as far as `aim_bytes` calls for.
+    pub fn fit_memory(&self, resident_bytes: u64, aim_bytes: u64) {
+        self.resources.memory.fit(resident_bytes, aim_bytes);
+    }
+
+    /// Holds compactions, but not flushes, to this rate. `None` lifts the limit.
+    pub fn limit_compactions(&self, bytes_per_s: Option<u64>) {
+        self.resources.compactions.limit(bytes_per_s);
+    }
+
+    /// For how long there have been dead files that object storage has failed to delete.
+    pub fn deletes_failing_for(&self) -> Duration {
+        self.deletions.failing_for()
+    }
+
+    /// Counters and gauges, each name ending in its unit. Runs, rows and stored bytes are those of
+    /// every replica, standbys included.
+    pub fn metrics(&self) -> Vec<(&'static str, u64)> {
+        let resources = &self.resources;
+        let versions: Vec<_> =
+            self.replicas.all().iter().filter_map(|tree| tree.current()).collect();
+        let runs = || versions.iter().flat_map(|version| &version.runs);
+        let max_runs = versions.iter().map(|version| version.runs.len()).max().unwrap_or(0);
+        let served = versions.iter().filter(|version| version.io.stats.demand.is_served());
+        let files = served.flat_map(|version| version.files());
+        let unfiltered = files.filter(|file| file.has_index_filter() && !file.has_filters());
+        let gauges = [
+            ("max_runs", max_runs as u64),
+            ("runs", runs().count() as u64),
+            ("rows", runs().map(|run| run.shape.rows).sum()),
+            ("stored_bytes", runs().map(|run| run.shape.bytes).sum()),
+            ("compaction_debt_bytes", resources.compactions.debt_bytes.value()),
+            ("running_compactions", resources.compactions.running.value()),
+            ("index_filter_bytes", resources.memory.used_bytes(Purpose::IndexFilter)),
+            (
+                "evicted_filter_bytes",
+                unfiltered.map(|file| u64::from(file.meta.index_filter_bytes)).sum(),
+            ),
+            ("undeleted_files", self.deletions.undeleted_files()),
+            ("disk_wanted_bytes", resources.disk_usage.size_bytes.value()),
+            ("standbys_without_disk_cache", self.admission.rejected_trees()),
+            ("unflushed_bytes", resources.memory.used_bytes(Purpose::Unflushed)),
+            ("buffer_bytes", resources.memory.used_bytes(Purpose::Buffers)),
+            ("read_buffer_bytes", resources.reads.lent_bytes()),
+            ("overhead_bytes", resources.memory.used_bytes(Purpose::Overhead)),
+            ("cache_bytes", resources.memory.blocks.weight() + self.row_caches.size_bytes()),
+            ("row_cache_bytes", self.row_caches.size_bytes()),
+        ];
+        gauges.into_iter().chain(resources.counters.totals()).collect()
+    }
+}

@@ -1,0 +1,38 @@
+//! Abbreviations of keys: hashes for filters, and truncations that keep the keys' order but may
+//! tie.
+
+/// How much of a key a manifest keeps as a file's bound.
+const CLIP_BYTES: usize = 64;
+
+/// What filters contain for a key or a prefix.
+pub fn hash(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key)
+}
+
+/// As much of `key` as a manifest keeps.
+pub fn clip(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(CLIP_BYTES)]
+}
+
+/// The first 16 bytes as a number, which settles most comparisons.
+pub fn lead(key: &[u8]) -> u128 {
+    u128::from_be_bytes(padded(key))
+}
+
+/// The 8 bytes after a prefix as a number. In a windowed store that is the time.
+pub fn suffix(key: &[u8], prefix_bytes: usize) -> u64 {
+    u64::from_be_bytes(padded(&key[prefix_bytes.min(key.len())..]))
+}
+
+/// How many leading bytes are the same.
+pub fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}
+
+fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    bytes.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; N];
+        padded[..bytes.len()].copy_from_slice(bytes);
+        padded
+    })
+}

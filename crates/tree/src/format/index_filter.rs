@@ -1,0 +1,145 @@
+//! An SST's index and filters: a checksummed protocol buffer after its last block.
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_protocol::KeyRange;
+
+use super::abbreviated_key;
+use super::block::PackedBlock;
+use super::checksum::{append_checksum, verify_checksum};
+use super::filter::{Filter, StoredFilter};
+use super::index::{BlockHandle, Index};
+use super::sst_meta::SstMeta;
+use crate::error::Problem;
+
+/// The version of the file format, blocks included.
+pub const FILE_FORMAT: u32 = 1;
+
+#[derive(Message)]
+pub struct StoredIndexFilter {
+    #[prost(uint32, tag = 1)]
+    pub format: u32,
+    #[prost(bytes = "vec", tag = 2)]
+    pub first_key: Vec<u8>,
+    #[prost(bytes = "vec", tag = 3)]
+    pub last_key: Vec<u8>,
+    #[prost(bytes = "bytes", tag = 4)]
+    pub index: Bytes,
+    #[prost(message, required, tag = 5)]
+    pub keys: StoredFilter,
+    #[prost(message, required, tag = 6)]
+    pub prefixes: StoredFilter,
+}
+
+impl StoredIndexFilter {
+    pub fn append(&self, out: &mut Vec<u8>, seed: u32) {
+        let start = out.len();
+        self.encode(out).expect("a vector grows");
+        append_checksum(out, start, seed);
+    }
+}
+
+/// An SST's index and filters, parsed.
+pub struct IndexFilter {
+    pub index: Index,
+    keys: Filter,
+    prefixes: Filter,
+    /// Whole, unlike the bounds in the manifest.
+    first_key: Vec<u8>,
+    last_key: Vec<u8>,
+}
+
+impl IndexFilter {
+    /// Reads the piece at [`SstMeta::index_filter_range`].
+    pub fn parse(meta: &SstMeta, checksummed: &Bytes) -> Result<Self, Problem> {
+        let piece =
+            checksummed.slice_ref(verify_checksum(checksummed, meta.id().seed(meta.blocks_bytes))?);
+        let stored = StoredIndexFilter::decode(piece).map_err(|_| "its metadata is malformed")?;
+        if stored.format != FILE_FORMAT {
+            return Err("its format is unknown to this version of Tidemark");
+        }
+        Ok(Self {
+            index: Index::parse(&stored.index, meta.blocks_bytes)?,
+            keys: stored.keys.parse()?,
+            prefixes: stored.prefixes.parse()?,
+            first_key: stored.first_key,
+            last_key: stored.last_key,
+        })
+    }
+
+    /// As [`IndexFilter::parse`], out of the whole file, which is of the size that `meta` gives.
+    pub fn of_file(meta: &SstMeta, file: &Bytes) -> Result<Self, Problem> {
+        Self::parse(meta, &file.slice(meta.blocks_bytes as usize..))
+    }
+
+    /// The same, but its filters let everything pass.
+    pub fn without_filters(&self) -> Self {
+        Self {
+            index: self.index.clone(),
+            keys: Filter::Open,
+            prefixes: Filter::Open,
+            first_key: self.first_key.clone(),
+            last_key: self.last_key.clone(),
+        }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        let filters = self.keys.size_bytes() + self.prefixes.size_bytes();
+        let bounds = self.first_key.len() + self.last_key.len();
+        (size_of::<Self>() + self.index.size_bytes() + filters + bounds) as u64
+    }
+
+    /// The block to look in for `key`, whose hash is `hash`, unless a filter rules it out.
+    pub fn locate(&self, meta: &SstMeta, key: &[u8], hash: u64) -> Option<BlockHandle> {
+        let passes = self.may_hold_key(hash)
+            && meta
+                .prefix_of(key)
+                .is_none_or(|prefix| self.may_hold_prefix(abbreviated_key::hash(prefix)));
+        passes.then(|| self.index.block_of(key))
+    }
+
+    #[inline]
+    pub fn may_hold_key(&self, hash: u64) -> bool {
+        self.keys.may_hold(hash)
+    }
+
+    #[inline]
+    pub fn may_hold_prefix(&self, hash: u64) -> bool {
+        self.prefixes.may_hold(hash)
+    }
+
+    pub fn overlaps(&self, range: &KeyRange) -> bool {
+        *range.start <= *self.last_key
+            && range.end.as_ref().is_none_or(|end| *self.first_key < **end)
+    }
+
+    /// Checks a whole file: every checksum, and that the manifest, the index and the filters lead
+    /// to every row.
+    pub fn verify(meta: &SstMeta, file: &Bytes) -> Result<(), Problem> {
+        if file.len() as u64 != meta.size_bytes() {
+            return Err("it is not of the size that the manifest gives");
+        }
+        let index_filter = Self::of_file(meta, file)?;
+        let (mut rows, mut tombstones) = (0u64, 0u64);
+        for handle in index_filter.index.handles(0) {
+            let block = PackedBlock::cut(meta, handle, file, 0)?.unpack()?;
+            for row in 0..block.rows() {
+                let entry = block.entry(row);
+                let reachable = meta.may_hold(entry.key)
+                    && (meta.oldest..=meta.newest).contains(&entry.written.0)
+                    && (&index_filter.first_key[..]..=&index_filter.last_key[..])
+                        .contains(&entry.key)
+                    && index_filter.locate(meta, entry.key, abbreviated_key::hash(entry.key))
+                        == Some(handle)
+                    && (row == 0 || block.key(row - 1) < entry.key);
+                if !reachable {
+                    return Err("a row is not where its metadata says");
+                }
+                rows += 1;
+                tombstones += u64::from(entry.value.is_none());
+            }
+        }
+        let counted = (rows, tombstones) == (meta.rows.into(), meta.tombstones.into());
+        counted.then_some(()).ok_or("it does not have as many rows as the manifest says")
+    }
+}

@@ -1,0 +1,70 @@
+//! The paths of a partition's objects in the bucket.
+
+use tidemark_protocol::PartitionId;
+
+use super::abbreviated_key;
+use super::manifest::Manifest;
+use super::sst_meta::SstId;
+use crate::error::Error;
+
+pub const MANIFESTS: &str = "manifests";
+const FENCES: &str = "fences";
+
+/// Where one partition's manifest, fence and files are.
+pub struct Paths {
+    pub partition: PartitionId,
+    /// Of the partition's name.
+    pub hash: u64,
+    pub manifest: String,
+    /// The folder of its files. It starts with a hash, since object storage limits the request rate
+    /// for each prefix.
+    pub folder: String,
+}
+
+impl Paths {
+    pub fn new(partition: PartitionId) -> Self {
+        let hash = abbreviated_key::hash(partition.to_string().as_bytes());
+        let manifest = format!("{MANIFESTS}/{partition}");
+        let folder = format!("files/{:03x}/{partition}", hash >> 52);
+        Self { partition, hash, manifest, folder }
+    }
+
+    pub fn fence(&self) -> String {
+        format!("{FENCES}/{}", self.partition)
+    }
+
+    pub fn file(&self, id: SstId) -> String {
+        format!("{}/{id}", self.folder)
+    }
+
+    /// The inverse of [`Paths::file`].
+    pub fn file_id(&self, path: &str) -> Option<SstId> {
+        SstId::parse(path.strip_prefix(&self.folder)?.strip_prefix('/')?)
+    }
+
+    /// Parses this partition's manifest. An error names its path.
+    pub fn parse_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
+        Manifest::parse(bytes, &self.partition)
+            .map_err(|problem| Error::corrupt(&self.manifest, problem))
+    }
+}
+
+/// What follows the folders in the path of a manifest, a file or a folder of either: `JOB/...`.
+fn owned_part(path: &str) -> Option<&str> {
+    match path.split_once('/')? {
+        (MANIFESTS | FENCES, rest) => Some(rest),
+        ("files", rest) => Some(rest.split_once('/')?.1),
+        _ => None,
+    }
+}
+
+/// The job that the object or folder at `path` belongs to.
+pub fn job_of(path: &str) -> Option<&str> {
+    owned_part(path)?.split('/').next()
+}
+
+/// The partition that the manifest or file at `path` belongs to.
+pub fn partition_of(path: &str) -> Option<PartitionId> {
+    let mut steps = owned_part(path)?.split('/');
+    PartitionId::new(steps.next()?, steps.next()?, steps.next()?.parse().ok()?).ok()
+}

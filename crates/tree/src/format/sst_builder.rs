@@ -1,0 +1,164 @@
+use bytes::Bytes;
+use tidemark_protocol::Prefix;
+
+use super::abbreviated_key;
+use super::block::{Block, BlockBuilder, Entry, MAX_TARGET_BYTES};
+use super::filter::StoredFilter;
+use super::index::IndexBuilder;
+use super::index_filter::{FILE_FORMAT, IndexFilter, StoredIndexFilter};
+use super::sst_meta::{SstId, SstMeta};
+use crate::config::Config;
+use crate::constants::{MAX_COMPRESSION, MIN_BLOCK_ROWS};
+
+/// Keeps every position in a file within 32 bits.
+const MAX_FILE_BYTES: usize = 256 << 20;
+
+/// Builds one file in memory, from rows in key order.
+pub struct SstBuilder {
+    meta: SstMeta,
+    block_bytes: usize,
+    file_bytes: usize,
+    out: Vec<u8>,
+    unpacked_bytes: usize,
+    block: BlockBuilder,
+    block_is_hot: bool,
+    hot: Vec<(u32, Block)>,
+    index: IndexBuilder,
+    key_hashes: Vec<u64>,
+    prefix_hashes: Vec<u64>,
+    first_key: Vec<u8>,
+    last_key: Vec<u8>,
+}
+
+/// A finished file.
+pub struct BuiltSst {
+    pub meta: SstMeta,
+    pub bytes: Bytes,
+    pub index_filter: IndexFilter,
+    /// The blocks that took a hot row, by number.
+    pub hot: Vec<(u32, Block)>,
+}
+
+impl SstBuilder {
+    /// `expected_bytes` is a guess at what is left to write, to size the buffer by.
+    pub fn new(id: SstId, prefix: Prefix, config: &Config, expected_bytes: usize) -> Self {
+        let file_bytes = config.file_bytes.min(MAX_FILE_BYTES);
+        let room_bytes = expected_bytes.min(file_bytes);
+        let (prefix_bytes, escaped_prefix) = prefix.to_fields();
+        Self {
+            meta: SstMeta {
+                generation: id.generation.0,
+                nonce: id.nonce,
+                prefix_bytes,
+                escaped_prefix,
+                oldest: u64::MAX,
+                lowest_suffix: if prefix == Prefix::NONE { 0 } else { u64::MAX },
+                ..SstMeta::default()
+            },
+            block_bytes: config.block_bytes.min(MAX_TARGET_BYTES),
+            file_bytes,
+            out: Vec::with_capacity(room_bytes + room_bytes / 8),
+            unpacked_bytes: 0,
+            block: BlockBuilder::default(),
+            block_is_hot: false,
+            hot: Vec::new(),
+            index: IndexBuilder::default(),
+            key_hashes: Vec::new(),
+            prefix_hashes: Vec::new(),
+            first_key: Vec::new(),
+            last_key: Vec::new(),
+        }
+    }
+
+    pub fn push(&mut self, entry: Entry<'_>, hot: bool) {
+        // A read of a small row must not have to fetch a huge one.
+        let is_huge = entry.value.is_some_and(|value| value.len() > MAX_TARGET_BYTES);
+        let prefix = self.meta.prefix_of(entry.key);
+        let is_new_prefix = prefix.is_none_or(|prefix| !self.last_key.starts_with(prefix));
+        // A read costs by the size of its block, and a range by the number of blocks that it spans.
+        let is_enough =
+            self.block.rows() >= MIN_BLOCK_ROWS && 2 * self.block.size_bytes() >= self.block_bytes;
+        if (is_huge && self.block.size_bytes() > 0) || (is_enough && is_new_prefix) {
+            self.close_block();
+        }
+        let meta = &mut self.meta;
+        if meta.rows == 0 {
+            self.first_key = entry.key.into();
+        } else {
+            assert!(*self.last_key < *entry.key, "rows came out of order");
+        }
+        if self.block.size_bytes() == 0 {
+            self.index.open(&self.last_key, entry.key);
+        }
+        if let Some(prefix) = prefix {
+            if is_new_prefix {
+                self.prefix_hashes.push(abbreviated_key::hash(prefix));
+            }
+            let suffix = abbreviated_key::suffix(entry.key, prefix.len());
+            meta.lowest_suffix = meta.lowest_suffix.min(suffix);
+            meta.highest_suffix = meta.highest_suffix.max(suffix);
+        }
+        meta.rows += 1;
+        meta.tombstones += u32::from(entry.value.is_none());
+        meta.oldest = meta.oldest.min(entry.written.0);
+        meta.newest = meta.newest.max(entry.written.0);
+        self.key_hashes.push(abbreviated_key::hash(entry.key));
+        entry.key.clone_into(&mut self.last_key);
+        self.block.push(entry);
+        self.block_is_hot |= hot;
+        if self.block.size_bytes() >= self.block_bytes {
+            self.close_block();
+        }
+    }
+
+    /// The packed size of the blocks so far.
+    pub fn size_bytes(&self) -> usize {
+        self.out.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.out.len() >= self.file_bytes
+            || self.unpacked_bytes >= MAX_COMPRESSION * self.file_bytes
+    }
+
+    fn close_block(&mut self) {
+        let (start, keep) = (self.out.len(), std::mem::take(&mut self.block_is_hot));
+        self.unpacked_bytes += self.block.size_bytes();
+        let kept = self.block.finish(&mut self.out, self.meta.id().seed(start as u32), keep);
+        let number = self.index.close(self.out.len() - start);
+        self.hot.extend(kept.map(|block| (number, block)));
+    }
+
+    /// # Panics
+    /// If it has no rows.
+    pub fn finish(mut self) -> BuiltSst {
+        if self.block.size_bytes() > 0 {
+            self.close_block();
+        }
+        let Self { mut meta, mut out, hot, key_hashes, prefix_hashes, .. } = self;
+        meta.blocks_bytes = out.len() as u32;
+        meta.first = abbreviated_key::clip(&self.first_key).into();
+        meta.last = abbreviated_key::clip(&self.last_key).into();
+        // Two fine filters would not fit in 3 bytes a row. Where most prefixes have one row, the
+        // filter of prefixes serves gets nearly as well as one of keys.
+        let keys = match prefix_hashes.len() {
+            0 => StoredFilter::fine(key_hashes),
+            prefixes if 2 * prefixes <= key_hashes.len() => StoredFilter::coarse(key_hashes),
+            _ => StoredFilter::default(),
+        };
+        let stored = StoredIndexFilter {
+            format: FILE_FORMAT,
+            first_key: self.first_key,
+            last_key: self.last_key,
+            index: self.index.finish().into(),
+            keys,
+            prefixes: StoredFilter::fine(prefix_hashes),
+        };
+        stored.append(&mut out, meta.id().seed(meta.blocks_bytes));
+        meta.index_filter_bytes = out.len() as u32 - meta.blocks_bytes;
+        let bytes = Bytes::from(out);
+        let index_filter =
+            IndexFilter::of_file(&meta, &bytes).expect("new metadata cannot be read back");
+        BuiltSst { meta, bytes, index_filter, hot }
+    }
+}

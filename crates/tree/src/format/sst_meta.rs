@@ -1,0 +1,126 @@
+use std::fmt;
+use std::ops::Range;
+
+use tidemark_protocol::{Generation, KeyRange, Prefix, Settings, Timestamp};
+
+use super::abbreviated_key;
+
+/// A file's name within its partition. It is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SstId {
+    pub generation: Generation,
+    pub nonce: u64,
+}
+
+impl SstId {
+    /// The inverse of `to_string`.
+    pub fn parse(name: &str) -> Option<Self> {
+        let (generation, nonce) = name.split_once('-')?;
+        let generation = Generation(generation.parse().ok()?);
+        let id = Self { generation, nonce: u64::from_str_radix(nonce, 16).ok()? };
+        (id.to_string() == name).then_some(id)
+    }
+
+    /// The seed of the checksum of the piece at `position`. No two pieces of a file have the same.
+    pub fn seed(&self, position: u32) -> u32 {
+        let mixed = self.nonce ^ self.generation.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (mixed ^ (mixed >> 32)) as u32 ^ position
+    }
+}
+
+impl fmt::Display for SstId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016x}", self.generation, self.nonce)
+    }
+}
+
+/// What a manifest says about an SST: enough to find its index and filters, and often to skip it.
+#[derive(Clone, PartialEq, prost::Message)]
+#[prost(skip_debug)]
+pub struct SstMeta {
+    #[prost(uint64, tag = 1)]
+    pub generation: u64,
+    #[prost(fixed64, tag = 2)]
+    pub nonce: u64,
+    #[prost(uint32, tag = 3)]
+    pub blocks_bytes: u32,
+    #[prost(uint32, tag = 4)]
+    pub index_filter_bytes: u32,
+    /// Tombstones included.
+    #[prost(uint32, tag = 5)]
+    pub rows: u32,
+    #[prost(uint32, tag = 6)]
+    pub tombstones: u32,
+    /// The bounds of its keys, after [`abbreviated_key::clip`]. So neighbours in a run may share
+    /// one.
+    #[prost(bytes = "vec", tag = 7)]
+    pub first: Vec<u8>,
+    #[prost(bytes = "vec", tag = 8)]
+    pub last: Vec<u8>,
+    /// The bounds of the stream times at which its rows were written.
+    #[prost(uint64, tag = 9)]
+    pub oldest: u64,
+    #[prost(uint64, tag = 10)]
+    pub newest: u64,
+    /// The length of the prefixes in its filter, or 0.
+    #[prost(uint32, tag = 11)]
+    pub prefix_bytes: u32,
+    /// The bounds of [`abbreviated_key::suffix`], over the keys that have a prefix.
+    #[prost(uint64, tag = 12)]
+    pub lowest_suffix: u64,
+    #[prost(uint64, tag = 13)]
+    pub highest_suffix: u64,
+    /// The prefixes in its filter are [`Prefix::Escaped`].
+    #[prost(bool, tag = 14)]
+    pub escaped_prefix: bool,
+}
+
+impl SstMeta {
+    pub fn id(&self) -> SstId {
+        SstId { generation: Generation(self.generation), nonce: self.nonce }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        u64::from(self.blocks_bytes) + u64::from(self.index_filter_bytes)
+    }
+
+    /// Whether it belongs to a run, and not to a hot set.
+    pub fn has_blocks(&self) -> bool {
+        self.index_filter_bytes > 0
+    }
+
+    pub fn index_filter_range(&self) -> Range<u64> {
+        self.blocks_bytes.into()..self.size_bytes()
+    }
+
+    pub fn prefix(&self) -> Prefix {
+        Prefix::from_fields(self.prefix_bytes, self.escaped_prefix)
+    }
+
+    pub fn prefix_of<'a>(&self, key: &'a [u8]) -> Option<&'a [u8]> {
+        self.prefix().of(key)
+    }
+
+    pub fn may_hold(&self, key: &[u8]) -> bool {
+        let suffixes = self.lowest_suffix..=self.highest_suffix;
+        let fits = |prefix: &[u8]| suffixes.contains(&abbreviated_key::suffix(key, prefix.len()));
+        self.prefix_of(key).is_none_or(fits)
+            && (&self.first[..]..=&self.last[..]).contains(&abbreviated_key::clip(key))
+    }
+
+    /// Whether all its keys are certainly below `range`.
+    pub fn is_below(&self, range: &KeyRange) -> bool {
+        *self.last < *abbreviated_key::clip(&range.start)
+    }
+
+    /// Whether all its keys are certainly above `range`.
+    pub fn is_above(&self, range: &KeyRange) -> bool {
+        range.end.as_ref().is_some_and(|end| *self.first >= **end)
+    }
+
+    /// Whether every row has expired. Stream time never falls, so whatever these rows hide in older
+    /// runs has expired too, and the file can be ignored.
+    pub fn expired(&self, settings: Settings, now: Timestamp) -> bool {
+        settings.expired(Timestamp(self.newest), now)
+    }
+}

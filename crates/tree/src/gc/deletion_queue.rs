@@ -1,0 +1,181 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tidemark_env::{Backoff, Env, Instant, Spawned};
+use tidemark_protocol::PartitionId;
+use tokio::sync::{Notify, mpsc};
+
+use crate::constants::{
+    DELETE_BACKOFF, DELETE_BATCH_FILES, DELETE_LINGER_PART, DELETE_MANIFESTS_AT_ONCE,
+    DELETE_RETRY_BATCHES, DELETE_WARNING_INTERVAL, DELETION_QUEUE_FILES,
+};
+use crate::error::Error;
+use crate::format::{Manifest, Paths, partition_of};
+use crate::manifest::read_manifest;
+use crate::resources::{Deletion, Priority, Resources};
+
+/// Deletes obsolete files from object storage once their grace period is over. Failed deletes are
+/// retried separately, so that they delay no others.
+pub struct DeletionQueue {
+    env: Env,
+    retries: Mutex<Retries>,
+    added: Notify,
+}
+
+/// The files whose delete has failed.
+#[derive(Default)]
+struct Retries {
+    paths: BTreeSet<String>,
+    /// Since when `paths` has not been empty.
+    since: Option<Instant>,
+}
+
+impl DeletionQueue {
+    pub fn new(env: Env) -> Arc<Self> {
+        Arc::new(Self { env, retries: Mutex::default(), added: Notify::new() })
+    }
+
+    /// Starts to delete what comes out of `queued`, until the tasks are dropped.
+    pub fn start(
+        self: &Arc<Self>,
+        resources: &Arc<Resources>,
+        queued: mpsc::Receiver<Deletion>,
+    ) -> [Spawned<()>; 2] {
+        let linger = resources.config.delete_grace / DELETE_LINGER_PART;
+        let resources = Arc::downgrade(resources);
+        [
+            self.env.spawn(delete_loop(self.clone(), resources.clone(), queued, linger)),
+            self.env.spawn(retry_loop(self.clone(), resources)),
+        ]
+    }
+
+    /// How many files wait for a retry.
+    pub fn undeleted_files(&self) -> u64 {
+        self.retries.lock().paths.len() as u64
+    }
+
+    /// For how long there have been any.
+    pub fn failing_for(&self) -> Duration {
+        self.retries.lock().since.map_or(Duration::ZERO, |since| self.env.now() - since)
+    }
+
+    fn add_retries(&self, paths: Vec<String>) {
+        let mut state = self.retries.lock();
+        let room = DELETION_QUEUE_FILES - state.paths.len();
+        state.paths.extend(paths.into_iter().take(room));
+        state.since.get_or_insert(self.env.now());
+        self.added.notify_one();
+    }
+
+    fn remove_retries<'a>(&self, paths: impl IntoIterator<Item = &'a String>) {
+        let mut state = self.retries.lock();
+        paths.into_iter().for_each(|path| _ = state.paths.remove(path));
+        if state.paths.is_empty() {
+            state.since = None;
+        }
+    }
+}
+
+/// Waits for `linger` after the first file is due, so that more files share its request.
+async fn delete_loop(
+    queue: Arc<DeletionQueue>,
+    resources: Weak<Resources>,
+    mut queued: mpsc::Receiver<Deletion>,
+    linger: Duration,
+) {
+    let env = &queue.env;
+    let mut next = queued.recv().await;
+    while let Some((due, _)) = next {
+        env.sleep_until(due + linger).await;
+        let (mut paths, now) = (Vec::new(), env.now());
+        while let Some((_, path)) =
+            next.take_if(|(due, _)| *due <= now && paths.len() < DELETE_BATCH_FILES)
+        {
+            paths.push(path);
+            next = queued.try_recv().ok();
+        }
+        if let Err((failed, _)) = delete(&resources, &paths).await {
+            queue.add_retries(failed);
+        }
+        if next.is_none() {
+            next = queued.recv().await;
+        }
+    }
+}
+
+async fn retry_loop(queue: Arc<DeletionQueue>, resources: Weak<Resources>) {
+    let env = &queue.env;
+    loop {
+        queue.added.notified().await;
+        let mut backoff = Backoff::new(DELETE_BACKOFF[0], DELETE_BACKOFF[1]);
+        let mut warned_at = None;
+        while queue.retries.lock().since.is_some() {
+            backoff.wait(env).await;
+            let paths = Vec::from_iter(queue.retries.lock().paths.iter().cloned());
+            for batch in paths
+                .chunks(paths.len().div_ceil(DELETE_RETRY_BATCHES).clamp(1, DELETE_BATCH_FILES))
+            {
+                let Err((failed, error)) = delete(&resources, batch).await else {
+                    queue.remove_retries(batch);
+                    continue;
+                };
+                queue.remove_retries(batch.iter().filter(|path| !failed.contains(path)));
+                if warned_at.is_none_or(|at| env.now() - at >= DELETE_WARNING_INTERVAL) {
+                    warned_at = Some(env.now());
+                    let (files, example) = (paths.len(), &failed[0]);
+                    tracing::warn!(error, files, example, "cannot delete dead files; retrying");
+                }
+            }
+        }
+        if warned_at.is_some() {
+            tracing::info!("deletes succeed again");
+        }
+    }
+}
+
+/// Deletes those of `paths` that their manifests do not name. Returns those to retry, and why.
+///
+/// No manifest that a node writes names an obsolete file, but one that an operator restores may.
+/// For the same reason a partition keeps all its files while its manifest is corrupt.
+async fn delete(
+    resources: &Weak<Resources>,
+    paths: &[String],
+) -> Result<(), (Vec<String>, String)> {
+    let Some(resources) = resources.upgrade() else { return Ok(()) };
+    let mut by_partition: BTreeMap<PartitionId, Vec<String>> = BTreeMap::new();
+    for path in paths {
+        let partition = partition_of(path).expect("a file is in its partition's folder");
+        by_partition.entry(partition).or_default().push(path.clone());
+    }
+    let fetch = |(partition, paths)| {
+        let resources = &resources;
+        async move { (named_files(resources, Paths::new(partition)).await, paths) }
+    };
+    let mut fetches =
+        futures::stream::iter(by_partition).map(fetch).buffered(DELETE_MANIFESTS_AT_ONCE);
+    let (mut unnamed, mut failed, mut problem) = (Vec::new(), Vec::new(), None);
+    while let Some((named, paths)) = fetches.next().await {
+        match named {
+            Ok(named) => unnamed.extend(paths.into_iter().filter(|path| !named.contains(path))),
+            Err(error) => {
+                failed.extend(paths);
+                problem = Some(error.to_string());
+            }
+        }
+    }
+    if !unnamed.is_empty()
+        && let Err(error) = resources.storage.delete_once(&unnamed).await
+    {
+        failed.extend(unnamed);
+        problem = Some(error.to_string());
+    }
+    problem.map_or(Ok(()), |problem| Err((failed, problem)))
+}
+
+async fn named_files(resources: &Resources, paths: Paths) -> Result<BTreeSet<String>, Error> {
+    let manifest = read_manifest(resources, &paths, Priority::Background).await?;
+    Ok(manifest.iter().flat_map(Manifest::files).map(|meta| paths.file(meta.id())).collect())
+}

@@ -1,0 +1,106 @@
+//! Lists a partition's folder to find the files that a crashed or fenced primary left behind.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_env::{Instant, Spawned};
+
+use crate::constants::{LATE_PUT_WINDOW, MAX_ORPHAN_SCAN_INTERVAL, MIN_ORPHAN_SCAN_INTERVAL};
+use crate::format::SstId;
+use crate::manifest::{ManifestWriter, list_files};
+use crate::resources::Resources;
+use crate::version::{HotSet, Version};
+
+/// An old primary may wake and upload at any time, though that gets less likely. So scans repeat at
+/// doubling intervals: for [`LATE_PUT_WINDOW`] after a claim, and then while the tree is written.
+pub struct OrphanScanner {
+    manifest: Arc<ManifestWriter>,
+    /// `None` once it has been stopped.
+    schedule: Mutex<Option<Schedule>>,
+}
+
+struct Schedule {
+    due: Instant,
+    interval: Duration,
+    _after_claim: Option<Spawned<()>>,
+    after_flush: Option<Spawned<()>>,
+}
+
+impl OrphanScanner {
+    pub fn start(manifest: &Arc<ManifestWriter>) -> Self {
+        let Resources { env, config, .. } = &*manifest.io.resources;
+        let interval = (2 * config.delete_grace).max(MIN_ORPHAN_SCAN_INTERVAL);
+        let has_manifest = manifest.version().number > 0;
+        let _after_claim =
+            has_manifest.then(|| env.spawn(scan_after_claim(manifest.clone(), interval)));
+        let schedule =
+            Schedule { due: env.now() + interval, interval, _after_claim, after_flush: None };
+        Self { manifest: manifest.clone(), schedule: Some(schedule).into() }
+    }
+
+    pub fn stop(&self) {
+        *self.schedule.lock() = None;
+    }
+
+    /// Call it after each flush.
+    pub fn scan_if_due(&self) {
+        let (manifest, env) = (self.manifest.clone(), &self.manifest.io.resources.env);
+        let mut schedule = self.schedule.lock();
+        let Some(schedule) = schedule.as_mut().filter(|it| env.now() >= it.due) else { return };
+        schedule.interval = (2 * schedule.interval).min(MAX_ORPHAN_SCAN_INTERVAL);
+        schedule.due = env.now() + env.jitter(schedule.interval);
+        schedule.after_flush =
+            Some(env.spawn(async move { _ = scan_for_orphans(&manifest).await }));
+    }
+}
+
+async fn scan_after_claim(manifest: Arc<ManifestWriter>, mut interval: Duration) {
+    let Resources { env, config, .. } = &*manifest.io.resources;
+    let (mut wait, mut waited) = (config.delete_grace, Duration::ZERO);
+    while waited < LATE_PUT_WINDOW {
+        env.sleep(wait).await;
+        scan_for_orphans(&manifest).await;
+        waited += wait;
+        (wait, interval) = (interval.min(LATE_PUT_WINDOW.saturating_sub(waited)), 2 * interval);
+    }
+}
+
+/// Returns false if it could not scan, since it is unknown what the manifest names.
+pub async fn scan_for_orphans(manifest: &ManifestWriter) -> bool {
+    let (io, mut is_done) = (&manifest.io, false);
+    // Taken before the listing, so that all of them had been uploaded by then.
+    let hot_set = manifest.version().hot_set.as_ref().map(HotSet::to_info).unwrap_or_default();
+    if let Ok(listed) = io.retry_until_available(|| list_files(&io.resources, &io.paths)).await {
+        let mut hot_parts = hot_set.parts.iter().map(|part| part.id());
+        if let Some(missing) = hot_parts.find(|id| !listed.contains(id)) {
+            io.stats.lost_hot_part.send_replace(Some(missing));
+        }
+        let delete = |version: &Version| {
+            delete_orphans(version, listed);
+            is_done = true;
+        };
+        manifest.when_settled(delete).await;
+    }
+    is_done
+}
+
+/// Every later manifest is made of `version`'s files, of this primary's uploads, which it has open,
+/// and of files of later generations. So this is safe even long after a takeover.
+fn delete_orphans(version: &Version, listed: Vec<SstId>) {
+    let (io, named) = (&version.io, version.file_ids());
+    for id in listed {
+        if id.generation > version.generation || named.contains(&id) {
+            continue;
+        }
+        match io.open_sst(id) {
+            Some(_) if id.generation == version.generation => {}
+            Some(file) => file.set_obsolete(true),
+            None => {
+                let path = io.paths.file(id);
+                io.resources.disk.iter().for_each(|disk| disk.remove(&path));
+                io.resources.obsolete_files.delete(path);
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Becoming the primary: a compare-and-swap that raises the manifest's generation.
+
+use std::sync::Arc;
+
+use futures::future::try_join;
+use tidemark_protocol::{Epoch, Generation, Incarnation};
+use tidemark_storage::{Error as StorageError, Object, Swap};
+
+use super::fence_writer::FenceWriter;
+use super::version_set::VersionSet;
+use crate::error::Error;
+use crate::format::{FlushId, Manifest, PartitionMeta};
+use crate::sst::Sst;
+use crate::version::Version;
+
+type MayClaim<'a> = &'a (dyn Fn() -> bool + Sync);
+
+/// A claim that has won.
+pub struct Claimed {
+    pub(super) version: Version,
+    /// `None` for a new partition, whose first manifest is written by its first commit.
+    pub(super) object: Option<Object>,
+    pub(super) fence: FenceWriter,
+}
+
+/// Before the compare-and-commit it awaits `warm`, with the files that the replica has not seen
+/// yet.
+pub async fn claim<F: Future<Output = ()>>(
+    versions: &VersionSet,
+    may_claim: MayClaim<'_>,
+    warm: impl FnOnce(Vec<Arc<Sst>>) -> F,
+) -> Result<Claimed, Error> {
+    let io = &versions.io;
+    let (found, fence) = try_join(versions.fetch_manifest(), FenceWriter::fetch(io)).await?;
+    let is_new = found.is_none();
+    if is_new && fence.stored.generation == Generation::ZERO {
+        if !may_claim() {
+            return Err(Error::Superseded);
+        }
+        let blank = Version::load(io, claimed(versions, Manifest::default(), &fence, 0));
+        return Ok(Claimed { version: blank, object: None, fence });
+    }
+    // Keeps its SSTs open, with what is loaded for them, until the claim has them.
+    let last = found.as_ref().map(|found| io.paths.parse_manifest(&found.bytes)).transpose()?;
+    let last = last.map(|manifest| Version::load(io, manifest));
+    if let (Some(last), Some(current)) = (&last, versions.current()) {
+        warm(last.files_not_in(&current)).await;
+    }
+    take_over(versions, found, fence, may_claim, |found| match found {
+        Some(found) => io.paths.parse_manifest(&found.bytes),
+        None if is_new => Ok(Manifest::default()),
+        None => Err(Error::missing(&io.paths.manifest)),
+    })
+    .await
+}
+
+pub async fn drop_corrupt(
+    versions: &VersionSet,
+    leap: u64,
+    may_claim: MayClaim<'_>,
+) -> Result<Claimed, Error> {
+    let io = &versions.io;
+    let found = match io.resources.storage.get(&io.paths.manifest).await {
+        Err(StorageError::NotFound) => None,
+        other => Some(other.map_err(|error| Error::from_storage(&io.paths.manifest, error))?),
+    };
+    let fence = FenceWriter::fetch(io).await?;
+    let highest = fence.stored.clone().max(versions.fence());
+    take_over(versions, found, fence, may_claim, |found| {
+        // A rival may have dropped it first, with the same leap or a higher one.
+        let old = found.and_then(|found| io.paths.parse_manifest(&found.bytes).ok());
+        let (generation, version, meta) =
+            old.map(|old| (old.generation, old.version, old.meta)).unwrap_or_default();
+        let old = highest.raise(generation, meta).unwrap_or_default();
+        let meta = PartitionMeta {
+            incarnation: old.incarnation.max(Incarnation(leap)),
+            epoch: old.epoch.max(Epoch(leap)),
+            log_epoch: old.log_epoch,
+            changelog: old.changelog,
+            dropped: true,
+            ..PartitionMeta::default()
+        };
+        let version = version.max(leap);
+        Ok(Manifest {
+            // The claim adds one.
+            generation: generation.max(Generation(leap.saturating_sub(1))),
+            version,
+            meta: Some(meta),
+            flush_id: FlushId(version.saturating_add(1)),
+            ..Manifest::default()
+        })
+    })
+    .await
+}
+
+/// `old` under a new claim, whose generation and epoch are past all that the partition is known to
+/// have had: by its fence in storage, or by this replica.
+fn claimed(versions: &VersionSet, old: Manifest, fence: &FenceWriter, version: u64) -> Manifest {
+    let highest = fence.stored.clone().max(versions.fence());
+    Manifest {
+        generation: old.generation.max(highest.generation).next(),
+        version,
+        lineage: old.lineage.claimed(versions.io.resources.env.random(), version),
+        meta: highest.raise(old.generation, old.meta),
+        ..old
+    }
+}
+
+/// Claims the manifest that `read` makes of the stored object, until a compare-and-swap wins.
+///
+/// One whose outcome is unknown is not retried. Should it land later, it is a claim that nobody
+/// uses, and it cannot overwrite another.
+async fn take_over(
+    versions: &VersionSet,
+    mut found: Option<Object>,
+    mut fence: FenceWriter,
+    may_claim: MayClaim<'_>,
+    read: impl Fn(Option<&Object>) -> Result<Manifest, Error>,
+) -> Result<Claimed, Error> {
+    let (io, resources) = (&versions.io, &versions.io.resources);
+    loop {
+        let old = read(found.as_ref())?;
+        let number = old.version.saturating_add(1);
+        let version = Version::load(io, claimed(versions, old, &fence, number));
+        // A file that is open already keeps its bounds, whatever a forged manifest says of it.
+        let manifest = version.to_manifest();
+        manifest.check().map_err(|problem| Error::corrupt(&io.paths.manifest, problem))?;
+        let bytes = manifest.encode(&io.paths.partition, resources.env.random());
+        if !may_claim() {
+            return Err(Error::Superseded);
+        }
+        let expected = found.as_ref().map(|object| &object.tag);
+        let swap = resources.storage.swap(&io.paths.manifest, expected, bytes.clone()).await;
+        match swap.map_err(|error| Error::Unavailable(error.to_string()))? {
+            Swap::Won(tag) => {
+                // An open that is sent again may be told this epoch, with no further commit.
+                if fence.stored.epoch < version.fence().epoch {
+                    fence.save(&version).await?;
+                }
+                let object = Some(Object { bytes, tag });
+                return Ok(Claimed { version, object, fence });
+            }
+            Swap::Lost(other) => found = other,
+        }
+    }
+}

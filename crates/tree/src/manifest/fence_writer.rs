@@ -1,0 +1,51 @@
+//! Keeps the [`Fence`] in storage up to date with the manifest.
+
+use tidemark_storage::{Error as StorageError, Object, Swap, Tag};
+
+use crate::error::Error;
+use crate::format::Fence;
+use crate::resources::Priority;
+use crate::sst::PartitionIo;
+use crate::version::Version;
+
+/// What is known of the fence in storage. One that is corrupt counts as the lowest, and is
+/// replaced.
+#[derive(Default)]
+pub struct FenceWriter {
+    pub stored: Fence,
+    /// `None` if there is no object.
+    tag: Option<Tag>,
+}
+
+impl FenceWriter {
+    pub async fn fetch(io: &PartitionIo) -> Result<Self, Error> {
+        io.resources.gets.acquire(&io.paths.partition.task.job, Priority::Read).await?;
+        match io.resources.storage.get(&io.paths.fence()).await {
+            Ok(object) => Ok(Self::of(object)),
+            Err(StorageError::NotFound) => Ok(Self::default()),
+            Err(error) => Err(Error::Unavailable(error.to_string())),
+        }
+    }
+
+    fn of(object: Object) -> Self {
+        Self { stored: Fence::parse(&object.bytes).unwrap_or_default(), tag: Some(object.tag) }
+    }
+
+    /// Writes the fence of `version`, unless that or a later primary's is there. Outlasts any
+    /// outage.
+    pub async fn save(&mut self, version: &Version) -> Result<(), Error> {
+        let (io, fence) = (&version.io, version.fence());
+        while self.stored < fence {
+            let (path, bytes) = (io.paths.fence(), fence.encode(io.resources.env.random()));
+            let attempt = || async {
+                let swap = io.resources.storage.swap(&path, self.tag.as_ref(), bytes.clone());
+                swap.await.map_err(|error| Error::Unavailable(error.to_string()))
+            };
+            *self = match io.retry_until_available(attempt).await? {
+                Swap::Won(tag) => Self { stored: fence.clone(), tag: Some(tag) },
+                Swap::Lost(found) => found.map(Self::of).unwrap_or_default(),
+            };
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,50 @@
+//! Reads a partition's manifest from object storage.
+
+use tidemark_storage::{Error as StorageError, Object};
+
+use crate::error::Error;
+use crate::format::{Manifest, Paths, SstId};
+use crate::resources::{Priority, Resources};
+use crate::sst::PartitionIo;
+
+/// `None` if the partition has never had one. If it has files but no manifest, it is corrupt.
+pub async fn fetch_manifest(
+    resources: &Resources,
+    paths: &Paths,
+    priority: Priority,
+) -> Result<Option<Object>, Error> {
+    resources.gets.acquire(&paths.partition.task.job, priority).await?;
+    let get = || resources.storage.get(&paths.manifest);
+    let object = match get().await {
+        Err(StorageError::NotFound) if list_files(resources, paths).await?.is_empty() => {
+            return Ok(None);
+        }
+        // No file is uploaded before there is a manifest, so it has just been written, or is lost.
+        Err(StorageError::NotFound) => get().await,
+        other => other,
+    };
+    object.map(Some).map_err(|error| Error::from_storage(&paths.manifest, error))
+}
+
+/// As [`fetch_manifest`], and parsed.
+pub async fn read_manifest(
+    resources: &Resources,
+    paths: &Paths,
+    priority: Priority,
+) -> Result<Option<Manifest>, Error> {
+    let object = fetch_manifest(resources, paths, priority).await?;
+    object.map(|object| paths.parse_manifest(&object.bytes)).transpose()
+}
+
+/// As [`read_manifest`], but it outlasts an outage. `None` if it is corrupt, too.
+pub(super) async fn read_manifest_with_retries(io: &PartitionIo) -> Option<Manifest> {
+    let read = || read_manifest(&io.resources, &io.paths, Priority::Read);
+    io.retry_until_available(read).await.ok().flatten()
+}
+
+/// All the files in the partition's folder, whether the manifest names them or not.
+pub async fn list_files(resources: &Resources, paths: &Paths) -> Result<Vec<SstId>, Error> {
+    let listed = resources.storage.list(&paths.folder).await;
+    let listed = listed.map_err(|error| Error::Unavailable(error.to_string()))?;
+    Ok(listed.iter().filter_map(|object| paths.file_id(&object.path)).collect())
+}

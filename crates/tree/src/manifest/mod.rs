@@ -1,0 +1,19 @@
+//! Which manifest a replica is at, and how the primary changes it.
+//!
+//! Every replica has a `version_set`. A `claim` makes one the primary, whose `writer` then commits
+//! manifests by compare-and-swap, and announces them in the `update_feed`.
+
+mod claim;
+mod fence_writer;
+mod fetch;
+mod pending_files;
+mod update_feed;
+mod version_set;
+mod writer;
+
+pub(crate) use self::claim::{Claimed, claim, drop_corrupt};
+pub(crate) use self::fetch::{list_files, read_manifest};
+pub use self::update_feed::ManifestUpdate;
+pub(crate) use self::update_feed::Upcoming;
+pub(crate) use self::version_set::{VersionSet, VersionSets};
+pub(crate) use self::writer::ManifestWriter;

@@ -1,0 +1,60 @@
+//! The files that a commit adds, while its outcome is unknown.
+
+use std::sync::Arc;
+
+use tidemark_storage::Object;
+
+use super::fetch::read_manifest_with_retries;
+use crate::format::Manifest;
+use crate::row_cache::SuperVersion;
+use crate::sst::Sst;
+use crate::version::Version;
+
+/// Clears their obsolete marks, since a manifest may name them from now on. Sets those again if the
+/// commit turns out to have lost.
+pub struct PendingFiles {
+    base: Arc<SuperVersion>,
+    added: Vec<Arc<Sst>>,
+}
+
+impl PendingFiles {
+    pub fn new(base: &Arc<SuperVersion>, next: &Version) -> Self {
+        let added = next.files_not_in(base);
+        added.iter().for_each(|file| file.set_obsolete(false));
+        Self { base: base.clone(), added }
+    }
+
+    pub fn won(mut self) {
+        self.added.clear();
+    }
+
+    pub fn lost_to(mut self, found: Option<Object>) {
+        let found = found.and_then(|it| self.base.io.paths.parse_manifest(&it.bytes).ok());
+        mark_unnamed_obsolete(&self.base, std::mem::take(&mut self.added), found);
+    }
+}
+
+impl Drop for PendingFiles {
+    /// A primary that wakes after a takeover abandons its commit. The new primary has already
+    /// scanned for orphans, and will not again while it is idle, so nobody else would find these
+    /// files.
+    fn drop(&mut self) {
+        if self.added.is_empty() {
+            return;
+        }
+        let (base, added) = (self.base.clone(), std::mem::take(&mut self.added));
+        self.base.io.resources.env.detach(async move {
+            mark_unnamed_obsolete(&base, added, read_manifest_with_retries(&base.io).await);
+        });
+    }
+}
+
+/// Our commit may have landed first, and been claimed with its files. It cannot land any more once
+/// the manifest is past `base`.
+fn mark_unnamed_obsolete(base: &Version, added: Vec<Arc<Sst>>, found: Option<Manifest>) {
+    let found = found.map(|manifest| Version::load(&base.io, manifest));
+    if let Some(named) = found.filter(|it| !base.descends_from(it)).map(|it| it.file_ids()) {
+        let unnamed = added.iter().filter(|file| !named.contains(&file.meta.id()));
+        unnamed.for_each(|file| file.set_obsolete(true));
+    }
+}

@@ -1,0 +1,90 @@
+//! What a primary tells its standbys: its manifest, and the SSTs that compactions have written so
+//! far.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_protocol::{Incarnation, Offset};
+use tokio::sync::watch;
+
+use crate::format::{PartitionMeta, SstMeta, StoredManifestUpdate};
+use crate::sst::PartitionIo;
+
+/// What a standby needs to keep up.
+#[derive(Clone, Debug, Default)]
+pub struct ManifestUpdate {
+    /// The incarnation of the manifest in it.
+    pub incarnation: Incarnation,
+    /// The durable offset of that manifest.
+    pub offset: Offset,
+    /// For [`Tree::follow`](crate::Tree::follow). Empty while there is no manifest.
+    pub bytes: Bytes,
+}
+
+pub struct UpdateFeed {
+    io: Arc<PartitionIo>,
+    state: Mutex<State>,
+    updates: watch::Sender<ManifestUpdate>,
+}
+
+#[derive(Default)]
+struct State {
+    incarnation: Incarnation,
+    offset: Offset,
+    manifest: Bytes,
+    /// By the number of their compaction.
+    upcoming: BTreeMap<u64, Vec<SstMeta>>,
+}
+
+/// Updates list a compaction's SSTs until this is dropped.
+pub struct Upcoming {
+    feed: Arc<UpdateFeed>,
+    compaction: u64,
+}
+
+impl UpdateFeed {
+    pub(super) fn new(io: Arc<PartitionIo>) -> Arc<Self> {
+        Arc::new(Self { io, state: Mutex::default(), updates: watch::Sender::default() })
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<ManifestUpdate> {
+        self.updates.subscribe()
+    }
+
+    pub(super) fn announce_manifest(&self, meta: &PartitionMeta, manifest: Bytes) {
+        let mut state = self.state.lock();
+        (state.incarnation, state.offset, state.manifest) =
+            (meta.incarnation, meta.offset, manifest);
+        self.send(&state);
+    }
+
+    pub fn start_compaction(self: &Arc<Self>, compaction: u64) -> Upcoming {
+        self.state.lock().upcoming.insert(compaction, Vec::new());
+        Upcoming { feed: self.clone(), compaction }
+    }
+
+    /// Lets standbys download an SST before a manifest names it.
+    pub fn announce_upload(&self, compaction: u64, meta: &SstMeta) {
+        let mut state = self.state.lock();
+        if let Some(uploaded) = state.upcoming.get_mut(&compaction) {
+            uploaded.push(meta.clone());
+        }
+        self.send(&state);
+    }
+
+    fn send(&self, state: &State) {
+        let State { incarnation, offset, .. } = *state;
+        let upcoming = state.upcoming.values().flatten().cloned().collect();
+        let heat = self.io.stats.demand.measure_heat(self.io.resources.env.now());
+        let update = StoredManifestUpdate { manifest: state.manifest.clone(), upcoming, heat };
+        self.updates.send_replace(ManifestUpdate { incarnation, offset, bytes: update.to_bytes() });
+    }
+}
+
+impl Drop for Upcoming {
+    fn drop(&mut self) {
+        self.feed.state.lock().upcoming.remove(&self.compaction);
+    }
+}

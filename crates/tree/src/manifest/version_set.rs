@@ -1,0 +1,195 @@
+//! Which manifest a replica is at, and how it switches to another.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
+use tidemark_env::{Pool, Spawned};
+use tidemark_storage::Object;
+use tokio::sync::watch;
+
+use super::fetch::fetch_manifest;
+use crate::error::Error;
+use crate::format::{Fence, SstId};
+use crate::resources::{Priority, WeakRegistry};
+use crate::row_cache::{RowCache, RowCaches, SuperVersion, catch_up_loop};
+use crate::sst::{PartitionIo, Sst};
+use crate::version::Version;
+
+/// Those of all replicas on a node.
+pub type VersionSets = WeakRegistry<u64, VersionSet>;
+
+/// One replica's current version. It moves to later manifests of the same history, or starts over
+/// if storage has one of another history, as after a restore.
+pub struct VersionSet {
+    pub io: Arc<PartitionIo>,
+    registry: Arc<VersionSets>,
+    serial: u64,
+    current: ArcSwapOption<SuperVersion>,
+    /// The row cache of the current history.
+    rows: watch::Sender<Arc<RowCache>>,
+    row_caches: Arc<RowCaches>,
+    /// Held while `current` or `rows` changes.
+    state: Mutex<State>,
+    /// The highest fence of the histories that it has left.
+    abandoned: Mutex<Fence>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The files of the primary's last manifest update. Holding them keeps what they have loaded,
+    /// even if the standby's caller gives up.
+    expected: Vec<Arc<Sst>>,
+    /// Runs [`catch_up_loop`] for the current history.
+    catch_up: Option<Spawned<()>>,
+}
+
+impl VersionSet {
+    pub fn new(
+        io: Arc<PartitionIo>,
+        row_caches: &Arc<RowCaches>,
+        registry: &Arc<VersionSets>,
+    ) -> Arc<Self> {
+        let rows = watch::Sender::new(new_row_cache(&io, row_caches));
+        let serial = io.resources.memory.serial();
+        registry.get_or_insert(serial, || Self {
+            io,
+            registry: registry.clone(),
+            serial,
+            current: ArcSwapOption::empty(),
+            rows,
+            row_caches: row_caches.clone(),
+            state: Mutex::default(),
+            abandoned: Mutex::default(),
+        })
+    }
+
+    pub fn current(&self) -> Option<Arc<SuperVersion>> {
+        self.current.load_full()
+    }
+
+    /// The row cache of the current history.
+    pub fn rows(&self) -> Arc<RowCache> {
+        self.rows.borrow().clone()
+    }
+
+    /// Completes once the replica is in another history than that of `version`.
+    pub fn left_history_of(&self, version: &SuperVersion) -> impl Future<Output = ()> + use<> {
+        let (mut rows, own) = (self.rows.subscribe(), version.rows.clone());
+        async move { _ = rows.wait_for(|rows| !Arc::ptr_eq(rows, &own)).await }
+    }
+
+    /// The highest that this replica has seen.
+    pub fn fence(&self) -> Fence {
+        let current = self.current().map(|version| version.fence()).unwrap_or_default();
+        current.max(self.abandoned.lock().clone())
+    }
+
+    /// As [`fetch_manifest`], but a manifest that this replica has seen must still be there.
+    pub async fn fetch_manifest(&self) -> Result<Option<Object>, Error> {
+        let (io, existed) = (&self.io, self.current().is_some());
+        match fetch_manifest(&io.resources, &io.paths, Priority::Read).await? {
+            None if existed => Err(Error::missing(&io.paths.manifest)),
+            found => Ok(found),
+        }
+    }
+
+    /// Whether the replica is past `version`, or in another history.
+    pub fn is_past(&self, version: &Version) -> bool {
+        self.current().is_some_and(|current| !version.descends_from(&current))
+    }
+
+    /// Moves to `version`, if that descends from the current one.
+    pub fn switch(&self, version: &Version) -> Option<Arc<SuperVersion>> {
+        let _switching = self.state.lock();
+        (!self.is_past(version)).then(|| self.install(version.clone()))
+    }
+
+    /// Moves to `version`, which was read from storage after this replica had `known`, and returns
+    /// whether it moved. If `version` is of another history, it gets a new row cache. Cached blocks and
+    /// files stay, since their names are never used twice.
+    pub fn switch_to_stored(
+        &self,
+        version: Version,
+        known: Option<&Version>,
+    ) -> (Arc<SuperVersion>, bool) {
+        let mut state = self.state.lock();
+        let Some(current) = self.current() else { return (self.install(version), true) };
+        // The replica may have moved on while the manifest was being read.
+        if current.descends_from(&version) && known.is_none_or(|known| version.descends_from(known))
+        {
+            return (Arc::new(SuperVersion { version, rows: current.rows.clone() }), false);
+        }
+        if !version.descends_from(&current) {
+            let partition = &self.io.paths.partition;
+            tracing::info!(%partition, "the manifest does not follow the last one; dropping the cached rows");
+            let highest = self.fence();
+            *self.abandoned.lock() = highest;
+            state.catch_up = None;
+            self.rows.send_replace(new_row_cache(&self.io, &self.row_caches));
+            version.objects().for_each(|file| file.set_obsolete(false));
+        }
+        (self.install(version), true)
+    }
+
+    /// The caller holds `state`.
+    fn install(&self, version: Version) -> Arc<SuperVersion> {
+        let version = Arc::new(SuperVersion { version, rows: self.rows() });
+        if let Some(current) = self.current() {
+            current.files_not_in(&version).iter().for_each(|file| file.set_evictable(true));
+        }
+        version.files().for_each(|file| file.set_evictable(false));
+        self.current.store(Some(version.clone()));
+        version
+    }
+
+    /// Keeps `files` open in place of those that were expected before.
+    pub fn expect(&self, files: Vec<Arc<Sst>>) {
+        let mut state = self.state.lock();
+        let current = self.current().map(|version| version.file_ids()).unwrap_or_default();
+        for file in state.expected.iter().filter(|file| !current.contains(&file.meta.id())) {
+            file.set_evictable(true);
+        }
+        files.iter().for_each(|file| file.set_evictable(false));
+        state.expected = files;
+    }
+
+    pub fn expected_ids(&self) -> BTreeSet<SstId> {
+        self.state.lock().expected.iter().map(|file| file.meta.id()).collect()
+    }
+
+    /// The expected files, and those of the current version.
+    pub fn files(&self) -> Vec<Arc<Sst>> {
+        let mut files = self.state.lock().expected.clone();
+        files.extend(self.current().iter().flat_map(|version| version.objects()).cloned());
+        files
+    }
+
+    /// Starts to load the hot set and to bring the row cache up to date, unless that is under way.
+    pub fn start_row_catch_up(self: &Arc<Self>, priority: Priority) {
+        let mut state = self.state.lock();
+        if let Some(filling) = self.rows().warm_up.start_filling() {
+            let versions = Arc::downgrade(self);
+            let catch_up = catch_up_loop(move || versions.upgrade()?.current(), filling, priority);
+            state.catch_up = Some(self.io.resources.env.spawn_on(Pool::Flush, catch_up));
+        }
+    }
+
+    pub fn stop_row_catch_up(&self) {
+        self.state.lock().catch_up = None;
+    }
+}
+
+impl Drop for VersionSet {
+    fn drop(&mut self) {
+        self.registry.forget(&self.serial);
+    }
+}
+
+/// An empty cache, to which the partition's SSTs report from now on.
+fn new_row_cache(io: &PartitionIo, row_caches: &Arc<RowCaches>) -> Arc<RowCache> {
+    let rows = RowCache::new(row_caches);
+    io.stats.warm_up.store(rows.warm_up.clone());
+    rows
+}

@@ -1,0 +1,181 @@
+//! Commits new manifests by compare-and-swap, and decides which files that makes obsolete.
+//!
+//! An upload is marked obsolete from its start, so that abandoning it deletes it. The mark is
+//! cleared just before a commit that names it, since from then on a manifest may. It is set again
+//! only on proof that no manifest will name the file: our commit dropped it, or a later manifest
+//! lacks it.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use futures::future::try_join;
+use tidemark_protocol::Generation;
+use tidemark_storage::{Swap, Tag};
+use tokio::sync::watch;
+
+use super::claim::Claimed;
+use super::fence_writer::FenceWriter;
+use super::fetch::read_manifest_with_retries;
+use super::pending_files::PendingFiles;
+use super::update_feed::UpdateFeed;
+use super::version_set::VersionSet;
+use crate::error::Error;
+use crate::row_cache::SuperVersion;
+use crate::sst::PartitionIo;
+use crate::version::Version;
+
+type OnCommit = Box<dyn Fn(&Version) + Send + Sync>;
+
+/// The primary's hold on a manifest. Flushes, compactions and the hot set's uploader share it.
+pub struct ManifestWriter {
+    pub io: Arc<PartitionIo>,
+    pub generation: Generation,
+    pub versions: Arc<VersionSet>,
+    /// Changes only under `etag`.
+    current: ArcSwap<SuperVersion>,
+    etag: tokio::sync::Mutex<EtagState>,
+    /// Locked after `etag`.
+    fence: tokio::sync::Mutex<FenceWriter>,
+    pub updates: Arc<UpdateFeed>,
+    superseded: watch::Sender<bool>,
+    on_commit: OnCommit,
+}
+
+/// What is known of the manifest in storage.
+enum EtagState {
+    /// There was none at the claim.
+    Empty,
+    /// It is the current version, unless another primary has claimed it.
+    Ours(Tag),
+    /// A commit lost, or was abandoned and may still land.
+    InDoubt,
+}
+
+impl ManifestWriter {
+    /// `on_commit` is called with each new version, before the next commit can start.
+    pub fn new(versions: &Arc<VersionSet>, claimed: Claimed, on_commit: OnCommit) -> Arc<Self> {
+        let Claimed { version, object, fence } = claimed;
+        let etag = object.as_ref().map_or(EtagState::Empty, |it| EtagState::Ours(it.tag.clone()));
+        let current = SuperVersion { version: version.clone(), rows: versions.rows() };
+        let writer = Arc::new(Self {
+            io: versions.io.clone(),
+            generation: version.generation,
+            versions: versions.clone(),
+            current: Arc::new(current).into(),
+            etag: etag.into(),
+            fence: fence.into(),
+            updates: UpdateFeed::new(versions.io.clone()),
+            superseded: watch::Sender::default(),
+            on_commit,
+        });
+        if let Some(object) = object {
+            writer.adopt(version, object.bytes);
+            versions.expect(Vec::new());
+        }
+        writer
+    }
+
+    pub fn version(&self) -> Arc<SuperVersion> {
+        self.current.load_full()
+    }
+
+    /// Makes sure that there is a manifest, since files without one count as corruption.
+    pub async fn prepare_for_uploads(&self) -> Result<(), Error> {
+        if self.version().number > 0 {
+            return Ok(());
+        }
+        self.commit(|base| (base.number == 0).then(|| base.next(None, Vec::new()))).await
+    }
+
+    /// Commits what `change` makes of the current version, if anything. Outlasts any outage.
+    pub async fn commit(
+        &self,
+        change: impl FnOnce(&Version) -> Option<Version>,
+    ) -> Result<(), Error> {
+        let (io, storage) = (&self.io, &self.io.resources.storage);
+        let mut etag = self.etag.lock().await;
+        let expected = match &*etag {
+            EtagState::Empty => None,
+            EtagState::Ours(tag) => Some(tag.clone()),
+            EtagState::InDoubt => return Err(self.give_up()),
+        };
+        let base = self.version();
+        let Some(next) = change(&base) else { return Ok(()) };
+        let bytes = next.to_manifest().encode(&io.paths.partition, io.resources.env.random());
+        *etag = EtagState::InDoubt;
+        let pending = PendingFiles::new(&base, &next);
+        let attempt = || async {
+            let swap = storage.swap(&io.paths.manifest, expected.as_ref(), bytes.clone());
+            swap.await.map_err(|error| Error::Unavailable(error.to_string()))
+        };
+        // In parallel with the manifest, so that an open takes no longer. Two rivals for the very first
+        // manifest have the same generation, so then the fence waits until it is known who won.
+        let fence = async {
+            if expected.is_some() { self.fence.lock().await.save(&next).await } else { Ok(()) }
+        };
+        match try_join(io.retry_until_available(attempt), fence).await?.0 {
+            Swap::Won(tag) => {
+                pending.won();
+                base.files_not_in(&next).iter().for_each(|file| file.set_obsolete(true));
+                (self.on_commit)(&self.adopt(next, bytes));
+                *etag = EtagState::Ours(tag);
+                Ok(())
+            }
+            Swap::Lost(found) => {
+                pending.lost_to(found);
+                Err(self.give_up())
+            }
+        }
+    }
+
+    /// Calls `inspect` between commits, unless the last one's outcome is unknown. By then the fence has
+    /// this generation, so every later primary's is higher.
+    pub async fn when_settled(&self, inspect: impl FnOnce(&Version)) {
+        let (etag, version) = (self.etag.lock().await, self.version());
+        if matches!(*etag, EtagState::Ours(_))
+            && self.fence.lock().await.save(&version).await.is_ok()
+        {
+            inspect(&version);
+        }
+    }
+
+    /// Turns `Corrupt` into `Superseded` if there is a later primary, which may have deleted the file.
+    pub async fn explain(&self, error: Error) -> Error {
+        let Error::Corrupt { .. } = error else { return error };
+        let found = read_manifest_with_retries(&self.io).await;
+        if found.is_some_and(|found| found.generation > self.generation) {
+            return self.give_up();
+        }
+        error
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        *self.superseded.borrow()
+    }
+
+    /// Completes once it has lost the manifest, or the replica has met one of another history.
+    pub async fn superseded(&self) {
+        let mut lost = self.superseded.subscribe();
+        let restored = self.versions.left_history_of(&self.version());
+        tokio::select! {
+            biased;
+            _ = lost.wait_for(|&superseded| superseded) => {}
+            () = restored => {}
+        }
+    }
+
+    fn give_up(&self) -> Error {
+        self.superseded.send_replace(true);
+        Error::Superseded
+    }
+
+    fn adopt(&self, version: Version, bytes: Bytes) -> Arc<SuperVersion> {
+        let (version, _) = self.versions.switch_to_stored(version, None);
+        self.current.store(version.clone());
+        if let Some(meta) = &version.meta {
+            self.updates.announce_manifest(meta, bytes);
+        }
+        version
+    }
+}

@@ -1,0 +1,254 @@
+//! Limits a node's GETs by a token bucket, and queues them by priority and by job.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use tidemark_env::Env;
+use tidemark_limits::TokenBucket;
+use tidemark_protocol::Name;
+
+use crate::constants::{
+    BACKGROUND_GET_BURST, BACKGROUND_QUEUE_POLL, BACKGROUND_QUEUE_TIMEOUT, GET_BURST,
+    MAX_GET_QUEUE_S,
+};
+use crate::error::Error;
+
+/// Highest first. A permit goes to the priority that [`RESERVED`] names, or else to the highest
+/// that has a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    Read,
+    /// The warm-up of a tree that reads are waiting for. One such GET saves very many.
+    Warming,
+    /// A read that a warm-up or a download may answer first.
+    ColdRead,
+    Background,
+}
+
+/// Weighted round robin, 4:2:1:1, so that no priority starves.
+const RESERVED: [Priority; 8] = {
+    use Priority::{Background, ColdRead, Read, Warming};
+    [Read, Warming, Read, ColdRead, Read, Warming, Read, Background]
+};
+
+impl Priority {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Read | Self::ColdRead)
+    }
+}
+
+#[derive(Clone)]
+pub struct GetScheduler {
+    env: Env,
+    interval: Duration,
+    max_queued_reads: usize,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    bucket: TokenBucket,
+    /// In the order of [`Priority`].
+    queues: [Queue; 4],
+    permits: usize,
+    /// How many reads have bypassed the queues since those last moved.
+    bypasses: usize,
+    /// A task grants permits for as long as anything is queued.
+    is_serving: bool,
+}
+
+/// Round robin among jobs, however many GETs each of them wants.
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Name>,
+    waiting: BTreeMap<Name, VecDeque<oneshot::Sender<()>>>,
+}
+
+impl GetScheduler {
+    pub fn new(env: Env, gets_per_s: u32) -> Self {
+        let interval = Duration::from_secs(1) / gets_per_s.max(1);
+        let max_queued_reads = gets_per_s.max(1) as usize * MAX_GET_QUEUE_S;
+        Self { env, interval, max_queued_reads, state: Arc::default() }
+    }
+
+    /// Waits until one GET may be sent. A caller who gives up uses no permit. Only reads are ever
+    /// refused: all other work is bounded by its buffer limit.
+    pub async fn acquire(&self, job: &Name, priority: Priority) -> Result<(), Error> {
+        let (sender, permit) = oneshot::channel();
+        let was_serving = {
+            let (now, mut state) = (self.env.now(), self.state.lock());
+            let may_bypass = priority == Priority::Read
+                && !state.is_scarce()
+                && state.bypasses + 1 < RESERVED.len();
+            if (!state.is_serving || may_bypass) && state.bucket.debt(now) <= GET_BURST {
+                state.bypasses = if state.is_serving { state.bypasses + 1 } else { 0 };
+                state.bucket.take(now, self.interval);
+                return Ok(());
+            }
+            let queue = &mut state.queues[priority as usize];
+            if priority.is_read() && queue.len_of(job) >= self.max_queued_reads {
+                let problem = "too many of the job's reads are waiting for object storage";
+                return Err(Error::Unavailable(problem.into()));
+            }
+            queue.push(job, sender);
+            std::mem::replace(&mut state.is_serving, true)
+        };
+        if !was_serving {
+            self.env.detach(self.clone().serve());
+        }
+        permit.await.map_err(|_| Error::stopping())
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.state.lock().is_serving
+    }
+
+    /// Whether reads or their warm-up are waiting, so that a needless GET would be at their cost.
+    pub fn is_scarce(&self) -> bool {
+        self.state.lock().is_scarce()
+    }
+
+    /// Waits until no background work is queued, or for [`BACKGROUND_QUEUE_TIMEOUT`]. More of it
+    /// would only take memory while it waits.
+    pub async fn wait_for_background_queue(&self) {
+        let is_behind = || !self.state.lock().queues[Priority::Background as usize].jobs.is_empty();
+        let give_up = self.env.now() + BACKGROUND_QUEUE_TIMEOUT;
+        while is_behind() && self.env.now() < give_up {
+            self.env.sleep(self.env.jitter(BACKGROUND_QUEUE_POLL)).await;
+        }
+    }
+
+    /// Gives back a permit that was not used.
+    pub fn refund(&self) {
+        self.state.lock().bucket.refund(self.interval);
+    }
+
+    async fn serve(self) {
+        loop {
+            let wait = {
+                let (now, mut state) = (self.env.now(), self.state.lock());
+                while state.bucket.debt(now) <= state.burst() {
+                    if !state.grant_next() {
+                        state.is_serving = false;
+                        return;
+                    }
+                    state.bucket.take(now, self.interval);
+                }
+                // A read that is queued meanwhile may be due sooner.
+                (state.bucket.debt(now) - state.burst())
+                    .min(self.interval.max(BACKGROUND_GET_BURST))
+            };
+            self.env.sleep(wait).await;
+        }
+    }
+}
+
+impl State {
+    fn is_scarce(&self) -> bool {
+        self.queues[..Priority::Background as usize].iter().any(|queue| !queue.jobs.is_empty())
+    }
+
+    fn burst(&self) -> Duration {
+        let has_background = !self.queues[Priority::Background as usize].jobs.is_empty();
+        if has_background && !self.is_scarce() { BACKGROUND_GET_BURST } else { GET_BURST }
+    }
+
+    /// Returns whether anybody was waiting.
+    fn grant_next(&mut self) -> bool {
+        (self.permits, self.bypasses) = ((self.permits + 1) % RESERVED.len(), 0);
+        self.queues[RESERVED[self.permits] as usize].grant_next()
+            || self.queues.iter_mut().any(Queue::grant_next)
+    }
+}
+
+impl Queue {
+    fn len_of(&self, job: &Name) -> usize {
+        self.waiting.get(job).map_or(0, VecDeque::len)
+    }
+
+    fn push(&mut self, job: &Name, sender: oneshot::Sender<()>) {
+        if self.len_of(job) == 0 {
+            self.jobs.push_back(job.clone());
+        }
+        self.waiting.entry(job.clone()).or_default().push_back(sender);
+    }
+
+    fn grant_next(&mut self) -> bool {
+        while let Some(job) = self.jobs.pop_front() {
+            let waiting = self.waiting.get_mut(&job).expect("a job in line has a queue");
+            let granted = std::iter::from_fn(|| waiting.pop_front()).any(|it| it.send(()).is_ok());
+            if waiting.is_empty() {
+                self.waiting.remove(&job);
+            } else {
+                self.jobs.push_back(job);
+            }
+            if granted {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::stream::FuturesUnordered;
+    use futures::{FutureExt, StreamExt};
+
+    use super::Priority::{Background, ColdRead, Read, Warming};
+    use super::*;
+
+    /// Each kind asks for 400 permits at once. Counts how many of the first 400 it gets.
+    async fn shares<const N: usize>(kinds: [(&str, Priority); N]) -> [usize; N] {
+        let (scheduler, mut shares) = (&GetScheduler::new(Env::seeded(1), 200), [0; N]);
+        while scheduler.state.lock().bucket.debt(scheduler.env.now()) <= GET_BURST {
+            scheduler.acquire(&Name::new("first").unwrap(), Read).await.unwrap();
+        }
+        let ask = |kind: usize| async move {
+            scheduler.acquire(&Name::new(kinds[kind].0).unwrap(), kinds[kind].1).await.unwrap();
+            kind
+        };
+        let permits: FuturesUnordered<_> = (0..N * 400).map(|index| ask(index / 400)).collect();
+        permits.take(400).collect::<Vec<_>>().await.into_iter().for_each(|kind| shares[kind] += 1);
+        shares
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn jobs_share_alike_whoever_asked_first_or_most() {
+        assert_eq!(shares([("a", Read), ("a", Read), ("b", Read)]).await, [200, 0, 200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_go_first_and_nobody_starves() {
+        assert_eq!(shares([("a", Background), ("b", Read)]).await, [50, 350]);
+        assert_eq!(shares([("a", ColdRead), ("a", Warming)]).await, [50, 350]);
+        let all = [Background, ColdRead, Warming, Read].map(|priority| ("a", priority));
+        assert_eq!(shares(all).await, [50, 50, 100, 200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_reads_do_not_wait_however_much_background_work_does() {
+        let (scheduler, job) = (GetScheduler::new(Env::seeded(1), 200), Name::new("job").unwrap());
+        let background =
+            futures::future::join_all((0..400).map(|_| scheduler.acquire(&job, Background)));
+        let reads = async {
+            scheduler.env.sleep(Duration::from_millis(501)).await;
+            (0..3).all(|_| scheduler.acquire(&job, Read).now_or_never().is_some())
+        };
+        assert!(tokio::join!(biased; background, reads).1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_is_refused_only_for_its_own_job() {
+        let scheduler = GetScheduler::new(Env::seeded(1), 10);
+        let [flood, calm] = ["flood", "calm"].map(|job| Name::new(job).unwrap());
+        let permits =
+            (0..100).map(|_| &flood).chain([&calm]).map(|job| scheduler.acquire(job, Read));
+        let permits = futures::future::join_all(permits).await;
+        assert_eq!(permits.iter().filter(|permit| permit.is_ok()).count(), 1 + 50 + 1);
+        assert!(permits[100].is_ok());
+    }
+}

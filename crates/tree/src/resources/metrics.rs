@@ -1,0 +1,147 @@
+//! What trees count.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use tidemark_protocol::Name;
+
+const STRIPES: usize = 32;
+
+#[derive(Clone, Copy)]
+pub enum Counter {
+    FlushedBytes,
+    CompactedBytes,
+    CacheHits,
+    CacheMisses,
+    DiskHits,
+    CorruptDiskReads,
+    /// GETs that a read waited for.
+    MissGets,
+    /// Hedges of those.
+    HedgedGets,
+    BackgroundGets,
+    IndexFilterEvictions,
+    FailedCompactions,
+    DiskPressureCompactions,
+    CompactionStages,
+    RowHits,
+    RowMisses,
+    HotSetsSaved,
+    HotSetsLoaded,
+}
+
+/// In the order of [`Counter`].
+const NAMES: [&str; 17] = [
+    "flushed_bytes",
+    "compacted_bytes",
+    "block_cache_hits",
+    "block_cache_misses",
+    "disk_hits",
+    "corrupt_disk_reads",
+    "miss_gets",
+    "hedged_gets",
+    "background_gets",
+    "index_filter_evictions",
+    "failed_compactions",
+    "disk_pressure_compactions",
+    "compaction_stages",
+    "row_hits",
+    "row_misses",
+    "hot_sets_saved",
+    "hot_sets_loaded",
+];
+
+/// Striped, so that cores that read different trees seldom write the same cache line.
+#[derive(Default)]
+pub struct Counters([Stripe; STRIPES]);
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Stripe([AtomicU64; NAMES.len()]);
+
+impl Counters {
+    pub fn add(&self, stripe: u64, counter: Counter, amount: u64) {
+        self.0[stripe as usize % STRIPES].0[counter as usize].fetch_add(amount, Relaxed);
+    }
+
+    pub fn total(&self, counter: Counter) -> u64 {
+        self.sum(counter as usize)
+    }
+
+    pub fn hits(&self) -> Hits {
+        Hits {
+            memory: self.total(Counter::RowHits) + self.total(Counter::CacheHits),
+            disk: self.total(Counter::DiskHits),
+            misses: self.total(Counter::MissGets),
+        }
+    }
+
+    fn sum(&self, counter: usize) -> u64 {
+        self.0.iter().map(|stripe| stripe.0[counter].load(Relaxed)).sum()
+    }
+}
+
+/// Where the rows and blocks that reads needed were found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hits {
+    /// In the row cache or the block cache.
+    pub memory: u64,
+    /// In the disk cache.
+    pub disk: u64,
+    /// In object storage.
+    pub misses: u64,
+}
+
+/// The counters of each job that has a tree here, and what those of all others came to.
+#[derive(Default)]
+pub struct JobCounters(Mutex<(BTreeMap<Name, Arc<Counters>>, Counters)>);
+
+impl JobCounters {
+    pub fn of(&self, job: &Name) -> Arc<Counters> {
+        let (jobs, departed) = &mut *self.0.lock();
+        if !jobs.contains_key(job) {
+            for (_, counters) in jobs.extract_if(.., |_, it| Arc::strong_count(it) == 1) {
+                for (counter, sum) in departed.0[0].0.iter().enumerate() {
+                    sum.fetch_add(counters.sum(counter), Relaxed);
+                }
+            }
+        }
+        jobs.entry(job.clone()).or_default().clone()
+    }
+
+    /// Each counter's name, and its total over all jobs.
+    pub fn totals(&self) -> Vec<(&'static str, u64)> {
+        let (jobs, departed) = &*self.0.lock();
+        let total = |counter| {
+            jobs.values().map(|job| job.sum(counter)).sum::<u64>() + departed.sum(counter)
+        };
+        (0..).zip(NAMES).map(|(counter, name)| (name, total(counter))).collect()
+    }
+}
+
+/// The sum of its live [`GaugeGuard`]s.
+#[derive(Default)]
+pub struct Gauge(Arc<AtomicU64>);
+
+/// An amount that counts in a [`Gauge`] until this is dropped.
+pub struct GaugeGuard(Arc<AtomicU64>, u64);
+
+impl Gauge {
+    pub fn add(&self, amount: u64) -> GaugeGuard {
+        self.0.fetch_add(amount, Relaxed);
+        GaugeGuard(self.0.clone(), amount)
+    }
+
+    pub fn value(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+impl Drop for GaugeGuard {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}

@@ -1,0 +1,114 @@
+//! What the trees of a node share: memory, GETs, the disk cache, and counters. It knows no SST and
+//! no tree.
+//!
+//! Lower layers also report to higher ones through here: `obsolete_files` goes to the deletion
+//! queue, `skipped_tombstones` to the compaction scheduler, and `disk_demand` to disk admission.
+
+mod block_cache_purge;
+mod buffer_limits;
+mod compaction_limiter;
+mod disk_demand;
+mod file_cache;
+mod get_scheduler;
+mod hedge_policy;
+mod memory_budget;
+mod metrics;
+mod obsolete_files;
+mod partition_stats;
+mod read_memory;
+mod skipped_tombstones;
+mod weak_registry;
+
+use std::sync::{Arc, OnceLock};
+
+use tidemark_env::{Env, Spawned};
+use tidemark_storage::Storage;
+
+pub(crate) use self::block_cache_purge::{BlockCachePurge, purge_loop};
+pub(crate) use self::buffer_limits::BufferLimit;
+use self::buffer_limits::BufferLimits;
+use self::compaction_limiter::{CompactionLimiter, fitting_file_bytes};
+pub(crate) use self::disk_demand::DiskDemand;
+use self::disk_demand::DiskUsage;
+pub use self::file_cache::FileCache;
+use self::get_scheduler::GetScheduler;
+pub(crate) use self::get_scheduler::Priority;
+use self::hedge_policy::HedgePolicy;
+pub(crate) use self::memory_budget::{Charge, MemoryBudget, Purpose};
+pub use self::metrics::Hits;
+pub(crate) use self::metrics::{Counter, GaugeGuard};
+use self::metrics::{Gauge, JobCounters};
+pub(crate) use self::obsolete_files::{Deletion, ObsoleteFiles};
+pub(crate) use self::partition_stats::{FillGuard, PartitionStats, WarmUp};
+pub(crate) use self::read_memory::Loan;
+use self::read_memory::ReadPool;
+pub use self::read_memory::{Allowance, ReadMemory};
+pub(crate) use self::skipped_tombstones::SkippedTombstones;
+pub(crate) use self::weak_registry::WeakRegistry;
+use crate::config::Config;
+
+/// One for each node. Every tree, SST and view keeps it alive.
+pub struct Resources {
+    pub env: Env,
+    pub storage: Storage,
+    pub disk: Option<Arc<dyn FileCache>>,
+    pub config: Config,
+    pub memory: Arc<MemoryBudget>,
+    pub disk_usage: DiskUsage,
+    background_tasks: OnceLock<Vec<Spawned<()>>>,
+    pub gets: GetScheduler,
+    pub hedges: HedgePolicy,
+    /// The size of the GETs for missed blocks that are in flight.
+    pub span_bytes: Gauge,
+    pub reads: Arc<ReadPool>,
+    pub compactions: CompactionLimiter,
+    pub buffers: BufferLimits,
+    pub block_cache_purge: BlockCachePurge,
+    pub obsolete_files: ObsoleteFiles,
+    pub counters: JobCounters,
+}
+
+impl Resources {
+    pub fn new(
+        env: Env,
+        storage: Storage,
+        disk: Option<Arc<dyn FileCache>>,
+        config: Config,
+        block_cache_purge: BlockCachePurge,
+        obsolete_files: ObsoleteFiles,
+    ) -> Self {
+        let config = Config { file_bytes: fitting_file_bytes(&config), ..config };
+        let memory = Arc::new(MemoryBudget::new(config.memory_bytes, disk.is_some()));
+        Self {
+            storage: storage.with_circuit_breaker(),
+            disk_usage: DiskUsage::default(),
+            background_tasks: OnceLock::new(),
+            gets: GetScheduler::new(env.clone(), config.gets_per_s),
+            hedges: HedgePolicy::new(config.gets_per_s),
+            span_bytes: Gauge::default(),
+            reads: ReadPool::new(&memory),
+            compactions: CompactionLimiter::new(env.clone(), &config, &memory),
+            buffers: BufferLimits::new(&memory),
+
+            counters: JobCounters::default(),
+            block_cache_purge,
+            obsolete_files,
+            env,
+            disk,
+            config,
+            memory,
+        }
+    }
+
+    /// Lets `tasks` run until the resources are dropped, so they must hold those only weakly.
+    pub fn own(&self, tasks: Vec<Spawned<()>>) {
+        assert!(self.background_tasks.set(tasks).is_ok(), "background tasks were started twice");
+    }
+
+    /// How full the disk cache would be with all open files. 0 if there is none.
+    pub fn disk_percent(&self) -> u32 {
+        let capacity_bytes = self.disk.as_ref().map_or(0, |disk| disk.capacity_bytes());
+        let percent = (self.disk_usage.size_bytes.value() * 100).checked_div(capacity_bytes);
+        percent.map_or(0, |percent| percent.try_into().unwrap_or(u32::MAX))
+    }
+}

@@ -1,0 +1,167 @@
+//! A bound on the memory that reads hold in large blocks, read-ahead and pages.
+//!
+//! A read cannot know how large its rows are until it meets them. So each lookup takes a [`Loan`]
+//! just before it allocates. If there is none to be had, the lookup ends, and the reply stops short
+//! of it: the caller asks again for the rest. Only a request's first lookup waits, so that each
+//! reply has a result. It cannot deadlock with others that wait while they hold loans, since one
+//! request at a time may overdraw the pool.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidemark_limits::{BytePermit, ByteSemaphore};
+use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
+
+use super::memory_budget::{Charge, MemoryBudget, Purpose};
+use crate::constants::{
+    MAX_REQUEST_BUFFER_BYTES, READ_BUFFER_UNIT_BYTES, READ_BUFFERS_PART, SMALL_READ_BYTES,
+};
+use crate::error::Error;
+
+/// What all reads of a node share.
+pub struct ReadPool {
+    memory: Arc<MemoryBudget>,
+    bytes: ByteSemaphore,
+    overdraft: Arc<Mutex<()>>,
+    /// All loans together.
+    lent_bytes: AtomicU64,
+}
+
+/// What one request holds. Drop it once the reply is made.
+pub struct ReadMemory {
+    account: Arc<Account>,
+    /// The loans for its results.
+    kept: parking_lot::Mutex<Vec<Loan>>,
+}
+
+struct Account {
+    pool: Arc<ReadPool>,
+    lent_bytes: AtomicU64,
+    overdraft: OnceCell<OwnedMutexGuard<()>>,
+}
+
+/// One lookup's access to its request's memory.
+#[derive(Clone, Copy)]
+pub struct Allowance<'a> {
+    request: &'a ReadMemory,
+    is_first: bool,
+}
+
+/// Counts a buffer until the last clone is dropped. The default counts nothing.
+#[derive(Clone, Default)]
+pub struct Loan(Option<Arc<Lent>>);
+
+struct Lent {
+    account: Arc<Account>,
+    bytes: u64,
+    /// `None` for an overdraft.
+    _permit: Option<BytePermit>,
+    _charge: Charge,
+}
+
+impl ReadPool {
+    pub fn new(memory: &Arc<MemoryBudget>) -> Arc<Self> {
+        let bytes =
+            ByteSemaphore::new(memory.budget_bytes / READ_BUFFERS_PART, READ_BUFFER_UNIT_BYTES);
+        let (overdraft, lent_bytes) = Default::default();
+        Arc::new(Self { memory: memory.clone(), bytes, overdraft, lent_bytes })
+    }
+
+    pub fn lent_bytes(&self) -> u64 {
+        self.lent_bytes.load(Relaxed)
+    }
+}
+
+impl ReadMemory {
+    pub(crate) fn new(pool: &Arc<ReadPool>) -> Self {
+        let (lent_bytes, overdraft, kept) = Default::default();
+        Self { account: Arc::new(Account { pool: pool.clone(), lent_bytes, overdraft }), kept }
+    }
+
+    /// For one of the request's lookups. All but the first may fail with [`Error::NoRoom`].
+    pub fn allowance(&self, is_first: bool) -> Allowance<'_> {
+        Allowance { request: self, is_first }
+    }
+}
+
+impl Allowance<'_> {
+    /// Call it before allocating `bytes`.
+    pub(crate) async fn borrow(self, bytes: u64) -> Result<Loan, Error> {
+        // Boxed, to keep this rare path out of the future of every lookup.
+        if bytes <= SMALL_READ_BYTES {
+            Ok(Loan::default())
+        } else {
+            Box::pin(self.lend(bytes)).await
+        }
+    }
+
+    async fn lend(self, bytes: u64) -> Result<Loan, Error> {
+        let (account, pool) = (&self.request.account, &self.request.account.pool);
+
+        let _permit = if self.is_first {
+            tokio::select! {
+                biased;
+                permit = pool.bytes.acquire(bytes) => Some(permit),
+                _ = account.overdraft.get_or_init(|| pool.overdraft.clone().lock_owned()) => None,
+            }
+        } else if account.lent_bytes.load(Relaxed) < MAX_REQUEST_BUFFER_BYTES {
+            Some(pool.bytes.try_acquire(bytes).ok_or(Error::NoRoom)?)
+        } else {
+            return Err(Error::NoRoom);
+        };
+        account.lent_bytes.fetch_add(bytes, Relaxed);
+        pool.lent_bytes.fetch_add(bytes, Relaxed);
+        let _charge = pool.memory.charge(Purpose::Buffers, bytes);
+        Ok(Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _permit, _charge }))))
+    }
+
+    /// Keeps the loan of a result until the request ends.
+    pub(crate) fn keep(self, loan: Loan) {
+        if loan.0.is_some() {
+            self.request.kept.lock().push(loan);
+        }
+    }
+}
+
+impl Loan {
+    /// The size of buffer that it covers.
+    pub fn bytes(&self) -> u64 {
+        self.0.as_ref().map_or(SMALL_READ_BYTES, |lent| lent.bytes)
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        self.account.lent_bytes.fetch_sub(self.bytes, Relaxed);
+        self.account.pool.lent_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn borrow(request: &ReadMemory, is_first: bool, bytes: u64) -> Option<Result<Loan, Error>> {
+        request.allowance(is_first).borrow(bytes).now_or_never()
+    }
+
+    #[test]
+    fn later_lookups_end_and_first_ones_wait_but_for_one_that_overdraws() {
+        let pool = ReadPool::new(&Arc::new(MemoryBudget::new(READ_BUFFERS_PART * 10 * MIB, false)));
+        let [a, b, c] = [(); 3].map(|()| ReadMemory::new(&pool));
+        let _held = borrow(&a, false, 8 * MIB).unwrap().unwrap();
+        assert!(matches!(borrow(&a, false, MIB), Some(Err(Error::NoRoom))), "a has its share");
+        assert!(matches!(borrow(&b, false, 3 * MIB), Some(Err(Error::NoRoom))));
+        let overdrawn = [(); 2].map(|()| borrow(&b, true, 30 * MIB).unwrap().unwrap());
+        assert!(borrow(&c, true, 3 * MIB).is_none());
+        assert!(matches!(borrow(&c, false, SMALL_READ_BYTES), Some(Ok(_))));
+        assert_eq!(pool.lent_bytes(), 68 * MIB);
+        drop((overdrawn, b));
+        assert!(matches!(borrow(&c, true, 3 * MIB), Some(Ok(_))));
+    }
+}

@@ -1,0 +1,192 @@
+//! A file's blocks: those in memory, and how the others get there.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use tidemark_env::yield_now;
+
+use super::Sst;
+use crate::constants::{
+    COALESCED_GET_BUFFERS_PART, DISK_READS_PER_CACHED_BLOCK, MAX_COALESCED_GET_BYTES,
+    SMALL_READ_BYTES,
+};
+use crate::error::Error;
+use crate::format::{Block, BlockHandle, IndexFilter, PackedBlock};
+use crate::resources::{Allowance, Counter, Loan, Priority, Purpose};
+
+impl Sst {
+    /// A block, if it is in memory.
+    pub fn block(&self, number: u32) -> Option<Block> {
+        // Most blocks have never been cached, which the bit shows without a lookup in the shared
+        // cache.
+        let bits = self.cached.get().map(|it| it[(number / u64::BITS) as usize].load(Relaxed));
+        let has_been = bits.is_some_and(|bits| (bits >> (number % u64::BITS)) & 1 == 1);
+        let block = has_been.then(|| self.io.resources.memory.blocks.get(&(self.serial, number)));
+        let block = block.flatten();
+        self.io
+            .stats
+            .count(if block.is_some() { Counter::CacheHits } else { Counter::CacheMisses }, 1);
+        block
+    }
+
+    /// Whether a block is in the block cache. Asking does not count as a use.
+    pub fn is_hot(&self, number: u32) -> bool {
+        self.io.resources.memory.blocks.contains_key(&(self.serial, number))
+    }
+
+    pub fn cache_block(&self, number: u32, block: Block) {
+        let cached = self.cached.get().expect("blocks are found through metadata");
+        cached[(number / u64::BITS) as usize].fetch_or(1 << (number % u64::BITS), Relaxed);
+        self.io.resources.memory.blocks.insert((self.serial, number), block);
+    }
+
+    /// Brings a block into memory, for a read. It comes with the loan that counts it.
+    pub async fn load_block(
+        self: &Arc<Self>,
+        handle: BlockHandle,
+        allowance: Allowance<'_>,
+    ) -> Result<(Block, Loan), Error> {
+        // Enough for it packed and unpacked, unless it compresses.
+        let packed_bytes = u64::from(handle.end - handle.start);
+        let loan = allowance.borrow(2 * packed_bytes).await?;
+        let parse =
+            |checksummed| PackedBlock::check(checksummed, self.meta.id().seed(handle.start));
+        let (packed, caches) = match self.read_disk(handle.range(), parse).await {
+            Some(packed) => {
+                let reads = self.disk_reads.fetch_add(1, Relaxed);
+                let caches = reads.is_multiple_of(DISK_READS_PER_CACHED_BLOCK);
+                if caches {
+                    self.io.stats.demand.note_reads(DISK_READS_PER_CACHED_BLOCK);
+                }
+                (packed, caches)
+            }
+            None => {
+                let packed = self.miss(handle, loan.clone()).await?;
+                let is_cached = packed.unpacked_bytes() <= SMALL_READ_BYTES;
+                (packed, !is_cached)
+            }
+        };
+        let loan = match packed.unpacked_bytes() {
+            bytes if bytes <= loan.bytes() => loan,
+            bytes => allowance.borrow(packed_bytes + bytes).await?,
+        };
+        let block = packed.unpack().map_err(|problem| self.corrupt(problem))?;
+        if caches {
+            self.cache_block(handle.number, block.clone());
+        }
+        Ok((block, loan))
+    }
+
+    async fn miss(self: &Arc<Self>, handle: BlockHandle, loan: Loan) -> Result<PackedBlock, Error> {
+        self.io.stats.demand.note_reads(1);
+        let (waiter, packed) = oneshot::channel();
+        if self.block_loads.lock().want(handle, waiter, loan) {
+            self.io.resources.env.detach(self.clone().queue_for_gets());
+        }
+        packed.await.unwrap_or_else(|_| Err(Error::stopping()))
+    }
+
+    /// The block at `handle`, out of `bytes`, which begin at `start`.
+    pub fn cut_block(
+        &self,
+        handle: BlockHandle,
+        bytes: &Bytes,
+        start: u32,
+    ) -> Result<Block, Error> {
+        let block = PackedBlock::cut(&self.meta, handle, bytes, start).and_then(|it| it.unpack());
+        block.map_err(|problem| self.corrupt(problem))
+    }
+
+    /// Queues for GET permits, one at a time, for as long as reads want blocks of this SST.
+    async fn queue_for_gets(self: Arc<Self>) {
+        let resources = &self.io.resources;
+        loop {
+            let permit = self.get_permit(Priority::Read).await;
+            let room_bytes = resources.config.memory_bytes / COALESCED_GET_BUFFERS_PART;
+            let span_bytes = room_bytes
+                .saturating_sub(resources.span_bytes.value())
+                .min(MAX_COALESCED_GET_BYTES);
+            let (handles, wants_more) = self.block_loads.lock().take_next_get(span_bytes as u32);
+            if let Some((first, last)) = handles.first().zip(handles.last()) {
+                let span = resources.span_bytes.add((last.end - first.start).into());
+                let fetch = self.clone().fetch_blocks(handles, permit);
+                resources.env.detach(fetch.map(|()| drop(span)));
+            } else if permit.is_ok() {
+                resources.gets.refund();
+            }
+            if !wants_more {
+                return;
+            }
+        }
+    }
+
+    /// Runs as a task of its own, since other reads share it with one that may give up.
+    async fn fetch_blocks(self: Arc<Self>, handles: Vec<BlockHandle>, permit: Result<(), Error>) {
+        let (start, end) = (handles[0].start, handles[handles.len() - 1].end);
+        let _buffer = self.io.resources.memory.charge(Purpose::Buffers, (end - start).into());
+        let bytes = match permit {
+            Ok(()) => self.read_storage(start.into()..end.into(), Priority::Read, Ok).await,
+            Err(error) => Err(error),
+        };
+        self.deliver(handles, start, &bytes);
+    }
+
+    /// Gives reads the blocks that they wait for, out of `bytes`, which begin at `start`. Small
+    /// ones are cached even if their reads have given up. To unpack a large one takes a read's
+    /// loan.
+    pub(super) fn deliver(
+        &self,
+        handles: Vec<BlockHandle>,
+        start: u32,
+        bytes: &Result<Bytes, Error>,
+    ) {
+        for handle in handles {
+            let cut = |bytes| PackedBlock::cut(&self.meta, handle, &bytes, start);
+            let packed = bytes.clone().and_then(|it| cut(it).map_err(|why| self.corrupt(why)));
+            let small = packed.iter().filter(|packed| packed.unpacked_bytes() <= SMALL_READ_BYTES);
+            small
+                .flat_map(PackedBlock::unpack)
+                .for_each(|block| self.cache_block(handle.number, block));
+            self.block_loads.lock().deliver(handle, &packed);
+        }
+    }
+
+    /// Loads its index, its filters and all its blocks into memory, with one request.
+    pub async fn load_all_blocks(self: &Arc<Self>) -> Result<(), Error> {
+        let _buffer = self.io.resources.memory.charge(Purpose::Buffers, self.meta.size_bytes());
+        let parse = |all: Bytes| Ok((IndexFilter::of_file(&self.meta, &all)?, all));
+        let (index_filter, bytes) = self.read_whole(Priority::Background, parse).await?;
+        let handles: Vec<_> = index_filter.index.handles(0).collect();
+        self.cache_index_filter(index_filter);
+        for handle in handles {
+            self.cache_block(handle.number, self.cut_block(handle, &bytes, 0)?);
+            yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Reads adjacent blocks in one request, bypassing the block cache.
+    pub async fn read_blocks(
+        self: &Arc<Self>,
+        handles: &[BlockHandle],
+        priority: Priority,
+    ) -> Result<Vec<(u32, PackedBlock)>, Error> {
+        let (start, end) = (handles[0].start, handles[handles.len() - 1].end);
+        let parse = |bytes: Bytes| {
+            let check = |handle: &BlockHandle| {
+                Ok((handle.number, PackedBlock::cut(&self.meta, *handle, &bytes, start)?))
+            };
+            handles.iter().map(check).collect()
+        };
+        self.read(start.into()..end.into(), priority, parse).await
+    }
+
+    pub(super) fn forget_blocks(&mut self) {
+        if let Some(cached) = self.cached.take() {
+            self.io.resources.block_cache_purge.forget(self.serial, cached);
+        }
+    }
+}

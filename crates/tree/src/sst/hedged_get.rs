@@ -1,0 +1,82 @@
+//! A ranged GET, hedged if a read is waiting for it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_storage::Error as StorageError;
+use tokio::sync::mpsc;
+
+use super::partition_io::PartitionIo;
+use crate::constants::{MAX_HEDGED_BYTES, MAX_HEDGES};
+use crate::error::Error;
+use crate::resources::{Counter, Priority, Resources};
+
+type Response = Result<Bytes, StorageError>;
+
+/// The caller has a permit for the first GET. Each retry and hedge waits for one of its own.
+pub(super) async fn get_range(
+    io: &Arc<PartitionIo>,
+    path: &str,
+    range: Range<u64>,
+    priority: Priority,
+) -> Result<Bytes, Error> {
+    let counter = if priority.is_read() { Counter::MissGets } else { Counter::BackgroundGets };
+    io.stats.count(counter, 1);
+    let bytes = if priority.is_read() && range.end - range.start <= MAX_HEDGED_BYTES {
+        get_hedged(io, path, range).await
+    } else {
+        let permit = || async { io.get_permit(priority).await.is_ok() };
+        io.resources.storage.get_range(path, range, permit).await
+    };
+    bytes.map_err(|error| Error::from_storage(path, error))
+}
+
+async fn get_hedged(io: &Arc<PartitionIo>, path: &str, range: Range<u64>) -> Response {
+    let Resources { env, gets, hedges, .. } = &*io.resources;
+    let (sender, mut responses) = mpsc::channel(1);
+    let send = |is_hedge| {
+        env.detach(attempt(io.clone(), path.into(), range.clone(), sender.clone(), is_hedge));
+    };
+    send(false);
+    let hedge = async {
+        for _ in 0..MAX_HEDGES {
+            env.sleep(hedges.delay(env.now())).await;
+            if !gets.is_scarce()
+                && hedges.take(env.now())
+                && io.get_permit(Priority::Read).await.is_ok()
+            {
+                io.stats.count(Counter::HedgedGets, 1);
+                send(true);
+            }
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        response = responses.recv() => response.expect("this function holds a sender"),
+        never = hedge => never,
+    }
+}
+
+/// A GET that loses the race runs to its end, since cancelling it would close its connection. A
+/// hedge is not retried, and its failure is ignored.
+async fn attempt(
+    io: Arc<PartitionIo>,
+    path: String,
+    range: Range<u64>,
+    responses: mpsc::Sender<Response>,
+    is_hedge: bool,
+) {
+    let (resources, sent) = (&io.resources, io.resources.env.now());
+    let permit = || async {
+        !is_hedge && !responses.is_closed() && io.get_permit(Priority::Read).await.is_ok()
+    };
+    let response = resources.storage.get_range(&path, range, permit).await;
+    if response.is_ok() {
+        resources.hedges.note(resources.env.now() - sent);
+    }
+    if response.is_ok() || !is_hedge {
+        let _ = responses.try_send(response);
+    }
+}

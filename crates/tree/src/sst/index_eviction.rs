@@ -1,0 +1,75 @@
+//! Evicts filters and indexes when they exceed their share of memory.
+//!
+//! Filters are nine tenths of it. Without them a read only makes needless block reads, which costs
+//! far less than reloading them for each read. So filters go before indexes, and a standby's before
+//! a primary's. They are reloaded only into free memory.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidemark_env::Env;
+
+use super::Sst;
+use super::partition_io::OpenSsts;
+use crate::constants::{INDEX_EVICTION_INTERVAL, INDEX_EVICTION_SLACK_PART, STALE_FILTER_PASSES};
+use crate::resources::{MemoryBudget, Purpose};
+
+/// How far `more_bytes` would take indexes and filters past the point at which loading stops.
+pub(super) fn excess_bytes(memory: &MemoryBudget, is_needed: bool, more_bytes: u64) -> u64 {
+    let room_bytes = memory.index_filter_room_bytes(is_needed);
+    let used_bytes = memory.used_bytes(Purpose::IndexFilter) + more_bytes;
+    used_bytes.saturating_sub(room_bytes - room_bytes / INDEX_EVICTION_SLACK_PART)
+}
+
+/// Makes a pass whenever they exceed what standbys may take, or a read finds no room for filters.
+pub async fn index_eviction_loop(env: Env, memory: Arc<MemoryBudget>, ssts: Arc<OpenSsts>) {
+    loop {
+        memory.index_filter_crowded.notified().await;
+        eviction_pass(&memory, &ssts);
+        env.sleep(INDEX_EVICTION_INTERVAL).await;
+    }
+}
+
+fn eviction_pass(memory: &MemoryBudget, ssts: &OpenSsts) {
+    let is_over = |is_needed| {
+        memory.used_bytes(Purpose::IndexFilter) > memory.index_filter_room_bytes(is_needed)
+    };
+    let (mut spare, mut needed, mut wanted_bytes) = (Vec::new(), Vec::new(), 0);
+    for file in ssts.all().into_iter().filter(|file| file.has_index_filter()) {
+        let (is_needed, idle) = (file.is_needed(), &file.index_slot.idle_passes);
+        let idle = idle.swap(idle.load(Relaxed).saturating_add(1), Relaxed);
+        match (file.has_filters(), is_needed) {
+            (true, true) => needed.push((idle, file)),
+            (true, false) => spare.push((idle, file)),
+            (false, _) if idle == 0 => wanted_bytes += u64::from(file.meta.index_filter_bytes),
+            (false, _) => {}
+        }
+    }
+    if is_over(false) {
+        evict(spare, excess_bytes(memory, false, 0));
+    }
+    if is_over(true) {
+        evict(needed, excess_bytes(memory, true, 0));
+    } else if wanted_bytes > 0 {
+        needed.retain(|(idle, _)| *idle >= STALE_FILTER_PASSES);
+        evict(needed, excess_bytes(memory, true, wanted_bytes));
+    }
+    if is_over(true) {
+        let files = ssts.all().into_iter();
+        let files = files.map(|file| (file.index_slot.idle_passes.load(Relaxed), file));
+        evict(files.collect(), excess_bytes(memory, true, 0));
+    }
+}
+
+/// The longest unused go first, and of those the largest: a small file is a young run's, which
+/// every read probes.
+fn evict(mut files: Vec<(u8, Arc<Sst>)>, mut excess_bytes: u64) {
+    files.sort_by_key(|(idle, file)| Reverse((*idle, file.meta.index_filter_bytes)));
+    for (_, file) in files {
+        if excess_bytes == 0 {
+            break;
+        }
+        excess_bytes = excess_bytes.saturating_sub(file.evict());
+    }
+}

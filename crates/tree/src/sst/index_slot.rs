@@ -1,0 +1,241 @@
+//! Loads and caches an SST's index and filters. Where the filters do not fit, it keeps only the
+//! index.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arc_swap::{ArcSwapOption, Guard};
+use tidemark_limits::SingleFlight;
+use tokio::sync::Notify;
+
+use super::Sst;
+use super::index_eviction::excess_bytes;
+use crate::error::Error;
+use crate::format::IndexFilter;
+use crate::resources::{Charge, Counter, Priority, Purpose};
+
+/// An index with its filters, and their charge to the memory budget.
+pub struct LoadedIndex {
+    index_filter: IndexFilter,
+    /// Otherwise it is only the index.
+    has_filters: bool,
+    _charge: Charge,
+}
+
+impl Deref for LoadedIndex {
+    type Target = IndexFilter;
+
+    fn deref(&self) -> &IndexFilter {
+        &self.index_filter
+    }
+}
+
+/// The first two fields share a cache line.
+#[repr(C, align(16))]
+pub(super) struct IndexSlot {
+    loaded: ArcSwapOption<LoadedIndex>,
+    /// Zero from a use until the next eviction pass.
+    pub idle_passes: AtomicU8,
+    /// Held by the one read that queues for a GET permit on behalf of all that want the index.
+    first_read: tokio::sync::Mutex<()>,
+    /// The index has been loaded, or its load has started.
+    coming: Notify,
+    load: SingleFlight<Result<Arc<LoadedIndex>, Error>>,
+}
+
+impl Default for IndexSlot {
+    fn default() -> Self {
+        let (loaded, first_read, coming, load) = Default::default();
+        Self { loaded, idle_passes: 1.into(), first_read, coming, load }
+    }
+}
+
+impl Sst {
+    /// Whether at least its index is in memory.
+    pub fn has_index_filter(&self) -> bool {
+        self.index_slot.loaded.load().is_some()
+    }
+
+    pub fn has_filters(&self) -> bool {
+        self.index_slot.loaded.load().as_ref().is_some_and(|loaded| loaded.has_filters)
+    }
+
+    /// Whether its index has been unused since the last eviction pass.
+    pub fn is_idle(&self) -> bool {
+        self.index_slot.idle_passes.load(Relaxed) != 0
+    }
+
+    /// Its index and filters, if at least the index is in memory.
+    pub fn index_filter(&self) -> Guard<Option<Arc<LoadedIndex>>> {
+        if self.is_idle() {
+            self.note_use();
+        }
+        self.index_slot.loaded.load()
+    }
+
+    /// Reloads evicted filters in the background.
+    #[cold]
+    fn note_use(&self) {
+        let resources = &self.io.resources;
+        self.index_slot.idle_passes.store(0, Relaxed);
+        if !self.has_index_filter() || self.has_filters() {
+            return;
+        }
+        let Some(file) = self.io.open_sst(self.meta.id()) else { return };
+        resources.env.detach(async move {
+            let resources = &file.io.resources;
+            let _permit =
+                resources.buffers.index_filters.acquire(file.meta.index_filter_bytes.into()).await;
+            if !file.has_room_for_filters() || file.load_filters(Priority::Warming).await.is_err() {
+                resources.memory.index_filter_crowded.notify_one();
+            }
+        });
+    }
+
+    /// Loads its index, and its filters if they fit.
+    pub async fn load_index_filter(
+        self: &Arc<Self>,
+        priority: Priority,
+    ) -> Result<Arc<LoadedIndex>, Error> {
+        // The permit is awaited outside the single flight, so that no caller waits at another's
+        // priority.
+        let has_permit = !self.is_on_disk() && self.index_filter_permit(priority).await?;
+        if let Some(index_filter) = self.index_slot.loaded.load_full() {
+            return Ok(index_filter);
+        }
+        // Very many reads may be waiting above, so their futures must be small.
+        Box::pin(self.fetch_index_filter(priority, has_permit)).await
+    }
+
+    async fn fetch_index_filter(
+        self: &Arc<Self>,
+        priority: Priority,
+        has_permit: bool,
+    ) -> Result<Arc<LoadedIndex>, Error> {
+        let file = self.clone();
+        let load = async move {
+            file.index_slot.coming.notify_waiters();
+            if let Some(index_filter) = file.index_slot.loaded.load_full() {
+                return Ok(index_filter);
+            }
+            let (range, parse) =
+                (file.meta.index_filter_range(), |bytes| IndexFilter::parse(&file.meta, &bytes));
+            let index_filter = match has_permit {
+                true => file.read_storage(range, priority, parse).await?,
+                false => file.read(range, priority, parse).await?,
+            };
+            Ok(file.cache_what_fits(index_filter))
+        };
+        self.index_slot
+            .load
+            .spawn(&self.io.resources.env, load)
+            .await
+            .unwrap_or_else(|| Err(Error::stopping()))
+    }
+
+    /// For one that may have only its index.
+    pub async fn load_filters(self: &Arc<Self>, priority: Priority) -> Result<(), Error> {
+        if !self.has_index_filter() || self.has_filters() {
+            return self.load_index_filter(priority).await.map(drop);
+        }
+        let file = self.clone();
+        let load = async move {
+            let parse = |bytes| IndexFilter::parse(&file.meta, &bytes);
+            Ok(file
+                .cache_what_fits(file.read(file.meta.index_filter_range(), priority, parse).await?))
+        };
+        self.index_slot
+            .load
+            .spawn(&self.io.resources.env, load)
+            .await
+            .ok_or_else(Error::stopping)?
+            .map(drop)
+    }
+
+    /// Waits for a GET permit. Returns false if another caller loads the index first.
+    async fn index_filter_permit(&self, priority: Priority) -> Result<bool, Error> {
+        let IndexSlot { first_read, coming, load, .. } = &self.index_slot;
+        let _first = if priority.is_read() { Some(first_read.lock().await) } else { None };
+        let coming = coming.notified();
+        if self.has_index_filter() || load.is_in_flight() {
+            return Ok(false);
+        }
+        tokio::select! {
+            biased;
+            () = coming => Ok(false),
+            permit = Box::pin(self.get_permit(priority)) => permit.map(|()| true),
+        }
+    }
+
+    pub fn has_room_for_filters(&self) -> bool {
+        let size_bytes = self.meta.index_filter_bytes.into();
+        excess_bytes(&self.io.resources.memory, self.is_needed(), size_bytes) == 0
+    }
+
+    /// Any index, even a standby's, may use the share of memory that is for a primary's filters.
+    pub fn has_room_for_index(&self) -> bool {
+        excess_bytes(&self.io.resources.memory, true, 0) == 0
+    }
+
+    /// Whether reads come to it, or are about to.
+    pub(super) fn is_needed(&self) -> bool {
+        self.io.stats.demand.is_served() || !self.is_idle()
+    }
+
+    /// Caches an index and filters that came with the whole SST, as far as there is room.
+    pub fn offer_index_filter(&self, index_filter: IndexFilter) {
+        if !self.has_filters() && self.has_room_for_index() {
+            self.cache_what_fits(index_filter);
+        }
+    }
+
+    /// Caches them even without room, which the next eviction pass makes. A new SST's filters are
+    /// worth most.
+    pub fn cache_index_filter(&self, index_filter: IndexFilter) {
+        self.cache(index_filter, true);
+    }
+
+    fn cache_what_fits(&self, index_filter: IndexFilter) -> Arc<LoadedIndex> {
+        if self.has_room_for_filters() {
+            return self.cache(index_filter, true);
+        }
+        self.note_shortage();
+        self.cache(index_filter.without_filters(), false)
+    }
+
+    fn cache(&self, index_filter: IndexFilter, has_filters: bool) -> Arc<LoadedIndex> {
+        let charge =
+            self.io.resources.memory.charge(Purpose::IndexFilter, index_filter.size_bytes());
+        let words = index_filter.index.blocks().div_ceil(u64::BITS);
+        self.cached.get_or_init(|| (0..words).map(|_| Default::default()).collect());
+        let loaded = Arc::new(LoadedIndex { index_filter, has_filters, _charge: charge });
+        self.index_slot.loaded.store(Some(loaded.clone()));
+        self.index_slot.coming.notify_waiters();
+        loaded
+    }
+
+    /// Drops its filters, or else its index. Returns how much that frees.
+    pub(super) fn evict(&self) -> u64 {
+        let Some(loaded) = self.index_slot.loaded.load_full() else { return 0 };
+        self.note_shortage();
+        if !loaded.has_filters {
+            self.index_slot.loaded.store(None);
+            return loaded.size_bytes();
+        }
+        loaded.size_bytes() - self.cache(loaded.without_filters(), false).size_bytes()
+    }
+
+    fn note_shortage(&self) {
+        if !self.is_needed() {
+            return;
+        }
+        if self.io.stats.counters.total(Counter::IndexFilterEvictions) == 0 {
+            tracing::warn!(
+                "the filters of what this node holds do not fit in --memory, so reads will be slower"
+            );
+        }
+        self.io.stats.count(Counter::IndexFilterEvictions, 1);
+    }
+}

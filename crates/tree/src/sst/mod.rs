@@ -1,0 +1,290 @@
+//! An SST as a node sees it: read from memory, then the disk cache, then object storage.
+//!
+//! A read needs the `index_slot`, and then one of the `blocks`. Those that miss the disk cache wait
+//! in the `read_coalescer` to share one `hedged_get`.
+
+mod blocks;
+mod hedged_get;
+mod index_eviction;
+mod index_slot;
+mod partition_io;
+mod read_coalescer;
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_limits::{BytePermit, SingleFlight};
+
+use self::hedged_get::get_range;
+pub(crate) use self::index_eviction::index_eviction_loop;
+use self::index_slot::IndexSlot;
+pub(crate) use self::index_slot::LoadedIndex;
+pub(crate) use self::partition_io::{OpenSsts, PartitionIo};
+use self::read_coalescer::ReadCoalescer;
+use crate::constants::{DOWNLOAD_BYTES_PER_MISS, DOWNLOAD_MIN_MISSES};
+use crate::error::{Error, Problem};
+use crate::format::{IndexFilter, SstMeta, verify_file};
+use crate::resources::{Counter, GaugeGuard, Priority, Purpose};
+
+/// A file takes a whole number of these on a disk.
+const PAGE_BYTES: u64 = 4 << 10;
+
+/// A handle to one SST, or to a part of a hot set. Dropping the last one removes its blocks from
+/// the block cache, and the file from the disk cache or from storage if it is so marked.
+pub struct Sst {
+    pub meta: SstMeta,
+    pub path: String,
+    pub io: Arc<PartitionIo>,
+    /// Names it in the block cache.
+    serial: u64,
+    /// Counts it toward what the disk cache would have to hold.
+    _footprint: [GaugeGuard; 2],
+    index_slot: IndexSlot,
+    /// A bit for each block that has been in the block cache.
+    cached: OnceLock<Box<[AtomicU64]>>,
+    misses: AtomicU64,
+    disk_reads: AtomicU64,
+    /// A download found it corrupt or missing, so warming passes it over.
+    pub is_corrupt: AtomicBool,
+    /// No replica on this node is going to read it again.
+    is_evictable: AtomicBool,
+    /// No manifest can name it from now on, and it is for this node to delete.
+    is_obsolete: AtomicBool,
+    /// A PUT of it has had no response, and may still land.
+    in_doubt: AtomicBool,
+    block_loads: Mutex<ReadCoalescer>,
+    download: SingleFlight<Result<(), Error>>,
+}
+
+impl Sst {
+    pub fn open(io: &Arc<PartitionIo>, meta: SstMeta) -> Arc<Self> {
+        let (resources, size_bytes) =
+            (&io.resources, meta.size_bytes().next_multiple_of(PAGE_BYTES));
+        let wanted = |path: String| {
+            resources
+                .disk
+                .iter()
+                .for_each(|disk| disk.set_wanted(&path, io.stats.demand.is_admitted()));
+            path
+        };
+        io.open_ssts.get_or_insert((io.paths.hash, meta.id()), || Self {
+            path: wanted(io.paths.file(meta.id())),
+            _footprint: resources.disk_usage.add(&io.stats.demand, size_bytes),
+            meta,
+            io: io.clone(),
+            serial: io.resources.memory.serial(),
+            index_slot: IndexSlot::default(),
+            cached: OnceLock::new(),
+            misses: AtomicU64::default(),
+            disk_reads: AtomicU64::default(),
+            is_corrupt: AtomicBool::default(),
+            is_evictable: AtomicBool::default(),
+            is_obsolete: AtomicBool::default(),
+            in_doubt: AtomicBool::default(),
+            block_loads: Mutex::default(),
+            download: SingleFlight::default(),
+        })
+    }
+
+    pub fn set_evictable(&self, is_evictable: bool) {
+        self.is_evictable.store(is_evictable, Relaxed);
+    }
+
+    pub fn set_obsolete(&self, is_obsolete: bool) {
+        self.is_obsolete.store(is_obsolete, SeqCst);
+    }
+
+    /// Writes the object, retrying through any outage.
+    pub async fn upload(&self, bytes: Bytes) -> Result<(), Error> {
+        let put = || async {
+            let was_in_doubt = self.in_doubt.swap(true, Relaxed);
+            let put = self.io.resources.storage.put(&self.path, bytes.clone()).await;
+            let attempts = put.map_err(|error| Error::Unavailable(error.to_string()))?;
+            self.in_doubt.store(was_in_doubt || attempts > 1, Relaxed);
+            Ok(())
+        };
+        self.io.retry_until_available(put).await
+    }
+
+    pub fn corrupt(&self, problem: Problem) -> Error {
+        Error::corrupt(&self.path, problem)
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.io.resources.disk.as_ref().is_some_and(|disk| disk.contains(&self.path))
+    }
+
+    /// Whether it belongs in the disk cache, fits there, and is not there yet.
+    pub fn needs_download(&self) -> bool {
+        let (disk, size_bytes) = (self.io.resources.disk.as_ref(), self.meta.size_bytes());
+        disk.is_some_and(|disk| !disk.contains(&self.path) && disk.free_bytes() >= size_bytes)
+            && self.io.stats.demand.is_admitted()
+            && !self.is_corrupt.load(Relaxed)
+    }
+
+    /// Offers the file to the disk cache.
+    pub async fn cache_on_disk(&self, bytes: Bytes) {
+        let Some(disk) = &self.io.resources.disk else { return };
+        disk.insert(&self.path, bytes).await;
+        if !self.io.stats.demand.is_admitted() {
+            disk.set_wanted(&self.path, false);
+        }
+    }
+
+    /// Waits until the GET scheduler allows one GET. If the SST needs a download, a read queues
+    /// behind downloads, since one of those ends all its misses for a single permit.
+    async fn get_permit(&self, priority: Priority) -> Result<(), Error> {
+        let is_cold = priority == Priority::Read && self.needs_download();
+        self.io.get_permit(if is_cold { Priority::ColdRead } else { priority }).await
+    }
+
+    /// Reads the whole object in one request, bypassing the block cache.
+    pub async fn read_whole<T>(
+        self: &Arc<Self>,
+        priority: Priority,
+        parse: impl Fn(Bytes) -> Result<T, Problem>,
+    ) -> Result<T, Error> {
+        self.read(0..self.meta.size_bytes(), priority, parse).await
+    }
+
+    /// Copies the file to the disk cache, and caches its index and filters if there is room.
+    pub async fn download(
+        self: &Arc<Self>,
+        permit: BytePermit,
+        priority: Priority,
+    ) -> Result<(), Error> {
+        let file = self.clone();
+        let load = async move {
+            let (resources, meta, _permit) = (&file.io.resources, &file.meta, permit);
+            if resources.disk.is_none() || file.is_on_disk() {
+                return Ok(());
+            }
+            let _buffer = resources.memory.charge(Purpose::Buffers, meta.size_bytes());
+            file.io.get_permit(priority).await?;
+            let bytes = get_range(&file.io, &file.path, 0..meta.size_bytes(), priority).await?;
+            if bytes.len() as u64 != meta.size_bytes() {
+                return Err(file.corrupt("it is cut short"));
+            }
+            if !file.has_filters() {
+                let index_filter = IndexFilter::of_file(meta, &bytes);
+                let index_filter = index_filter.map_err(|problem| file.corrupt(problem))?;
+                // Downloads may come faster than the filters of standbys are evicted to make room.
+                match file.io.stats.demand.is_served() {
+                    true => file.cache_index_filter(index_filter),
+                    false => file.offer_index_filter(index_filter),
+                }
+            }
+            file.cache_on_disk(bytes.clone()).await;
+            let missed = file.block_loads.lock().take_all();
+            file.deliver(missed, 0, &Ok(bytes));
+            Ok(())
+        };
+        self.download
+            .spawn(&self.io.resources.env, load)
+            .await
+            .unwrap_or_else(|| Err(Error::stopping()))
+    }
+
+    /// Checks the whole object, as it is in storage.
+    pub async fn verify(&self) -> Result<(), Error> {
+        let size_bytes = self.meta.size_bytes();
+        let _buffer = self.io.resources.memory.charge(Purpose::Buffers, size_bytes);
+        self.io.get_permit(Priority::Background).await?;
+        // One byte more shows an object that is too long.
+        let bytes =
+            get_range(&self.io, &self.path, 0..size_bytes + 1, Priority::Background).await?;
+        verify_file(&self.meta, &bytes).map_err(|problem| self.corrupt(problem))
+    }
+
+    async fn read<T>(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        priority: Priority,
+        parse: impl Fn(Bytes) -> Result<T, Problem>,
+    ) -> Result<T, Error> {
+        if let Some(parsed) = self.read_disk(range.clone(), &parse).await {
+            return Ok(parsed);
+        }
+        self.get_permit(priority).await?;
+        self.read_storage(range, priority, parse).await
+    }
+
+    async fn read_disk<T>(
+        &self,
+        range: Range<u64>,
+        parse: impl Fn(Bytes) -> Result<T, Problem>,
+    ) -> Option<T> {
+        let disk = self.io.resources.disk.as_ref()?;
+        let bytes = disk.read(&self.path, range.clone()).await?;
+        let parsed = whole(bytes, &range).and_then(parse).inspect_err(|problem| {
+            tracing::warn!(file = self.path, problem, "dropping a file from the disk cache");
+            disk.remove(&self.path);
+        });
+        let outcome = if parsed.is_ok() { Counter::DiskHits } else { Counter::CorruptDiskReads };
+        self.io.stats.count(outcome, 1);
+        parsed.ok()
+    }
+
+    /// The caller has a GET permit.
+    async fn read_storage<T>(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        priority: Priority,
+        parse: impl Fn(Bytes) -> Result<T, Problem>,
+    ) -> Result<T, Error> {
+        let bytes = get_range(&self.io, &self.path, range.clone(), priority).await?;
+        let parsed =
+            whole(bytes, &range).and_then(parse).map_err(|problem| self.corrupt(problem))?;
+        if priority == Priority::Read {
+            self.note_miss();
+        }
+        Ok(parsed)
+    }
+
+    /// A file that misses often enters the disk cache, even at the cost of another.
+    fn note_miss(self: &Arc<Self>) {
+        self.io.stats.warm_up.load().has_missed.store(true, Relaxed);
+        let (resources, size_bytes) = (&self.io.resources, self.meta.size_bytes());
+        let enough = (size_bytes / DOWNLOAD_BYTES_PER_MISS).max(DOWNLOAD_MIN_MISSES);
+        if resources.disk.is_none() || self.misses.fetch_add(1, Relaxed) + 1 != enough {
+            return;
+        }
+        let (file, io) = (Arc::downgrade(self), self.io.clone());
+        resources.env.detach(async move {
+            let permit = io.resources.buffers.awaited_downloads.acquire(size_bytes).await;
+            if let Some(file) = file.upgrade() {
+                // After a failure, further misses bring another attempt.
+                let _ = file.download(permit, Priority::Warming).await;
+                file.misses.store(0, Relaxed);
+            }
+        });
+    }
+}
+
+fn whole(bytes: Bytes, range: &Range<u64>) -> Result<Bytes, Problem> {
+    (bytes.len() as u64 == range.end - range.start).then_some(bytes).ok_or("it is cut short")
+}
+
+impl Drop for Sst {
+    fn drop(&mut self) {
+        self.io.open_ssts.forget(&(self.io.paths.hash, self.meta.id()));
+        self.forget_blocks();
+        let (resources, is_obsolete) = (&self.io.resources, *self.is_obsolete.get_mut());
+        match &resources.disk {
+            Some(disk) if is_obsolete || *self.is_evictable.get_mut() => disk.remove(&self.path),
+            Some(disk) => disk.set_wanted(&self.path, false),
+            None => {}
+        }
+        match (is_obsolete, *self.in_doubt.get_mut()) {
+            (true, true) => resources
+                .obsolete_files
+                .delete_now_and_after_put_timeout(std::mem::take(&mut self.path)),
+            (true, false) => resources.obsolete_files.delete(std::mem::take(&mut self.path)),
+            (false, _) => {}
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! What all SSTs of one replica share: the node's resources, their paths, and their statistics.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_env::Backoff;
+
+use super::Sst;
+use crate::constants::{ROW_CACHE_HEAD_START, STORAGE_BACKOFF};
+use crate::error::Error;
+use crate::format::{Paths, SstId};
+use crate::resources::{PartitionStats, Priority, Resources, WeakRegistry};
+
+/// One [`Sst`] stands for each object, however many manifests and trees name it. The number is
+/// [`Paths::hash`].
+pub type OpenSsts = WeakRegistry<(u64, SstId), Sst>;
+
+/// It keeps no SST, version or tree alive.
+pub struct PartitionIo {
+    pub resources: Arc<Resources>,
+    pub paths: Paths,
+    pub stats: PartitionStats,
+    pub(super) open_ssts: Arc<OpenSsts>,
+}
+
+impl PartitionIo {
+    pub fn new(resources: Arc<Resources>, open_ssts: Arc<OpenSsts>, paths: Paths) -> Arc<Self> {
+        let stats =
+            PartitionStats::new(resources.counters.of(&paths.partition.task.job), paths.hash);
+        Arc::new(Self { resources, paths, stats, open_ssts })
+    }
+
+    /// The handle to one of its files, if anything on this node has that open.
+    pub fn open_sst(&self, id: SstId) -> Option<Arc<Sst>> {
+        self.open_ssts.get(&(self.paths.hash, id))
+    }
+
+    /// Waits until the GET scheduler allows one GET. While the row cache is filling, a read first
+    /// waits a little for that, and then has a lower priority.
+    pub async fn get_permit(&self, priority: Priority) -> Result<(), Error> {
+        let (env, warm_up) = (&self.resources.env, self.stats.warm_up.load_full());
+        let is_cold = priority == Priority::Read && warm_up.is_filling();
+        if is_cold && env.timeout(ROW_CACHE_HEAD_START, warm_up.filled()).await.is_ok() {
+            // Lets the reads that the row cache has answered leave the queue first.
+            env.sleep(Duration::from_millis(1)).await;
+        }
+        let is_cold = is_cold && warm_up.is_filling();
+        let priority = if is_cold { Priority::ColdRead } else { priority };
+        self.resources.gets.acquire(&self.paths.partition.task.job, priority).await
+    }
+
+    /// Repeats `attempt` for as long as object storage is unavailable.
+    pub async fn retry_until_available<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut backoff = Backoff::new(STORAGE_BACKOFF[0], STORAGE_BACKOFF[1]);
+        loop {
+            match attempt().await {
+                Err(Error::Unavailable(error)) => {
+                    tracing::debug!(partition = %self.paths.partition, error, "trying again");
+                }
+                other => return other,
+            }
+            backoff.wait(&self.resources.env).await;
+        }
+    }
+}

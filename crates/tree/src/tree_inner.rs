@@ -1,0 +1,85 @@
+//! What a tree shares with its writer and its views: its versions, its warmer, and the refresh of
+//! its manifest.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+
+use crate::error::Error;
+use crate::manifest::{VersionSet, read_manifest};
+use crate::read::{OutdatedCheck, View};
+use crate::resources::Priority;
+use crate::row_cache::SuperVersion;
+use crate::version::Version;
+use crate::warm::{DiskAdmission, Warmer};
+
+pub struct TreeInner {
+    pub warmer: Arc<Warmer>,
+    pub versions: Arc<VersionSet>,
+    /// A weak reference to itself, for its views.
+    outdated: Arc<dyn OutdatedCheck>,
+    refreshes_started: AtomicU64,
+    /// The number and the outcome of the last refresh that ended.
+    last_refresh: tokio::sync::Mutex<(u64, Result<(), Error>)>,
+}
+
+impl TreeInner {
+    pub fn new(versions: Arc<VersionSet>, admission: Arc<DiskAdmission>) -> Arc<Self> {
+        Arc::new_cyclic(|tree: &Weak<Self>| Self {
+            warmer: Warmer::new(versions.clone(), admission),
+            versions,
+            outdated: Arc::new(tree.clone()),
+            refreshes_started: AtomicU64::default(),
+            last_refresh: tokio::sync::Mutex::new((0, Ok(()))),
+        })
+    }
+
+    /// `None` if nothing has been published in `version`.
+    pub fn view_of(&self, version: Arc<SuperVersion>) -> Option<View> {
+        View::of(version, &self.outdated)
+    }
+
+    /// Switches to the manifest in storage. Callers share a GET only if it started after their call.
+    pub async fn refresh(&self) -> Result<(), Error> {
+        let started_before = self.refreshes_started.load(SeqCst);
+        let mut last = self.last_refresh.lock().await;
+        if last.0 <= started_before {
+            let number = self.refreshes_started.fetch_add(1, SeqCst) + 1;
+            *last = (number, self.reload().await);
+        }
+        last.1.clone()
+    }
+
+    async fn reload(&self) -> Result<(), Error> {
+        let (io, known) = (&self.versions.io, self.versions.current());
+        if let Some(object) = self.versions.fetch_manifest().await? {
+            let version = Version::load(io, io.paths.parse_manifest(&object.bytes)?);
+            let known = known.as_ref().map(|known| &known.version);
+            if let (version, true) = self.versions.switch_to_stored(version, known) {
+                self.warmer.warm_for_reads(&version);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A view may outlive its tree. Otherwise the tree is refreshed, so that a retry gets a newer view.
+#[async_trait]
+impl OutdatedCheck for Weak<TreeInner> {
+    async fn is_outdated(&self, version: &Version, path: &str) -> Result<bool, Error> {
+        let outdates = |newest: &Version| {
+            newest.meta.is_some()
+                && (newest.generation, newest.number) != (version.generation, version.number)
+                && !newest.files().any(|file| file.path == path)
+        };
+        let Some(tree) = self.upgrade() else {
+            let io = &version.io;
+            let stored = read_manifest(&io.resources, &io.paths, Priority::Read).await?;
+            return Ok(stored.is_some_and(|manifest| outdates(&Version::load(io, manifest))));
+        };
+        tree.refresh().await?;
+        Ok(tree.versions.current().is_some_and(|newest| outdates(&newest)))
+    }
+}

@@ -1,0 +1,131 @@
+//! A manifest in memory, with handles to its files.
+
+mod hot_set;
+mod run;
+mod unflushed;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidemark_protocol::{Generation, Settings};
+
+pub(crate) use self::hot_set::HotSet;
+pub(crate) use self::run::{Run, RunShape};
+pub use self::unflushed::UnflushedBatch;
+pub(crate) use self::unflushed::{Contents, MemoryBatch, latest_by_key};
+use crate::format::{Fence, FlushId, Lineage, Manifest, PartitionMeta, RunInfo, SstId};
+use crate::sst::{PartitionIo, Sst};
+
+#[derive(Clone)]
+pub struct Version {
+    pub io: Arc<PartitionIo>,
+
+    pub generation: Generation,
+    pub number: u64,
+    pub lineage: Lineage,
+
+    /// `None` until the first publish.
+    pub meta: Option<PartitionMeta>,
+    /// Oldest first.
+    pub runs: Vec<Arc<Run>>,
+    pub flush_id: FlushId,
+    /// See [`Manifest::purged`].
+    pub purged: FlushId,
+    pub hot_set: Option<HotSet>,
+}
+
+impl Version {
+    pub fn load(io: &Arc<PartitionIo>, manifest: Manifest) -> Self {
+        let load = |run: RunInfo| {
+            let files = run.files.into_iter().map(|meta| Sst::open(io, meta));
+            Some(Run::new(files.collect(), run.replaced_rows)?.of_flush_id(FlushId(run.flush_id)))
+        };
+        Self {
+            io: io.clone(),
+
+            generation: manifest.generation,
+            number: manifest.version,
+            lineage: manifest.lineage,
+
+            meta: manifest.meta,
+            runs: manifest.runs.into_iter().filter_map(load).collect(),
+            flush_id: manifest.flush_id,
+            purged: manifest.purged,
+            hot_set: manifest.hot_set.and_then(|meta| HotSet::open(io, meta)),
+        }
+    }
+
+    pub fn to_manifest(&self) -> Manifest {
+        let run_info = |run: &Arc<Run>| RunInfo {
+            files: run.files.iter().map(|file| file.meta.clone()).collect(),
+            replaced_rows: run.shape.replaced_rows,
+            flush_id: run.flush_id.0,
+        };
+        let (meta, runs) = (self.meta.clone(), self.runs.iter().map(run_info).collect());
+        let (flush_id, hot_set) = (self.flush_id, self.hot_set.as_ref().map(HotSet::to_info));
+        Manifest {
+            generation: self.generation,
+            version: self.number,
+            lineage: self.lineage.clone(),
+            meta,
+            runs,
+            flush_id,
+            purged: self.purged,
+            hot_set,
+        }
+    }
+
+    /// The version after this one, by the same primary.
+    pub fn next(&self, meta: Option<PartitionMeta>, runs: Vec<Arc<Run>>) -> Self {
+        Self { number: self.number.saturating_add(1), meta, runs, ..self.clone() }
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.meta.as_ref().map(|meta| meta.settings).unwrap_or_default()
+    }
+
+    /// The oldest run that has changes from flushes after `flush_id`, and all younger ones.
+    pub fn runs_after(&self, flush_id: FlushId) -> &[Arc<Run>] {
+        &self.runs[self.runs.iter().take_while(|run| run.flush_id <= flush_id).count()..]
+    }
+
+    pub fn bytes_after(&self, flush_id: FlushId) -> u64 {
+        self.runs_after(flush_id).iter().map(|run| run.shape.bytes).sum()
+    }
+
+    /// The files of all other runs, youngest first.
+    pub fn files_up_to(&self, flush_id: FlushId) -> impl Iterator<Item = &Arc<Sst>> {
+        let older = &self.runs[..self.runs.len() - self.runs_after(flush_id).len()];
+        older.iter().rev().flat_map(|run| &run.files)
+    }
+
+    /// Whether it is `other`, or was made from it by claims and commits.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        self.lineage.contains(self.number, &other.lineage, other.number)
+    }
+
+    pub fn fence(&self) -> Fence {
+        Fence::new(self.generation, self.meta.as_ref())
+    }
+
+    /// Youngest first.
+    pub fn files(&self) -> impl Iterator<Item = &Arc<Sst>> {
+        self.runs.iter().rev().flat_map(|run| &run.files)
+    }
+
+    /// The files of its runs, and then the parts of its hot set.
+    pub fn objects(&self) -> impl Iterator<Item = &Arc<Sst>> {
+        self.files().chain(self.hot_set.iter().flat_map(|hot_set| &hot_set.parts))
+    }
+
+    /// Of all its objects.
+    pub fn file_ids(&self) -> BTreeSet<SstId> {
+        self.objects().map(|file| file.meta.id()).collect()
+    }
+
+    /// The objects that `other` lacks, youngest first.
+    pub fn files_not_in(&self, other: &Self) -> Vec<Arc<Sst>> {
+        let others = other.file_ids();
+        self.objects().filter(|file| !others.contains(&file.meta.id())).cloned().collect()
+    }
+}

@@ -1,0 +1,64 @@
+//! A sorted run: SSTs whose keys follow each other.
+
+use std::sync::Arc;
+
+use tidemark_protocol::{KeyRange, Timestamp};
+
+use crate::format::{FlushId, abbreviated_key};
+use crate::sst::Sst;
+
+/// Files whose keys follow each other. It has at least one.
+pub struct Run {
+    pub files: Vec<Arc<Sst>>,
+    pub shape: RunShape,
+    /// The last flush whose changes it contains. It is set as the run enters a manifest.
+    pub flush_id: FlushId,
+}
+
+impl Run {
+    /// `None` if there are no files.
+    pub fn new(files: Vec<Arc<Sst>>, replaced_rows: u64) -> Option<Arc<Self>> {
+        let metas = || files.iter().map(|file| &file.meta);
+        let shape = RunShape {
+            bytes: metas().map(|meta| meta.size_bytes()).sum(),
+            rows: metas().map(|meta| u64::from(meta.rows)).sum(),
+            tombstones: metas().map(|meta| u64::from(meta.tombstones)).sum(),
+            replaced_rows,
+            oldest: Timestamp(metas().map(|meta| meta.oldest).min()?),
+            newest: Timestamp(metas().map(|meta| meta.newest).max()?),
+        };
+        Some(Arc::new(Self { files, shape, flush_id: FlushId::default() }))
+    }
+
+    pub fn of_flush_id(&self, flush_id: FlushId) -> Arc<Self> {
+        Arc::new(Self { files: self.files.clone(), flush_id, ..*self })
+    }
+
+    /// The SSTs that may contain `key`: one at most, unless keys differ only after their first 64
+    /// bytes.
+    pub fn files_for(&self, key: &[u8]) -> impl Iterator<Item = &Arc<Sst>> {
+        let clipped = abbreviated_key::clip(key);
+        let below = self.files.partition_point(|file| *file.meta.last < *clipped);
+        let reaching = self.files[below..].iter().take_while(|file| *file.meta.first <= *clipped);
+        reaching.filter(|file| file.meta.may_hold(key))
+    }
+
+    /// The files that may contain keys of `range`.
+    pub fn files_in(&self, range: &KeyRange) -> &[Arc<Sst>] {
+        let files = &self.files[self.files.partition_point(|file| file.meta.is_below(range))..];
+        &files[..files.partition_point(|file| !file.meta.is_above(range))]
+    }
+}
+
+/// What the compaction picker knows of a run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunShape {
+    pub bytes: u64,
+    /// Tombstones included.
+    pub rows: u64,
+    pub tombstones: u64,
+    /// How many rows the compaction that made it dropped for newer ones.
+    pub replaced_rows: u64,
+    pub oldest: Timestamp,
+    pub newest: Timestamp,
+}

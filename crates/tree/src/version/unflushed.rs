@@ -1,0 +1,148 @@
+//! Records that are applied but in no manifest yet. They play the memtable's part.
+//!
+//! Unlike a memtable they stay in log order until their flush, since the owner reads its own tail
+//! and never these.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use tidemark_protocol::{Generation, Records, Timestamp};
+
+use super::run::Run;
+use crate::format::{Entry, abbreviated_key};
+use crate::resources::Charge;
+
+/// A segment's records, applied but not yet in a manifest. Cheap to make and to clone.
+#[derive(Clone)]
+pub struct UnflushedBatch(pub(crate) Arc<Contents>);
+
+pub(crate) enum Contents {
+    InMemory(MemoryBatch),
+    Spilled {
+        /// Oldest first.
+        runs: Vec<Arc<Run>>,
+        /// To a later primary these files are orphans.
+        generation: Generation,
+        size_bytes: u64,
+        /// What they were written from, if that is still in memory.
+        kept: Option<Vec<UnflushedBatch>>,
+    },
+}
+
+impl UnflushedBatch {
+    /// The size of its records.
+    pub fn size_bytes(&self) -> u64 {
+        match &*self.0 {
+            Contents::InMemory(batch) => batch.bytes().len() as u64,
+            Contents::Spilled { size_bytes, .. } => *size_bytes,
+        }
+    }
+
+    /// The batches that it was spilled from, if those are still in memory, or else itself.
+    pub(crate) fn nearest(&self) -> &[Self] {
+        match &*self.0 {
+            Contents::Spilled { kept: Some(kept), .. } => kept,
+            _ => std::slice::from_ref(self),
+        }
+    }
+}
+
+/// Records in memory, in log order. Only an external reader makes it sort them.
+pub(crate) struct MemoryBatch {
+    records: Records,
+    before: Timestamp,
+    charge: Charge,
+    sorted: OnceLock<(Box<[RecordRef]>, Charge)>,
+}
+
+/// A key's last record.
+#[derive(Clone, Copy)]
+pub(crate) struct RecordRef {
+    position: usize,
+    written: Timestamp,
+}
+
+impl MemoryBatch {
+    pub fn new(records: Records, before: Timestamp, charge: Charge) -> Self {
+        Self { records, before, charge, sorted: OnceLock::new() }
+    }
+
+    /// What its keys and values are slices of.
+    pub fn bytes(&self) -> &Bytes {
+        self.records.bytes()
+    }
+
+    pub fn records(&self) -> usize {
+        self.records.len()
+    }
+
+    /// In log order, each with its position.
+    pub fn entries(&self) -> impl Iterator<Item = (usize, Entry<'_>)> {
+        let mut written = self.before;
+        self.records.positioned().map(move |(position, record)| {
+            written = written.max(record.timestamp);
+            (position, Entry { key: record.key, value: record.value, written })
+        })
+    }
+
+    pub fn entry(&self, record_ref: RecordRef) -> Entry<'_> {
+        let record = self.records.at(record_ref.position);
+        Entry { key: record.key, value: record.value, written: record_ref.written }
+    }
+
+    /// In key order.
+    pub fn sorted_refs(&self) -> &[RecordRef] {
+        let sort = || {
+            let (positions, entries): (Vec<_>, Vec<_>) = self.entries().unzip();
+            let record_ref = |index: usize| RecordRef {
+                position: positions[index],
+                written: entries[index].written,
+            };
+            let sorted_refs: Box<[RecordRef]> = latest_by_key(&entries).map(record_ref).collect();
+            let charge = self.charge.more(size_of_val(&*sorted_refs) as u64);
+            (sorted_refs, charge)
+        };
+        &self.sorted.get_or_init(sort).0
+    }
+
+    /// How many of its keys are lower.
+    pub fn keys_below(&self, key: &[u8]) -> usize {
+        self.sorted_refs().partition_point(|&record_ref| self.entry(record_ref).key < key)
+    }
+
+    pub fn find(&self, key: &[u8]) -> Option<Entry<'_>> {
+        let record_ref = self.sorted_refs().get(self.keys_below(key))?;
+        Some(self.entry(*record_ref)).filter(|entry| entry.key == key)
+    }
+}
+
+/// The index of each key's last entry, in key order.
+pub(crate) fn latest_by_key(entries: &[Entry<'_>]) -> impl Iterator<Item = usize> + use<> {
+    /// Stands for every length over the 16 bytes of `abbreviated_key::lead`.
+    const LONG: u32 = 17;
+    assert!(u32::try_from(entries.len()).is_ok(), "too many records in one flush");
+    // The common prefix is skipped, or all abbreviations would tie.
+    let first = entries.first().map_or(&[][..], |entry| entry.key);
+    let common = entries
+        .iter()
+        .fold(first, |common, entry| &common[..abbreviated_key::shared_bytes(common, entry.key)]);
+    let item = |(index, entry): (u32, &Entry<'_>)| {
+        let rest = &entry.key[common.len()..];
+        let lead = abbreviated_key::lead(rest);
+        (((lead >> 64) as u64, lead as u64, (rest.len() as u32).min(LONG)), index)
+    };
+    let mut items: Vec<_> = (0..).zip(entries).map(item).collect();
+    items.sort_unstable_by_key(|&(short, _)| short);
+    let key_of = |index: u32| entries[index as usize].key;
+    for tied in items.chunk_by_mut(|a, b| a.0 == b.0).filter(|tied| tied[0].0.2 == LONG) {
+        tied.sort_unstable_by_key(|&(_, index)| key_of(index));
+    }
+    items.dedup_by(|next, kept| {
+        let same = next.0 == kept.0 && (kept.0.2 < LONG || key_of(next.1) == key_of(kept.1));
+        if same {
+            kept.1 = kept.1.max(next.1);
+        }
+        same
+    });
+    items.into_iter().map(|(_, index)| index as usize)
+}

@@ -1,0 +1,162 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_env::{Pool, Spawned};
+use tidemark_protocol::{Generation, Records, Timestamp};
+use tokio::sync::watch;
+
+use crate::compaction::{CompactionScheduler, write_stall};
+use crate::error::Error;
+use crate::flush;
+use crate::format::{MAX_RUNS, PartitionMeta};
+use crate::gc::{OrphanScanner, scan_for_orphans};
+use crate::manifest::{Claimed, ManifestUpdate, ManifestWriter};
+use crate::read::View;
+use crate::resources::Purpose;
+use crate::tree_inner::TreeInner;
+use crate::version::{Contents, MemoryBatch, UnflushedBatch, Version};
+use crate::warm::HotSetUploader;
+
+/// The primary's right to change a tree. Compactions and the deletion of obsolete files run while
+/// it lives.
+pub struct Writer {
+    manifest: Arc<ManifestWriter>,
+    compactions: Arc<CompactionScheduler>,
+    orphans: OrphanScanner,
+    hot_set: Arc<HotSetUploader>,
+    tree: Arc<TreeInner>,
+}
+
+impl Writer {
+    pub(crate) fn start(tree: &Arc<TreeInner>, claimed: Claimed) -> Self {
+        let warmer = tree.warmer.clone();
+        let on_commit = Box::new(move |version: &Version| warmer.after_commit(version));
+        let manifest = ManifestWriter::new(&tree.versions, claimed, on_commit);
+        let orphans = OrphanScanner::start(&manifest);
+        tree.warmer.wake_primary(&manifest.version());
+        let hot_set = HotSetUploader::start(&manifest);
+        let compactions = CompactionScheduler::start(&manifest);
+        Self { manifest, compactions, orphans, hot_set, tree: tree.clone() }
+    }
+
+    /// This primary's generation.
+    pub fn generation(&self) -> Generation {
+        self.manifest.generation
+    }
+
+    /// The last manifest that this writer claimed or committed. `None` before the very first.
+    pub fn view(&self) -> Option<View> {
+        self.tree.view_of(self.manifest.version())
+    }
+
+    /// Wraps records that follow stream time `before`, and charges them to the memory budget.
+    pub fn batch(&self, records: Records, before: Timestamp) -> UnflushedBatch {
+        let size_bytes = (size_of::<Contents>() + records.bytes().len()) as u64;
+        let charge = self.manifest.io.resources.memory.charge(Purpose::Unflushed, size_bytes);
+        UnflushedBatch(Arc::new(Contents::InMemory(MemoryBatch::new(records, before, charge))))
+    }
+
+    /// Moves consecutive batches, oldest first, out of memory into files that no manifest names
+    /// yet, so that a segment may be larger than memory. If the result is dropped unpublished, its
+    /// files are deleted.
+    pub async fn spill(&self, batches: Vec<UnflushedBatch>) -> Result<UnflushedBatch, Error> {
+        let spill = flush::spill(self.manifest.clone(), batches, false);
+        self.manifest.io.resources.env.spawn_on(Pool::Flush, spill).await
+    }
+
+    /// Starts to write the run of a later [`Writer::publish`], which then has only to commit it.
+    /// The partition's settings and incarnation must not change in between.
+    pub fn start_pipelined_flush(
+        &self,
+        batches: Vec<UnflushedBatch>,
+    ) -> Spawned<Result<UnflushedBatch, Error>> {
+        self.manifest
+            .io
+            .resources
+            .env
+            .spawn_on(Pool::Flush, flush::spill(self.manifest.clone(), batches, true))
+    }
+
+    /// Whether two more runs would leave it below its cap, where a flush is merged into the last
+    /// run.
+    pub fn has_spare_run_slots(&self) -> bool {
+        self.manifest.version().runs.len() + 2 < MAX_RUNS
+    }
+
+    /// Writes `batches`, oldest first, and commits a manifest with them and `meta`. A partition
+    /// that is dropped, or of a new incarnation, starts from no files. Outlasts any storage outage,
+    /// so it never returns `Unavailable`. One at a time; if it fails or is dropped, drop the
+    /// writer.
+    pub async fn publish(
+        &self,
+        batches: Vec<UnflushedBatch>,
+        meta: PartitionMeta,
+    ) -> Result<(), Error> {
+        flush::publish(&self.manifest, &self.compactions, batches, meta).await?;
+        self.compactions.schedule();
+        self.orphans.scan_if_due();
+        Ok(())
+    }
+
+    /// Queues the files that no manifest names, or ever will, for deletion after the grace period.
+    pub async fn scan_for_orphans(&self) -> Result<(), Error> {
+        let has_no_manifest = self.manifest.version().number == 0;
+        (has_no_manifest || scan_for_orphans(&self.manifest).await)
+            .then_some(())
+            .ok_or(Error::Superseded)
+    }
+
+    /// Reads the manifest in storage. `Superseded` if this writer did not write it, as after a restore.
+    pub async fn check_manifest(&self) -> Result<(), Error> {
+        self.tree.refresh().await?;
+        // In this order, since a commit moves the replica on first.
+        let (own, stored) = (self.manifest.version(), self.tree.versions.current());
+        let is_own =
+            stored.is_none_or(|it| it.generation == own.generation && it.descends_from(&own));
+        is_own.then_some(()).ok_or(Error::Superseded)
+    }
+
+    /// Before a planned move. Without a disk cache, the move target will be only as warm as the hot
+    /// set.
+    pub async fn save_hot_set(&self) {
+        self.hot_set.upload_for_move_target().await;
+    }
+
+    /// Changes with each commit, and each file of a long compaction.
+    pub fn manifest_update(&self) -> watch::Receiver<ManifestUpdate> {
+        self.manifest.updates.subscribe()
+    }
+
+    /// Takes a follower's [`Forest::disk_percent`](crate::Forest::disk_percent). Dead rows fill its
+    /// disk too.
+    pub fn note_followers_disk(&self, percent: u32) {
+        self.compactions.note_followers_disk(percent);
+    }
+
+    /// The write stall for this partition's next segment of `size_bytes`, because of compaction
+    /// debt.
+    pub fn delay(&self, size_bytes: u64) -> Duration {
+        let version = self.manifest.version();
+        let at_cap = version.runs.get(MAX_RUNS - 1);
+        at_cap.map_or(Duration::ZERO, |run| write_stall(run.shape.bytes, size_bytes))
+    }
+
+    /// Ends all background work, as dropping it does.
+    pub fn stop(&self) {
+        self.compactions.stop();
+        self.orphans.stop();
+        self.hot_set.stop();
+    }
+
+    /// Completes if a compaction finds that another primary has claimed the tree, or if the replica
+    /// meets a manifest of another history.
+    pub async fn superseded(&self) {
+        self.manifest.superseded().await;
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
