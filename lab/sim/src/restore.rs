@@ -3,7 +3,7 @@
 //! Requests that are on their way cannot know of it. A delete may remove a file that the restored
 //! manifest names, and a swap from the time of that manifest may land on it, since it has its old tag
 //! again. `verify` then names a missing file, and the operator puts that back too. The oracle does so
-//! at once, for the files of those two manifests and no other.
+//! at once, for the files of those two manifests, and only if the delete was decided before.
 
 use std::sync::Arc;
 
@@ -29,7 +29,6 @@ pub(crate) async fn restore_manifest(world: &Arc<World>, partition: Partition) -
     if saved.head.epoch < ledger.answered_epoch {
         world.trace.count("manifest restored to an earlier epoch");
     }
-    ledger.revived.extend(saved.paths().cloned());
-    (ledger.manifest, ledger.is_restored, ledger.dropped) = (Some(saved), true, true);
+    ledger.restore(saved);
     Some(())
 }

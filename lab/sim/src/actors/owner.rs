@@ -288,7 +288,7 @@ impl<'a> Owner<'a> {
         self.task.flush().await?;
         for (store, end) in ends.into_iter().enumerate() {
             let ledger = self.world.ledgers.of(Partition { task: self.index, store });
-            if ledger.durable() < end && !ledger.dropped {
+            if !ledger.was_durable_for(self.task.epoch(Store(store)), end) && !ledger.dropped {
                 self.world
                     .violate("flush returned too early", format!("task {} at {end}", self.index));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ambush::Moment;
 use crate::machine::{Host, Process, Trouble, remote};
-use crate::oracle::manifests;
+use crate::oracle::{manifests, restores};
 use crate::world::World;
 
 /// What the bucket holds. As a [`Bucket`] it answers at once and never fails.
@@ -141,7 +141,19 @@ impl BucketClient {
 impl Bucket for BucketClient {
     async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
         let unless = unless.cloned();
-        self.call("GET", path, move |world, path| world.objects.read(path, unless.as_ref())).await
+        let served = Arc::new(OnceLock::new());
+        let read = {
+            let served = served.clone();
+            move |world: &World, path: &str| {
+                served.get_or_init(|| restores::serve_read(world, path));
+                world.objects.read(path, unless.as_ref())
+            }
+        };
+        let answer = self.call("GET", path, read).await;
+        if let (Ok(_) | Err(Error::NotFound), Some(&served)) = (&answer, served.get()) {
+            restores::note_read(&self.world, path, served);
+        }
+        answer
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
@@ -160,7 +172,7 @@ impl Bucket for BucketClient {
         } else if self.world.executor.running_on() == Some(Pool::Compaction) {
             self.reach(Moment::Compacting, path).await;
         }
-        let node = self.node.clone();
+        let (node, sender) = (self.node.clone(), restores::sender(&self.world, &self.node, path));
         let write = move |world: &World, path: &str| {
             let otherwise = if create { Condition::Absent } else { Condition::None };
             let condition = expected.as_ref().map_or(otherwise, Condition::Is);
@@ -171,7 +183,7 @@ impl Bucket for BucketClient {
             }
             let tag = world.objects.write(path, bytes, condition)?;
             world.trace.absorb(tag.etag.as_deref().unwrap_or_default().as_bytes());
-            manifests::written(world, &node, path);
+            manifests::written(world, &node, sender, path);
             Ok(tag)
         };
         self.call("PUT", path, write).await
@@ -184,12 +196,13 @@ impl Bucket for BucketClient {
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
         let Some(first) = paths.first() else { return Ok(()) };
         self.reach(Moment::Deleting, first).await;
-        let (paths, node) = (paths.to_vec(), self.node.clone());
+        let sent = |path: &String| (path.clone(), restores::sender(&self.world, &self.node, path));
+        let (paths, node) = (Vec::from_iter(paths.iter().map(sent)), self.node.clone());
         let delete = move |world: &World, _: &str| {
-            for path in &paths {
+            for (path, sender) in &paths {
                 let object = world.objects.object(path);
                 world.objects.tamper(path, None);
-                manifests::deleted(world, &node, path, object);
+                manifests::deleted(world, &node, *sender, path, object);
             }
             Ok(())
         };

@@ -19,7 +19,7 @@ pub(crate) async fn check(world: &Arc<World>) {
     let orphans = manifests::orphans(world);
     let commits = || (0..world.plan.tasks).map(|task| world.workers.commits(task));
     let before: Vec<_> = commits().collect();
-    let dropped = world.plan.partitions().filter(|it| world.ledgers.of(*it).dropped);
+    let dropped = world.plan.partitions().filter(|it| world.ledgers.of(*it).was_replaced());
     let ends: Vec<_> = dropped.map(|it| (it, world.log.end(it))).collect();
     expect(world, "a task does not commit again", || {
         commits().zip(&before).position(|(now, before)| now < before + 3)

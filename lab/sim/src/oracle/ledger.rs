@@ -6,6 +6,7 @@ use tidemark_storage::Object;
 
 use crate::machine::Process;
 use crate::oracle::manifests::Manifest;
+use crate::oracle::restores::Restores;
 use crate::oracle::tap::Visit;
 use crate::plan::{Partition, Plan};
 
@@ -29,16 +30,31 @@ pub(crate) struct Ledger {
     /// The highest epoch that a manifest has had.
     pub(super) highest_epoch: Epoch,
     /// The operator put it there.
-    pub(crate) is_restored: bool,
-    /// The objects that are live again only by a restore. See [`crate::restore`].
-    pub(crate) revived: BTreeSet<String>,
+    pub(super) is_restored: bool,
+    pub(super) restores: Restores,
     /// The files that nodes have deleted, as a bucket with versions keeps them.
     pub(super) deleted: BTreeMap<String, Object>,
-    /// Whether the operator has asked to drop it, or has restored it.
+    /// Whether the operator has asked to drop it.
     pub(crate) dropped: bool,
 }
 
 impl Ledger {
+    /// The operator has put `saved` back.
+    pub(crate) fn restore(&mut self, saved: Manifest) {
+        self.restores.note(self.manifest.as_ref(), &saved, self.highest_epoch);
+        (self.manifest, self.is_restored) = (Some(saved), true);
+    }
+
+    /// Whether a drop or a restore may have ended its owner.
+    pub(crate) fn was_replaced(&self) -> bool {
+        self.dropped || self.restores.count > 0
+    }
+
+    /// Whether an owner of `epoch` may have been told that `offset` is durable.
+    pub(crate) fn was_durable_for(&self, epoch: Epoch, offset: Offset) -> bool {
+        offset <= self.durable() || self.restores.took_back(epoch, offset)
+    }
+
     pub(crate) fn durable(&self) -> Offset {
         self.manifest.as_ref().map_or(Offset::ZERO, |manifest| manifest.head.offset)
     }

@@ -10,6 +10,8 @@ use tidemark_tree::{Config, Error, Forest, PartitionMeta, View};
 
 use crate::ambush::Moment;
 use crate::machine::{Clock, Executor, Host, Process};
+use crate::oracle::ledger::Ledger;
+use crate::oracle::restores::Sender;
 use crate::plan::Partition;
 use crate::world::World;
 
@@ -34,11 +36,22 @@ pub(crate) fn partition_of(world: &World, path: &str) -> Option<Partition> {
 }
 
 /// Checks an object that `node` has just written.
-pub(crate) fn written(world: &World, node: &Process, path: &str) {
-    let Some(partition) = partition_of(world, path).filter(|_| path.starts_with("manifests/"))
-    else {
-        return;
-    };
+pub(crate) fn written(world: &World, node: &Process, sender: Sender, path: &str) {
+    let Some(partition) = partition_of(world, path) else { return };
+    if path.starts_with("fences/") {
+        world.ledgers.of(partition).restores.note_fence(sender);
+    } else if path.starts_with("manifests/") {
+        manifest_written(world, node, sender, partition, path);
+    }
+}
+
+fn manifest_written(
+    world: &World,
+    node: &Process,
+    sender: Sender,
+    partition: Partition,
+    path: &str,
+) {
     let read = inspect(world, partition, async |view| {
         let (head, generation) = (view.meta().clone(), view.generation());
         let files = view.files().map(str::to_owned).collect();
@@ -60,7 +73,15 @@ pub(crate) fn written(world: &World, node: &Process, path: &str) {
         for file in new.files.iter().filter(|file| world.objects.object(file).is_none()) {
             world.objects.tamper(file, ledger.deleted.get(file).cloned());
         }
-        ledger.revived.extend(new.files.iter().cloned());
+        let Ledger { restores, manifest, highest_epoch, .. } = &mut *ledger;
+        restores.note(manifest.as_ref(), &new, *highest_epoch);
+    }
+    if !is_no_claim && !ledger.restores.note_claim(node, sender, new.generation) {
+        world.violate("generation used again", format!("{node:?} claimed {}", new.generation));
+    }
+    let is_new = |file| !ledger.manifest.as_ref().is_some_and(|old| old.files.contains(file));
+    if new.files.iter().any(is_new) {
+        ledger.restores.note_publish(new.generation);
     }
     let is_missing =
         |file: &&String| world.objects.object(file).is_none() && !ledger.corrupt.contains(file);
@@ -139,11 +160,17 @@ pub(crate) fn reading(world: &World, path: &str) {
 }
 
 /// Checks an object that `node` has just deleted.
-pub(crate) fn deleted(world: &World, node: &Process, path: &str, object: Option<Object>) {
+pub(crate) fn deleted(
+    world: &World,
+    node: &Process,
+    sender: Sender,
+    path: &str,
+    object: Option<Object>,
+) {
     let Some(partition) = partition_of(world, path) else { return };
     world.trace.count("file deleted");
     let (is_live, mut ledger) = (is_live(world, partition, path), world.ledgers.of(partition));
-    if is_live && ledger.revived.contains(path) {
+    if is_live && ledger.restores.excuses_delete(path, sender) {
         world.objects.tamper(path, object);
     } else if is_live {
         world.violate("live file deleted", format!("{node:?} deleted {path}"));

@@ -5,6 +5,7 @@ pub(crate) mod errors;
 mod history;
 mod ledger;
 pub(crate) mod manifests;
+pub(crate) mod restores;
 mod tap;
 pub(crate) mod teardown;
 

@@ -144,7 +144,7 @@ impl Tap {
                 self.appended(&mut ledger, partition, arrival, append, answer)
             }
             (request::Body::Watch(watch), Ok(reply::Body::Progress(progress))) => {
-                check_progress(&ledger, Epoch(watch.epoch), progress)
+                check_progress(&ledger, node, Epoch(watch.epoch), progress)
             }
             (request::Body::Open(_), Ok(reply::Body::Description(description))) => {
                 world.ambushes.spring(Moment::Opened, &self.caller, partition.task);
@@ -200,7 +200,7 @@ impl Tap {
             return Err("segment accepted during a newer open");
         }
         visit.accepted.push(segment);
-        check_progress(ledger, epoch, progress)
+        check_progress(ledger, &self.node, epoch, progress)
     }
 
     fn count_stale(&self, refusal: &Refusal, at_the_right_offset: bool) {
@@ -223,7 +223,11 @@ impl Tap {
             applied: Offset(description.applied),
         };
         let is_durable = ledger.durable_offsets.contains(&Offset(description.durable));
-        if ledger.highest_epoch < open.epoch || !is_durable {
+        let stored_epoch = match ledger.restores.is_unknown_to(&self.node) {
+            true => ledger.highest_epoch,
+            false => ledger.manifest.as_ref().map_or(Epoch::ZERO, |it| it.head.epoch),
+        };
+        if stored_epoch < open.epoch || !is_durable {
             return Err("open answered before it was durable");
         }
         ledger.answered_epoch = ledger.answered_epoch.max(open.epoch);
@@ -264,13 +268,14 @@ fn slipped_past(segment: &Accepted, open: &Opened) -> bool {
 
 fn check_progress(
     ledger: &Ledger,
+    node: &Process,
     epoch: Epoch,
     progress: &wire::Progress,
 ) -> Result<(), &'static str> {
     let current = ledger.manifest.as_ref().filter(|it| it.head.epoch == epoch && !it.head.dropped);
     let reported = Offset(progress.durable.max(progress.floor));
-    // A primary learns of a restore only when it next looks at the manifest.
-    let was_durable = !ledger.revived.is_empty() && ledger.durable_offsets.contains(&reported);
+    let was_durable =
+        ledger.restores.is_unknown_to(node) && ledger.durable_offsets.contains(&reported);
     if current.is_some_and(|it| reported > it.head.offset) && !was_durable {
         return Err("offset reported durable too early");
     }
