@@ -50,6 +50,8 @@ pub(crate) struct ClusterState {
     pub id: Option<MemberId>,
     /// The node's index among the placement's members, once it is admitted.
     pub index: Option<u32>,
+    /// Since when `index` has been `None`.
+    pub joining_since: Option<Instant>,
     /// The cluster id of the last placement that listed the node.
     pub cluster: Option<u64>,
     /// The member that it expects to found a cluster, while the placement is not its own.
@@ -86,6 +88,8 @@ impl Shared {
         let mut moving = state.placement.slots.iter().filter(|slot| slot.moving.is_some());
         let involved = moving.any(|slot| Some(slot.primary) == member || slot.target() == member);
         (state.index, state.moving) = (member, involved);
+        let joining_since = state.joining_since.unwrap_or_else(|| self.env.now());
+        state.joining_since = member.is_none().then_some(joining_since);
         if member.is_some() {
             state.cluster = Some(state.placement.cluster);
             self.cluster.0.store(state.placement.cluster, Relaxed);

@@ -29,6 +29,9 @@ pub(crate) const WATCHERS: usize = 3;
 /// How far a reset raises the placement's version above the highest in any lease: far more than
 /// can pass between two renewals. If a member has seen a still higher one, the reset is repeated.
 pub(crate) const RESET_VERSION_GAP: u64 = 1024;
+/// A node that is not admitted after this many leases is reported as stuck. A start on an older
+/// placement, the slowest that needs no operator, waits out two.
+pub(crate) const STUCK_JOINING_LEASES: u32 = 5;
 
 // Requests to storage.
 

@@ -10,7 +10,9 @@ use tidemark_storage::Storage;
 use tokio::sync::{Notify, watch};
 
 use crate::cluster_state::{ClusterId, ClusterState, Shared};
-use crate::constants::{DEFAULT_DRAIN_TIMEOUT, DEFAULT_LEASE, DEFAULT_SLOTS, MEMBERS_IN_A_ROUTE};
+use crate::constants::{
+    DEFAULT_DRAIN_TIMEOUT, DEFAULT_LEASE, DEFAULT_SLOTS, MEMBERS_IN_A_ROUTE, STUCK_JOINING_LEASES,
+};
 use crate::placement::{MAX_SLOTS, Phase};
 use crate::planner::Planner;
 use crate::{Host, Role, Term, lease_renewal};
@@ -59,7 +61,8 @@ impl Member {
             "unusable: {config:?}"
         );
         let (changed, renew_now) = (watch::Sender::new(0), Notify::new());
-        let (state, cluster) = Default::default();
+        let state = ClusterState { joining_since: Some(env.now()), ..ClusterState::default() };
+        let (state, cluster) = (state.into(), ClusterId::default());
         let shared = Arc::new(Shared { env, storage, config, state, cluster, changed, renew_now });
         let background = shared.env.spawn({
             let shared = shared.clone();
@@ -210,6 +213,13 @@ impl Member {
     /// Whether the placement in storage was corrupt or missing when it was last read.
     pub fn placement_is_lost(&self) -> bool {
         self.shared.state.read().is_lost
+    }
+
+    /// For how long the node has waited to be admitted. Zero until that is unusually long.
+    pub fn stuck_joining_for(&self) -> Duration {
+        let Shared { env, config, state, .. } = &*self.shared;
+        let waited = state.read().joining_since.map(|since| env.now() - since);
+        waited.filter(|&waited| waited >= config.lease * STUCK_JOINING_LEASES).unwrap_or_default()
     }
 
     fn lease_runs(&self, state: &ClusterState) -> bool {

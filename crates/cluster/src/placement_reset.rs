@@ -4,8 +4,6 @@
 //! member that does not exist, with the longest of those leases. The nodes join anew, wait that
 //! lease out as for any death, and so take over only once every former primary has stopped.
 
-use std::time::Duration;
-
 use futures::future::try_join_all;
 use tidemark_env::Env;
 use tidemark_storage::{Error, Storage, Swap, Tag};
@@ -81,21 +79,32 @@ impl Loss {
     async fn replace(&self, env: &Env, storage: &Storage, config: &Config) -> Result<(), Error> {
         let ids = members(storage).await?;
         let ended = try_join_all(ids.iter().map(|&id| revoke(env, storage, id))).await?;
-        let seen = ended.iter().map(|it| it.acted_on).chain(ids.iter().map(|id| id.born)).max();
-        let version = seen.unwrap_or(0).saturating_add(RESET_VERSION_GAP);
-        let longest = ended.iter().map(Lease::duration).fold(config.lease, Duration::max);
-        let nobody = MemberEntry {
-            id: MemberId { born: version, random: env.random() },
-            lease_ms: lease::whole_ms(longest),
-            ..MemberEntry::default()
-        };
-        let slot = Slot { since: version, ..Slot::default() };
-        let slots = vec![slot; config.slots as usize];
-        let (nonce, members) = (env.random(), vec![nobody]);
-        let next = Placement { version, nonce, admits_from: version, members, slots, cluster: 0 };
+        let next = reset_placement(env, config, ids.into_iter().zip(&ended));
         assert_eq!(next.check(), Ok(()));
         storage.swap(placement::PATH, self.tag.as_ref(), encode(&next)).await.map(drop)
     }
+}
+
+/// The placement that follows `leases`, each of which has been revoked or has no slot.
+pub(crate) fn reset_placement<'a>(
+    env: &Env,
+    config: &Config,
+    leases: impl Iterator<Item = (MemberId, &'a Lease)>,
+) -> Placement {
+    let (mut seen, mut longest) = (0, config.lease);
+    for (id, lease) in leases {
+        seen = seen.max(lease.acted_on).max(id.born);
+        longest = longest.max(lease.duration());
+    }
+    let version = seen.saturating_add(RESET_VERSION_GAP);
+    let nobody = MemberEntry {
+        id: MemberId { born: version, random: env.random() },
+        lease_ms: lease::whole_ms(longest),
+        ..MemberEntry::default()
+    };
+    let slots = vec![Slot { since: version, ..Slot::default() }; config.slots as usize];
+    let (nonce, members) = (env.random(), vec![nobody]);
+    Placement { version, nonce, admits_from: version, members, slots, cluster: 0 }
 }
 
 async fn members(storage: &Storage) -> Result<Vec<MemberId>, Error> {

@@ -13,6 +13,7 @@ use crate::failure_detector::{Duty, FailureDetector, Observation};
 use crate::format::encode;
 use crate::lease::{self, Lease, MemberId};
 use crate::placement::{self, MemberEntry, Placement};
+use crate::placement_reset::reset_placement;
 use crate::plan::{Report, plan};
 use crate::retry::{if_found, retry_until_available};
 
@@ -98,13 +99,33 @@ impl<'a> Planner<'a> {
             return config.lease / 16;
         }
         self.revoke_overdue(me, &placement).await;
-        match self.next_placement(me, &placement, is_own) {
+        match self.recover(me, &placement).or_else(|| self.next_placement(me, &placement, is_own)) {
             Some(next) => self.publish(next, tag).await,
             None => self.collect_garbage(&placement).await,
         }
         // Segments stall while a slot is being released.
         let releasing = state.read().placement.slots.iter().any(|slot| slot.release().is_some());
         config.lease / if releasing { 64 } else { 16 }
+    }
+
+    /// A lease that is ahead of the stored placement shows that the placement was restored or deleted,
+    /// and stops all planning. Once no member of a later one can be left, this resets it.
+    fn recover(&self, me: MemberId, present: &Placement) -> Option<Placement> {
+        let entries = self.detector.entries.iter().filter(|&(&id, _)| !present.is_barred(id));
+        let leases = entries.map(|(&id, entry)| Some((id, entry.lease.as_ref()?)));
+        let leases: Vec<_> = leases.collect::<Option<_>>()?;
+        let is_ahead = |lease: &Lease| lease.acted_on > present.version;
+        // One that names this planner as the founder was written since, by a node that has no slot.
+        let waits = |id, lease: &Lease| {
+            present.index_of(id).is_none() && (id == me || lease.founder == Some(me))
+        };
+        let has_no_slot =
+            |&(id, lease): &(_, &Lease)| lease.revoked || (waits(id, lease) && !is_ahead(lease));
+        if !leases.iter().any(|(_, lease)| is_ahead(lease)) || !leases.iter().all(has_no_slot) {
+            return None;
+        }
+        tracing::warn!("the placement is missing or older than its leases; resetting it");
+        Some(reset_placement(&self.shared.env, &self.shared.config, leases.into_iter()))
     }
 
     /// A planner that is not of the placement's cluster may be on a copy of its bucket. It must never

@@ -210,6 +210,52 @@ async fn a_lost_placement_is_reset_while_its_members_run_sleep_or_are_cut_off() 
     }
 }
 
+/// As after a restore of the bucket. A former member may be cut off or asleep, and not dead.
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_on_an_older_placement_or_none_recover_once_no_member_renews() {
+    for seed in 0..24 {
+        let mut world = World::running(seed, 3, 12).await;
+        let saved = world.store.lock().objects["cluster/placement"].clone();
+        world.start(1);
+        world.run(5 + seed as u32 % 5).await;
+        let version = world.nodes[0].member.status().placement_version;
+        world.nodes.drain(..2);
+        world.nodes[0].paused.send_replace(true);
+        world.nodes[1].link.faults.lock().cut = true;
+        match seed % 2 {
+            0 => world.store.lock().objects.insert("cluster/placement".into(), saved),
+            _ => world.store.lock().objects.remove("cluster/placement"),
+        };
+        world.start(1 + seed as usize % 3);
+        world.run(15).await;
+        assert_eq!(world.primaries()[2..].iter().sum::<usize>(), 12);
+        assert!(world.nodes[2].member.status().placement_version > version);
+        world.set_faults(Faults::default());
+        world.nodes[0].paused.send_replace(false);
+        world.run(30).await;
+        world.assert_settled();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_starts_on_an_older_placement_waits_while_a_member_renews_and_says_so() {
+    let mut world = World::running(1, 1, 12).await;
+    let saved = world.store.lock().objects["cluster/placement"].clone();
+    world.start(1);
+    world.run(10).await;
+    world.nodes.remove(0);
+    world.run(10).await;
+    world.nodes[0].link.faults.lock().placement_hidden = true;
+    world.store.lock().objects.insert("cluster/placement".into(), saved);
+    world.start(1);
+    world.run(10).await;
+    assert_eq!(world.nodes[1].member.stuck_joining_for(), Duration::ZERO);
+    world.run(20).await;
+    assert_eq!(world.primaries(), [12, 0]);
+    let stuck = [0, 1].map(|node| world.nodes[node].member.stuck_joining_for().as_secs());
+    assert_eq!(stuck, [0, 30]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_reset_passes_versions_that_only_the_members_remember() {
     let mut world = World::running(1, 3, 12).await;

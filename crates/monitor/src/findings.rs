@@ -54,6 +54,7 @@ pub(crate) fn findings(collected: &ClusterReports) -> Vec<Finding> {
     list.stalls();
     list.storage();
     list.deletes();
+    list.joins();
     list.nodes();
     list.capacity();
     for (job, parts) in collected.by_job() {
@@ -163,6 +164,21 @@ impl<'a> List<'a> {
         let effect = "so the bucket keeps obsolete files: the log has the error";
         let text = format!("deletes have failed for {longest} on {nodes}, {effect}");
         self.say(Severity::Warning, text);
+    }
+
+    fn joins(&mut self) {
+        let reports = || self.collected.reports.values();
+        let is_explained = self.outage.is_some() || reports().any(|node| node.placement_is_lost);
+        let stuck = self.nodes_where(|node| node.stuck_joining_ms > 0);
+        let Some(nodes) = stuck.filter(|_| !is_explained) else { return };
+        let longest = time(reports().map(|node| node.stuck_joining_ms).max().unwrap_or_default());
+        let cure = "if the placement was restored or copied, run `tidemark reset-placement`";
+        let text = format!(
+            "{nodes} {} been unable to join for {longest}: {cure}",
+            nodes.pick("has", "have")
+        );
+        let serves = reports().any(|node| NodeState::of(node) == NodeState::Serving);
+        self.say(if serves { Severity::Warning } else { Severity::Critical }, text);
     }
 
     fn nodes(&mut self) {
@@ -302,6 +318,24 @@ mod tests {
         let health =
             Health { write_stall_ms: 900, blocked_ms: 900, cold_ms: 900, ..Health::default() };
         assert_eq!(sentences([node("a", 1, health), node("b", 1, health)]), [""; 0]);
+    }
+
+    #[test]
+    fn nodes_that_have_long_been_unable_to_join_are_critical() {
+        let stuck = |address: &str| {
+            let report = NodeReport { address: address.into(), ..NodeReport::default() };
+            (address.into(), NodeReport { stuck_joining_ms: 30_000, ..report })
+        };
+        let worst = findings(&ClusterReports {
+            reports: ["a", "b"].map(stuck).into(),
+            ..ClusterReports::default()
+        })
+        .remove(0);
+        assert_eq!(worst.severity, Severity::Critical);
+        assert!(
+            worst.text.starts_with("nodes a and b have been unable to join for 30 s"),
+            "{worst:?}"
+        );
     }
 
     #[test]

@@ -83,6 +83,7 @@ impl Reporter {
             storage_silence_ms: self.meter.silence().as_millis() as u64,
             deletes_failing_ms: self.forest.deletes_failing_for().as_millis() as u64,
             placement_is_lost: self.member.placement_is_lost(),
+            stuck_joining_ms: self.member.stuck_joining_for().as_millis() as u64,
             corrupt,
             partitions,
             ..wire::NodeReport::default()
