@@ -16,20 +16,12 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::constants::{
+    FOLLOW_EVERY, LOG_READ_BYTES, PARALLEL_SCANS, PEER_SCAN_BYTES, SCAN_TRIES, SCAN_WAIT,
+    WRONG_READS_SHOWN,
+};
 use crate::message::RunConfig;
 use crate::{remote_checker, stores};
-
-const FOLLOW_EVERY: Duration = Duration::from_secs(2);
-const READ_BYTES: usize = 1 << 20;
-/// How many tasks' state is scanned at once.
-const SCANS: usize = 32;
-const SCAN_TRIES: usize = 3;
-/// How long the last segments may take to reach their primary.
-const SCAN_WAIT: Duration = Duration::from_secs(60);
-/// The memory that a peer's database is opened with for its scan.
-const PEER_SCAN_BYTES: u64 = 16 << 20;
-/// Only this many wrong reads are described.
-const SHOWN: u64 = 10;
 
 /// What all the checks found.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,7 +61,7 @@ impl Models {
             Verdict::TooLate => counts.unchecked += reads,
             Verdict::Right => counts.checked += reads,
             Verdict::Wrong(tables) => {
-                if counts.wrong < SHOWN {
+                if counts.wrong < WRONG_READS_SHOWN {
                     let ReadDigest { start, payments, .. } = digest;
                     tracing::error!(task, start, payments, "a wrong answer from {tables:?}");
                 }
@@ -103,7 +95,7 @@ pub(crate) struct Followers {
 impl Followers {
     pub fn start(backend: &Backend, log: &LogClient, tasks: &[TaskId], inputs: &[Input]) -> Self {
         let (positions, followed_bytes) = (watch::Sender::default(), Arc::<AtomicU64>::default());
-        let scans = Arc::new(Semaphore::new(SCANS));
+        let scans = Arc::new(Semaphore::new(PARALLEL_SCANS));
         let mut followers = JoinSet::new();
         for (turn, (task, input)) in (0..).zip(tasks.iter().zip(inputs)) {
             let follower = Follower {
@@ -214,7 +206,7 @@ impl Follower {
         let end = self.log.extent(&partition).await?.end;
         let offset = &mut self.offsets[table as usize];
         while *offset < end {
-            let segment = self.log.read(&partition, *offset, end, READ_BYTES).await?;
+            let segment = self.log.read(&partition, *offset, end, LOG_READ_BYTES).await?;
             for record in segment.records.iter() {
                 self.log_checker.record(table, record.key, record.value.unwrap_or_default());
             }

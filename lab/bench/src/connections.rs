@@ -2,18 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::constants::{HANDSHAKE_TIMEOUT, POLL};
 use crate::deployment::Deployment;
 use crate::message::Role;
 use crate::transport;
-
-const POLL: Duration = Duration::from_millis(250);
-const GREETING_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Connections {
     /// From each machine in turn, so that the busiest tasks do not share one.
@@ -31,7 +28,7 @@ impl Connections {
                 continue;
             };
             let (mut stream, from) = accepted?;
-            match timeout(GREETING_LIMIT, transport::receive(&mut stream)).await {
+            match timeout(HANDSHAKE_TIMEOUT, transport::receive(&mut stream)).await {
                 Ok(Ok(Role::Worker)) if workers.len() < worker_count as usize => {
                     let turn = by_machine.entry(from.ip()).or_default();
                     *turn += 1;

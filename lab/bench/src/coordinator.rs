@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::checker::{Backend, Checked, Followers, Models};
 use crate::connections::Connections;
+use crate::constants::{POLL, STUCK};
 use crate::deployment::{Deployment, Launch, storage_faults};
 use crate::event::{Action, Event};
 use crate::fault_injector::FaultInjector;
@@ -23,10 +24,6 @@ use crate::sampler::Sampler;
 use crate::timeline::{EventSpan, Second, Timeline};
 use crate::worker_pool::WorkerPool;
 use crate::{Scenario, stores};
-
-const POLL: Duration = Duration::from_millis(250);
-/// A phase that makes no progress for this long has failed.
-const STUCK: Duration = Duration::from_secs(180);
 
 /// Runs a scenario. Dropping the future ends every process that it started and deletes their files.
 pub async fn run(

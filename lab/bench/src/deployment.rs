@@ -14,13 +14,12 @@ use tidemark_s3::{Control, Faults, Outage};
 use tokio::net::TcpListener;
 
 use crate::Scenario;
+use crate::constants::PAYMENTS_PER_S_PER_STAND_IN;
 use crate::event::{Action, Event};
 use crate::scenario::Storage;
 
 const TMPFS: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
-/// One process of each stand-in is started for this much load.
-const PAYMENTS_PER_S_PER_STAND_IN: f64 = 130_000.0;
 
 /// Who starts the processes.
 #[derive(Clone, Debug)]

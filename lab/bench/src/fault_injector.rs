@@ -14,15 +14,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::Scenario;
+use crate::constants::{COMPACTION_NEED_WINDOW_S, DRAIN_TIMEOUT};
 use crate::deployment::{Deployment, Processes, node_spec, storage_faults};
 use crate::event::Action;
 use crate::manual_faults::NodeWatcher;
 use crate::progress::{Progress, ProgressSink};
 use crate::timeline::Timeline;
-
-const DRAIN_LIMIT: Duration = Duration::from_secs(150);
-/// What compactions need is what they did in this many seconds before they are limited.
-const NEED_STRETCH_S: usize = 60;
 
 pub(crate) struct FaultInjector<'a> {
     scenario: &'a Scenario,
@@ -75,7 +72,7 @@ impl<'a> FaultInjector<'a> {
         let fault = match span.action {
             Action::LimitCompactions { share, duration } => {
                 let before = &timeline.seconds[..span.began.as_secs() as usize];
-                let before = &before[before.len().saturating_sub(NEED_STRETCH_S)..];
+                let before = &before[before.len().saturating_sub(COMPACTION_NEED_WINDOW_S)..];
                 let compacted_bytes: u64 =
                     before.iter().map(|one| one.rise("compacted_bytes")).sum();
                 let need_bytes_per_s = compacted_bytes as f64 / before.len().max(1) as f64;
@@ -267,7 +264,7 @@ async fn stop(node: Process, duration: Duration) -> Result<FaultResult> {
 }
 
 async fn drain(node: &Process) -> Result<()> {
-    let (status, name) = (node.terminate(DRAIN_LIMIT).await, &node.spec().name);
+    let (status, name) = (node.terminate(DRAIN_TIMEOUT).await, &node.spec().name);
     ensure!(status.success(), "{name} did not drain ({status}). Its log:\n{}", node.log_end());
     Ok(())
 }

@@ -7,6 +7,7 @@
 
 mod checker;
 mod connections;
+mod constants;
 mod coordinator;
 mod deployment;
 mod event;

@@ -1,16 +1,13 @@
 //! Detects the faults that an operator injects by hand, on a cluster that the run did not start.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::{join_all, select_all};
 use tidemark_client::Client;
 use tidemark_protocol::wire::NodeStatus;
 use tokio::time::{Instant, sleep, timeout};
 
-const ASK_EVERY: Duration = Duration::from_millis(100);
-/// A node that is only busy answers sooner than this.
-const SILENCE: Duration = Duration::from_secs(3);
+use crate::constants::{NODE_PROBE_EVERY, NODE_SILENCE};
 
 pub(crate) struct NodeWatcher {
     pub client: Client,
@@ -23,11 +20,11 @@ impl NodeWatcher {
     pub async fn silence(&self) -> (String, Instant) {
         let watch = async |node: &String| {
             let mut heard = Instant::now();
-            while heard.elapsed() < SILENCE {
+            while heard.elapsed() < NODE_SILENCE {
                 if self.status(node).await.is_some() {
                     heard = Instant::now();
                 }
-                sleep(ASK_EVERY).await;
+                sleep(NODE_PROBE_EVERY).await;
             }
             (node.clone(), heard)
         };
@@ -40,7 +37,7 @@ impl NodeWatcher {
             if let Some(status) = self.status(node).await {
                 return status;
             }
-            sleep(ASK_EVERY).await;
+            sleep(NODE_PROBE_EVERY).await;
         }
     }
 
@@ -51,7 +48,7 @@ impl NodeWatcher {
             let statuses = join_all(self.nodes.iter().map(|node| self.status(node))).await;
             let members = statuses.into_iter().flatten().flat_map(|status| status.members);
             new.extend(members.filter(|member| !known.contains(member)));
-            sleep(ASK_EVERY).await;
+            sleep(NODE_PROBE_EVERY).await;
         }
         new.into_iter().collect()
     }
@@ -65,13 +62,13 @@ impl NodeWatcher {
                 if status.lease_running && Some(status.member) != before {
                     return;
                 }
-                sleep(ASK_EVERY).await;
+                sleep(NODE_PROBE_EVERY).await;
             }
         };
         join_all(self.nodes.iter().map(watch)).await;
     }
 
     async fn status(&self, node: &str) -> Option<NodeStatus> {
-        timeout(SILENCE, self.client.status(node)).await.ok()?.ok()
+        timeout(NODE_SILENCE, self.client.status(node)).await.ok()?.ok()
     }
 }

@@ -3,16 +3,11 @@
 use anyhow::{Result, bail, ensure};
 use tidemark_peers::Peer;
 
+use crate::constants::{LEAST_RATE_HELD, MOST_STEPS_DOWN, STEP_DOWN};
 use crate::progress::Progress;
 use crate::report::{Report, Round};
 use crate::scenario::PeerConfig;
 use crate::{Launch, Scenario, run};
-
-/// A side holds the rate if it commits this share of what is offered.
-const HELD: f64 = 0.99;
-/// After a side has failed, this share of what it did commit is offered.
-const STEP_DOWN: f64 = 0.9;
-const MOST_STEPS_DOWN: usize = 5;
 
 /// Whom to compare Tidemark with.
 #[derive(Clone, Debug)]
@@ -91,5 +86,5 @@ fn shortfall(side: &str, report: &Report) -> Option<(f64, String)> {
     let [held, committed, offered] = ["rate_held", "payments_per_s", "offered_payments_per_s"]
         .map(|name| report.number(name).unwrap_or(0.0));
     let note = format!("Of {offered:.0} payments a second, {side} held only {committed:.0}.");
-    (held < HELD).then_some((held, note))
+    (held < LEAST_RATE_HELD).then_some((held, note))
 }

@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tidemark_client::{Client, Config, Credentials};
@@ -15,10 +14,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::checker::{Backend, Followers};
+use crate::constants::CHECKER_PROGRESS_EVERY;
 use crate::message::{CheckerMessage, Role, RunConfig};
 use crate::transport::{self, Inbox, Outbox};
-
-const TELL_EVERY: Duration = Duration::from_millis(250);
 
 /// Checks the tasks of the log's process number `shard`, for the coordinator at `address`.
 pub async fn check(address: &str, shard: u32) -> Result<()> {
@@ -52,7 +50,7 @@ async fn follow(
     loop {
         tokio::select! {
             positions = &mut positions => return followers.finish(positions?).await,
-            () = sleep(TELL_EVERY) => followers.check_alive()?,
+            () = sleep(CHECKER_PROGRESS_EVERY) => followers.check_alive()?,
         }
         outbox.send(&CheckerMessage::Followed { bytes: followers.followed_bytes() }).await?;
     }

@@ -22,13 +22,10 @@ use tidemark_peers::{Database, Peer, Setup, Update};
 use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
 use tokio::sync::mpsc;
 
+use crate::constants::{RESTORE_BATCH_BYTES, RESTORE_READ_AHEAD};
 use crate::deployment::{check_room, is_tmpfs};
 use crate::progress::Progress;
 use crate::{Scenario, stores};
-
-const BATCH_BYTES: usize = 1 << 20;
-/// The log is read this many batches ahead of the writes.
-const READ_AHEAD: usize = 4;
 
 /// A restore to be timed.
 #[derive(Clone, Debug)]
@@ -134,7 +131,7 @@ async fn fill(log: &LogClient, task: &TaskId, input: &Input) -> Result<Contents>
     let (mut logged, mut contents) = (compacted_log(input).peekable(), Contents::default());
     while logged.peek().is_some() {
         let (mut batches, end) =
-            (<[RecordsBuilder; 3]>::default(), contents.bytes + BATCH_BYTES as u64);
+            (<[RecordsBuilder; 3]>::default(), contents.bytes + RESTORE_BATCH_BYTES as u64);
         while let Some(one) = logged.next_if(|_| contents.bytes < end) {
             contents.add(one.table, &one.key, &one.value);
             let (value, timestamp) = (Some(&one.value[..]), Timestamp(one.time_ms));
@@ -154,12 +151,12 @@ async fn replay(
     table: Table,
     database: Arc<dyn Database>,
 ) -> Result<()> {
-    let (sender, mut batches) = mpsc::channel(READ_AHEAD);
+    let (sender, mut batches) = mpsc::channel(RESTORE_READ_AHEAD);
     let reader = tokio::spawn(async move {
         let partition = stores::partition(&task, table);
         let (mut offset, end) = (Offset::ZERO, log.extent(&partition).await?.end);
         while offset < end {
-            let segment = log.read(&partition, offset, end, BATCH_BYTES).await?;
+            let segment = log.read(&partition, offset, end, RESTORE_BATCH_BYTES).await?;
             offset = segment.end;
             sender.send(segment.records).await.ok().context("the restore has failed")?;
         }

@@ -9,11 +9,9 @@ use tidemark_protocol::Name;
 use tidemark_protocol::wire::{NodeStatus, Report};
 use tokio::time::timeout;
 
+use crate::constants::STATUS_TIMEOUT;
 use crate::deployment::Deployment;
 use crate::timeline::{Metrics, Sample};
-
-/// A dead or stopped node must not hold up the next reading.
-const ANSWER_LIMIT: Duration = Duration::from_millis(700);
 
 pub(crate) struct Sampler {
     client: Client,
@@ -30,7 +28,7 @@ impl Sampler {
 
     /// One for each node, if it answers.
     pub async fn statuses(&self, deployment: &Deployment) -> Vec<Option<NodeStatus>> {
-        let ask = async |node| timeout(ANSWER_LIMIT, self.client.status(node)).await.ok()?.ok();
+        let ask = async |node| timeout(STATUS_TIMEOUT, self.client.status(node)).await.ok()?.ok();
         join_all(deployment.nodes.iter().map(|node| ask(node.as_str()))).await
     }
 

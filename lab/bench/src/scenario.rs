@@ -10,6 +10,7 @@ use tidemark_payments::Workload;
 use tidemark_peers::Peer;
 use tidemark_s3::Latency;
 
+use crate::constants::LEAST_NODE_MEMORY;
 use crate::event::{Action, Event};
 
 const BUILT_IN: &[(&str, &str)] = &[
@@ -25,9 +26,6 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("scale-out", include_str!("../scenarios/scale-out.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
-
-/// A node needs this much whatever the scale.
-const LEAST_NODE_MEMORY: ByteSize = ByteSize::mib(64);
 
 /// A load, a cluster, what happens to them, and what counts as good.
 #[derive(Clone, Debug, Deserialize)]

@@ -1,7 +1,6 @@
 //! Length-prefixed messages over TCP.
 
 use std::marker::PhantomData;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -11,12 +10,10 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::{Instant, sleep};
 
+use crate::constants::{CONNECT_RETRY_EVERY, CONNECT_TIMEOUT};
 use crate::message::Role;
 
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
-/// The parts of a run may be started in any order within this time.
-const CALL_TIMEOUT: Duration = Duration::from_secs(60);
-const CALL_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Outbox<T>(OwnedWriteHalf, PhantomData<T>);
 
@@ -27,7 +24,7 @@ pub(crate) async fn call(address: &str, role: Role) -> Result<TcpStream> {
     let began = Instant::now();
     let mut stream = loop {
         match TcpStream::connect(address).await {
-            Err(_) if began.elapsed() < CALL_TIMEOUT => sleep(CALL_EVERY).await,
+            Err(_) if began.elapsed() < CONNECT_TIMEOUT => sleep(CONNECT_RETRY_EVERY).await,
             other => break other.with_context(|| format!("cannot reach {address}"))?,
         }
     };

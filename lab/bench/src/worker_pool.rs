@@ -10,14 +10,11 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::checker::Models;
+use crate::constants::{MAX_TASKS_TO_PRINT_MOVES, MESSAGE_QUEUE};
 use crate::message::{Command, RunConfig, WorkerMessage};
 use crate::progress::{Progress, ProgressSink};
 use crate::timeline::Timeline;
 use crate::transport::{self, Inbox, Outbox};
-
-const MESSAGE_QUEUE: usize = 4096;
-/// Only moves among this few tasks are told one by one.
-const TASKS_TOLD: usize = 16;
 
 pub(crate) struct WorkerPool<'a> {
     members: Vec<WorkerHandle>,
@@ -161,7 +158,7 @@ impl<'a> WorkerPool<'a> {
             WorkerMessage::Running(task) if owns(task) => {
                 if let Some(since) = self.tasks[task as usize].moving_since.take() {
                     timeline.moves.record(at - since);
-                    if self.tasks.len() <= TASKS_TOLD {
+                    if self.tasks.len() <= MAX_TASKS_TO_PRINT_MOVES {
                         let took = (at - since).as_secs_f64();
                         self.say(format!(
                             "task {task} commits on worker {worker} after {took:.2} s"

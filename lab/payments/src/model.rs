@@ -6,7 +6,7 @@ use crate::{Input, ReadDigest, Table};
 
 /// A read digest can be checked until others are this much stream time ahead of it. A paused owner's
 /// come late.
-const TIMEOUT_S: u64 = 90;
+const MAX_DIGEST_LAG_S: u64 = 90;
 
 /// Knows what any read of one task must find, at any recent position, from the input alone.
 ///
@@ -91,7 +91,7 @@ impl Model {
     }
 
     fn most_links(input: &Input) -> usize {
-        (input.window() + TIMEOUT_S * input.payments_per_s()) as usize
+        (input.window() + MAX_DIGEST_LAG_S * input.payments_per_s()) as usize
     }
 
     fn link(&self, position: u64) -> Standing {

@@ -5,6 +5,7 @@ use tidemark_s3::Counts;
 
 use super::{Outcome, recovery};
 use crate::checker::Checked;
+use crate::constants::DEBT_WINDOW_S;
 use crate::latencies::Latencies;
 use crate::timeline::{Sample, Second, Work};
 
@@ -12,8 +13,6 @@ const GET_USD: f64 = 0.40 / 1e6;
 const PUT_USD: f64 = 5.0 / 1e6;
 const MONTH_S: f64 = 30.0 * 86_400.0;
 pub(super) const READS_PER_PAYMENT: f64 = 3.0;
-/// Compactions come in bursts, so debt is compared between stretches of this many seconds.
-const DEBT_STRETCH_S: usize = 30;
 
 /// By name. What was not measured is left out.
 #[derive(Default)]
@@ -202,7 +201,7 @@ impl Fields {
         let least_debt = |stretch: &[Second]| {
             stretch.iter().map(|second| second.end.gauges.get("compaction_debt_bytes")).min()
         };
-        let stretch_s = DEBT_STRETCH_S.min(span.seconds.len().div_ceil(2));
+        let stretch_s = DEBT_WINDOW_S.min(span.seconds.len().div_ceil(2));
         let first = least_debt(&span.seconds[..stretch_s]);
         let last = least_debt(&span.seconds[span.seconds.len() - stretch_s..]);
         self.set(

@@ -3,18 +3,13 @@
 use std::time::Duration;
 
 use super::fields::READS_PER_PAYMENT;
+use crate::constants::{
+    RECOVERY_RATE_HELD, RECOVERY_WINDOW_S, STEADY_COMMIT_P99_MS, STEADY_GETS_PER_READ,
+    STEADY_MAX_RUNS, STEADY_READ_P99_MS,
+};
 use crate::event::Action;
 use crate::latencies::Latencies;
 use crate::timeline::{EventSpan, Second, Timeline, Work};
-
-const READ_P99_MS: f64 = 10.0;
-const COMMIT_P99_MS: f64 = 250.0;
-const MAX_RUNS: u64 = 12;
-const MISS_GETS_PER_READ: f64 = 0.001;
-/// Commits come ten times a second, so a short stretch may see a few less than were offered.
-const RATE_HELD: f64 = 0.95;
-/// A good second ends a recovery only if two stretches of this length are good from there on.
-const STRETCH_S: usize = 5;
 
 /// For each moment at which something broke or came back, the seconds until the job was `good`
 /// again. `None` if it was not before the next such moment.
@@ -50,23 +45,24 @@ fn moments(EventSpan { began, ended, action, .. }: &EventSpan) -> Vec<(Duration,
 }
 
 fn stays_good(seconds: &[Second], good: impl Fn(&[Second]) -> bool) -> bool {
-    good(&seconds[..1]) && seconds.chunks(STRETCH_S).take(2).all(good)
+    good(&seconds[..1]) && seconds.chunks(RECOVERY_WINDOW_S).take(2).all(good)
 }
 
 pub(super) fn reads_are_quick(stretch: &[Second]) -> bool {
-    Work::total(stretch).reads.ms(0.99).is_some_and(|ms| ms < READ_P99_MS)
+    Work::total(stretch).reads.ms(0.99).is_some_and(|ms| ms < STEADY_READ_P99_MS)
 }
 
 pub(super) fn is_steady(stretch: &[Second], offered_payments_per_s: f64) -> bool {
     let work = Work::total(stretch);
     let within = |times: &Latencies, limit| times.ms(0.99).is_none_or(|ms| ms < limit);
     let miss_gets: u64 = stretch.iter().map(|second| second.rise("miss_gets")).sum();
-    work.commits.count() as f64 >= RATE_HELD * offered_payments_per_s * stretch.len() as f64
-        && within(&work.reads, READ_P99_MS)
-        && within(&work.node_reads, READ_P99_MS)
-        && within(&work.commits, COMMIT_P99_MS)
-        && stretch.iter().all(|second| second.end.gauges.get("max_runs") <= MAX_RUNS)
-        && miss_gets as f64 <= MISS_GETS_PER_READ * READS_PER_PAYMENT * work.reads.count() as f64
+    work.commits.count() as f64
+        >= RECOVERY_RATE_HELD * offered_payments_per_s * stretch.len() as f64
+        && within(&work.reads, STEADY_READ_P99_MS)
+        && within(&work.node_reads, STEADY_READ_P99_MS)
+        && within(&work.commits, STEADY_COMMIT_P99_MS)
+        && stretch.iter().all(|second| second.end.gauges.get("max_runs") <= STEADY_MAX_RUNS)
+        && miss_gets as f64 <= STEADY_GETS_PER_READ * READS_PER_PAYMENT * work.reads.count() as f64
 }
 
 /// The seconds from the release of compactions until debt and runs are no higher than before the limit.

@@ -23,16 +23,10 @@ use self::report::Draw;
 pub use self::report::ShapesReport;
 use self::trial::{Memory, Side, Trial};
 pub use self::worker::work_on_shapes;
+use crate::constants::{
+    LEAST_SHAPES_NODE_BYTES, RATE_SEARCH, RATE_SEARCH_WARM_UP, STATE_TO_MEMORY, WORKING_SET_SHARE,
+};
 use crate::{Local, Progress};
-
-const STATE_TO_MEMORY: u64 = 8;
-/// Small scales get this much for each node, though state is then less than 8 times memory.
-const LEAST_NODE_BYTES: u64 = 24 << 20;
-/// Without a disk, a minute's rows take at most this share of the nodes' memory. Each has two replicas.
-const WORKING_SET_SHARE: f64 = 0.3;
-/// RocksDB's highest rate is what it processes of unlimited input in this time, after a warm-up.
-const SEARCH: Duration = Duration::from_secs(6);
-const SEARCH_WARM_UP: Duration = Duration::from_secs(3);
 
 /// How to run workloads.
 #[derive(Clone, Debug)]
@@ -93,8 +87,8 @@ impl Shapes {
             side: Side::RocksDb { memory_bytes: memory.total_bytes() },
             rate: None,
             rehearse: false,
-            warm_up: SEARCH_WARM_UP.min(self.warm_up),
-            duration: SEARCH.min(self.duration),
+            warm_up: RATE_SEARCH_WARM_UP.min(self.warm_up),
+            duration: RATE_SEARCH.min(self.duration),
         };
         let mut rate = match (self.rate, self.load) {
             (Some(rate), _) => rate,
@@ -125,7 +119,7 @@ impl Shapes {
     fn memory(&self, state_bytes: u64) -> Memory {
         let all_bytes = state_bytes / STATE_TO_MEMORY;
         let caches_bytes = all_bytes / if self.no_disk { 8 } else { 4 };
-        let node_bytes = ((all_bytes - caches_bytes) / Memory::NODES).max(LEAST_NODE_BYTES);
+        let node_bytes = ((all_bytes - caches_bytes) / Memory::NODES).max(LEAST_SHAPES_NODE_BYTES);
         Memory { node_bytes, caches_bytes }
     }
 }

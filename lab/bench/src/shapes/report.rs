@@ -7,16 +7,10 @@ use tidemark_shapes::Workload;
 
 use super::Shapes;
 use super::trial::Measured;
-
-/// How many of the worst draws are printed with their files.
-const WORST_SHOWN: usize = 3;
-const LEAST_RATE_HELD: f64 = 0.99;
-const READ_P99_MS: f64 = 10.0;
-const COLD_READ_P99_MS: f64 = 500.0;
-/// Beyond the commit interval.
-const COMMIT_P99_MS: f64 = 250.0;
-const MAX_RUNS: u64 = 12;
-const GETS_PER_READ: f64 = 0.001;
+use crate::constants::{
+    LEAST_RATE_HELD, STEADY_COLD_READ_P99_MS, STEADY_COMMIT_P99_MS, STEADY_GETS_PER_READ,
+    STEADY_MAX_RUNS, STEADY_READ_P99_MS, WORST_SHOWN,
+};
 
 /// One workload's results.
 pub(super) struct Draw {
@@ -43,7 +37,7 @@ impl Draw {
         let (tasks, peer) = (&ours.tasks, self.peer.as_ref());
         let share = |part: u64, whole: u64| Some(part as f64 / whole as f64);
         // The nodes count GETs, and not for whom. A cold read is allowed one in each run.
-        let unexplained = ours.miss_gets.saturating_sub(tasks.cold_reads.count() * MAX_RUNS);
+        let unexplained = ours.miss_gets.saturating_sub(tasks.cold_reads.count() * STEADY_MAX_RUNS);
         let warm_gets = tasks.warm_reads_with_get.clamp(unexplained, ours.miss_gets);
         let figures = [
             ("offered_records_per_s", Some(self.rate)),
@@ -95,19 +89,19 @@ impl Draw {
 
     /// It is steady if there are none.
     fn missed(&self) -> Vec<String> {
-        let commit_ms = self.workload.commit_every.as_secs_f64() * 1000.0 + COMMIT_P99_MS;
+        let commit_ms = self.workload.commit_every.as_secs_f64() * 1000.0 + STEADY_COMMIT_P99_MS;
         let limits: &[_] = match self.no_disk {
             true => &[
-                ("warm_read_p99_ms", READ_P99_MS),
-                ("cold_read_p99_ms", COLD_READ_P99_MS),
-                ("gets_per_warm_read", GETS_PER_READ),
+                ("warm_read_p99_ms", STEADY_READ_P99_MS),
+                ("cold_read_p99_ms", STEADY_COLD_READ_P99_MS),
+                ("gets_per_warm_read", STEADY_GETS_PER_READ),
             ],
             false => &[
-                ("read_p99_ms", READ_P99_MS),
-                ("node_read_p99_ms", READ_P99_MS),
+                ("read_p99_ms", STEADY_READ_P99_MS),
+                ("node_read_p99_ms", STEADY_READ_P99_MS),
                 ("commit_p99_ms", commit_ms),
-                ("max_runs", MAX_RUNS as f64),
-                ("miss_gets_per_read", GETS_PER_READ),
+                ("max_runs", STEADY_MAX_RUNS as f64),
+                ("miss_gets_per_read", STEADY_GETS_PER_READ),
             ],
         };
         let over =
@@ -131,6 +125,7 @@ impl Draw {
             ("worker_cores", "cores of workers ", ""),
             ("node_cores", "of nodes ", ""),
             ("node_read_share", "", " of reads reached a node"),
+            ("state_to_memory", "state ", " times memory"),
         ];
         let parts = parts.into_iter().filter_map(|(name, before, after)| {
             Some(format!("{before}{}{after}", short(self.figure(name)?)))

@@ -13,10 +13,7 @@ use tidemark_shapes::{
 use tokio::time::timeout;
 
 use super::task_loop::Backlog;
-
-/// A read that takes this long is dropped, so that later records can be prefetched, and made again
-/// with twice the time.
-const STALL: Duration = Duration::from_millis(15);
+use crate::constants::READ_STALL;
 
 pub(super) struct TidemarkState {
     task: Task,
@@ -97,7 +94,7 @@ impl State for TidemarkState {
     }
 
     async fn read(&mut self, store: usize, read: &Read, answer: &mut Answer) -> Result<bool> {
-        let (node_reads, mut wait) = (self.task.node_reads(), STALL);
+        let (node_reads, mut wait) = (self.task.node_reads(), READ_STALL);
         while !self.try_read((store, read), wait, answer).await? {
             // The read is prefetched too, so that the next try waits for it and does not ask again.
             let ahead = self.backlog.input.reads_ahead(self.backlog.take_new());

@@ -16,21 +16,16 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::task_loop::TaskResult;
-use super::worker::{FINISH_LIMIT, WorkerConfig, WorkerResult};
+use super::worker::{WorkerConfig, WorkerResult};
+use crate::constants::{
+    DISK_TO_STATE, FINISH_LIMIT, FOLLOW_EVERY, LEAST_DISK_BYTES, PHASE_LIMIT, POLL,
+    STORAGE_BYTES_PER_S, STORAGE_LATENCY,
+};
 use crate::deployment::Folders;
 use crate::timeline::Metrics;
 use crate::{Local, transport};
 
 const JOBS: [&str; 2] = ["shapes", "neighbour"];
-const POLL: Duration = Duration::from_millis(250);
-const TRIM_EVERY: Duration = Duration::from_secs(2);
-/// For each of the preload, the compaction after it, and the check.
-const PHASE_LIMIT: Duration = Duration::from_secs(180);
-/// A node's disk cache, as a multiple of the state. Each of the two has a replica of all of it.
-const DISK_TO_STATE: u64 = 3;
-const LEAST_DISK_BYTES: u64 = 256 << 20;
-const STORAGE_LATENCY: &str = "20ms..200ms";
-const STORAGE_BYTES_PER_S: u64 = 100_000_000;
 
 /// What can hold rows, but for the tails.
 #[derive(Clone, Copy)]
@@ -288,7 +283,7 @@ async fn ended<T>(process: &Process) -> Result<T> {
 async fn trim_log<T>(cluster: &Cluster) -> Result<T> {
     let log = LogClient::new(cluster.log_addresses().iter().map(ToString::to_string));
     loop {
-        sleep(TRIM_EVERY).await;
+        sleep(FOLLOW_EVERY).await;
         for job in JOBS {
             for (partition, extent) in log.partitions(&Name::new(job)?).await? {
                 if extent.intact_from < extent.end {

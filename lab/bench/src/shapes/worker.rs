@@ -19,12 +19,9 @@ use tokio::time::{sleep_until, timeout, timeout_at};
 
 use super::task_loop::{Backlog, Load, TaskLoop, TaskResult};
 use super::tidemark_state::TidemarkState;
+use crate::constants::{FINISH_LIMIT, SCAN_LIMIT};
 use crate::timeline::Metrics;
 use crate::{sampler, transport};
-
-/// A task that has not committed this long after the load's end has collapsed, and is dropped.
-pub(super) const FINISH_LIMIT: Duration = Duration::from_secs(10);
-const SCAN_LIMIT: Duration = Duration::from_secs(90);
 
 /// The first message to a worker. It preloads, and then twice waits for an empty message: to start
 /// the load, and to check.
@@ -150,7 +147,7 @@ impl Worker {
         let load = Load { start, records_per_s, warm_up, end: warm_up + config.duration, worker };
         let run = async |task: &mut TaskLoop<S>| {
             let ended = timeout_at((start + load.end + FINISH_LIMIT).into(), task.run(load)).await;
-            task.note(ended.context("it collapsed, and was dropped").flatten());
+            task.note(ended.ok().context("it collapsed, and was dropped").flatten());
         };
         let (_, mut result) =
             tokio::join!(join_all(tasks.iter_mut().map(run)), sample(load, metrics));
@@ -160,7 +157,7 @@ impl Worker {
         tasks.iter_mut().for_each(TaskLoop::check_reads);
         let check_state = async |task: &mut TaskLoop<S>| {
             let ended = timeout(SCAN_LIMIT, task.check_state()).await;
-            task.note(ended.context("its final scan did not end").flatten());
+            task.note(ended.ok().context("its final scan did not end").flatten());
         };
         // A search for the highest rate may end far behind with its compactions.
         let finished = tasks.iter_mut().filter(|task| task.result.failures.is_empty());

@@ -24,16 +24,11 @@ use self::peer_state::PeerState;
 use self::shared::Shared;
 use self::task_loop::TaskLoop;
 use self::tidemark_state::TidemarkState;
+use crate::constants::{FENCED_TASK_LINGER, IDLE_FLUSHES};
 use crate::message::{Command, Role, WorkerMessage};
 use crate::timeline::Metrics;
 use crate::transport::{self, Inbox};
 use crate::{sampler, stores};
-
-/// A fenced task is kept this long, so that what it has sent gets its answer.
-const LINGER: Duration = Duration::from_millis(500);
-
-/// An idle task's preload flushes this often in all.
-const IDLE_FLUSHES: u32 = 4;
 
 type Applied = [Offset; 3];
 type Tasks = BTreeMap<u32, JoinHandle<Option<Applied>>>;
@@ -117,7 +112,7 @@ impl Worker {
                 WorkerMessage::Failed(format!("task {task}: {error}"))
             }
             Err(error) => {
-                sleep(LINGER).await;
+                sleep(FENCED_TASK_LINGER).await;
                 WorkerMessage::Dropped { task, reason: error.to_string() }
             }
         };

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use tidemark_client::{Changelog, Extent, LogError, Ownership, Producer};
@@ -11,8 +10,7 @@ use tidemark_log::LogClient;
 use tidemark_protocol::{Name, Offset, PartitionId, Records, Segment, TaskId};
 use tokio::sync::watch;
 
-/// A task that is idle or blocked may not come to the barrier at all.
-const GATHERING_LIMIT: Duration = Duration::from_secs(1);
+use crate::constants::PAUSE_BARRIER_TIMEOUT;
 
 /// By task, where each store's unsent segment ends.
 type Caught = BTreeMap<u32, Vec<Offset>>;
@@ -27,7 +25,7 @@ impl CommitBarrier {
         self.0.send_replace(Some(Caught::new()));
         let mut caught = self.0.subscribe();
         let all_caught = caught.wait_for(|caught| caught.as_ref().map(Caught::len) >= Some(tasks));
-        drop(tokio::time::timeout(GATHERING_LIMIT, all_caught).await);
+        drop(tokio::time::timeout(PAUSE_BARRIER_TIMEOUT, all_caught).await);
     }
 
     pub fn open(&self) -> Caught {

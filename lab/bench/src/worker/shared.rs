@@ -8,14 +8,11 @@ use tidemark_payments::ReadDigest;
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::{Instant, sleep_until};
 
+use crate::constants::{DIGESTS_EVERY, MAX_DIGESTS};
 use crate::message::{RunConfig, WorkerMessage};
 use crate::schedule::Ticker;
 use crate::timeline::Work;
 use crate::transport::Outbox;
-
-const DIGESTS_EVERY: Duration = Duration::from_millis(200);
-/// Beyond this many, tasks wait for the checker rather than leave reads unchecked.
-const MAX_DIGESTS: usize = 1 << 16;
 
 /// What the tasks of a worker share: the clock, the counts and the line to the coordinator.
 pub(super) struct Shared {

@@ -10,16 +10,11 @@ use tidemark_payments::{Input, Job, Payment, ReadDigest, State};
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 
 use super::shared::Shared;
+use crate::constants::{
+    MAX_BATCH_PAYMENTS, MAX_PREFETCH_PAYMENTS, READ_STALL, RIG_TIME_PER_PAYMENT,
+};
 use crate::message::WorkerMessage;
 use crate::schedule::{Arrivals, Ticker};
-
-const MAX_BATCH: u64 = 512;
-/// A read that takes this long is taken to wait for object storage, and later input is prefetched.
-const STALL: Duration = Duration::from_millis(15);
-const MAX_PREFETCH: u64 = 2 * MAX_BATCH;
-/// Making input or a read digest takes far less than this for each payment, unless the thread lost its
-/// core on the way. Such a span is not counted as the rig's, so the deduction errs low.
-const RIG_LIMIT: Duration = Duration::from_micros(10);
 
 pub(super) struct TaskLoop<'a, S: State> {
     shared: Rc<Shared>,
@@ -99,7 +94,7 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
 
     /// Processes one batch of the payments below `due`.
     async fn process(&mut self, due: u64) -> Result<(), S::Error> {
-        let positions = self.open.end..due.min(self.open.end + MAX_BATCH);
+        let positions = self.open.end..due.min(self.open.end + MAX_BATCH_PAYMENTS);
         if positions.is_empty() {
             return Ok(());
         }
@@ -128,7 +123,7 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
     /// slower than the last one is dropped, and each try gets twice the time.
     async fn read(&mut self) -> Result<(S::Answers, bool), S::Error> {
         let mut waited = self.open.end < self.prefetched;
-        let (began, mut timeout) = (Instant::now(), STALL.max(4 * self.last_read));
+        let (began, mut timeout) = (Instant::now(), READ_STALL.max(4 * self.last_read));
         loop {
             {
                 let mut read = pin!(self.state.read(&self.batch));
@@ -143,7 +138,8 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
                 }
             }
             // The batch is prefetched too, so that the next try waits for it and does not ask again.
-            let end = self.arrivals.due_by(self.shared.now()).min(self.open.end + MAX_PREFETCH);
+            let end =
+                self.arrivals.due_by(self.shared.now()).min(self.open.end + MAX_PREFETCH_PAYMENTS);
             let ahead = self.prefetched.max(self.open.end)..end;
             let payments: Vec<_> = ahead.map(|position| self.input.payment(position)).collect();
             self.state.prefetch(&payments);
@@ -167,7 +163,7 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
 
     fn charge_rig(&self, began: Instant) {
         let took = began.elapsed();
-        if took <= RIG_LIMIT * self.batch.len() as u32 {
+        if took <= RIG_TIME_PER_PAYMENT * self.batch.len() as u32 {
             self.shared.work.borrow_mut().rig_cpu += took;
         }
     }

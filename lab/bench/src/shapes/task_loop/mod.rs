@@ -15,19 +15,12 @@ use tidemark_shapes::{
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 use tokio::time::sleep_until;
 
+use crate::constants::{
+    GET_LATENCY, MAX_BATCH_RECORDS, MAX_PREFETCH_RECORDS, PRELOAD_COMMIT_BYTES, REHEARSAL_BATCH,
+    REHEARSAL_LIMIT, TICK,
+};
 use crate::latencies::Latencies;
 use crate::schedule::Ticker;
-
-/// How often a worker's tasks poll their input.
-const TICK: Duration = Duration::from_millis(4);
-const MAX_BATCH: u64 = 256;
-/// While a read stalls, at most this many records after its batch are prefetched.
-const MAX_PREFETCH: u64 = 1024;
-const PRELOAD_COMMIT_BYTES: u64 = 512 << 10;
-const REHEARSAL_BATCH: u64 = 64;
-const REHEARSAL_LIMIT: Duration = Duration::from_secs(20);
-/// Object storage's least latency. A read that took a node this long is taken to have made a GET.
-const GET_LATENCY: Duration = Duration::from_millis(20);
 
 /// When a task's records are due.
 #[derive(Clone, Copy)]
@@ -57,7 +50,8 @@ impl Backlog {
     /// Those that no earlier call has given.
     pub fn take_new(&self) -> Range<u64> {
         let start = self.prefetched.get().max(self.batch_end.get());
-        let end = self.due_by(Instant::now()).min(self.batch_end.get() + MAX_PREFETCH).max(start);
+        let end =
+            self.due_by(Instant::now()).min(self.batch_end.get() + MAX_PREFETCH_RECORDS).max(start);
         self.prefetched.set(end);
         start..end
     }
@@ -183,7 +177,7 @@ impl<S: Transactional + 'static> TaskLoop<S> {
         let mut commit_at = commits.after(Duration::ZERO);
         while let Some(now) = Some(load.start.elapsed()).filter(|now| *now < load.end) {
             let (due, before) = (self.backlog.due_by(load.start + now), self.open.end);
-            self.process(due.min(before + MAX_BATCH)).await?;
+            self.process(due.min(before + MAX_BATCH_RECORDS)).await?;
             if (load.warm_up..load.end).contains(&load.start.elapsed()) {
                 self.result.records += self.open.end - before;
             }
