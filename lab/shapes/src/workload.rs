@@ -15,8 +15,15 @@ macro_rules! built_in {
 }
 
 /// The name and the file of each workload that has found a cliff.
-pub const BUILT_IN: &[(&str, &str)] =
-    &built_in!("latest-rows", "queue-head", "delete-sweep", "large-values");
+pub const BUILT_IN: &[(&str, &str)] = &built_in!(
+    "latest-rows",
+    "queue-head",
+    "delete-sweep",
+    "large-values",
+    "across-entities",
+    "long-queue",
+    "large-overwrites"
+);
 
 /// A record's sequence numbers have this many values, one for each time that a step repeats.
 pub(crate) const MAX_TIMES: u32 = 1 << 16;
