@@ -90,6 +90,7 @@ either what was chosen or a target that was missed.
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two primaries? | By a command that revokes every lease, while the nodes run. |
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |
+| [store-misses](store-misses.md) | Which store misses its caches, without a series for each? | Each node lists its 16 worst, and `status` names them. |
 
 ## Testing
 

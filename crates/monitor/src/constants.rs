@@ -21,6 +21,8 @@ pub(crate) const DEBT_RUNS: u32 = 11;
 pub(crate) const FAILURE_SHARE: f64 = 0.05;
 /// Above this miss rate, the p99 of reads is that of object storage.
 pub(crate) const MISS_SHARE: f64 = 0.01;
+/// A store is named for its misses if it has this fraction of those of its job's worst store.
+pub(crate) const NAMED_STORE_SHARE: f64 = 0.25;
 /// The failure rate of fewer failures than this is noise.
 pub(crate) const MIN_FAILURES: u64 = 5;
 /// The miss rate of fewer misses than this is noise.
@@ -49,8 +51,7 @@ pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const STATUS_CACHE_TTL: Duration = Duration::from_millis(500);
 /// The most partitions that the status page draws.
 pub(crate) const MAX_PARTITIONS_ON_PAGE: usize = 2048;
-/// Limits cardinality: only this many jobs get their own series on a node. Stores and partitions
-/// never do.
+/// Limits cardinality: only this many jobs get their own series on a node.
 pub(crate) const MAX_LABELLED_JOBS: usize = 50;
 
 // Commands

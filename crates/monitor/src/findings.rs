@@ -10,7 +10,7 @@ use crate::NodeState;
 use crate::collect_reports::ClusterReports;
 use crate::constants::{
     AHEAD_MS, COLD_MS, DEBT_RUNS, FAILING_DELETES_MS, FAILURE_SHARE, MAX_FINDINGS, MIN_FAILURES,
-    MIN_MISSES, MISS_SHARE, SLOW_FLUSH_MS, STALL_MS,
+    MIN_MISSES, MISS_SHARE, NAMED_STORE_SHARE, SLOW_FLUSH_MS, STALL_MS,
 };
 use crate::humanize::{Names, percent, time};
 
@@ -274,9 +274,23 @@ impl<'a> List<'a> {
         }
         if misses >= MIN_MISSES && missing > MISS_SHARE {
             let share = percent(missing);
-            warn(format!("reads of job {job} are slow: {share} of them wait for object storage"));
+            let stores = missing_stores(job, parts).map(|it| format!(", above all on {it}"));
+            let cause = format!("wait for object storage{}", stores.unwrap_or_default());
+            warn(format!("reads of job {job} are slow: {share} of them {cause}"));
         }
     }
+}
+
+/// The job's stores that miss their caches most, over all nodes. The worst first.
+fn missing_stores<'a>(job: &str, parts: &[(&'a NodeReport, &JobReport)]) -> Option<Names<'a>> {
+    let mut totals = BTreeMap::<&str, u64>::new();
+    for store in parts.iter().flat_map(|(node, _)| &node.store_misses).filter(|it| it.job == job) {
+        *totals.entry(&store.store).or_default() += store.misses;
+    }
+    let mut totals = Vec::from_iter(totals);
+    totals.sort_by_key(|&(_, misses)| Reverse(misses));
+    let least = totals.first()?.1 as f64 * NAMED_STORE_SHARE;
+    Names::of("store", totals.into_iter().filter(|it| it.1 as f64 >= least).map(|it| it.0))
 }
 
 fn outage(collected: &ClusterReports) -> Option<String> {
@@ -292,7 +306,7 @@ fn outage(collected: &ClusterReports) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_protocol::wire::NodeStatus;
+    use tidemark_protocol::wire::{NodeStatus, StoreMisses, Usage};
 
     use super::*;
 
@@ -346,6 +360,29 @@ mod tests {
             sentences([cut_off, node("b", 1000, Health::default())]),
             [
                 "writes to jobs j0, j1, j10 and 997 more are stalled: object storage has failed for 3 min on node a"
+            ]
+        );
+    }
+
+    #[test]
+    fn slow_reads_name_the_jobs_stores_that_miss_most_over_all_nodes() {
+        let cold = |address, stores: [(&str, &str, u64); 3]| {
+            let mut node = node(address, 1, Health::default());
+            let recent = Activity { memory_hits: 900, misses: 100, ..Activity::default() };
+            node.jobs[0].usage = Some(Usage { recent: Some(recent), ..Usage::default() });
+            let store = |(job, store, misses): (&str, &str, u64)| StoreMisses {
+                job: job.into(),
+                store: store.into(),
+                misses,
+            };
+            NodeReport { store_misses: stores.map(store).into(), ..node }
+        };
+        let a = cold("a", [("other", "theirs", 900), ("j0", "cards", 70), ("j0", "seen", 30)]);
+        let b = cold("b", [("j0", "seen", 80), ("j0", "rare", 15), ("j0", "cards", 5)]);
+        assert_eq!(
+            sentences([a, b]),
+            [
+                "reads of job j0 are slow: 10% of them wait for object storage, above all on stores seen and cards"
             ]
         );
     }

@@ -7,7 +7,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
+use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport, StoreMisses};
 
 use crate::constants::MAX_LABELLED_JOBS;
 use crate::metric_defs::{JOB_COUNTERS, JOB_GAUGES, NODE_VALUES, definition};
@@ -69,6 +69,7 @@ impl Collector for Exposition {
             let count = |job: &JobReport| Some(of(job.usage.as_ref()?.total.as_ref()?) as f64);
             self.by_job(&mut encoder, (name, Counter, help), count)?;
         }
+        store_misses(&mut encoder, report)?;
         read_times(&mut encoder, &total)
     }
 }
@@ -125,6 +126,18 @@ fn in_seconds(name: &str) -> (String, f64) {
         Some((stem, "ms")) => (format!("{stem}_seconds"), 1e3),
         _ => (name.into(), 1.0),
     }
+}
+
+/// The only series that name a store. A node reports a bounded number of them.
+fn store_misses(encoder: &mut DescriptorEncoder, report: &NodeReport) -> fmt::Result {
+    let help =
+        "GETs that reads waited for, over the last 5 s. Only for the 16 stores with the most.";
+    let mut family = encoder.encode_descriptor("store_misses_per_second", help, None, Gauge)?;
+    for StoreMisses { job, store, misses } in &report.store_misses {
+        let labels = [(LABEL, job.as_str()), ("store", store.as_str())];
+        put(family.encode_family(&labels)?, Gauge, *misses as f64 / report.recent_s.max(1) as f64)?;
+    }
+    Ok(())
 }
 
 fn read_times(encoder: &mut DescriptorEncoder, total: &Activity) -> fmt::Result {

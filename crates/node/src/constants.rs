@@ -173,6 +173,10 @@ pub(crate) const RECENT_S: u64 = 5;
 pub(crate) const MAX_REPORTED_PARTITIONS: usize = 8192;
 /// Jobs in one report, for the same reason.
 pub(crate) const MAX_REPORTED_JOBS: usize = 8192;
+/// A report names this many of the stores that miss their caches, so that metric series stay bounded.
+pub(crate) const MAX_MISSING_STORES: usize = 16;
+/// Those of one job, so that a job with many cold stores does not hide the others.
+pub(crate) const MAX_MISSING_STORES_PER_JOB: usize = 3;
 /// An owner with a tail calls every few seconds, so a backlog that it reported this long ago is stale.
 pub(crate) const OWNER_BACKLOG_TTL: Duration = Duration::from_secs(20);
 /// Corrupt partitions that a node remembers and reports.

@@ -58,6 +58,11 @@ impl Tree {
         Ok(())
     }
 
+    /// The GETs that reads of this tree have waited for so far.
+    pub fn miss_gets(&self) -> u64 {
+        self.0.versions.io.stats.miss_gets()
+    }
+
     /// The cache hits and misses so far, in all of its job's trees on this node.
     pub fn job_hits(&self) -> Hits {
         self.0.versions.io.stats.counters.hits()

@@ -15,7 +15,7 @@ const RULES: &str = "deploy/prometheus/alerts.yml";
 
 impl World {
     /// Once the first node's metrics have a line that starts with `wanted`.
-    async fn metrics(&self, wanted: &str) -> String {
+    pub async fn metrics(&self, wanted: &str) -> String {
         let url = format!("{}metrics", self.cluster.pages().await.unwrap()[0]);
         eventually(wanted, async || {
             let (_, text) = http_client::get(&url, &self.cluster.spec.credentials()).await;

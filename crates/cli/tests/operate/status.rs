@@ -137,10 +137,11 @@ async fn a_standby_that_does_not_fit_its_disk_is_told_of() {
 }
 
 #[tokio::test]
-async fn reads_that_no_cache_holds_are_told_of() {
+async fn reads_that_no_cache_holds_are_told_of_with_their_store() {
     let world = World::start(1, "--memory 4MiB").await;
     let client = Client::new(Config { cache_bytes: 0, ..world.config() });
-    let mut task = world.open(&client, JOB, 0, &["cards"]).await;
+    let mut task = world.open(&client, JOB, 0, &["cards", "rules"]).await;
+    task.put(Store(1), &key(0), b"value", Timestamp::ZERO).unwrap();
     for card in 0..4000 {
         task.put(Store(0), &key(card), &[0; 4000], Timestamp::ZERO).unwrap();
         if card % 100 == 99 {
@@ -148,17 +149,33 @@ async fn reads_that_no_cache_holds_are_told_of() {
         }
     }
     task.flush().await.unwrap();
-    let reader = client.reader(PartitionId::new(JOB, "cards", 0).unwrap(), Offset::ZERO, TIMEOUT);
+    let [cards, rules] = ["cards", "rules"].map(|store| {
+        client.reader(PartitionId::new(JOB, store, 0).unwrap(), Offset::ZERO, TIMEOUT)
+    });
+    // Both stores are read equally often, but only one is too large for memory.
     let read = async {
         loop {
-            reader.get(&key(fastrand::u64(..4000))).await.unwrap();
+            cards.get(&key(fastrand::u64(..4000))).await.unwrap();
+            rules.get(&key(0)).await.unwrap();
         }
     };
-    let sentence = "warning: reads of job fraud are slow: * of them wait for object storage";
+    let series = "tidemark_store_misses_per_second{stream_job=\"fraud\",store=\"cards\"}";
+    let told = async {
+        let cause = "wait for object storage, above all on store cards";
+        world
+            .until_status(&format!("warning: reads of job fraud are slow: * of them {cause}"))
+            .await;
+        world.metrics(series).await;
+    };
     tokio::select! {
-        _ = world.until_status(sentence) => {}
+        () = told => {}
         () = read => {}
     }
+    eventually("the series ends with the misses", async || {
+        let metrics = world.metrics("tidemark_job_misses_total").await;
+        if metrics.contains(series) { Err(metrics) } else { Ok(()) }
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -57,7 +57,8 @@ impl Claimer {
         let check = async { Ok(primary.writer.check_manifest().await) };
         match with_storage_timeout(&self.env, CLAIM_TIMEOUT, check).await? {
             Ok(()) => return Ok(primary),
-            // It can still tell a rebuild the settings. The drop's swap then meets the corruption.
+            // It can still tell a rebuild the settings. The drop's compare-and-swap then meets the
+            // corruption.
             Err(Error::Corrupt { .. }) if primary.state().offsets.durable().exists() => {
                 return Ok(primary);
             }

@@ -29,6 +29,7 @@ struct Observed {
     flushing: Option<(Offset, Instant)>,
     /// The reads and the records at the last sample.
     counted: (u64, u64),
+    counted_misses: u64,
 }
 
 /// What the owner's last request showed.
@@ -87,6 +88,11 @@ impl HealthTracker {
         let before = observed.counted;
         observed.counted = (work.get().saturating_sub(records).max(before.0), records);
         (observed.counted.0 - before.0, records - before.1)
+    }
+
+    /// How far the tree's count of cache misses has risen since the last call.
+    pub fn take_misses(&self, total: u64) -> u64 {
+        total - std::mem::replace(&mut self.observed.lock().counted_misses, total)
     }
 
     /// The report without the partition's name. A condition is timed from the first call that finds it.

@@ -11,6 +11,7 @@ use tidemark_protocol::wire::Activity;
 use tidemark_storage::{MeteredBucket, Requests};
 use tidemark_tree::Hits;
 
+use super::store_misses::{MissesByStore, StoreMisses};
 use crate::constants::HISTORY_S;
 use crate::counters::Counter;
 use crate::membership::Membership;
@@ -29,6 +30,7 @@ pub(crate) struct Past {
     pub second: u64,
     pub node: Series,
     pub jobs: BTreeMap<Name, Series>,
+    pub store_misses: StoreMisses,
 }
 
 #[derive(Default)]
@@ -106,6 +108,7 @@ impl Sampler {
 
     fn sample(&self, second: u64) {
         let mut jobs = BTreeMap::<Name, (Activity, Hits)>::new();
+        let mut store_misses = MissesByStore::new();
         for replica in self.registry.all() {
             // A request can name any job, so only those with a manifest get a history.
             if replica.tree.view().is_none() {
@@ -118,6 +121,10 @@ impl Sampler {
             let health = replica.report(&self.env, &self.member).and_then(|report| report.health);
             let max_runs = health.map_or(0, |health| health.max_runs);
             *activity += &Activity { reads, records, max_runs, ..Activity::default() };
+            if let misses @ 1.. = replica.health.take_misses(replica.tree.miss_gets()) {
+                let store = (replica.id.task.job.clone(), replica.id.store.clone());
+                *store_misses.entry(store).or_default() += misses;
+            }
         }
         let mut requests = self.meter.take_requests();
         let (history, mut past) = (&self.history, self.history.past());
@@ -137,6 +144,7 @@ impl Sampler {
         all.timed_reads = history.timed_reads.iter().map(Counter::take).collect();
         all.timed_us = history.timed_us.take();
         past.node.push(second, all);
+        past.store_misses.push(second, store_misses);
         past.second = second;
     }
 }

@@ -1,12 +1,13 @@
 //! What a node tells an operator.
 //!
 //! The `reporter` joins each partition's health to the node's `metrics` and the `history` of its
-//! activity. `list_stores` tells what is in the bucket.
+//! activity, with the worst `store_misses`. `list_stores` tells what is in the bucket.
 
 mod history;
 mod list_stores;
 mod metrics;
 mod reporter;
+mod store_misses;
 
 pub(crate) use self::history::{History, Sampler};
 pub(crate) use self::list_stores::StoreLister;

@@ -117,6 +117,7 @@ impl Reporter {
         };
         report.jobs = jobs.into_iter().take(MAX_REPORTED_JOBS).map(job).collect();
         (report.uptime_s, report.recent_s, report.kept_s) = (past.second, recent_s, kept_s);
+        report.store_misses = past.store_misses.worst(|job| ["", job].contains(&&*request.job));
         let series = match request.job.as_str() {
             "" => Some(&past.node),
             job => past.jobs.get(job),

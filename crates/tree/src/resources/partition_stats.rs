@@ -1,8 +1,8 @@
 //! What one replica's reads and SSTs report to the layers above them.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use arc_swap::ArcSwap;
 use tokio::sync::{Notify, watch};
@@ -16,6 +16,8 @@ pub struct PartitionStats {
     /// Shared by all trees of its job.
     pub counters: Arc<Counters>,
     stripe: u64,
+    /// This tree's own part of [`Counter::MissGets`].
+    miss_gets: AtomicU64,
     pub demand: DiskDemand,
     pub skipped_tombstones: SkippedTombstones,
     /// That of the replica's current row cache. Both are replaced when an older manifest is restored.
@@ -26,12 +28,19 @@ pub struct PartitionStats {
 
 impl PartitionStats {
     pub fn new(counters: Arc<Counters>, stripe: u64) -> Self {
-        let (demand, skipped_tombstones, warm_up, lost_hot_part) = Default::default();
-        Self { counters, stripe, demand, skipped_tombstones, warm_up, lost_hot_part }
+        let (miss_gets, demand, skipped_tombstones, warm_up, lost_hot_part) = Default::default();
+        Self { counters, stripe, miss_gets, demand, skipped_tombstones, warm_up, lost_hot_part }
+    }
+
+    pub fn miss_gets(&self) -> u64 {
+        self.miss_gets.load(Relaxed)
     }
 
     pub fn count(&self, counter: Counter, amount: u64) {
         self.counters.add(self.stripe, counter, amount);
+        if matches!(counter, Counter::MissGets) {
+            self.miss_gets.fetch_add(amount, Relaxed);
+        }
     }
 }
 
