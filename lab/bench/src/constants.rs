@@ -24,6 +24,8 @@ pub(crate) const RECOVERY_RATE_HELD: f64 = 0.95;
 pub(crate) const RECOVERY_WINDOW_S: usize = 5;
 /// Compactions come in bursts, so debt is compared between windows of this length.
 pub(crate) const DEBT_WINDOW_S: usize = 30;
+/// For this long after an event, moves between nodes are not needless.
+pub(crate) const SETTLING_S: u64 = 60;
 
 // Sizes of a deployment.
 
@@ -46,6 +48,8 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const CONNECT_RETRY_EVERY: Duration = Duration::from_millis(250);
 /// A dead or stopped node must not delay the next second's sample.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
+/// The same for asking where tasks live, which follows in the same second.
+pub(crate) const LOCATE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Workers' messages that wait for the coordinator. Beyond this, the workers wait.
 pub(crate) const MESSAGE_QUEUE: usize = 4096;
 /// With more tasks than this, a line for each move would flood the terminal.

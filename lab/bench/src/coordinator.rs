@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Config, TaskId};
 use tidemark_log::LogClient;
 use tidemark_payments::Table;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::checker::{Backend, Checked, Followers, Models};
@@ -18,6 +19,7 @@ use crate::deployment::{Deployment, Launch, storage_faults};
 use crate::event::{Action, Event};
 use crate::fault_injector::FaultInjector;
 use crate::message::{Command, RunConfig};
+use crate::placement_watcher::PlacementWatcher;
 use crate::progress::{Progress, ProgressSink};
 use crate::report::{Outcome, Report};
 use crate::sampler::Sampler;
@@ -81,6 +83,7 @@ struct Run<'a> {
     models: Arc<Models>,
     followers: Followers,
     faults: FaultInjector<'a>,
+    second_jobs: JoinSet<Result<()>>,
     timeline: Timeline,
     preload: Duration,
 }
@@ -138,6 +141,7 @@ impl<'a> Run<'a> {
         let preload = Duration::ZERO;
         Ok(Self {
             faults: FaultInjector::new(scenario, client.clone(), tasks[0].clone(), on_progress),
+            second_jobs: JoinSet::new(),
             scenario,
             deployment,
             on_progress,
@@ -212,6 +216,9 @@ impl<'a> Run<'a> {
         self.pool.tell_all(Command::Start).await?;
         let warm_up = Duration::from_secs(self.timeline.warm_up_s as u64);
         let mut idle_before = None;
+        let counts_moves = self.scenario.targets.contains_key("needless_moves");
+        let mut watcher =
+            counts_moves.then(|| PlacementWatcher::new(self.client.clone(), &self.tasks));
         let mut events = self.scenario.events.iter().peekable();
         for index in 0..self.timeline.seconds.len() {
             let end = Duration::from_secs(index as u64 + 1);
@@ -227,6 +234,9 @@ impl<'a> Run<'a> {
             let second = &mut self.timeline.seconds[index];
             second.start = std::mem::replace(&mut sample, self.sampler.read(self.deployment).await);
             second.end = sample.clone();
+            if let Some(watcher) = &mut watcher {
+                second.node_moves = Some(watcher.count_moves().await);
+            }
             self.show_second(index);
         }
         let idle = idle_before.zip(self.idle_storage_requests().await);
@@ -247,6 +257,11 @@ impl<'a> Run<'a> {
             Action::MoveTasks { share } => self.pool.move_tasks(share).await,
             Action::PauseWorkers { share, duration } => {
                 self.pool.pause_workers(share, duration).await
+            }
+            Action::StartJob(job) => {
+                let end = origin + Duration::from_secs(self.timeline.seconds.len() as u64);
+                self.second_jobs.spawn(job.run(self.client.clone(), self.log.clone(), end));
+                Ok(())
             }
             _ => self.faults.begin(self.deployment, &self.timeline, origin).await,
         }
@@ -284,6 +299,9 @@ impl<'a> Run<'a> {
             }
         };
         let (log, state) = self.followers.finish(positions).await?;
+        while let Some(result) = self.second_jobs.join_next().await {
+            result?.context("in the second job")?;
+        }
         self.deployment.check_alive()?;
         self.pool.tell_all(Command::Exit).await?;
         if self.deployment.local.is_none() {

@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::Deserialize;
 use tidemark_s3::Outage;
 
+use crate::second_job::SecondJob;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Event {
@@ -35,6 +37,8 @@ pub(crate) enum Action {
         #[serde(rename = "for", with = "humantime_serde")]
         duration: Duration,
     },
+    /// Starts another job, which runs until the end.
+    StartJob(SecondJob),
     /// Starts one more node.
     JoinNode,
     /// Starts as many nodes again as are running.

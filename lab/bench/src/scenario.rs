@@ -21,6 +21,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("outage", include_str!("../scenarios/outage.toml")),
     ("compaction-debt", include_str!("../scenarios/compaction-debt.toml")),
     ("deep", include_str!("../scenarios/deep.toml")),
+    ("defaults", include_str!("../scenarios/defaults.toml")),
     ("cold-cache", include_str!("../scenarios/cold-cache.toml")),
     ("many", include_str!("../scenarios/many.toml")),
     ("scale-out", include_str!("../scenarios/scale-out.toml")),
@@ -166,6 +167,11 @@ impl Scenario {
         {
             *limit *= scale;
         }
+        for event in &mut self.events {
+            if let Action::StartJob(job) = &mut event.action {
+                job.commit_size.0 = times(job.commit_size.0);
+            }
+        }
         self.scale *= scale;
         Ok(self)
     }
@@ -240,6 +246,9 @@ impl Scenario {
             ensure!(action.lasts() < self.duration - *at, "the event at {at:?} outlasts the run");
             let share = action.share().unwrap_or(1.0);
             ensure!(share > 0.0 && share <= 1.0, "a share must be above 0 and at most 1");
+            if let Action::StartJob(job) = action {
+                job.check()?;
+            }
         }
         Ok(())
     }

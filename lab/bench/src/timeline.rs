@@ -100,6 +100,8 @@ pub(crate) struct Second {
     pub workers: u32,
     pub start: Sample,
     pub end: Sample,
+    /// Tasks that got another primary or standby, if the scenario has a target for such moves.
+    pub node_moves: Option<u64>,
 }
 
 impl Second {

@@ -5,9 +5,9 @@ use tidemark_s3::Counts;
 
 use super::{Outcome, recovery};
 use crate::checker::Checked;
-use crate::constants::DEBT_WINDOW_S;
+use crate::constants::{DEBT_WINDOW_S, SETTLING_S};
 use crate::latencies::Latencies;
-use crate::timeline::{Sample, Second, Work};
+use crate::timeline::{Sample, Second, Timeline, Work};
 
 const GET_USD: f64 = 0.40 / 1e6;
 const PUT_USD: f64 = 5.0 / 1e6;
@@ -66,6 +66,7 @@ impl Fields {
         fields.set("stale_tried", timeline.stale.map(|(tried, _)| tried));
         fields.set("stale_applied", timeline.stale.map(|(_, applied)| applied));
         fields.idleness(outcome, &span);
+        fields.node_moves(timeline);
         fields.set("reopens", timeline.reopens);
         fields
     }
@@ -213,6 +214,18 @@ impl Fields {
         for name in ["miss_gets", "hot_sets_saved", "hot_sets_loaded"] {
             self.set(name, span.rise(name) as u64);
         }
+    }
+
+    /// These cover the warm-up too.
+    fn node_moves(&mut self, Timeline { seconds, events, .. }: &Timeline) {
+        let is_settling = |second: u64| {
+            let mut began = events.iter().map(|event| event.began.as_secs());
+            began.any(|began| (began..began + SETTLING_S).contains(&second))
+        };
+        let moves = (0..).zip(seconds).filter_map(|(at, second)| Some((at, second.node_moves?)));
+        let needless = moves.clone().map(|(at, moves)| if is_settling(at) { 0 } else { moves });
+        self.set("needless_moves", needless.reduce(u64::saturating_add));
+        self.set("node_moves", moves.map(|(_, moves)| moves).reduce(u64::saturating_add));
     }
 
     /// Workers count at the end of each second.

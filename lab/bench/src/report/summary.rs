@@ -31,7 +31,7 @@ const BRIEF: [Line; 6] = [
     ),
 ];
 
-const DETAIL: [Line; 8] = [
+const DETAIL: [Line; 9] = [
     ("commits", "p50 {commit_p50_ms} ms, p99 {commit_p99_ms} ms from when due; {aborts} aborts"),
     (
         "per core",
@@ -39,6 +39,7 @@ const DETAIL: [Line; 8] = [
     ),
     ("cores", "nodes {node_cores}, workers {worker_cores} (input and read digests {rig_cores})"),
     ("idle", "{idle_tasks} tasks, for which {idle_requests} requests were made"),
+    ("placement", "{node_moves} moves between nodes, {needless_moves} of them needless"),
     ("apart", "checker {checker_cores} cores, stand-ins {stand_in_cores}"),
     ("sizes", "state {state_bytes}, rows in memory {row_memory_bytes}, resident {peak_rss_bytes}"),
     (
