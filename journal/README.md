@@ -81,6 +81,7 @@ either what was chosen or a target that was missed.
 | [slots-and-leases](slots-and-leases.md) | Who holds a task, with nothing but a bucket to agree on? | Tasks hash into slots, and the most senior node places those. |
 | [scaling-out](scaling-out.md) | What breaks on 50 machines, and how is size weighed against load? | The planner chased its own moves. Now two passes share one measure. |
 | [dormancy](dormancy.md) | How does an idle task cost nothing when its slot moves? | It is left behind, and loaded when it is next used. |
+| [lasting-load](lasting-load.md) | Why did tasks keep moving under even load? | Load swings with each flush. A move must now have been worth making for two minutes. |
 | [orphans](orphans.md) | Who deletes a dropped store's files if its node restarts first? | The next primaries of that node's slots look for them, once. |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? | A standby, and eight fixes to the seconds that follow. |
 | [move-target](move-target.md) | Why did reads wait half a second when a frozen node came back? | The floor passed the target of a move. The primary now has it load the last manifest, after the release and before the placement changes. |

@@ -71,6 +71,12 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | reading | [A standby's answer from before a drop became the floor, and the owner stopped.](../lab/mutants/regressions/late-answer-becomes-floor.patch) | Ignore answers of an earlier incarnation. | `a_standbys_late_answer_from_before_a_drop_does_not_become_the_floor` |
 | `failover` | [A node that woke took its own pause for a hung disk.](../lab/mutants/regressions/pause-taken-for-hung-disk.patch) | The disk gets another deadline. | `a_pause_of_the_whole_process_is_not_taken_for_a_hung_disk` |
 
+## From [balancing](lasting-load.md)
+
+| found by | bug | fix | test |
+| --- | --- | --- | --- |
+| the default flush age | [The planner kept moving tasks between healthy nodes under even load.](../lab/mutants/regressions/planner-chases-swings.patch) | A move must have been worth making for two minutes. | `equal_tasks_never_move_though_their_reads_swing_with_each_flush` |
+
 ## Without a patch
 
 - **Costs, with no wrong answer and nothing stuck:** a read's first round of 256 lookups, the limit on resident memory, and disk reads that nobody waited for.

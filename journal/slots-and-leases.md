@@ -52,7 +52,8 @@ storage that reads but does not write. Listings must be strongly consistent, as 
 and Azure.
 
 The planner keeps no memory of load or of moves. Primaries smooth their own loads and time their own
-moves, and the placement carries a slot's load to its next primary.
+moves, and the placement carries a slot's load to its next primary. **Later** it came to keep
+[two minutes of samples](lasting-load.md).
 
 | what | measured |
 | --- | --- |

@@ -52,20 +52,21 @@ pub(crate) const MEMBERS_IN_A_ROUTE: usize = 8;
 
 /// The load of a task that does nothing, so that idle tasks are spread out too.
 pub(crate) const TASK_LOAD: u64 = 10;
-/// The window of the moving average of a slot's load.
-pub(crate) const SMOOTHING: Duration = Duration::from_secs(10);
+/// The window of the moving average of a slot's load. It is the default flush age: a task's reads
+/// move from the node to its tail as that fills, and come back at each flush.
+pub(crate) const LOAD_WINDOW: Duration = Duration::from_secs(60);
+/// The resolution of that window.
+pub(crate) const LOAD_BUCKET: Duration = Duration::from_secs(4);
 /// Work is never divided by less time than this.
 pub(crate) const SHORTEST_SPAN: Duration = Duration::from_millis(100);
 /// A slot keeps its load this long with no task loaded. Otherwise a new primary would report it
 /// unused before its owners have reconnected, and it would be moved off the node that is warm for it.
 pub(crate) const UNLOADED_GRACE: Duration = Duration::from_secs(30);
-/// A slot is steady once its load has not grown by this factor for [`STEADY_AFTER`]. Members report
-/// at different moments, so while load climbs everywhere the latest to report looks the heaviest.
-pub(crate) const CLIMB_FACTOR: f64 = 1.25;
-pub(crate) const STEADY_AFTER: Duration = Duration::from_secs(5);
-/// A member is throttled once its storage GETs have been queued for this long, until they have not
-/// been for [`STEADY_AFTER`]. The warm-up for a few moves is over sooner.
+/// A member is throttled once its storage GETs have been queued for this long. The warm-up for a
+/// few moves is over sooner.
 pub(crate) const THROTTLED_AFTER: Duration = Duration::from_secs(2);
+/// It stays throttled until they have not been queued for this long.
+pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(5);
 
 // Moves.
 
@@ -75,6 +76,14 @@ pub(crate) const WARMING_TIMEOUT: Duration = Duration::from_secs(300);
 pub(crate) const MAX_MOVES_TO_A_MEMBER: usize = 16;
 /// How many of the lightest or emptiest members are tried as a move's target.
 pub(crate) const TARGETS_TRIED: usize = 4;
+
+// What an imbalance must outlast. The samples span two minutes, twice `LOAD_WINDOW`, so a burst that
+// is shorter than a minute never shows in all of them.
+
+/// The time between two samples of all slots' loads and sizes.
+pub(crate) const HISTORY_INTERVAL: Duration = Duration::from_secs(10);
+/// How many samples the planner keeps.
+pub(crate) const HISTORY_SAMPLES: usize = 13;
 
 // Balancing load.
 

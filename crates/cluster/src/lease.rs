@@ -51,15 +51,13 @@ pub(crate) struct Lease {
     /// The lease has ended for good, revoked by a planner or given up by the member.
     #[prost(bool, tag = "6")]
     pub revoked: bool,
-    /// The smoothed load of each slot that is in use and has this member as its primary.
+    /// The average load of each slot that is in use and has this member as its primary.
     #[prost(btree_map = "uint32, uint64", tag = "7")]
     pub loads: BTreeMap<u32, u64>,
     /// The slots whose move target is warm, or has been waited for long enough, in order.
     #[prost(uint32, repeated, tag = "8")]
     pub warm: Vec<u32>,
-    /// The slots whose load is new or still climbing, in order.
-    #[prost(uint32, repeated, tag = "9")]
-    pub unsteady: Vec<u32>,
+    // Tag 9 is retired: earlier versions list the slots whose load is climbing.
     /// The size of each slot of `loads` that has any.
     #[prost(btree_map = "uint32, uint64", tag = "11")]
     pub sizes: BTreeMap<u32, u64>,

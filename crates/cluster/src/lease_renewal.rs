@@ -101,7 +101,6 @@ impl Renewer<'_> {
             idle: self.tracker.idle(),
             throttled: self.tracker.is_throttled(),
             warm: if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() },
-            unsteady: self.tracker.unsteady(),
         }
     }
 

@@ -24,6 +24,7 @@ mod lease;
 mod lease_renewal;
 mod load;
 mod member;
+mod moving_average;
 mod placement;
 mod placement_reset;
 mod plan;

@@ -1,6 +1,5 @@
 //! Turns a node's reports on its tasks into the loads and sizes of its slots, for its lease. No I/O.
-//!
-//! Primaries do all the smoothing and all the waiting, so that a planner keeps no state.
+//! Primaries average their own loads and time their own moves, so a new planner can act at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,9 +9,9 @@ use tidemark_protocol::TaskId;
 
 use crate::TaskReport;
 use crate::constants::{
-    CLIMB_FACTOR, SHORTEST_SPAN, SMOOTHING, STEADY_AFTER, TASK_LOAD, THROTTLED_AFTER,
-    UNLOADED_GRACE, WARMING_TIMEOUT,
+    TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR, UNLOADED_GRACE, WARMING_TIMEOUT,
 };
+use crate::moving_average::MovingAverage;
 use crate::placement::{Move, Placement, Slot};
 
 #[derive(Default)]
@@ -26,20 +25,17 @@ pub(crate) struct LoadTracker {
 }
 
 /// What is known of one slot.
-#[derive(Clone, Copy)]
 struct SlotLoad {
     term: u64,
+    /// [`TASK_LOAD`] for each task, and the rate of `work`. 0 while the slot is unused.
     load: f64,
+    work: MovingAverage,
     size: u64,
     /// Most of `load` is [`TASK_LOAD`], and not work.
     idle: bool,
-    /// The span over which `load` is the mean. It grows from nothing to [`SMOOTHING`]: if it began
-    /// there, a new slot's constant work would look like a climb for twice that long.
-    past: Duration,
+
     last_loaded: Instant,
-    last_climbed: Instant,
-    /// The lowest load since then.
-    lowest: f64,
+
     /// The slot's move, and when it was first seen.
     moving: Option<(Move, Instant)>,
     warm: bool,
@@ -57,15 +53,16 @@ impl LoadTracker {
         if !tasks.iter().any(|report| report.storage_gets_queued) {
             self.last_without_queued_gets = now;
         } else if now - self.last_without_queued_gets >= THROTTLED_AFTER || self.is_throttled() {
-            self.throttled_until = now + STEADY_AFTER;
+            self.throttled_until = now + THROTTLED_FOR;
         }
         let mut by_slot = BTreeMap::<_, Vec<_>>::new();
         for report in &tasks {
             by_slot.entry(placement.slot_number(&report.task)).or_default().push(report);
         }
+        let mut known = std::mem::take(&mut self.slots);
         let measure = |(number, slot): (u32, &Slot)| {
-            let known = self.slots.get(&number).filter(|slot_load| slot_load.term == slot.since);
-            let mut slot_load = known.copied().unwrap_or_else(|| SlotLoad::new(now, slot));
+            let known = known.remove(&number).filter(|slot_load| slot_load.term == slot.since);
+            let mut slot_load = known.unwrap_or_else(|| SlotLoad::new(now, slot));
             let tasks = by_slot.get(&Some(number)).map_or(&[][..], Vec::as_slice);
             let work = tasks.iter().map(|report| self.new_work(report) as f64).sum();
             slot_load.weigh(now, elapsed, tasks.len(), work);
@@ -112,12 +109,6 @@ impl LoadTracker {
         self.slots_where(|slot_load| slot_load.moving.is_some())
     }
 
-    pub fn unsteady(&self) -> Vec<u32> {
-        self.slots_where(|slot_load| {
-            slot_load.load > 0.0 && self.measured - slot_load.last_climbed < STEADY_AFTER
-        })
-    }
-
     fn slots_where(&self, wanted: impl Fn(&SlotLoad) -> bool) -> Vec<u32> {
         self.slots
             .iter()
@@ -129,16 +120,17 @@ impl LoadTracker {
 
 impl SlotLoad {
     fn new(now: Instant, slot: &Slot) -> Self {
-        let load = slot.load as f64;
+        let work = match slot.load.checked_sub(TASK_LOAD) {
+            Some(per_s) => MovingAverage::starting_at(per_s as f64),
+            None => MovingAverage::default(),
+        };
         Self {
             term: slot.since,
-            load,
+            load: slot.load as f64,
+            work,
             size: slot.size,
             idle: false,
-            past: if slot.load > 0 { SMOOTHING } else { Duration::ZERO },
             last_loaded: now,
-            last_climbed: now,
-            lowest: load,
             moving: None,
             warm: false,
         }
@@ -146,21 +138,14 @@ impl SlotLoad {
 
     fn weigh(&mut self, now: Instant, elapsed: Duration, tasks: usize, work: f64) {
         if tasks > 0 {
-            let floor = (tasks as u64 * TASK_LOAD) as f64;
             // A slot's first tasks came at some time within the span, so it tells nothing.
-            let (work, elapsed) =
-                if self.load > 0.0 { (work, elapsed) } else { Default::default() };
-            let work = (self.load - floor).max(0.0) * self.past.as_secs_f64() + work;
-            let span = self.past + elapsed;
-            let rate = work / span.max(SHORTEST_SPAN).as_secs_f64();
-            (self.load, self.past, self.last_loaded) = (floor + rate, span.min(SMOOTHING), now);
-            self.idle = rate < floor;
+            if self.load > 0.0 {
+                self.work.add(elapsed, work);
+            }
+            let (base, rate) = ((tasks as u64 * TASK_LOAD) as f64, self.work.per_s());
+            (self.load, self.idle, self.last_loaded) = (base + rate, rate < base, now);
         } else if now - self.last_loaded > UNLOADED_GRACE {
-            (self.load, self.past) = Default::default();
-        }
-        self.lowest = self.lowest.min(self.load);
-        if self.load > self.lowest * CLIMB_FACTOR {
-            (self.last_climbed, self.lowest) = (now, self.load);
+            (self.load, self.work) = Default::default();
         }
     }
 

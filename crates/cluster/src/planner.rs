@@ -14,12 +14,13 @@ use crate::format::encode;
 use crate::lease::{self, Lease, MemberId};
 use crate::placement::{self, MemberEntry, Placement};
 use crate::placement_reset::reset_placement;
-use crate::plan::{Report, plan};
+use crate::plan::{History, Report, plan};
 use crate::retry::{if_found, retry_until_available};
 
 pub(crate) struct Planner<'a> {
     shared: &'a Shared,
     detector: FailureDetector,
+    history: History,
     senior: Senior,
 }
 
@@ -36,6 +37,7 @@ impl<'a> Planner<'a> {
         Self {
             shared,
             detector: FailureDetector::new(shared.config.lease),
+            history: History::default(),
             senior: Senior::default(),
         }
     }
@@ -130,7 +132,12 @@ impl<'a> Planner<'a> {
 
     /// A planner that is not of the placement's cluster may be on a copy of its bucket. It must never
     /// share a placement with those members, so it waits until all are revoked.
-    fn next_placement(&self, me: MemberId, present: &Placement, is_own: bool) -> Option<Placement> {
+    fn next_placement(
+        &mut self,
+        me: MemberId,
+        present: &Placement,
+        is_own: bool,
+    ) -> Option<Placement> {
         let Shared { env, config, state, .. } = self.shared;
         let entries = &self.detector.entries;
         let has_left =
@@ -147,7 +154,7 @@ impl<'a> Planner<'a> {
             };
             Some((id, Report { lease, late: entry.is_late(), verified: verified || id == me }))
         });
-        let next = plan(present, &reports.collect(), config.slots)?;
+        let next = plan(present, &reports.collect(), config.slots, &mut self.history, env.now())?;
         // A node's bucket never changes, so the id that it has had is still this bucket's alone.
         let cluster = state.read().cluster.filter(|&id| id != 0);
         let cluster = cluster.unwrap_or_else(|| env.random().max(1));

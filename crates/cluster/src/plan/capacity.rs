@@ -18,15 +18,17 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new(members: usize, open: &[u32], slots: &[Slot], usage: &[Usage]) -> Self {
+    pub fn new(members: usize, open: &[u32], in_use: &[(usize, Slot)], usage: &[Usage]) -> Self {
         let mut sizes = vec![0; members];
-        for (slot, usage) in slots.iter().zip(usage) {
+        let (mut total, mut count) = (0, 0);
+        for (number, slot) in in_use {
+            let size = usage[*number].size;
             let replicas = [Side::Primary, Side::Standby].map(|side| side.member(slot));
-            replicas.into_iter().flatten().for_each(|member| sizes[member as usize] += usage.size);
+            replicas.into_iter().flatten().for_each(|member| sizes[member as usize] += size);
+            (total, count) = (total + size, count + u64::from(size > 0));
         }
         let mean = sizes.iter().sum::<u64>() / open.len().max(1) as u64;
-        let in_use = usage.iter().filter(|usage| usage.size > 0).count().max(1) as u64;
-        let least_step = (usage.iter().map(|usage| usage.size).sum::<u64>() / in_use / 2).max(1);
+        let least_step = (total / count.max(1) / 2).max(1);
         Self { sizes, mean, least_step }
     }
 

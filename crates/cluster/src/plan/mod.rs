@@ -1,18 +1,24 @@
-//! The next placement, as a pure function of the present one and the leases. No I/O.
+//! The next placement, from the present one and the leases. No I/O.
 //!
 //! Each slot first advances by itself: it fails over from members that have left, and its move goes
 //! to the next phase. Unused slots are placed by `round_robin`. Then `balance` starts new moves for
-//! the slots in use, by their load and by the `capacity` that they need.
+//! the slots in use, by their load and by the `capacity` that they need. It judges each by the
+//! members' `totals`, now and at each sample of the `history`.
 
 mod balance;
 mod capacity;
+mod history;
 mod round_robin;
 #[cfg(test)]
 mod tests;
+mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_env::Instant;
+
 use self::balance::{Side, Usage, balance};
+pub(crate) use self::history::History;
 use self::round_robin::RoundRobin;
 use crate::lease::{Lease, MemberId};
 use crate::placement::{MemberEntry, Move, Phase, Placement, Slot};
@@ -33,7 +39,13 @@ pub(crate) struct Report<'a> {
 pub(crate) type Reports<'a> = BTreeMap<MemberId, Report<'a>>;
 
 /// `None` if nothing is to change. `slots` matters only to the first placement.
-pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option<Placement> {
+pub(crate) fn plan(
+    present: &Placement,
+    reports: &Reports,
+    slots: u32,
+    history: &mut History,
+    now: Instant,
+) -> Option<Placement> {
     // A member may be acting on a placement that we have not seen, or one that was deleted.
     if reports.values().any(|report| report.lease.acted_on > present.version) {
         return None;
@@ -71,8 +83,9 @@ pub(crate) fn plan(present: &Placement, reports: &Reports, slots: u32) -> Option
             .map(|(number, slot)| step.advance(number, slot, leases[slot.primary as usize]))
             .unzip(),
     };
+    history.record(now, &members, &usage);
     for side in [Side::Primary, Side::Standby] {
-        balance(side, &step, &mut next_slots, &usage);
+        balance(side, &step, &mut next_slots, &usage, history);
     }
     let departure =
         reports.iter().any(|(&id, report)| report.lease.revoked && !present.is_barred(id));
@@ -124,13 +137,13 @@ impl Step<'_> {
         // A lease says nothing of a term or a move that its member had not heard of.
         let since = |version| lease.filter(|lease| lease.acted_on >= version);
         let among = |all: &BTreeMap<u32, u64>| all.get(&(number as u32)).copied().unwrap_or(0);
-        let measured = |lease: &Lease| (among(&lease.loads), among(&lease.sizes));
-        let (load, size) = since(slot.since).map_or((slot.load, slot.size), measured);
+        let reported = |lease: &Lease| (among(&lease.loads), among(&lease.sizes));
+        let (load, size) = since(slot.since).map_or((slot.load, slot.size), reported);
         let (load, size) = (load.min(MAX_LOAD), size.min(MAX_LOAD));
         let answer = slot.moving.and_then(|moving| since(moving.since));
         let is_among = |numbers: &[u32]| numbers.binary_search(&(number as u32)).is_ok();
         let warm = answer.is_some_and(|lease| is_among(&lease.warm));
-        let steady = since(slot.since).is_some_and(|lease| !is_among(&lease.unsteady));
+
         let idle = since(slot.since).is_some_and(|lease| is_among(&lease.idle));
 
         let mut next = self.fail_over(number, slot, load);
@@ -151,8 +164,8 @@ impl Step<'_> {
         if next.since == self.version {
             next.size = size;
         }
-        let steady = steady && next.since == slot.since;
-        (next, Usage { load, size, idle, steady, new_standby: kept.is_none() })
+        let measured = since(slot.since).is_some() && next.since == slot.since;
+        (next, Usage { load, size, idle, measured, new_standby: kept.is_none() })
     }
 
     /// The slot without the members that have left. Only here does a slot get a new primary without

@@ -67,7 +67,9 @@ impl Model {
             .leases
             .iter()
             .map(|(&id, lease)| (id, Report { lease, late: false, verified: true }));
-        let next = plan(&self.placement, &reports.collect(), self.loads.len() as u32);
+        // With no history, as after a change of members, every imbalance is acted on at once.
+        let (slots, history) = (self.loads.len() as u32, &mut History::default());
+        let next = plan(&self.placement, &reports.collect(), slots, history, Instant::default());
         let Some(next) = next else { return false };
         assert_eq!(next.check(), Ok(()));
         let moved = |&(slot, &load): &(&Slot, &u64)| slot.since == next.version && load > 0;

@@ -1,0 +1,42 @@
+//! Samples of the slots' loads and sizes over the last two minutes, in the planner's memory.
+//!
+//! A move for the sake of balance must have been worth making at every sample, so a swing or a
+//! burst moves nothing. A change of members empties the history: what it leaves uneven will last,
+//! and is evened out at once.
+
+use std::collections::VecDeque;
+
+use tidemark_env::Instant;
+
+use super::balance::Usage;
+use crate::constants::{HISTORY_INTERVAL, HISTORY_SAMPLES};
+use crate::placement::MemberEntry;
+
+#[derive(Default)]
+pub(crate) struct History {
+    members: Vec<MemberEntry>,
+    /// Oldest first. Each has an entry for every slot.
+    samples: VecDeque<Vec<Usage>>,
+    next_due: Instant,
+}
+
+impl History {
+    /// Takes `usage` as a sample, if one is due.
+    pub(super) fn record(&mut self, now: Instant, members: &[MemberEntry], usage: &[Usage]) {
+        // The number of slots can change with a reset.
+        if self.members != members || self.samples().any(|sample| sample.len() != usage.len()) {
+            *self = Self { members: members.to_vec(), ..Self::default() };
+        }
+        if now >= self.next_due {
+            if self.samples.len() == HISTORY_SAMPLES {
+                self.samples.pop_front();
+            }
+            self.samples.push_back(usage.to_vec());
+            self.next_due = now + HISTORY_INTERVAL;
+        }
+    }
+
+    pub(super) fn samples(&self) -> impl Iterator<Item = &[Usage]> {
+        self.samples.iter().map(Vec::as_slice)
+    }
+}

@@ -1,0 +1,54 @@
+# Balancing what lasts
+
+**Decision.** A slot's load is its mean over the last minute. The planner keeps a sample of all loads and sizes
+every 10 s, and moves a slot for balance only if the same move would have been worth making at each sample of
+the last two minutes. A change of members empties the samples, so joins, drains and deaths are evened out at once.
+
+## The problem
+
+With the default flush age of 60 s, tasks kept moving between healthy nodes under even load, and more beside a job
+with rare, large commits. Our scenarios flush every 5 s, and never saw it.
+
+Load was smoothed over 10 s. But a task reads from its tail what it has written since the last flush, so its
+reads on the node dwindle for a minute and then come back at once. A large commit is a spike. A slot whose load
+was climbing was not moved, but it counted toward its node, so its neighbours were.
+
+[`lab/sim/tests/balance.rs`](../lab/sim/tests/balance.rs) shows it with real nodes in virtual time: 24 equal tasks on 4
+nodes, with no cache in the tasks. The table counts changes of primary or standby among those tasks.
+
+| in 10 minutes | before | a mean over 60 s | 10 s, and the samples | **both (chosen)** |
+| --- | --- | --- | --- | --- |
+| alone, 3 seeds | 38, 40, 23 | 19, 16, 20 | 0, 0, 0 | 0, 0, 0 |
+| beside 6 tasks that commit 1,500 rows every 30 s | 568 | 12 | 0 | 0 |
+| beside 4 that commit 30,000 every 100 s | 794 | 313 | 0 | 0 |
+| beside 1 that commits 100,000 every 200 s | 162 | 49 | 0 | 0 |
+| beside 1, or 3, that commit 20,000 every 45 s | 590, 1,078 | 89, 251 | 0, 0 | 5, 5 |
+
+In the last row each bursty task has more load than a node's six others together, so some should move. With a mean
+over 10 s the planner never sees that.
+
+## The options
+
+These were reasoned about, and not built.
+
+- **An exponential average over five minutes.** It never quite forgets: a backfill of 20 s would drive its
+  neighbours away after it had ended, and they would come back a quarter of an hour later. A new job has no five minutes to average.
+- **The median of short samples.** It ignores rare commits, but flips between two values for commits that come every other sample.
+- **A timer: act once the cluster has been uneven for two minutes.** Bursts that take turns keep it uneven for
+  ever, on a different node each time. A join would need a rule of its own.
+- **Judge the move itself at every sample (chosen).** The past loads are added up as the slots lie now, so a move under way, or a node that has
+  nothing, needs no rule. It replaces the test for a climbing load and its list in the lease. It covers sizes too, which swing with compactions.
+
+A move pays for its warm-up in that it would have helped for two minutes already. The size of the warm-up is not weighed.
+
+## What it costs
+
+- An imbalance that comes with no change of members is evened out after two to three minutes, where it took seconds. So is a
+  node that fills up. A new job that is itself uneven causes its few moves then, and not in its first minute.
+- The planner now has a memory. It is only a reason to wait: a new planner has none, and acts on what it sees.
+
+## Wrong guesses
+
+- Equal tasks that started at the same moment did not move, even before. They moved once they started within a minute of each other.
+- The first test beside bursts demanded no move at all, and got four. Round robin had made one node the standby of two bursty
+  tasks and another of none, which lasts.
