@@ -281,7 +281,7 @@ old form is known only from its author's account.
 
 | change | as strict? |
 | --- | --- |
-| The cluster's tests went from 256 slots to the default. | No. With 256, one test fails: 15 s after a death, the survivors hold 7, 8 and 8 of 24 tasks. `a_death_is_evened_out_where_the_stripe_has_a_seam` has that case again. It allows 30 s to even out, with the same limit on stalls. |
+| The cluster's tests went from 256 slots to the default. | No. With 256, one test fails: 15 s after a death, the survivors hold 7, 8 and 8 of 24 tasks. `a_death_is_evened_out_where_the_slots_wrap_around` has that case again. It allows 30 s to even out, with the same limit on stalls. |
 | A busy loop in the world of those tests was fixed. | Yes, as far as can be seen. Pauses and deaths still take effect, and writers are counted at each tick. |
 | The checker's ledger passes a marker without waiting for the next transaction. | Yes. It skips only offsets that hold no committed record. |
 | A doctored history could break other promises beside its own. | No. Half a commit in the log was "caught" by a segment's digest, whatever the ledger did. Now it must break only its own, but for three cases that name the check that they mean. |
@@ -310,7 +310,7 @@ the earlier ones had found weaker:
 
 | test | restored? |
 | --- | --- |
-| `a_death_is_evened_out_where_the_stripe_has_a_seam` | Yes. It has 256 slots and 15 s again. |
+| `a_death_is_evened_out_where_the_slots_wrap_around` | Yes. It has 256 slots and 15 s again. |
 | `cold_nodes_take_over_from_saved_hot_sets` | Yes. It allows under 150 GETs again, and its scenario never changed. |
 | `failover`, `rolling-restart` | Yes. Both have [their first forms](room.md) again, so `failover-tight.toml` is gone. |
 | The benchmark excuses a stale owner during its successor's replay. | No. Chaos and the simulation still cover that. |

@@ -51,5 +51,5 @@ look like GETs of standbys that had fallen behind in the preload. On 4 nodes suc
 tidemark bench many --scale 0.1 --tasks 6000 --rate 20000 --node-count 4 --seconds 30 --cache-on-tmpfs
 ```
 
-The first version let a seat rest at 112.5%. `a_death_is_evened_out_where_the_stripe_has_a_seam` failed, and the
+The first version let a seat rest at 112.5%. `a_death_is_evened_out_where_the_slots_wrap_around` failed, and the
 planner was changed to meet it.

@@ -12,13 +12,12 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_s3::Control;
 
 use crate::clock::eventually;
+use crate::constants::{NODES, WORKERS};
 use crate::faults::{dropped_files_go, wipe_every_node};
-use crate::local_cluster::NODES;
 use crate::observer;
 use crate::row_encoding::EVERYTHING;
 use crate::run_context::RunContext;
 use crate::target_locks::Target;
-use crate::worker_pool::WORKERS;
 use crate::worker_protocol::Presence;
 
 /// Runs each check, and records those that fail. It leaves the workers dead.

@@ -7,6 +7,7 @@
 //! Like the checker, this knows only the public API.
 
 mod clock;
+mod constants;
 mod convergence;
 mod faults;
 mod link;

@@ -10,11 +10,9 @@ use futures::future::try_join_all;
 use tidemark_harness::{BUCKET, ClusterSpec, Process, ProcessSpec, Secrets};
 use tidemark_s3::{Control, Faults, Latency};
 
+use crate::constants::{LEASE, NODES};
 use crate::link::Link;
 use crate::preload_shim::{Shim, ShimVariables};
-
-pub(crate) const NODES: usize = 3;
-pub(crate) const LEASE: Duration = Duration::from_secs(2);
 
 /// Small enough that flushes, compactions, evictions and deletions happen all the time.
 const NODE_ARGS: &str =

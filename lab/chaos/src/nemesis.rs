@@ -7,14 +7,12 @@ use fastrand::Rng;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::constants::{FAULT_RETRY_AFTER, FAULT_RETRY_FOR};
 use crate::faults::{FAULTS, Fault, Injection};
 use crate::run_context::RunContext;
 
 /// When each of three concurrent injectors starts, as a share of the run.
 const INJECTOR_STARTS: [f64; 3] = [0.0, 0.15, 0.4];
-/// A fault whose target is locked, or that has no effect, is retried for this long.
-const RETRY_FOR: Duration = Duration::from_secs(8);
-const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 struct Nemesis<'a> {
     context: &'a RunContext,
@@ -56,9 +54,9 @@ impl Nemesis<'_> {
             sleep_until(end.min(Instant::now() + rest)).await;
             let Some(fault) = self.draw() else { return sleep_until(end).await };
             let mut rng = self.rng.borrow_mut().fork();
-            let last_attempt = end.min(Instant::now() + RETRY_FOR);
+            let last_attempt = end.min(Instant::now() + FAULT_RETRY_FOR);
             while Instant::now() < last_attempt && !self.inject(fault, rng.fork()).await {
-                sleep(RETRY_AFTER).await;
+                sleep(FAULT_RETRY_AFTER).await;
             }
         }
     }

@@ -12,14 +12,11 @@ use tidemark_log::Span;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
+use crate::constants::{FOLLOW_BYTES, FOLLOW_EVERY, READ_EVERY, READ_WAIT};
 use crate::row_encoding::{self, EVERYTHING, STORES};
 use crate::run_context::RunContext;
 use crate::target_locks::Target;
 
-const FOLLOW_EVERY: Duration = Duration::from_millis(100);
-const FOLLOW_BYTES: usize = 1 << 20;
-const READ_EVERY: Duration = Duration::from_millis(25);
-const READ_WAIT: Duration = Duration::from_millis(500);
 /// A node's metric, and what the report calls a second in which it rose.
 const CACHE_COUNTERS: [(&str, &str); 11] = [
     ("row_hits", "node_seconds_with_row_cache_hits"),

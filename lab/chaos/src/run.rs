@@ -21,19 +21,16 @@ use tidemark_s3::Control;
 use tokio::sync::mpsc;
 
 use crate::clock::{Clock, eventually, until};
+use crate::constants::{MAX_UNCHECKED_BATCHES, PROGRESS_EVERY_US, WORKERS};
 use crate::convergence::converge;
 use crate::local_cluster::{LocalCluster, Node};
 use crate::observer::{self, Follower};
 use crate::preload_shim::Shim;
 use crate::row_encoding::{LEAKED_KEY_PATTERNS, RETENTIONS_MS};
 use crate::run_context::{Coverage, RunContext};
-use crate::worker_pool::{WORKERS, WorkerPool};
+use crate::worker_pool::WorkerPool;
 use crate::worker_protocol::WorkerConfig;
 use crate::{faults, nemesis};
-
-/// The checker may be this many batches behind before workers wait for it.
-const MAX_UNCHECKED_BATCHES: usize = 1024;
-const PROGRESS_EVERY_US: u64 = 10_000_000;
 
 /// What to run.
 #[derive(Clone, Debug)]

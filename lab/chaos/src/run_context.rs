@@ -16,13 +16,11 @@ use tokio::sync::mpsc;
 
 use crate::Options;
 use crate::clock::{Clock, eventually};
+use crate::constants::{CALL_TIMEOUT, MAX_RUNS};
 use crate::local_cluster::LocalCluster;
 use crate::row_encoding::{self, STORES};
 use crate::target_locks::TargetLocks;
 use crate::worker_pool::WorkerPool;
-
-const CALL_LIMIT: Duration = Duration::from_secs(20);
-const MAX_RUNS: u32 = 12;
 
 pub(crate) struct RunContext {
     pub options: Options,
@@ -108,7 +106,7 @@ impl RunContext {
     }
 
     pub async fn call(&self, address: &str, body: request::Body) -> Result<reply::Body, CallError> {
-        self.peers.call(address, Lane::Bulk, body, CALL_LIMIT).await
+        self.peers.call(address, Lane::Bulk, body, CALL_TIMEOUT).await
     }
 
     /// Calls once with a timeout of 1 s, so that a paused node does not block the caller.

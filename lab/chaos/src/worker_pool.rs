@@ -10,15 +10,12 @@ use tidemark_harness::{Pipes, Process, ProcessSpec};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::sync::mpsc;
 
+use crate::constants::{MAX_COMMANDS, WORKERS};
 use crate::preload_shim::{Shim, ShimVariables};
 use crate::row_encoding::STORES;
 use crate::worker_protocol::{
     self, Assignment, Failpoint, Presence, WorkerCommand, WorkerConfig, WorkerEvent,
 };
-
-pub(crate) const WORKERS: usize = 4;
-/// Only a dead worker's queue of commands grows this long.
-const MAX_COMMANDS: usize = 4096;
 
 pub(crate) struct WorkerPool {
     pub members: Vec<WorkerProcess>,

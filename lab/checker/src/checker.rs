@@ -1,12 +1,9 @@
 use std::collections::BTreeMap;
 
+use crate::constants::{FORGET_EVERY_US, RETENTION_US};
 use crate::task::Task;
 use crate::verdict::{RecentEvents, Seconds};
 use crate::{Entry, Event, Micros, Verdict};
-
-/// State is kept for this long after the log has moved on, and for as long as an owner needs it.
-const MEMORY: Micros = 90_000_000;
-const FORGET_EVERY: Micros = 1_000_000;
 
 /// Checks one job's history incrementally.
 pub struct Checker {
@@ -55,10 +52,10 @@ impl Checker {
                 self.verdict.violate(promise, summary, self.remarks.lines().collect());
             }
         }
-        if at >= self.forgot_at + FORGET_EVERY {
+        if at >= self.forgot_at + FORGET_EVERY_US {
             self.forgot_at = at;
             self.on_every_task(|task, verdict| {
-                task.forget_before(at.saturating_sub(MEMORY), verdict)
+                task.forget_before(at.saturating_sub(RETENTION_US), verdict)
             });
         }
     }

@@ -7,6 +7,7 @@
 mod changelog;
 mod checker;
 mod commit_matcher;
+mod constants;
 mod durability;
 mod history;
 mod owner;

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use crate::constants::REMEMBERED_OPENS;
 use crate::owner::Owner;
 use crate::partition::Partition;
 use crate::verdict::{RecentEvents, Seconds};
 use crate::{Micros, NodeCall, OwnerId, OwnerOp, Promise, Verdict, Write};
-
-const REMEMBERED_OPENS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Task {

@@ -4,10 +4,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Micros;
-
-/// One bug tends to show thousands of times. Beyond this many of a promise, they are only counted.
-const MAX_SHOWN_PER_PROMISE: usize = 10;
-const RECENT_EVENTS: usize = 8;
+use crate::constants::{MAX_SHOWN_PER_PROMISE, RECENT_EVENTS};
 
 /// What a violation breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

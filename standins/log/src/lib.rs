@@ -5,6 +5,7 @@
 //! `recovery` replays the write-ahead log through the state machine.
 
 mod client;
+mod constants;
 mod history;
 mod server;
 mod wal;

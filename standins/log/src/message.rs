@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 use tidemark_client::{Extent, LogError};
 use tidemark_protocol::{ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, TaskId};
 
-/// A read stops growing at this size, whatever the reader asks for.
-pub const MAX_READ_BYTES: usize = 4 << 20;
-
 /// Chosen at random when a shard's folder is first used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShardId(pub u64);

@@ -4,6 +4,7 @@ use hyper::StatusCode;
 
 use crate::bucket::Bucket;
 use crate::conditions::{Conditions, byte_range};
+use crate::constants::BULK_DELETE_MAX;
 use crate::error::{Code, Result};
 use crate::object::Draft;
 use crate::operation::{Action, Operation, header};
@@ -12,8 +13,6 @@ use crate::reply::Reply;
 use crate::store::Store;
 use crate::uploads::Uploads;
 use crate::xml::{self, Element};
-
-const BULK_DELETE_MAX: usize = 1000;
 
 pub struct Api {
     pub store: Store,

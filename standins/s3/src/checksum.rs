@@ -6,12 +6,11 @@ use hyper::HeaderMap;
 use md5::{Digest, Md5};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::constants::MD5_MAX_BYTES;
 use crate::error::{Code, Result};
 use crate::object::Headers;
 use crate::operation::header;
 
-/// MD5 is slow. A larger body that comes with no checksum gets a faster hash for its ETag.
-const MD5_MAX_BYTES: u64 = 64 << 10;
 const CONTENT_MD5: &str = "content-md5";
 /// A header, its algorithm, and how many bytes that gives.
 const CRCS: [(&str, CrcAlgorithm, usize); 3] = [

@@ -3,11 +3,9 @@
 
 use bytes::Bytes;
 
+use crate::constants::{LINE_MAX_BYTES, TRAILERS_MAX};
 use crate::error::{Code, Error, Result};
 use crate::object::Headers;
-
-const LINE_MAX_BYTES: usize = 1024;
-const TRAILERS_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Decoder {

@@ -1,7 +1,6 @@
 //! The client of the server's own paths, under `/_control`. No fault touches them.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -12,10 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 
+use crate::constants::CONTROL_TIMEOUT;
 use crate::{Counts, Faults};
-
-/// A stopped server accepts connections, and never answers.
-const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 
 /// Sets faults and reads counts, on one server or on several as if they were one.
 #[derive(Clone, Debug)]
@@ -77,7 +74,7 @@ impl Control {
                 .uri(format!("/_control/{path}"))
                 .header(header::HOST, server.to_string())
                 .body(Full::new(body.clone()))?;
-            let answer = tokio::time::timeout(ANSWER_LIMIT, ask(server, request)).await;
+            let answer = tokio::time::timeout(CONTROL_TIMEOUT, ask(server, request)).await;
             let answer = answer.context("no answer").flatten();
             answers.push(answer.with_context(|| format!("cannot control S3 at {server}"))?);
         }

@@ -7,9 +7,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
+use crate::constants::DELAY_MAX;
 use crate::counts::Kind;
-
-const DELAY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// How the server misbehaves. The default is not at all. A rate is a chance from 0 to 1.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

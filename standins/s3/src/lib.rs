@@ -9,6 +9,7 @@ mod bucket;
 mod checksum;
 mod chunked;
 mod conditions;
+mod constants;
 mod control;
 mod counts;
 mod error;

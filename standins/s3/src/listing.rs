@@ -7,12 +7,12 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::bucket::{Bucket, Index};
+use crate::constants::PAGE_MAX;
 use crate::error::{Code, Result};
 use crate::object::Object;
 use crate::operation::Operation;
 use crate::xml::Element;
 
-const PAGE_MAX: usize = 1000;
 const ENCODED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_');
 
 struct Query<'a> {

@@ -6,12 +6,11 @@ use hyper::HeaderMap;
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
 
+use crate::constants::{KEPT_HEADERS_MAX_BYTES, KEY_MAX_BYTES};
 use crate::counts::Kind;
 use crate::error::{Code, Result};
 use crate::object::Headers;
 
-const KEY_MAX_BYTES: usize = 1024;
-const KEPT_HEADERS_MAX_BYTES: usize = 8 << 10;
 /// Parameters that adjust an action. Any other chooses one, and must be known: `PUT ?tagging` is
 /// not a PUT of the object.
 const OPTIONS: [&str; 10] = [

@@ -11,15 +11,10 @@ use hyper::body::Incoming;
 use crate::blocking;
 use crate::checksum::Checksums;
 use crate::chunked::Decoder;
+use crate::constants::{DOCUMENT_MAX_BYTES, OBJECT_MAX_BYTES, WRITE_BATCH_BYTES};
 use crate::error::{Code, Result};
 use crate::object::{Draft, Scratch};
 use crate::operation::header;
-
-/// S3's limit for one PUT.
-const OBJECT_MAX_BYTES: u64 = 5 << 30;
-const DOCUMENT_MAX_BYTES: u64 = 4 << 20;
-/// How much of an object is in memory at once.
-const BATCH_BYTES: u64 = 1 << 20;
 
 pub struct Payload {
     body: Incoming,
@@ -55,7 +50,7 @@ impl Payload {
         let mut writer = Writer { path, file: None, checksums, size_bytes: 0 };
         let mut ended = false;
         while !ended {
-            let (mut batch, full_at) = (Vec::new(), self.received_bytes + BATCH_BYTES);
+            let (mut batch, full_at) = (Vec::new(), self.received_bytes + WRITE_BATCH_BYTES);
             while !ended && self.received_bytes < full_at {
                 match (self.next(OBJECT_MAX_BYTES).await?, &mut decoder) {
                     (Some(bytes), Some(decoder)) => decoder.push(bytes, &mut batch)?,

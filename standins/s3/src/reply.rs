@@ -14,11 +14,9 @@ use hyper::{Response, StatusCode};
 use rustix::buffer::spare_capacity;
 
 use crate::blocking;
+use crate::constants::READ_PIECE_BYTES;
 use crate::error::Error;
 use crate::xml::Element;
-
-/// How much of an object is read at once.
-const PIECE_BYTES: u64 = 512 << 10;
 
 pub type Body = UnsyncBoxBody<Bytes, io::Error>;
 
@@ -84,7 +82,7 @@ impl From<Error> for Reply {
 }
 
 fn read_piece(file: &File, range: &mut Range<u64>) -> io::Result<Bytes> {
-    let size_bytes = (range.end - range.start).min(PIECE_BYTES) as usize;
+    let size_bytes = (range.end - range.start).min(READ_PIECE_BYTES) as usize;
     let mut piece = Vec::with_capacity(size_bytes);
     while piece.len() < size_bytes {
         let at = range.start + piece.len() as u64;

@@ -16,14 +16,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::Faults;
+use crate::constants::{BACKLOG, BUFFER_BYTES};
 use crate::reply::Reply;
 use crate::service::Service;
 use crate::store::Store;
-
-/// A cold cluster opens thousands of connections at once.
-const BACKLOG: u32 = 4096;
-/// A connection keeps its buffer for life, and there are thousands.
-const BUFFER_BYTES: usize = 128 << 10;
 
 /// An S3 server over HTTP. It takes any credentials, or none.
 pub struct Server {

@@ -8,14 +8,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::checksum::etag_of_parts;
+use crate::constants::{PART_MIN_BYTES, PARTS_MAX, UPLOADS_MAX};
 use crate::error::{Code, Error, Result};
 use crate::object::{Draft, Headers, Scratch, Sealed};
 use crate::operation::Operation;
 use crate::xml::Part;
-
-const UPLOADS_MAX: usize = 10_000;
-const PARTS_MAX: u16 = 10_000;
-const PART_MIN_BYTES: u64 = 5 << 20;
 
 #[derive(Default)]
 pub struct Uploads(Mutex<HashMap<Name, Upload>>);

@@ -6,8 +6,9 @@ use tidemark_checker::{Forgery, NodeCall, Reply};
 use tidemark_protocol::wire::{self, open::Claim, request};
 use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
 
-use super::{Injection, WAIT};
+use super::Injection;
 use crate::clock::until;
+use crate::constants::FAULT_WAIT;
 use crate::row_encoding::{self, STORES};
 use crate::worker::reply_of;
 use crate::worker_protocol::Presence;
@@ -27,8 +28,10 @@ pub(super) async fn forge(mut injection: Injection<'_>) -> Result<()> {
     let store = injection.rng.usize(..STORES.len());
     injection.note(injection.context.partition(task, store)).await;
     pool.set_idle(task, true);
-    until(WAIT, || pool.on_worker(task, pool.task_state(task).worker).presence == Presence::Idle)
-        .await;
+    until(FAULT_WAIT, || {
+        pool.on_worker(task, pool.task_state(task).worker).presence == Presence::Idle
+    })
+    .await;
     let result = send_each(&injection, task, store).await;
     pool.set_idle(task, false);
     result

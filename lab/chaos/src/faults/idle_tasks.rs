@@ -8,16 +8,14 @@ use futures::future::join_all;
 use tidemark_protocol::wire::{self, reply, request};
 use tokio::time::sleep;
 
-use super::{Injection, WAIT};
+use super::Injection;
 use crate::clock::{eventually, until};
+use crate::constants::{FAULT_WAIT, IDLE_AFTER};
 use crate::observer;
 use crate::row_encoding::{self, STORES};
 use crate::run_context::RunContext;
 use crate::target_locks::{Target, TargetLock};
 use crate::worker_protocol::{Assignment, Presence};
-
-/// Six flush ages make a task idle, plus one for its tail to be flushed, and one to spare.
-const IDLE_AFTER: Duration = Duration::from_secs(16);
 
 /// A task that neither its owner nor the observer uses, until this is dropped.
 struct IdleTask<'a> {
@@ -116,7 +114,7 @@ pub(super) async fn move_without_prewarming(mut injection: Injection<'_>) -> Res
 pub(super) async fn lose_primary(mut injection: Injection<'_>) -> Result<()> {
     let (context, idle_tasks) = (injection.context, injection.make_idle().await?);
     wait_until_idle(&idle_tasks).await;
-    let (node, _lock) = eventually(WAIT, || injection.primary(idle_tasks[0].task)).await?;
+    let (node, _lock) = eventually(FAULT_WAIT, || injection.primary(idle_tasks[0].task)).await?;
     let (process, dies) = (&node.server.process, injection.rng.bool());
     match dies {
         true => injection.kill_node(node).await,
@@ -139,7 +137,7 @@ async fn wait_until_idle(idle_tasks: &[IdleTask<'_>]) {
     let is_idle = |&IdleTask { context: RunContext { pool, .. }, task, .. }: &IdleTask<'_>| {
         pool.on_worker(task, pool.task_state(task).worker).presence == Presence::Idle
     };
-    until(WAIT, || idle_tasks.iter().all(is_idle)).await;
+    until(FAULT_WAIT, || idle_tasks.iter().all(is_idle)).await;
     sleep(IDLE_AFTER).await;
 }
 
@@ -163,5 +161,5 @@ async fn not_prewarmed(context: &RunContext, idle_tasks: &[IdleTask<'_>]) -> Res
         }
         bail!("every task was prewarmed")
     };
-    eventually(WAIT, find).await
+    eventually(FAULT_WAIT, find).await
 }

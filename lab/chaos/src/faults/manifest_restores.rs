@@ -1,7 +1,6 @@
 //! An operator restores a live partition from a backup, by the steps of `docs/repair.md`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -14,17 +13,15 @@ use tidemark_rpc::CallError;
 use tidemark_storage::{Error, Storage};
 use tokio::time::{sleep, timeout};
 
-use super::new_cluster::{REQUESTS_LAND, bucket};
-use super::{Injection, WAIT, forged_requests, wipe_every_node};
+use super::new_cluster::bucket;
+use super::{Injection, forged_requests, wipe_every_node};
 use crate::clock::{eventually, until};
-use crate::local_cluster::NODES;
+use crate::constants::{FAULT_WAIT, NODES, REQUESTS_LAND, RESTORE_RETRY_AFTER};
 use crate::row_encoding::{self, STORES};
 use crate::run_context::RunContext;
 use crate::target_locks::Target;
 use crate::worker::reply_of;
 use crate::worker_protocol::{Assignment, Presence};
-
-const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// One partition's manifest, with every file that it names.
 struct Backup<'a> {
@@ -42,7 +39,7 @@ pub(super) async fn restore_manifest(mut injection: Injection<'_>) -> Result<()>
     let (context, (task, _task)) = (injection.context, injection.task()?);
     ensure!(!row_encoding::is_trimmed(task), "the log no longer covers task {task}");
     let (pool, store) = (&context.pool, injection.rng.usize(..STORES.len()));
-    let backup = timeout(WAIT, Backup::take(context, task, store)).await??;
+    let backup = timeout(FAULT_WAIT, Backup::take(context, task, store)).await??;
     injection
         .note(format_args!("{} is saved at {}", backup.path, backup.description.durable))
         .await;
@@ -55,8 +52,8 @@ pub(super) async fn restore_manifest(mut injection: Injection<'_>) -> Result<()>
     // No other fault may delay a delete, which could remove a file after the repair has ended.
     let nodes = (0..NODES).flat_map(|node| [Target::Node(node), Target::NodeLinks(node)]);
     let targets = nodes.chain([Target::Storage]);
-    let _lock = eventually(WAIT, || async { context.locks.take(targets.clone()) }).await?;
-    let latest = eventually(WAIT, || async {
+    let _lock = eventually(FAULT_WAIT, || async { context.locks.take(targets.clone()) }).await?;
+    let latest = eventually(FAULT_WAIT, || async {
         let now = context.describe(task, store).await?;
         ensure!(now.durable > backup.description.durable, "the job has not gone on");
         Ok(now)
@@ -69,7 +66,7 @@ pub(super) async fn restore_manifest(mut injection: Injection<'_>) -> Result<()>
     let has_moved = latest.epoch > backup.description.epoch;
     if has_moved {
         pool.set_idle(task, true);
-        until(WAIT, || {
+        until(FAULT_WAIT, || {
             pool.on_worker(task, pool.task_state(task).worker).presence == Presence::Idle
         })
         .await;
@@ -77,7 +74,7 @@ pub(super) async fn restore_manifest(mut injection: Injection<'_>) -> Result<()>
     let restored = async {
         restore(&mut injection, &backup).await?;
         if has_moved {
-            eventually(WAIT, || backup.send_as_its_owner()).await?;
+            eventually(FAULT_WAIT, || backup.send_as_its_owner()).await?;
             context.reach("segment_of_a_restored_epoch");
         }
         anyhow::Ok(())
@@ -154,7 +151,7 @@ impl<'a> Backup<'a> {
                     files,
                 });
             }
-            sleep(RETRY_AFTER).await;
+            sleep(RESTORE_RETRY_AFTER).await;
         }
     }
 
@@ -180,7 +177,7 @@ impl<'a> Backup<'a> {
                     self.storage.put(path, bytes.clone()).await?;
                     self.context.reach("file_restored");
                 }
-                Err(_) => sleep(RETRY_AFTER).await,
+                Err(_) => sleep(RESTORE_RETRY_AFTER).await,
             }
         }
     }

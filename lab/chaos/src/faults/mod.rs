@@ -21,18 +21,15 @@ use futures::future::LocalBoxFuture;
 use tidemark_harness::Process;
 use tokio::time::sleep;
 
+use crate::constants::{NODES, WORKERS};
 use crate::link::Cut;
-use crate::local_cluster::{NODES, Node};
+use crate::local_cluster::Node;
 use crate::run_context::RunContext;
 use crate::target_locks::{Target, TargetLock};
-use crate::worker_pool::WORKERS;
 use crate::worker_protocol::{Assignment, Failpoint};
 
 pub(crate) use self::nodes::wipe_every_node;
 pub(crate) use self::store_drops::dropped_files_go;
-
-/// How long a fault waits for something that another fault may be preventing.
-const WAIT: Duration = Duration::from_secs(12);
 
 pub(crate) struct Fault {
     pub name: &'static str,

@@ -3,10 +3,9 @@
 use anyhow::{Result, ensure};
 
 use super::Injection;
+use crate::constants::{NODES, WORKERS};
 use crate::link::Link;
-use crate::local_cluster::NODES;
 use crate::target_locks::Target;
-use crate::worker_pool::WORKERS;
 
 impl Injection<'_> {
     async fn cut_for_a_while(&mut self, links: &[Link], one_way: bool, what: String) -> Result<()> {

@@ -1,7 +1,6 @@
 //! An operator starts a new cluster: on a copy of the bucket, or in place of the old one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
@@ -14,16 +13,13 @@ use tidemark_protocol::{PartitionId, Settings};
 use tidemark_storage::{Cloud, Error, Storage};
 use tokio::time::sleep;
 
-use super::{Injection, WAIT};
+use super::Injection;
 use crate::clock::eventually;
-use crate::local_cluster::{LEASE, LocalCluster, NODES};
+use crate::constants::{COPIES_AT_ONCE, FAULT_WAIT, LEASE, NODES, REQUESTS_LAND};
+use crate::local_cluster::LocalCluster;
 use crate::row_encoding::{self, STORES};
 use crate::run_context::RunContext;
 use crate::target_locks::Target;
-
-const COPIES_AT_ONCE: usize = 16;
-/// Time for the dead nodes' last requests to pass through their links.
-pub(super) const REQUESTS_LAND: Duration = Duration::from_millis(500);
 
 /// Starts a node on a copy of the live bucket, and at once drops and fills a store through it.
 pub(super) async fn copy_bucket(mut injection: Injection<'_>) -> Result<()> {
@@ -46,7 +42,9 @@ pub(super) async fn copy_bucket(mut injection: Injection<'_>) -> Result<()> {
     };
     let changed = changed.await;
     delete(&copy, "").await?;
-    if eventually(WAIT, || context.describe(task, store)).await?.incarnation != before.incarnation {
+    if eventually(FAULT_WAIT, || context.describe(task, store)).await?.incarnation
+        != before.incarnation
+    {
         let what = format!("a drop in a copy of the bucket took the original's {partition}");
         context.broken(Promise::Saved, what).await;
     }
@@ -67,7 +65,7 @@ async fn change_copy(
     node.server = false;
     let node = Process::start(node).await?;
     let mut config = Config::new([port.address.to_string()]);
-    (config.timeout, config.credentials) = (WAIT, spec.credentials());
+    (config.timeout, config.credentials) = (FAULT_WAIT, spec.credentials());
     let client = Client::new(config);
     let change = async {
         client.drop_store(partition).await?;
@@ -88,7 +86,7 @@ pub(super) async fn recreate_cluster(injection: Injection<'_>) -> Result<()> {
     let (context, cluster) = (injection.context, injection.context.cluster()?);
     let nodes = (0..NODES).flat_map(|node| [Target::Node(node), Target::NodeLinks(node)]);
     let targets = nodes.chain([Target::Storage]);
-    let _lock = eventually(WAIT, || async { context.locks.take(targets.clone()) }).await?;
+    let _lock = eventually(FAULT_WAIT, || async { context.locks.take(targets.clone()) }).await?;
     let storage = bucket(cluster, BUCKET)?;
     injection.note("now").await;
     join_all(cluster.nodes.iter().map(|node| context.kill(&node.server.process))).await;

@@ -11,10 +11,11 @@ use tidemark_checker::Promise;
 use tidemark_protocol::wire::{self, request};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Injection, WAIT};
+use super::Injection;
 use crate::clock::{eventually, until};
+use crate::constants::{FAULT_WAIT, LEASE, NODES};
 use crate::link::Cut;
-use crate::local_cluster::{LEASE, LocalCluster, NODES, Node};
+use crate::local_cluster::{LocalCluster, Node};
 use crate::preload_shim::ShimVariable;
 use crate::row_encoding;
 use crate::run_context::RunContext;
@@ -65,7 +66,7 @@ impl<'a> Injection<'a> {
         let name = &process.spec().name;
         let ended = async {
             loop {
-                if let Ok(status) = timeout(WAIT, process.wait()).await {
+                if let Ok(status) = timeout(FAULT_WAIT, process.wait()).await {
                     return status;
                 }
                 context.reach("slow_drain");
@@ -93,7 +94,7 @@ impl<'a> Injection<'a> {
         process.pause();
         self.note(format_args!("{} stops", process.spec().name)).await;
         sleep(LEASE).await;
-        let taken_over = eventually(WAIT, || async {
+        let taken_over = eventually(FAULT_WAIT, || async {
             for task in 0..context.options.tasks {
                 ensure!(context.primary(task).await? != node.advertised(), "nobody has taken over");
             }
@@ -126,7 +127,8 @@ pub(super) async fn stop(mut injection: Injection<'_>, target: NodeChoice) -> Re
 pub(super) async fn wipe_all(injection: Injection<'_>) -> Result<()> {
     let context = injection.context;
     let _lock =
-        eventually(WAIT, || async { context.locks.take((0..NODES).map(Target::Node)) }).await?;
+        eventually(FAULT_WAIT, || async { context.locks.take((0..NODES).map(Target::Node)) })
+            .await?;
     injection.note("now").await;
     wipe_every_node(context, context.cluster()?).await
 }
@@ -214,12 +216,12 @@ pub(super) async fn kill_under_idle_owner(mut injection: Injection<'_>) -> Resul
     pool.set_idle(task, true);
     let struck = async {
         let idle = || pool.on_worker(task, pool.task_state(task).worker).presence == Presence::Idle;
-        ensure!(until(WAIT, idle).await, "the owner did not become idle");
+        ensure!(until(FAULT_WAIT, idle).await, "the owner did not become idle");
         let end = pool.task_state(task).ends[0];
         ensure!(context.describe(task, 0).await?.durable < end, "the owner has no tail");
         injection.kill_node(node).await;
         context.restart(&node.server.process).await;
-        let sent_again = eventually(WAIT, || async {
+        let sent_again = eventually(FAULT_WAIT, || async {
             ensure!(context.describe(task, 0).await?.applied >= end, "the tail is missing");
             Ok(())
         });
@@ -310,7 +312,7 @@ pub(super) async fn fill_disk(mut injection: Injection<'_>) -> Result<()> {
 pub(super) async fn wake_in_compaction(mut injection: Injection<'_>) -> Result<()> {
     let (context, (node, _locks)) = (injection.context, injection.node_with_links()?);
     let compacting = || reports(context, node, "running_compactions");
-    let deadline = Instant::now() + WAIT;
+    let deadline = Instant::now() + FAULT_WAIT;
     while Instant::now() < deadline {
         if compacting().await {
             // A compaction that has not ended by now cannot end.
@@ -329,7 +331,7 @@ pub(super) async fn wake_in_compaction(mut injection: Injection<'_>) -> Result<(
 pub(super) async fn wake_deleting(mut injection: Injection<'_>) -> Result<()> {
     let (node, _locks) = injection.node_with_links()?;
     node.to_storage.cut_at(DELETIONS);
-    if !until(WAIT, || node.to_storage.has_delayed_bytes()).await {
+    if !until(FAULT_WAIT, || node.to_storage.has_delayed_bytes()).await {
         node.to_storage.heal(false);
         bail!("no deletion was caught");
     }

@@ -1,20 +1,16 @@
 //! Faults of workers and their tasks.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, ensure};
 use tidemark_checker::NodeCall;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Injection, WAIT};
+use super::Injection;
 use crate::clock::{eventually, until};
+use crate::constants::{FAULT_WAIT, REQUEST_IN_FLIGHT, WORKERS};
 use crate::row_encoding::{self, STORES};
 use crate::target_locks::Target;
-use crate::worker_pool::{WORKERS, WorkerPool};
+use crate::worker_pool::WorkerPool;
 use crate::worker_protocol::{Assignment, Failpoint, Presence, WorkerCommand};
-
-/// Long enough for a request that is on its way to arrive.
-const MOMENT: Duration = Duration::from_millis(200);
 
 /// A failpoint that is armed until this is dropped.
 struct Armed<'a> {
@@ -35,7 +31,7 @@ impl<'a> Armed<'a> {
     async fn triggered(&self) -> Result<()> {
         let count =
             || self.pool.on_worker(self.task, self.worker).triggered.get(&self.failpoint).copied();
-        let triggered = until(WAIT, || count() != self.sprung_before).await;
+        let triggered = until(FAULT_WAIT, || count() != self.sprung_before).await;
         ensure!(triggered, "the {:?} failpoint did not trigger", self.failpoint);
         Ok(())
     }
@@ -51,7 +47,10 @@ impl<'a> Armed<'a> {
             WorkerCommand::Release { failpoint: self.failpoint, superseded: true },
         );
         async move {
-            ensure!(until(WAIT, || count() > before).await, "no node answered what was delayed");
+            ensure!(
+                until(FAULT_WAIT, || count() > before).await,
+                "no node answered what was delayed"
+            );
             Ok(())
         }
     }
@@ -88,7 +87,7 @@ impl Injection<'_> {
         self.note(format_args!("task {task} goes to worker-{worker}")).await;
         pool.assign(task, worker, former);
         ensure!(
-            until(WAIT, || pool.on_worker(task, worker).opens > before).await,
+            until(FAULT_WAIT, || pool.on_worker(task, worker).opens > before).await,
             "it did not open"
         );
         Ok(())
@@ -125,7 +124,7 @@ impl Injection<'_> {
         self.note(format_args!("{partition} is dropped")).await;
         context.client.drop_store(&partition).await?;
         context.record_call(task, store, sent, NodeCall::Dropped).await;
-        eventually(WAIT, || context.describe(task, store)).await.map(drop)
+        eventually(FAULT_WAIT, || context.describe(task, store)).await.map(drop)
     }
 }
 
@@ -184,7 +183,7 @@ pub(super) async fn wake_old_owner(mut injection: Injection<'_>) -> Result<()> {
         let replay = Armed::new(pool, new, task, Failpoint::Replay);
         pool.assign(task, new, Assignment::Zombie);
         replay.triggered().await?;
-        sleep(MOMENT).await;
+        sleep(REQUEST_IN_FLIGHT).await;
         anyhow::Ok((replay, segment.deliver()))
     };
     let taken_over = taken_over.await;
@@ -208,7 +207,7 @@ pub(super) async fn wake_with_primary(mut injection: Injection<'_>) -> Result<()
     let delivered = injection.hand_over(task, Assignment::Zombie).await.map(|()| segment.deliver());
     // The segment waits in the primary's socket, to be the first thing that it sees.
     owner.resume();
-    sleep(MOMENT).await;
+    sleep(REQUEST_IN_FLIGHT).await;
     primary.resume();
     delivered?.await
 }

@@ -12,22 +12,23 @@ use tidemark_harness::BUCKET;
 use tidemark_s3::Control;
 use tokio::time::timeout;
 
-use super::{Injection, WAIT};
+use super::Injection;
 use crate::clock::eventually;
-use crate::local_cluster::{NODES, Node};
+use crate::constants::{FAULT_WAIT, FLUSHES_BEFORE_DROP, NODES};
+use crate::local_cluster::Node;
 use crate::run_context::RunContext;
 use crate::target_locks::Target;
 
 const STORE: &str = "rows";
-const FLUSHES: u64 = 3;
 
 pub(super) async fn drop_before_restart(mut injection: Injection<'_>) -> Result<()> {
     let (context, cluster) = (injection.context, injection.context.cluster()?);
     let _lock =
-        eventually(WAIT, || async { context.locks.take((0..NODES).map(Target::Node)) }).await?;
+        eventually(FAULT_WAIT, || async { context.locks.take((0..NODES).map(Target::Node)) })
+            .await?;
     let job = format!("dropped-{:08x}", injection.rng.u32(..));
     let partition = PartitionId::new(&job, STORE, 0)?;
-    timeout(WAIT, fill(context, &partition)).await??;
+    timeout(FAULT_WAIT, fill(context, &partition)).await??;
     context.client.drop_store(&partition).await?;
     context.dropped.lock().push(partition.clone());
     let is_orderly = injection.rng.bool();
@@ -45,7 +46,7 @@ pub(super) async fn drop_before_restart(mut injection: Injection<'_>) -> Result<
     join_all(cluster.nodes.iter().map(stop)).await;
     let how = if is_orderly { "drained" } else { "killed" };
     injection.note(format_args!("{partition} was dropped, and every node {how}")).await;
-    let left = timeout(WAIT, files_of(&cluster.control(), &partition)).await;
+    let left = timeout(FAULT_WAIT, files_of(&cluster.control(), &partition)).await;
     if matches!(left, Ok(Ok(files)) if !files.is_empty()) {
         context.reach("dropped_files_outlived_every_node");
     }
@@ -57,7 +58,7 @@ pub(super) async fn drop_before_restart(mut injection: Injection<'_>) -> Result<
 async fn fill(context: &RunContext, partition: &PartitionId) -> Result<()> {
     let (log, stores) = (Arc::new(context.log.clone()), [StoreSpec::new(STORE)]);
     let mut task = context.client.open(partition.task.clone(), log, &stores).await?;
-    for position in 0..FLUSHES {
+    for position in 0..FLUSHES_BEFORE_DROP {
         task.put(Store(0), &position.to_be_bytes(), b"value", Timestamp::ZERO)?;
         task.commit(position).await?;
         task.flush().await?;

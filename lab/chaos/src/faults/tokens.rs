@@ -14,9 +14,10 @@ use tidemark_protocol::wire::{self, request};
 use tidemark_rpc::{CallError, Grpc, Lane, Peers};
 use tokio::process::Command;
 
-use super::{Injection, WAIT};
+use super::Injection;
 use crate::clock::eventually;
-use crate::local_cluster::{NODES, Node};
+use crate::constants::{FAULT_WAIT, NODES};
+use crate::local_cluster::Node;
 use crate::target_locks::Target;
 
 /// Replaces the workers' token or the nodes'. No task may notice, and the old one must stop working.
@@ -33,10 +34,10 @@ pub(super) async fn replace(mut injection: Injection<'_>) -> Result<()> {
 
     // Every node must know a token before it is used, and a stopped one cannot learn of it.
     let all_nodes = || async { context.locks.take((0..NODES).map(Target::Node)) };
-    let nodes = eventually(WAIT, all_nodes).await?;
+    let nodes = eventually(FAULT_WAIT, all_nodes).await?;
     fs::write(&new, injection.token(secrets, &format!("add {name} --right {right}{jobs}")).await?)?;
     for node in &cluster.nodes {
-        eventually(WAIT, || async { Ok(present(secrets, &new, node).await?) }).await?;
+        eventually(FAULT_WAIT, || async { Ok(present(secrets, &new, node).await?) }).await?;
     }
     drop(nodes);
 
@@ -77,6 +78,8 @@ impl Injection<'_> {
 async fn present(secrets: &Secrets, token: &Path, node: &Node) -> Result<(), CallError> {
     let credentials = Credentials { token_file: Some(token.into()), ..secrets.credentials() };
     let peers = Peers::new(Env::system(), Arc::new(Grpc::new(credentials)));
-    peers.call(&node.direct(), Lane::Quick, request::Body::Status(wire::Status {}), WAIT).await?;
+    peers
+        .call(&node.direct(), Lane::Quick, request::Body::Status(wire::Status {}), FAULT_WAIT)
+        .await?;
     Ok(())
 }

@@ -22,6 +22,7 @@ use tidemark_log::LogClient;
 use tidemark_rpc::{Grpc, Peers};
 
 use self::network_interceptor::{DelayedAnswer, DelayedRequest, NetworkInterceptor};
+use crate::constants::EVENT_FLUSH_EVERY;
 use crate::worker_protocol::{
     self, Assignment, Failpoint, WorkerCommand, WorkerConfig, WorkerEvent,
 };
@@ -37,7 +38,6 @@ const COUNTERS: [&str; 6] = [
     "resent_segments",
     "standby_reads",
 ];
-const FLUSH_EVERY: Duration = Duration::from_millis(20);
 
 /// What the parts of a worker share.
 struct Worker {
@@ -152,7 +152,7 @@ impl Worker {
     async fn flush_regularly(self: Arc<Self>, client: Client) {
         let mut told = BTreeMap::new();
         loop {
-            tokio::time::sleep(FLUSH_EVERY).await;
+            tokio::time::sleep(EVENT_FLUSH_EVERY).await;
             for (name, count) in client.metrics() {
                 if COUNTERS.contains(&name) {
                     self.tell(WorkerEvent::Counted(

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -13,10 +12,9 @@ use tidemark_protocol::{Reason, Records};
 use tidemark_rpc::{Broken, CallError, Grpc, Lane, Network, Peers};
 
 use super::Worker;
+use crate::constants::DELIVERY_TIMEOUT;
 use crate::row_encoding::{self, STORES};
 use crate::worker_protocol::{Failpoint, WorkerEvent};
-
-const DELIVERY_LIMIT: Duration = Duration::from_secs(10);
 
 pub(super) struct NetworkInterceptor {
     worker: Arc<Worker>,
@@ -212,7 +210,7 @@ impl DelayedRequest {
     /// Sends it at last, now that a newer owner has opened.
     pub async fn deliver(self, worker: Arc<Worker>, peers: Arc<Peers>) {
         let sent = worker.worker_config.clock.now();
-        let call = || peers.call(&self.address, Lane::Bulk, self.body.clone(), DELIVERY_LIMIT);
+        let call = || peers.call(&self.address, Lane::Bulk, self.body.clone(), DELIVERY_TIMEOUT);
         let Some(reply) = reply_of(&call().await) else { return };
         // The interceptor records a segment by itself, but cannot know that an open is stale.
         if matches!(self.body, request::Body::Open(_)) {

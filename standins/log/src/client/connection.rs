@@ -13,10 +13,9 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 
+use crate::constants::MAX_UNSENT;
 use crate::frame;
 use crate::message::{Answer, Reply, Request};
-
-const MAX_UNSENT: usize = 256;
 
 type Caller = oneshot::Sender<(Answer, Bytes)>;
 

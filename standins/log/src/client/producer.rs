@@ -6,9 +6,8 @@ use tidemark_client::{LogError, Producer};
 use tidemark_protocol::{LogEpoch, Offset, Records, TARGET_MESSAGE_BYTES, TaskId};
 
 use super::{LogClient, unexpected};
+use crate::constants::MAX_BATCHES;
 use crate::message::{Batch, Change, Outcome, Query, Reply, Request, Write};
-
-const MAX_BATCHES: usize = 1024;
 
 pub struct LogProducer {
     client: LogClient,

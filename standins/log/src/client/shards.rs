@@ -12,10 +12,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::connection::Connection;
 use super::unexpected;
+use crate::constants::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::message::{Change, Outcome, Query, Reply, Request, ShardId, ShardList, Write};
-
-const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
 type Identity = (ShardId, Option<ShardList>);
 
@@ -54,7 +52,7 @@ impl Shards {
     ) -> Result<(Reply, Bytes), LogError> {
         let no_address = || LogError::Invalid("no address was given for the log".into());
         let address = &self.shards.get(index).ok_or_else(no_address)?.address;
-        let (deadline, mut pause, mut sends) = (Instant::now() + timeout, FIRST_PAUSE, 0);
+        let (deadline, mut pause, mut sends) = (Instant::now() + timeout, FIRST_BACKOFF, 0);
         loop {
             // A connection can die silently, so leave time to try another.
             let limit = deadline.min(Instant::now() + timeout / 2);
@@ -87,7 +85,7 @@ impl Shards {
                 result => return result,
             }
             sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            pause = MAX_BACKOFF.min(pause * 2);
         }
     }
 

@@ -10,13 +10,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::constants::{GROUP_BYTES, MAX_OBSOLETE_FILES, MAX_WAITING};
 use crate::message::{Answer, Request};
 use crate::wal::Wal;
-
-const MAX_WAITING: usize = 4096;
-/// A group stops growing at this size, or at [`MAX_WAITING`] answers.
-const GROUP_BYTES: usize = 16 << 20;
-const MAX_DEAD_FILES: usize = 1024;
 
 pub enum Command {
     Handle(Request, Bytes, oneshot::Sender<Answer>),
@@ -65,7 +61,7 @@ fn run(
     let (started, mut answers) = (Instant::now(), Vec::new());
     thread::scope(|scope| {
         // Deleting a large file takes long enough to hold up commits.
-        let (dead, obsolete) = std::sync::mpsc::sync_channel(MAX_DEAD_FILES);
+        let (dead, obsolete) = std::sync::mpsc::sync_channel(MAX_OBSOLETE_FILES);
         scope.spawn(move || {
             for path in obsolete {
                 if let Err(error) = std::fs::remove_file(&path) {

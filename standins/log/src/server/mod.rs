@@ -15,11 +15,8 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::group_commit::{Command, GroupCommitter};
+use crate::constants::{MAX_CONNECTIONS, TICK};
 use crate::wal::Wal;
-
-const MAX_CONNECTIONS: usize = 8192;
-/// A transaction may outlive its timeout by two of these.
-const TICK: Duration = Duration::from_millis(100);
 
 /// How one log process runs.
 #[derive(Clone, Debug)]

@@ -11,13 +11,10 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::group_commit::Command;
+use crate::constants::{CONNECTION_BUDGET_BYTES, MAX_READ_BYTES, MAX_UNANSWERED};
 use crate::frame::{self, MAX_REQUEST_BYTES};
-use crate::message::{Answer, MAX_READ_BYTES, Query, Reply, Request};
+use crate::message::{Answer, Query, Reply, Request};
 use crate::wal;
-
-/// A connection is not read while its unanswered requests and their answers may hold this much.
-const BUDGET_BYTES: usize = 64 << 20;
-const MAX_UNANSWERED: usize = 1024;
 
 /// A frame, and the part of the budget that it holds until it is written.
 type Outgoing = (Vec<Bytes>, OwnedSemaphorePermit);
@@ -40,7 +37,8 @@ async fn receive(
     dir: Arc<Path>,
     answers: mpsc::Sender<Outgoing>,
 ) -> io::Result<()> {
-    let (mut reader, budget) = (BufReader::new(reader), Arc::new(Semaphore::new(BUDGET_BYTES)));
+    let (mut reader, budget) =
+        (BufReader::new(reader), Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES)));
     loop {
         let ((id, request), payload) =
             frame::read::<(u64, Request)>(&mut reader, MAX_REQUEST_BYTES).await?;
@@ -48,7 +46,7 @@ async fn receive(
             Request::Query(Query::Read { max_bytes, .. }) => max_bytes.min(MAX_READ_BYTES),
             _ => payload.len(),
         };
-        let cost_bytes = cost_bytes.max(BUDGET_BYTES / MAX_UNANSWERED) as u32;
+        let cost_bytes = cost_bytes.max(CONNECTION_BUDGET_BYTES / MAX_UNANSWERED) as u32;
         let share =
             budget.clone().acquire_many_owned(cost_bytes).await.map_err(io::Error::other)?;
         let (caller, decided) = oneshot::channel();

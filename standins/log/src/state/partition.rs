@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tidemark_protocol::{LogEpoch, Name, Offset};
 
-use crate::message::{Batch, MAX_READ_BYTES, Outcome, Piece, WalPosition};
-
-const MAX_READ_PIECES: usize = 16 << 10;
+use crate::constants::{MAX_READ_BYTES, MAX_READ_PIECES};
+use crate::message::{Batch, Outcome, Piece, WalPosition};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Partition {

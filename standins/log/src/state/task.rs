@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_protocol::{LogEpoch, Name, Offset};
 
 use super::partition::{FileRefCounts, Partition};
+use crate::constants::MAX_STORES;
 use crate::message::{Outcome, Refusal, WalPosition, Write};
-
-const MAX_STORES: usize = 1024;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Task {

@@ -1,17 +1,18 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.FIRST_BACKOFF_MS;
+import static dev.tidemark.client.Constants.MAX_BACKOFF_MS;
+
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Exponential backoff with jitter. */
 public final class Backoff {
-  private static final long FIRST_MS = 4;
-  private static final long LONGEST_MS = 500;
 
-  private long nextMs = FIRST_MS;
+  private long nextMs = FIRST_BACKOFF_MS;
 
   public void pause() {
     pause(nextMs);
-    nextMs = Math.min(2 * nextMs, LONGEST_MS);
+    nextMs = Math.min(2 * nextMs, MAX_BACKOFF_MS);
   }
 
   /** Waits for between half of {@code longestMs} and all of it. */
@@ -24,6 +25,6 @@ public final class Backoff {
   }
 
   void reset() {
-    nextMs = FIRST_MS;
+    nextMs = FIRST_BACKOFF_MS;
   }
 }

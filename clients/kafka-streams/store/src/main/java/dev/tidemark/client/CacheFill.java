@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.FILL_PAGE_ROWS;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidemark.client.Wire.Answer;
 import dev.tidemark.client.Wire.StoreRead;
@@ -9,10 +11,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** One request to fill some cached ranges. All but {@link #await} need the partition's lock. */
 final class CacheFill {
-  /**
-   * A range is read backwards from its newest row, so that a truncated page can still be cached.
-   */
-  private static final int PAGE_ROWS = 1024;
 
   /**
    * The part of a range to fetch. The cached part starts at {@code upTo}, or is empty if that is
@@ -46,7 +44,7 @@ final class CacheFill {
   StoreRead.Builder toWire() {
     var read = StoreRead.newBuilder();
     keys.forEach(span -> read.addKeys(UnsafeByteOperations.unsafeWrap(span.key)));
-    gaps.forEach(gap -> read.addRanges(gap.range().toWire(true, PAGE_ROWS)));
+    gaps.forEach(gap -> read.addRanges(gap.range().toWire(true, FILL_PAGE_ROWS)));
     return read;
   }
 
@@ -110,7 +108,7 @@ final class CacheFill {
     if (sent.isOverdue()) {
       return sent.isOnWrongNode();
     }
-    CallError.await(done, Router.REFRESH_EVERY_NANOS);
+    CallError.await(done, Constants.REFRESH_EVERY_NANOS);
     return false;
   }
 }

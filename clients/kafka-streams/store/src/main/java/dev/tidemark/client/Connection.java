@@ -1,5 +1,8 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.CONNECT_TIMEOUT_MS;
+import static dev.tidemark.client.Constants.WINDOW_BYTES;
+
 import dev.tidemark.client.Wire.Refusal;
 import dev.tidemark.client.Wire.Replies;
 import dev.tidemark.client.Wire.Reply;
@@ -25,8 +28,6 @@ import java.util.concurrent.TimeUnit;
 /** The client side of one gRPC stream. A broken one is replaced, not reconnected. */
 final class Connection extends ClientCall.Listener<Replies> {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
-  private static final int WINDOW_BYTES = 4 << 20;
-  private static final int CONNECT_LIMIT_MS = 2000;
 
   static final MethodDescriptor<Requests, Replies> EXCHANGE =
       MethodDescriptor.newBuilder(
@@ -57,7 +58,7 @@ final class Connection extends ClientCall.Listener<Replies> {
     }
     channel =
         builder
-            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MS)
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             // The shortest that gRPC for Java allows.
             .keepAliveTime(10, TimeUnit.SECONDS)
             .keepAliveTimeout(5, TimeUnit.SECONDS)

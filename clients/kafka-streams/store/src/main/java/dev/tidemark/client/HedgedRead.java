@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.MAX_HEDGE_DELAYS;
+
 import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Router.Route;
 import dev.tidemark.client.Wire.Refusal.Reason;
@@ -17,8 +19,6 @@ import java.util.function.Supplier;
  * first probed, and the read is hedged only if the node sends no reply at all.
  */
 final class HedgedRead {
-  /** A read is hedged after this many hedge delays, even if its node answers probes. */
-  private static final int MAX_HEDGE_DELAYS = 40;
 
   /** Refusals that are final only if they come from the primary. */
   private static final Set<Reason> FINAL_FROM_PRIMARY =
@@ -135,7 +135,7 @@ final class HedgedRead {
     reply.thenAccept(good::complete);
     other.thenAccept(good::complete);
     var decided = CompletableFuture.anyOf(good, CompletableFuture.allOf(reply, other));
-    while (!CallError.await(decided, Router.REFRESH_EVERY_NANOS)) {
+    while (!CallError.await(decided, Constants.REFRESH_EVERY_NANOS)) {
       if (router.route().primary() != route.primary() || (reply.isDone() && second != null)) {
         break;
       }

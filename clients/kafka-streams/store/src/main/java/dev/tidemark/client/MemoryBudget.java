@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.EVICTION_STEPS;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -9,11 +11,6 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /** One worker's memory budget. Tails may take half of it, and caches have the rest. */
 public final class MemoryBudget {
-  /**
-   * CLOCK eviction advances every partition by 1/512 of its ranges a step, to approximate one
-   * clock.
-   */
-  private static final int EVICTION_STEPS = 512;
 
   private final long budgetBytes;
   private final List<Partition> partitions = new CopyOnWriteArrayList<>();

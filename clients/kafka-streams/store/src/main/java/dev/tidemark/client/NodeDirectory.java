@@ -1,5 +1,8 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.LOCATE_STAGGER_MS;
+import static dev.tidemark.client.Constants.LOCATE_TIMEOUT_NANOS;
+
 import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Request;
@@ -29,12 +32,8 @@ import org.slf4j.LoggerFactory;
  * the old one answers with a valid lease.
  */
 final class NodeDirectory {
-  static final long LOCATE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
-
-  /** If a node has not answered a {@code Locate} after this long, the next node is asked too. */
-  private static final long LOCATE_STAGGER_MS = 50;
 
   /** Since when only a node of another cluster has answered. */
   private record Stranded(long sinceNanos, String address) {}
@@ -84,7 +83,7 @@ final class NodeDirectory {
 
   /** Asks one node where a task lives. */
   CompletableFuture<Route> ask(Node node, Locate task) {
-    var reply = node.call(Lane.QUICK, Request.newBuilder().setLocate(task), LOCATE_LIMIT_NANOS);
+    var reply = node.call(Lane.QUICK, Request.newBuilder().setLocate(task), LOCATE_TIMEOUT_NANOS);
     return reply.thenApply(body -> accept(0, node, body.getRoute()));
   }
 
@@ -175,7 +174,7 @@ final class NodeDirectory {
         return;
       }
       var seed = foreignSeeds.get(index);
-      seed.callAnyCluster(Lane.QUICK, Request.newBuilder().setLocate(task), LOCATE_LIMIT_NANOS)
+      seed.callAnyCluster(Lane.QUICK, Request.newBuilder().setLocate(task), LOCATE_TIMEOUT_NANOS)
           .thenAccept(reply -> changeCluster(seed, reply.getRoute()))
           .whenComplete((none, thrown) -> trySeeds(index + 1, failure));
     }

@@ -1,5 +1,8 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+import static dev.tidemark.client.Constants.MIN_PAGES;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -11,11 +14,6 @@ import java.util.TreeMap;
  * keeps a page valid. Its rows are copies, so any page may be evicted. No I/O.
  */
 final class PageCache {
-  /** The largest page that is read. One that writes have grown to twice this is dropped. */
-  static final int MAX_ROWS = 4096;
-
-  /** Kept beyond the limit: a scan's page, the one before it, and two that were read ahead. */
-  private static final int MIN_PAGES = 4;
 
   /** All the rows of a range, in rising order. Some may have expired. */
   record Slice(Range range, List<Row> rows) {
@@ -107,7 +105,7 @@ final class PageCache {
       sizeBytes -= page.rows.sizeBytes;
       page.rows.put(row);
       sizeBytes += page.rows.sizeBytes;
-      if (page.rows.count > 2 * MAX_ROWS) {
+      if (page.rows.count > 2 * MAX_PAGE_ROWS) {
         remove(page);
       }
     }

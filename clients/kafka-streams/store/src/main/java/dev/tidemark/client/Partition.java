@@ -1,5 +1,8 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.PAGES_SHARE;
+import static dev.tidemark.client.Constants.SAMPLED_ROWS;
+
 import com.google.protobuf.ByteString;
 import dev.tidemark.client.Tail.Segment;
 import dev.tidemark.client.Wire.Description;
@@ -18,11 +21,6 @@ import java.util.function.BooleanSupplier;
  */
 public final class Partition implements AutoCloseable {
   private static final Overlay.Sealed NO_ROWS = new Overlay.Sealed(0, List.of(), 0);
-
-  private static final int SAMPLED_ROWS = 4096;
-
-  /** A partition's page cache takes at most 1/8 of the worker's memory. */
-  private static final int PAGES_SHARE = 8;
 
   /** The partition's progress in its changelog. */
   public record Offsets(long committed, long applied, long durable, long floor) {}

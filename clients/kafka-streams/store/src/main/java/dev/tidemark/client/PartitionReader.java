@@ -1,5 +1,11 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.FIRST_PREFETCH_KEYS;
+import static dev.tidemark.client.Constants.MAX_PREFETCH_KEYS;
+import static dev.tidemark.client.Constants.MAX_QUICK_ROWS;
+import static dev.tidemark.client.Constants.RANGE_SHARE;
+import static dev.tidemark.client.Constants.READ_ATTEMPT_NANOS;
+
 import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.PageCache.Slice;
 import dev.tidemark.client.Wire.Answer;
@@ -11,27 +17,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** The read path of one partition: the overlay and the caches first, and then a node. */
 final class PartitionReader {
-  /** After this long a request is sent again, to the task's current nodes. */
-  private static final long ATTEMPT_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /**
-   * A prefetch is split into requests of growing size, so that the first record need not wait for
-   * the last.
-   */
-  private static final int FIRST_PIECE = 32;
-
-  private static final int LAST_PIECE = 256;
-
-  /** A cached range stops growing backwards at 1/32 of the worker's memory. */
-  private static final int RANGE_SHARE = 32;
-
-  /** Larger pages use the bulk connection, so that they do not delay small reads. */
-  private static final int MAX_QUICK_ROWS = 256;
 
   private final Partition owner;
   private final Overlay overlay;
@@ -197,7 +186,7 @@ final class PartitionReader {
     }
     var slice = new Slice(range, overlay.layOver(range, stored));
     slice.rows().removeIf(row -> row.value == null);
-    overlay.pages.add(slice.first(PageCache.MAX_ROWS, reverse));
+    overlay.pages.add(slice.first(Constants.MAX_PAGE_ROWS, reverse));
     owner.report();
     return slice;
   }
@@ -247,7 +236,7 @@ final class PartitionReader {
         var reply =
             owner.router.retryFor(
                 owner.client.config.timeout(),
-                left -> hedge(lane, read, Math.min(left, ATTEMPT_LIMIT_NANOS)).answer());
+                left -> hedge(lane, read, Math.min(left, READ_ATTEMPT_NANOS)).answer());
         synchronized (owner) {
           var answer = current(reply);
           if (answer != null) {
@@ -290,7 +279,7 @@ final class PartitionReader {
   }
 
   void prefetch(List<byte[]> starts, boolean secondaries) {
-    for (int next = 0, piece = FIRST_PIECE; next < starts.size(); ) {
+    for (int next = 0, piece = FIRST_PREFETCH_KEYS; next < starts.size(); ) {
       var fetch = new CacheFill();
       synchronized (owner) {
         for (; next < starts.size() && fetch.size() < piece; next++) {
@@ -309,14 +298,14 @@ final class PartitionReader {
         counters.prefetches.add(fetch.size());
         send(fetch);
       }
-      piece = Math.min(2 * piece, LAST_PIECE);
+      piece = Math.min(2 * piece, MAX_PREFETCH_KEYS);
     }
   }
 
   /** A prefetch is tried once. If it fails, the reads ask for themselves. */
   private void send(CacheFill fetch) {
     try {
-      fetch.hedge = hedge(Lane.QUICK, fetch.toWire(), ATTEMPT_LIMIT_NANOS);
+      fetch.hedge = hedge(Lane.QUICK, fetch.toWire(), READ_ATTEMPT_NANOS);
       fetch.hedge.reply.whenComplete((reply, thrown) -> finish(fetch, reply));
     } catch (CallError | Failure e) {
       finish(fetch, null);

@@ -1,16 +1,13 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.FIRST_READ_AHEAD_ROWS;
+import static dev.tidemark.client.Constants.READ_AHEAD_AFTER_MISSES;
+
 /**
  * Sequential read-ahead, for a job that collects keys in a scan and then reads or deletes them in
  * that order, when their pages have left memory. It is off until the partition has been scanned.
  */
 final class ReadAhead {
-  /**
-   * Read-ahead starts after this many monotonic misses. Random keys do that once in 181,440 times.
-   */
-  private static final int MIN_STEPS = 8;
-
-  private static final int FIRST_PAGE_ROWS = 256;
 
   private boolean enabled;
   private Prefix lastMiss;
@@ -38,11 +35,12 @@ final class ReadAhead {
     int step = lastMiss == null ? 0 : Integer.signum(prefix.compareTo(lastMiss));
     lastMiss = new Prefix(prefix);
     steps = step * steps > 0 ? steps + step : step;
-    if (Math.abs(steps) < MIN_STEPS) {
+    if (Math.abs(steps) < READ_AHEAD_AFTER_MISSES) {
       pageRows = 0;
     } else {
       pageRows =
-          Math.max(FIRST_PAGE_ROWS, wasUsed ? Math.min(4 * pageRows, PageCache.MAX_ROWS) : 0);
+          Math.max(
+              FIRST_READ_AHEAD_ROWS, wasUsed ? Math.min(4 * pageRows, Constants.MAX_PAGE_ROWS) : 0);
     }
     wasUsed = false;
     return pageRows;

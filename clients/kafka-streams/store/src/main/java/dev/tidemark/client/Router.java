@@ -1,5 +1,8 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.PROBE_PAUSE_MS;
+import static dev.tidemark.client.Constants.REFRESH_EVERY_NANOS;
+
 import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Refusal.Reason;
@@ -11,11 +14,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Finds one task's primary, and follows it when it moves. */
 final class Router {
-  /** While a primary leaves a request unanswered, the route is refreshed this often. */
-  static final long REFRESH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-  /** The pause before a node that failed a probe is probed again. */
-  private static final long PROBE_PAUSE_MS = 200;
 
   /** Either node may be null. */
   record Route(Node primary, Node standby, long cluster, long version) {}
@@ -85,7 +83,7 @@ final class Router {
     var known = route;
     if (known.primary != null && (known.cluster != nodes.cluster() || version > known.version)) {
       var learned = nodes.ask(known.primary, task).thenAccept(this::learn);
-      CallError.await(learned, NodeDirectory.LOCATE_LIMIT_NANOS);
+      CallError.await(learned, Constants.LOCATE_TIMEOUT_NANOS);
     }
   }
 
@@ -151,7 +149,7 @@ final class Router {
     }
     backoff.pause();
     if (reason != Reason.BUSY && reason != Reason.WRONG_OFFSET) {
-      CallError.await(refresh(), NodeDirectory.LOCATE_LIMIT_NANOS);
+      CallError.await(refresh(), Constants.LOCATE_TIMEOUT_NANOS);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.FIRST_SCAN_ROWS;
+
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -11,7 +13,6 @@ import java.util.TreeMap;
  * <p>It does not show what its own thread writes while it is open. It may show what others write.
  */
 final class ScanCursor implements RowIterator {
-  private static final int FIRST_PAGE_ROWS = 64;
 
   private final Partition owner;
   private final boolean reverse;
@@ -25,7 +26,7 @@ final class ScanCursor implements RowIterator {
   private volatile Range unread;
 
   private Iterator<Row> page = Collections.emptyIterator();
-  private int pageRows = FIRST_PAGE_ROWS;
+  private int pageRows = FIRST_SCAN_ROWS;
 
   ScanCursor(Partition owner, Range range, boolean reverse) {
     this.owner = owner;
@@ -52,7 +53,7 @@ final class ScanCursor implements RowIterator {
   public boolean hasNext() {
     while (!page.hasNext() && unread != null) {
       page = owner.reader.scan(unread, reverse, pageRows, this::takePage).iterator();
-      pageRows = Math.min(4 * pageRows, PageCache.MAX_ROWS);
+      pageRows = Math.min(4 * pageRows, Constants.MAX_PAGE_ROWS);
     }
     if (unread == null) {
       owner.cursors.remove(this);

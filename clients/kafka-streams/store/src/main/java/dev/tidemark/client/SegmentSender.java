@@ -1,5 +1,10 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.BUSY_PAUSE_MS;
+import static dev.tidemark.client.Constants.SEND_TIMEOUT_NANOS;
+import static dev.tidemark.client.Constants.WATCH_AFTER_NANOS;
+import static dev.tidemark.client.Constants.WATCH_WAIT_MS;
+
 import com.google.protobuf.ByteString;
 import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Tail.Outgoing;
@@ -20,18 +25,6 @@ import org.slf4j.LoggerFactory;
 /** Sends one partition's tail to its primary, until the partition fails or is closed. */
 final class SegmentSender implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentSender.class);
-
-  /**
-   * A {@code Watch} is sent only after this much idle time: replies to segments carry the floor
-   * too.
-   */
-  private static final long WATCH_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /** A busy primary has room again once a flush has ended, which takes two requests to storage. */
-  private static final long BUSY_PAUSE_MS = 100;
-
-  private static final int WATCH_WAIT_MS = 3000;
-  private static final long CALL_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final Partition owner;
   private final Tail tail;
@@ -128,8 +121,8 @@ final class SegmentSender implements Runnable {
     }
     watch.setPartition(owner.id).setEpoch(owner.epoch).setWaitMs(WATCH_WAIT_MS);
     backlog(watch.getApplied()).ifPresent(watch::setBacklog);
-    var primary = router.primary(CALL_LIMIT_NANOS);
-    var reply = primary.call(Lane.BULK, Request.newBuilder().setWatch(watch), CALL_LIMIT_NANOS);
+    var primary = router.primary(SEND_TIMEOUT_NANOS);
+    var reply = primary.call(Lane.BULK, Request.newBuilder().setWatch(watch), SEND_TIMEOUT_NANOS);
     var either = CompletableFuture.anyOf(reply, work);
     router.await(either, primary, TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS));
     return reply.cancel(false) ? null : CallError.outcome(reply);
@@ -165,7 +158,7 @@ final class SegmentSender implements Runnable {
       if (index > 0 || !last) {
         append.setPart(part.setIndex(index).setLast(last));
       }
-      var reply = router.call(Request.newBuilder().setAppend(append), CALL_LIMIT_NANOS);
+      var reply = router.call(Request.newBuilder().setAppend(append), SEND_TIMEOUT_NANOS);
       if (last) {
         return reply;
       }

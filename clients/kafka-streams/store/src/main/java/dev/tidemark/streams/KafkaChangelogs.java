@@ -1,5 +1,7 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.POLL_TIMEOUT;
+
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import java.time.Duration;
@@ -34,7 +36,6 @@ import org.apache.kafka.streams.KafkaClientSupplier;
  * Reads changelogs from a real Kafka cluster, through an admin client and a consumer of its own.
  */
 final class KafkaChangelogs implements Changelogs {
-  private static final Duration POLL = Duration.ofMillis(100);
 
   private final String job;
 
@@ -121,7 +122,7 @@ final class KafkaChangelogs implements Changelogs {
       consumer.assign(List.of(changelog));
       consumer.seek(changelog, from);
       for (long end = System.nanoTime() + timeout.toNanos(); System.nanoTime() - end < 0; ) {
-        var records = consumer.poll(POLL).records(changelog);
+        var records = consumer.poll(POLL_TIMEOUT).records(changelog);
         long position = Math.min(consumer.position(changelog), until);
         if (position > from) {
           return new Batch(records.stream().filter(r -> r.offset() < until).toList(), position);

@@ -1,12 +1,18 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.JUDGE_AFTER_KEYS;
+import static dev.tidemark.streams.Constants.MAX_CANDIDATE_RULES;
+import static dev.tidemark.streams.Constants.MAX_RULES;
+import static dev.tidemark.streams.Constants.MISSES_TO_ADOPT_RULE;
+import static dev.tidemark.streams.Constants.RELEARN_AFTER_NANOS;
+import static dev.tidemark.streams.Constants.WORTHWHILE_ONE_IN;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -17,19 +23,6 @@ import org.apache.kafka.streams.processor.StateStoreContext;
  * It learns only from cache misses, and only on the stream thread.
  */
 final class Prefetcher {
-  /** A rule other than the record's key is adopted once it would have avoided this many misses. */
-  private static final int VOTES = 8;
-
-  private static final int MAX_CANDIDATES = 256;
-  private static final int MAX_RULES = 4;
-
-  /**
-   * Prefetching pays if one key in 32 is then read: a miss costs as much as dozens of batched keys.
-   */
-  private static final int WORTHWHILE_ONE_IN = 32;
-
-  private static final int JUDGE_AFTER = 16_384;
-  private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final StoreOwnership ownership;
   private final StoreSpec spec;
@@ -84,12 +77,12 @@ final class Prefetcher {
       prefetch(records, known);
       return;
     }
-    if (votes.size() > MAX_CANDIDATES) {
+    if (votes.size() > MAX_CANDIDATE_RULES) {
       votes.clear();
     }
     for (var rule : KeyExtractionRule.explaining(record, key)) {
       if (rule instanceof KeyExtractionRule.WholeKey
-          || votes.merge(rule, 1, Integer::sum) >= VOTES) {
+          || votes.merge(rule, 1, Integer::sum) >= MISSES_TO_ADOPT_RULE) {
         votes.clear();
         if (known.size() == MAX_RULES) {
           known.remove(0);
@@ -113,13 +106,13 @@ final class Prefetcher {
   /** Drops the rules if too few prefetched keys are read, as behind a selective filter. */
   private void judge() {
     long prefetches = ownership.counters.prefetches.sum() - judgedPrefetches;
-    if (prefetches >= JUDGE_AFTER) {
+    if (prefetches >= JUDGE_AFTER_KEYS) {
       long uses = ownership.counters.usedPrefetches.sum() - judgedUses;
       judgedPrefetches += prefetches;
       judgedUses += uses;
       if (uses * WORTHWHILE_ONE_IN < prefetches) {
         rules.clear();
-        restUntil = System.nanoTime() + REST_NANOS;
+        restUntil = System.nanoTime() + RELEARN_AFTER_NANOS;
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.POLLS_KEPT;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,14 +14,12 @@ import org.apache.kafka.streams.processor.api.RecordMetadata;
  * One thread's last four polls. Streams tells a store the offset of its input, but not the bytes.
  */
 final class RecentPolls {
-  /** Streams has processed a poll's records long before this many more have come. */
-  private static final int KEPT = 4;
 
   private final Deque<ConsumerRecords<byte[], byte[]>> polls = new ArrayDeque<>();
 
   void add(ConsumerRecords<byte[], byte[]> records) {
     polls.add(records);
-    if (polls.size() > KEPT) {
+    if (polls.size() > POLLS_KEPT) {
       polls.remove();
     }
   }

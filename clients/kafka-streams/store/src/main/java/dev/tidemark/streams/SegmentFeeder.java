@@ -1,5 +1,9 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.QUIET_NANOS;
+import static dev.tidemark.streams.Constants.RENEWALS_PER_CHECKPOINT;
+import static dev.tidemark.streams.Constants.SHORTEST_RENEWAL_MS;
+
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Partition;
@@ -9,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -22,15 +25,6 @@ import org.apache.kafka.common.TopicPartition;
  * producer write between ours, so any gap in our offsets is first verified against the log.
  */
 final class SegmentFeeder {
-  /**
-   * A transaction marker goes with the next segment, or in an empty one after this much idle time.
-   */
-  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A checkpoint is renewed 100 times within its validity, but at most once a second. */
-  private static final int RENEWALS_PER_CHECKPOINT = 100;
-
-  private static final long SHORTEST_RENEWAL_MS = 1000;
 
   /** Offsets that the segment which starts at {@code segment} covers, but has no records for. */
   private record Gap(long segment, long from, long until) {}

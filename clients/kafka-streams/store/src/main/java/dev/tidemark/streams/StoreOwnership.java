@@ -1,5 +1,8 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.DRAIN_WAIT;
+import static dev.tidemark.streams.Constants.OPEN_WAIT;
+
 import dev.tidemark.client.Client;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
@@ -25,13 +28,6 @@ import org.apache.kafka.streams.processor.internals.Task.TaskType;
  * task is active. Streams turns a standby into an active task and back without telling its stores.
  */
 final class StoreOwnership {
-  /**
-   * How long Streams' thread waits for an open. Then it goes on polling, and Streams asks again.
-   */
-  private static final Duration OPEN_WAIT = Duration.ofSeconds(5);
-
-  /** How long a close waits for the tail to be sent, which shortens the next owner's replay. */
-  private static final Duration DRAIN_WAIT = Duration.ofMillis(200);
 
   final ThreadContext threadContext;
   final TopicPartition changelog;

@@ -1,5 +1,7 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
+
 import dev.tidemark.client.Backoff;
 import dev.tidemark.client.Failure;
 import java.util.HashMap;
@@ -7,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Callback;
@@ -25,8 +26,6 @@ import org.slf4j.LoggerFactory;
 final class ThreadContext {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadContext.class);
   private static final ThreadLocal<ThreadContext> CURRENT = new ThreadLocal<>();
-
-  private static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   final WorkerContext worker;
   final RecentPolls polls = new RecentPolls();

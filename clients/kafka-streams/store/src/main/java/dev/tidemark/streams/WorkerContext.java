@@ -1,5 +1,7 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.VERIFY_EVERY_MS;
+
 import dev.tidemark.client.Client;
 import dev.tidemark.client.Failure;
 import java.util.Set;
@@ -14,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /** What all the stores of one Streams instance share. */
 final class WorkerContext implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerContext.class);
-  private static final long VERIFY_EVERY_MS = 100;
 
   final Client client;
   final Changelogs log;

@@ -1,0 +1,66 @@
+package dev.tidemark.streams;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** The stores' tunable choices. What a user can set is in {@link TidemarkConfig}. */
+final class Constants {
+  // Ownership
+
+  /**
+   * How long Streams' thread waits for an open. Then it goes on polling, and Streams asks again.
+   */
+  static final Duration OPEN_WAIT = Duration.ofSeconds(5);
+
+  /** How long a close waits for the tail to be sent, which shortens the next owner's replay. */
+  static final Duration DRAIN_WAIT = Duration.ofMillis(200);
+
+  /** A thread warns of full tails at most this often. */
+  static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  // The changelog
+
+  /** How often gaps in the offsets are verified. Segments wait for that. */
+  static final long VERIFY_EVERY_MS = 100;
+
+  /** For one poll of our own consumer. */
+  static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  /**
+   * A transaction marker goes with the next segment, or in an empty one after this much idle time.
+   */
+  static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How often a checkpoint is renewed within its validity. */
+  static final int RENEWALS_PER_CHECKPOINT = 100;
+
+  /** The least time between two renewals. */
+  static final long SHORTEST_RENEWAL_MS = 1000;
+
+  // Prefetch
+
+  /** Streams has processed a poll's records long before this many more have come. */
+  static final int POLLS_KEPT = 4;
+
+  /** A rule other than the record's key is adopted once it would have avoided this many misses. */
+  static final int MISSES_TO_ADOPT_RULE = 8;
+
+  /** The rules of one store whose avoided misses are counted. */
+  static final int MAX_CANDIDATE_RULES = 256;
+
+  /** The rules of one store that are in use. */
+  static final int MAX_RULES = 4;
+
+  /**
+   * Prefetching pays if one key in 32 is then read: a miss costs as much as dozens of batched keys.
+   */
+  static final int WORTHWHILE_ONE_IN = 32;
+
+  /** That share is checked after this many prefetched keys. */
+  static final int JUDGE_AFTER_KEYS = 16_384;
+
+  /** How long no rule is learned after a store's rules were dropped. */
+  static final long RELEARN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private Constants() {}
+}

@@ -1,0 +1,58 @@
+//! The tunable choices of a chaos run. What a user can set is in `Options`.
+
+use std::time::Duration;
+
+// The cluster
+
+/// A primary, a standby, and one more to take over from either.
+pub(crate) const NODES: usize = 3;
+/// Half the default, so that takeovers fit in short faults.
+pub(crate) const LEASE: Duration = Duration::from_secs(2);
+/// Worker processes.
+pub(crate) const WORKERS: usize = 4;
+/// The most runs that a tree is promised to have.
+pub(crate) const MAX_RUNS: u32 = 12;
+/// For a call that the run itself makes to a node.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+// Faults
+
+/// A fault whose target is locked, or that has no effect, is retried for this long.
+pub(crate) const FAULT_RETRY_FOR: Duration = Duration::from_secs(8);
+/// The pause between those attempts.
+pub(crate) const FAULT_RETRY_AFTER: Duration = Duration::from_millis(500);
+/// How long a fault waits for something that another fault may be preventing.
+pub(crate) const FAULT_WAIT: Duration = Duration::from_secs(12);
+/// Long enough for a request that is on its way to arrive.
+pub(crate) const REQUEST_IN_FLIGHT: Duration = Duration::from_millis(200);
+/// Time for the dead nodes' last requests to pass through their links.
+pub(crate) const REQUESTS_LAND: Duration = Duration::from_millis(500);
+/// Objects in flight while a bucket is copied.
+pub(crate) const COPIES_AT_ONCE: usize = 16;
+/// Six flush ages make a task idle, plus one for its tail to be flushed, and one to spare.
+pub(crate) const IDLE_AFTER: Duration = Duration::from_secs(16);
+/// The pause before a step of a restore is tried again.
+pub(crate) const RESTORE_RETRY_AFTER: Duration = Duration::from_millis(50);
+/// So that the store that is dropped has several files.
+pub(crate) const FLUSHES_BEFORE_DROP: u64 = 3;
+/// For a request that a failpoint has delayed, once it is sent.
+pub(crate) const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+// Recording the history
+
+/// How often the observer reads the log.
+pub(crate) const FOLLOW_EVERY: Duration = Duration::from_millis(100);
+/// The most that it reads of a partition in one request.
+pub(crate) const FOLLOW_BYTES: usize = 1 << 20;
+/// The pause between external reads of a task.
+pub(crate) const READ_EVERY: Duration = Duration::from_millis(25);
+/// How long an external read waits for its offset.
+pub(crate) const READ_WAIT: Duration = Duration::from_millis(500);
+/// How often a worker writes its buffered events to its pipe.
+pub(crate) const EVENT_FLUSH_EVERY: Duration = Duration::from_millis(20);
+/// Only a dead worker's queue of commands grows this long.
+pub(crate) const MAX_COMMANDS: usize = 4096;
+/// The checker may be this many batches behind before workers wait for it.
+pub(crate) const MAX_UNCHECKED_BATCHES: usize = 1024;
+/// How often the run logs how much it has checked.
+pub(crate) const PROGRESS_EVERY_US: u64 = 10_000_000;
