@@ -41,6 +41,14 @@ A member that answers with a running lease always wins over the seed. One withou
 from storage while the others have been replaced. The price is that a copy's node at a seed's address takes the clients
 if the original is wholly down or has lost its storage. We found no way round that, and the documents warn of it.
 
+## An older placement
+
+A lease that is ahead of the placement stops all planning, since its member may act on a placement that the planner has not seen. After a
+restore of the bucket that lasted for ever, even with every such lease revoked. Now the planner resets the placement once each lease is either
+revoked or answers its challenge. It could have gone on at a higher version and saved one lease. But `reset-placement` revokes without waiting,
+so a revoked lease may still run. And it does not call that command's code to revoke: a planner that was paused half way would revoke the next
+cluster's members.
+
 ## The cost
 
 In the virtual time of `crates/cluster`, with a lease of 4 s and 20 to 200 ms a request:

@@ -45,6 +45,19 @@ To raise the incarnation would have told a drop that is sent again that it was d
 restore leaves them alone. And a tombstone refuses its own log epoch, which would have locked out an owner whose first open was cut short.
 
 A claim does not wait for the fence. Its generation is written with its first swap or sweep, so a takeover makes no burst of PUTs.
+If that swap publishes a file, the fence goes first. Side by side, a crash could leave the manifest written and the fence not, and after a
+restore the generation came again. 12,000 seeds never met that; a directed test does.
+
+## What a second check found
+
+| found | cause | now |
+| --- | --- | --- |
+| `drop` reported success and dropped nothing. | A primary learned of a restore at its next write, and one with a tombstone never writes. | An operator's `Describe` has it read the manifest first. To poll would have cost every idle partition. |
+| A manifest named missing files, which `verify` counted as sound. | They were a hot set's, which it did not read. | It reads them. The primary drops a hot set that it, or an orphan scan, finds lost. |
+| `status` asked for a rebuild after the repair. | A node remembered a corrupt object for 15 minutes. | `verify` clears that. Only a partition's replicas report it, since only they hear of the repair. |
+
+The simulation's oracle had excused too much for the rest of a run. Now it excuses only what a node had decided before the restore: a delete whose
+task read the manifest earlier, and the offsets and epochs of a primary that claimed earlier.
 
 ## What is left
 

@@ -105,6 +105,14 @@ impl ManifestWriter {
         let bytes = next.to_manifest().encode(&io.paths.partition, io.resources.env.random());
         *etag = EtagState::InDoubt;
         let pending = PendingFiles::new(&base, &next);
+        // A generation is in the fence before it publishes a file, so no restore brings it back. Only a
+        // claim's first flush waits for that.
+        if !next.files_not_in(&base).is_empty() {
+            let mut fence = self.fence.lock().await;
+            if fence.stored.generation < self.generation {
+                fence.save(&next).await?;
+            }
+        }
         let attempt = || async {
             let swap = storage.swap(&io.paths.manifest, expected.as_ref(), bytes.clone());
             swap.await.map_err(|error| Error::Unavailable(error.to_string()))

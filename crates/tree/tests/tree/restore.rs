@@ -1,5 +1,7 @@
 //! An older manifest is put back in storage.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_protocol::{Direction, Epoch, KeyRange, LogEpoch, Prefix, Settings, Timestamp};
 use tidemark_storage::Bucket;
@@ -148,4 +150,19 @@ async fn the_files_that_a_restored_manifest_names_are_not_deleted() {
         let rows = all_rows(&world.node(&Config::default(), None).refresh().await).await;
         assert_eq!(rows.map(|rows| rows.len()), Ok::<_, Error>(5));
     }
+}
+
+/// The primary dies while its write of the fence keeps failing.
+#[tokio::test(start_paused = true)]
+async fn a_generation_that_has_published_a_file_does_not_come_again() {
+    let world = World::new(1);
+    write(&node(&world).claim().await, "saved").await;
+    let (saved, dying) = (world.read(MANIFEST).await, node(&world));
+    dying.link.state.lock().locked.insert(FENCE.into());
+    let old = dying.claim().await;
+    assert!(world.env.timeout(Duration::from_secs(5), write(&old, "lost")).await.is_err());
+    dying.set_down(true);
+    let has_published = node(&world).refresh().await.runs() > 1;
+    world.write(MANIFEST, saved).await;
+    assert!(!has_published || node(&world).claim().await.generation() > old.generation());
 }

@@ -110,7 +110,7 @@ pub struct LinkState {
     pub is_down: bool,
     /// This many more requests never have an answer.
     pub hanging: u64,
-    /// Objects that cannot be deleted.
+    /// Objects that cannot be written or deleted.
     pub locked: BTreeSet<String>,
 }
 
@@ -146,6 +146,9 @@ impl Bucket for Link {
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
         self.send().await?;
+        if self.state.lock().locked.contains(path) {
+            return Err(Error::Unavailable("locked".into()));
+        }
         self.answer(self.cloud.put(path, bytes, condition).await)
     }
 
