@@ -1,7 +1,7 @@
 //! Times the replay of a long log into one empty partition, and a bulk load of another, with object
 //! storage as slow as S3. Other tasks read from the same nodes meanwhile.
 //!
-//! `cargo run --release --example replay_rate target/release/tidemark [TAIL_SIZE]...`
+//! `cargo run --profile optimized --example replay_rate target/optimized/tidemark [TAIL_SIZE]...`
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};

@@ -1,6 +1,6 @@
 //! CPU for each small call, caller and server together: unary gRPC against the batched stream.
 //!
-//! `cargo run --release -p tidemark-rpc --example call_cost`
+//! `cargo run --profile optimized -p tidemark-rpc --example call_cost`
 
 use std::sync::Arc;
 use std::time::Duration;

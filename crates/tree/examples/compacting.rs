@@ -1,7 +1,7 @@
 //! What the compaction policy costs under uneven traffic, in real trees with a bucket
 //! in memory.
 //!
-//! `cargo run --release -p tidemark-tree --example compacting -- FLUSHES_HELD ROWS_PER_FLUSH`
+//! `cargo run --profile optimized -p tidemark-tree --example compacting -- FLUSHES_HELD ROWS_PER_FLUSH`
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! The CPU that one tree takes for each row, on one thread and a bucket in memory.
 //!
-//! `cargo run --release -p tidemark-tree --example speed`
+//! `cargo run --profile optimized -p tidemark-tree --example speed`
 #![expect(clippy::disallowed_methods, reason = "this measures real time")]
 
 use std::sync::Arc;

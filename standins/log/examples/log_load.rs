@@ -1,5 +1,5 @@
 //! Offers running log processes 6,000 commits a second of 50 KB each, while readers check and trim
-//! all of it: `cargo run --release -p tidemark-log --example log_load -- ADDR...`
+//! all of it: `cargo run --profile optimized -p tidemark-log --example log_load -- ADDR...`
 
 use std::time::Duration;
 

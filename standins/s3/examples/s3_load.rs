@@ -1,6 +1,6 @@
 //! Measures what a running `tidemark s3` carries, through the store's own client.
 //!
-//! `cargo run --release -p tidemark-s3 --example s3_load -- ADDRESS PID`
+//! `cargo run --profile optimized -p tidemark-s3 --example s3_load -- ADDRESS PID`
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
