@@ -122,7 +122,7 @@ impl World {
     pub async fn json(&self, args: &str) -> Vec<Value> {
         let args = self.spec("", &format!("{args} --json")).args;
         let printed = Command::new(BINARY).args(args).output().await.unwrap().stdout;
-        text(&printed).lines().map(|line| line.parse().expect(line)).collect()
+        String::from_utf8_lossy(&printed).lines().map(|line| line.parse().expect(line)).collect()
     }
 
     pub async fn succeed(&self, args: &str, saying: &str) {
@@ -188,8 +188,9 @@ async fn keys(dir: &TempDir) -> PathBuf {
     dir.path().join("broker.p12")
 }
 
+/// Different bytes give different text, so that binary keys stay distinct in [`Rows`].
 fn text(bytes: &[u8]) -> String {
-    String::from_utf8_lossy(bytes).into()
+    bytes.escape_ascii().to_string()
 }
 
 pub fn now_ms() -> i64 {
