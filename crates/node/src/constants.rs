@@ -112,7 +112,7 @@ pub(crate) const MISS_MEMORY_DIVISOR: u64 = 4;
 /// in their grace period.
 pub(crate) const LARGE_MULTI_GET_LOOKUPS: usize = 48;
 /// Start permits for each lookup: normally, and once misses fill half of the limit.
-pub(crate) const START_PERMITS_PER_LOOKUP: [u32; 2] = [2, 8];
+pub(crate) const START_PERMITS_PER_LOOKUP: [u64; 2] = [2, 8];
 
 // Pinned views
 

@@ -8,7 +8,7 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use tidemark_env::Env;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tidemark_limits::{BytePermit, ByteSemaphore};
 
 use crate::constants::{
     LARGE_MULTI_GET_LOOKUPS, MAX_MISS_GRACES, MISS_GRACE, MISS_MEMORY_DIVISOR,
@@ -16,22 +16,16 @@ use crate::constants::{
 };
 
 pub(crate) struct MissLimiter {
-    /// A permit for each lookup that waits beyond its grace period.
-    misses: Semaphore,
+    /// The memory of lookups that wait beyond their grace period.
+    misses: ByteSemaphore,
     /// Taken by a large multi-get until it ends or gets its miss permits.
-    starts: Semaphore,
-    limit: u32,
+    starts: ByteSemaphore,
 }
 
 impl MissLimiter {
     pub fn new(memory_bytes: u64) -> Self {
-        let limit =
-            (memory_bytes / MISS_MEMORY_DIVISOR / WAITING_LOOKUP_BYTES).clamp(1, 1 << 24) as u32;
-        Self {
-            misses: Semaphore::new(limit as usize),
-            starts: Semaphore::new(limit as usize),
-            limit,
-        }
+        let limit = || ByteSemaphore::new(memory_bytes / MISS_MEMORY_DIVISOR, WAITING_LOOKUP_BYTES);
+        Self { misses: limit(), starts: limit() }
     }
 
     /// Runs `count` lookups, or returns `None` if they miss while the limit is reached.
@@ -42,9 +36,9 @@ impl MissLimiter {
         disk_is_busy: impl Fn() -> bool,
         lookups: F,
     ) -> Option<F::Output> {
-        let mut lookups = pin!(lookups);
-        let start =
-            if count < LARGE_MULTI_GET_LOOKUPS { None } else { self.start_permits(count).await };
+        let (mut lookups, bytes) = (pin!(lookups), count as u64 * WAITING_LOOKUP_BYTES);
+        let is_large = count >= LARGE_MULTI_GET_LOOKUPS;
+        let start = if is_large { Some(self.start_permits(bytes).await) } else { None };
         if let Some(found) = lookups.as_mut().now_or_never() {
             return Some(found);
         }
@@ -56,20 +50,24 @@ impl MissLimiter {
                 break;
             }
         }
-        let _misses = self.misses.try_acquire_many(self.limit.min(count as u32)).ok()?;
+        let _misses = self.misses.try_acquire(bytes.min(self.misses.capacity_bytes()))?;
         drop(start);
         Some(lookups.await)
     }
 
-    async fn start_permits(&self, count: usize) -> Option<SemaphorePermit<'_>> {
-        let is_half_full = self.misses.available_permits() < self.limit as usize / 2;
-        let permits = count as u32 * START_PERMITS_PER_LOOKUP[usize::from(is_half_full)];
-        self.starts.acquire_many(permits.min(self.limit)).await.ok()
+    async fn start_permits(&self, bytes: u64) -> BytePermit {
+        let capacity_bytes = self.starts.capacity_bytes();
+        let is_half_full =
+            self.misses.available_bytes() + WAITING_LOOKUP_BYTES <= capacity_bytes / 2;
+        let bytes = bytes * START_PERMITS_PER_LOOKUP[usize::from(is_half_full)];
+        self.starts.acquire(bytes.min(capacity_bytes)).await
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::sync::Semaphore;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
