@@ -70,7 +70,7 @@ async fn main() {
         let metric = |name| metric(&forest, name);
         let (rows, passes) = (metric("rows"), metric("compacted_bytes") / metric("flushed_bytes"));
         println!(
-            "{name}: {} runs, {:.1} bytes a row, metadata {:.2}; flush {:.0} ns, {passes:.2} compactions of {:.0} ns",
+            "{name}: {} runs, {:.1} bytes a row, index and filters {:.2}; flush {:.0} ns, {passes:.2} compactions of {:.0} ns",
             metric("max_runs"),
             metric("stored_bytes") / rows,
             metric("index_filter_bytes") / rows,

@@ -54,7 +54,8 @@ impl IndexFilter {
     pub fn parse(meta: &SstMeta, checksummed: &Bytes) -> Result<Self, Problem> {
         let piece =
             checksummed.slice_ref(verify_checksum(checksummed, meta.id().seed(meta.blocks_bytes))?);
-        let stored = StoredIndexFilter::decode(piece).map_err(|_| "its metadata is malformed")?;
+        let stored =
+            StoredIndexFilter::decode(piece).map_err(|_| "its index or filters are malformed")?;
         if stored.format != FILE_FORMAT {
             return Err("its format is unknown to this version of Tidemark");
         }
@@ -133,7 +134,7 @@ impl IndexFilter {
                         == Some(handle)
                     && (row == 0 || block.key(row - 1) < entry.key);
                 if !reachable {
-                    return Err("a row is not where its metadata says");
+                    return Err("a row is not where its index and filters say");
                 }
                 rows += 1;
                 tombstones += u64::from(entry.value.is_none());

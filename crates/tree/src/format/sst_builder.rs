@@ -158,7 +158,7 @@ impl SstBuilder {
         meta.index_filter_bytes = out.len() as u32 - meta.blocks_bytes;
         let bytes = Bytes::from(out);
         let index_filter =
-            IndexFilter::of_file(&meta, &bytes).expect("new metadata cannot be read back");
+            IndexFilter::of_file(&meta, &bytes).expect("a new index cannot be read back");
         BuiltSst { meta, bytes, index_filter, hot }
     }
 }

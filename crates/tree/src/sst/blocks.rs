@@ -38,7 +38,7 @@ impl Sst {
     }
 
     pub fn cache_block(&self, number: u32, block: Block) {
-        let cached = self.cached.get().expect("blocks are found through metadata");
+        let cached = self.cached.get().expect("blocks are found through the index");
         cached[(number / u64::BITS) as usize].fetch_or(1 << (number % u64::BITS), Relaxed);
         self.io.resources.memory.blocks.insert((self.serial, number), block);
     }

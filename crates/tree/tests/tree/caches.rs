@@ -359,13 +359,13 @@ async fn a_standby_loads_as_much_as_it_is_told() {
         world.node(&Config::default(), None).claim().await.manifest_update().borrow().clone();
     let levels =
         [(Warmth::None, false, 0), (Warmth::HotSet, true, 0), (Warmth::Everything, true, 1)];
-    for (warmth, has_metadata, files) in levels {
+    for (warmth, has_indexes, files) in levels {
         let disk = Disk::new(1 << 30);
         let node = world.node(&Config { warmth, ..Config::default() }, Some(disk.clone()));
         node.tree.follow(manifest_update.bytes.clone()).await.unwrap();
         assert_eq!(
             (node.metric("index_filter_bytes") > 0, disk.files.lock().len()),
-            (has_metadata, files)
+            (has_indexes, files)
         );
     }
 }
@@ -406,7 +406,7 @@ async fn an_empty_disk_is_refilled_with_one_get_a_file_ahead_of_the_misses_that_
 }
 
 #[tokio::test(start_paused = true)]
-async fn metadata_that_does_not_fit_is_evicted_and_loaded_again() {
+async fn indexes_that_do_not_fit_are_evicted_and_loaded_again() {
     let config = Config { memory_bytes: 30_000, file_bytes: 40_000, ..Config::default() };
     let world = filled(20_000, &config).await;
     let node = world.node(&config, None);

@@ -34,7 +34,7 @@ fn position(bytes: &[u8], part: &[u8]) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_damage_to_a_file_goes_unnoticed() {
+async fn no_corruption_of_a_file_goes_unnoticed() {
     let (world, path) = one_file(6).await;
     let sound = world.read(&path).await;
     for bytes in spoilt(&sound) {
@@ -52,7 +52,7 @@ async fn no_damage_to_a_file_goes_unnoticed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_damage_to_a_manifest_or_to_manifest_update_goes_unnoticed() {
+async fn no_corruption_of_a_manifest_or_a_manifest_update_goes_unnoticed() {
     let (world, _) = one_file(6).await;
     let manifest_update =
         world.node(&Config::default(), None).claim().await.manifest_update().borrow().clone();
@@ -71,7 +71,7 @@ async fn no_damage_to_a_manifest_or_to_manifest_update_goes_unnoticed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tree_that_lost_its_manifest_is_corrupt_until_it_is_salvaged() {
+async fn a_tree_that_lost_its_manifest_is_corrupt_until_it_is_dropped() {
     let (world, _) = one_file(6).await;
     world.cloud.delete(&[MANIFEST.into()]).await.unwrap();
     let node = world.node(&Config::default(), None);
@@ -114,7 +114,7 @@ async fn a_file_that_a_compaction_replaced_is_outdated_and_not_corrupt() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn damage_in_the_disk_cache_is_fetched_again() {
+async fn corruption_in_the_disk_cache_is_fetched_again() {
     let (world, path) = one_file(6).await;
     for bytes in spoilt(&world.read(&path).await).step_by(7) {
         let disk = Disk::new(1 << 20);

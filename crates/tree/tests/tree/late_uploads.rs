@@ -31,7 +31,7 @@ async fn an_abandoned_upload_that_lands_after_its_delete_is_deleted_again() {
     let old = node.claim().await;
     put(&old, 0..10).await.unwrap();
     let _new = world.node(&config(), None).claim().await;
-    // The new primary is idle, and has swept for the last time.
+    // The new primary is idle, and has scanned for orphans for the last time.
     world.settle().await;
     node.link.state.lock().lost_answers_percent = 100;
     let (path, bytes) = abandon_upload(&world, old).await;
@@ -45,7 +45,7 @@ async fn an_abandoned_upload_that_lands_after_its_delete_is_deleted_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_primary_finds_a_dead_primarys_upload_that_lands_after_its_first_sweep() {
+async fn an_idle_primary_finds_a_dead_primarys_upload_that_lands_after_its_first_orphan_scan() {
     let world = World::new(1);
     let node = world.node(&config(), None);
     let old = node.claim().await;

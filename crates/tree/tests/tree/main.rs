@@ -8,7 +8,7 @@ mod late_uploads;
 mod model;
 mod primaries;
 mod restore;
-mod room;
 mod row_cache;
 mod sizes;
+mod small_caches;
 mod world;

@@ -131,7 +131,7 @@ struct History {
     durable: Model,
     /// A view from some time ago, and what it held.
     old: Option<(View, Model)>,
-    /// Earlier primaries, whose compactions and sweeps go on.
+    /// Earlier primaries, whose compactions and orphan scans go on.
     zombies: Vec<(Node, Writer)>,
 }
 

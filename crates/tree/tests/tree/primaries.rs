@@ -22,7 +22,7 @@ async fn a_claim_without_a_permit_or_without_a_manifest_writes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_crash_in_the_very_first_flush_leaves_no_damage() {
+async fn a_crash_in_the_very_first_flush_leaves_no_corruption() {
     for steps in 0..8 {
         let world = World::new(1);
         let writer = world.node(&Config::default(), None).claim().await;
@@ -36,7 +36,7 @@ async fn a_crash_in_the_very_first_flush_leaves_no_damage() {
 }
 
 /// The old primary is cut off at each moment of a flush and of the compaction and the deletions after it.
-/// Answers to its writes get lost. It wakes once the new primary has written, compacted and swept.
+/// Answers to its writes get lost. It wakes once the new primary has written, compacted and scanned.
 #[tokio::test(start_paused = true)]
 async fn an_old_primary_that_wakes_at_any_moment_deletes_nothing_live() {
     let config = Config { delete_grace: LATENCY, file_bytes: 2000, ..Config::default() };
@@ -108,7 +108,7 @@ async fn a_dead_file_outlives_its_views_the_grace_and_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_spill_frees_memory_survives_sweeps_and_is_deleted_if_it_is_dropped() {
+async fn a_spill_frees_memory_survives_orphan_scans_and_is_deleted_if_it_is_dropped() {
     let world = World::new(1);
     let node = world.node(&Config::default(), None);
     let (writer, mut spills) = (node.claim().await, Vec::new());
@@ -154,7 +154,7 @@ async fn an_idle_tree_makes_no_request() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_primary_does_not_sweep_away_the_files_of_a_new_one() {
+async fn an_old_primary_does_not_delete_the_files_of_a_new_one() {
     let world = World::new(1);
     put(&world.node(&Config::default(), None).claim().await, 0..5).await.unwrap();
     let _zombie = world.node(&Config::default(), None).claim().await;
@@ -165,7 +165,7 @@ async fn an_old_primary_does_not_sweep_away_the_files_of_a_new_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sweep_spares_the_files_of_an_abandoned_swap_that_landed() {
+async fn an_orphan_scan_spares_the_files_of_an_abandoned_commit_that_landed() {
     let mut landed_unseen = 0;
     for (seed, steps) in (0..8).flat_map(|seed| (1..10).map(move |steps| (seed, steps))) {
         let world = World::new(seed);

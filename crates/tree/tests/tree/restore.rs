@@ -64,7 +64,7 @@ async fn a_standby_drops_its_cached_rows_for_a_manifest_of_another_history() {
         }
         let value = if missed == 0 { "saved" } else { "new" };
         expect(&follow(&standby, &new).await, value).await;
-        // Neither a view of the old history nor late news of it brings its rows back.
+        // Neither a view of the old history nor a late manifest update brings its rows back.
         expect(&pinned, "old").await;
         expect(&follow(&standby, &old).await, value).await;
         write(&new, "last").await;
@@ -73,7 +73,7 @@ async fn a_standby_drops_its_cached_rows_for_a_manifest_of_another_history() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_primary_ends_once_its_copy_meets_the_restored_manifest() {
+async fn a_primary_ends_once_its_replica_meets_the_restored_manifest() {
     let world = World::new(1);
     let node = node(&world);
     let writer = node.claim().await;
@@ -105,7 +105,7 @@ async fn open(writer: &Writer, epoch: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_generation_or_epoch_comes_again_if_the_fence_or_a_copy_remembers_it() {
+async fn no_generation_or_epoch_comes_again_if_the_fence_or_a_replica_remembers_it() {
     for (keeps_fence, keeps_manifest) in [(true, true), (false, true), (true, false)] {
         let world = World::new(1);
         open(&node(&world).claim().await, 1).await;

@@ -312,7 +312,7 @@ async fn change(random: &mut Rng, writer: &Writer, head: &mut PartitionMeta, mod
 }
 
 #[tokio::test(start_paused = true)]
-async fn cached_answers_are_right_for_every_view_of_every_copy() {
+async fn cached_answers_are_right_for_every_view_of_every_replica() {
     let (hits, loads) = run_histories(0..60, Config::default().file_bytes).await;
     assert!(hits > 100_000 && loads > 100, "{hits} hits, {loads} loads");
 }

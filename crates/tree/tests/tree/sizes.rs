@@ -28,7 +28,7 @@ async fn the_largest_rows_pass_through_compactions_and_keep_the_manifest_small()
 }
 
 #[tokio::test(start_paused = true)]
-async fn metadata_takes_at_most_three_bytes_a_row() {
+async fn indexes_and_filters_take_at_most_three_bytes_a_row() {
     const ROWS: u64 = 100_000;
     for (row_bytes, prefix_bytes, prefixes) in
         [(50, 0, u64::MAX), (350, 0, u64::MAX), (200, 8, ROWS / 2), (200, 8, u64::MAX)]

@@ -56,7 +56,7 @@ impl World {
         self.cloud.put(path, bytes.into(), Condition::None).await.unwrap();
     }
 
-    /// Lets compactions, sweeps and deletions end.
+    /// Lets compactions, orphan scans and deletions end.
     pub async fn settle(&self) {
         self.env.sleep(Duration::from_secs(200)).await;
     }
@@ -81,7 +81,7 @@ impl Node {
         self.link.state.lock().requests
     }
 
-    /// A copy of another task's partition.
+    /// A replica of another task's partition.
     pub fn tree_of(&self, task: u32) -> Tree {
         self.forest.tree(PartitionId::new("job", "store", task).unwrap())
     }

@@ -1,4 +1,4 @@
-//! Nodes whose memory or disk is too small for all their copies.
+//! Nodes whose memory or disk is too small for all their replicas.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use tidemark_tree::{Config, Tree, View, Writer};
 use crate::world::{Disk, Node, World, all_rows, key, put, value};
 
 const ROWS: u64 = 20_000;
-/// About what a tree's files take, and its metadata.
+/// About what a tree's files take, and its indexes and filters.
 const TREE_BYTES: u64 = 2_400_000;
 const METADATA_BYTES: u64 = 64_000;
 
@@ -48,7 +48,7 @@ async fn blocks_in_vain(node: &Node, view: &View) -> u64 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standbys_filters_yield_to_a_primaries_and_come_back_from_disk_when_it_stands_in() {
+async fn a_standbys_filters_yield_to_a_primarys_and_come_back_from_disk_when_it_serves_reads() {
     let world = World::new(1);
     let [first, second, _third] = primaries(&world).await;
     let node = world.node(&config(METADATA_BYTES * 7 / 2), Some(Disk::new(1 << 30)));
@@ -78,7 +78,7 @@ async fn a_primary_without_room_for_its_filters_says_so_and_reads_blocks_instead
     for _ in 0..20 {
         let (disk_hits, blocks) = (node.metric("disk_hits"), blocks_in_vain(&node, &view).await);
         world.env.sleep(Duration::from_secs(1)).await;
-        // Nothing but those blocks is read: no filter takes another's place.
+        // Nothing but those blocks is read: no filter evicts another.
         assert!((300..700).contains(&blocks) && node.metric("disk_hits") - disk_hits <= blocks);
     }
     assert!(node.metric("evicted_filter_bytes") > 0 && node.metric("index_filter_evictions") > 0);
@@ -86,7 +86,7 @@ async fn a_primary_without_room_for_its_filters_says_so_and_reads_blocks_instead
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_disk_keeps_what_is_held_and_the_standby_that_is_read_most() {
+async fn a_full_disk_keeps_the_primaries_and_the_standby_that_is_read_most() {
     let world = World::new(1);
     let [cool, hot, _third] = primaries(&world).await;
     for number in (0..2 * ROWS).step_by(40) {
@@ -108,7 +108,7 @@ async fn a_full_disk_keeps_what_is_held_and_the_standby_that_is_read_most() {
     }
     assert_eq!((node.requests(), node.metric("standbys_without_disk_cache")), (requests, 1));
 
-    // Once it has to stand in, it is its turn.
+    // Once it has to serve reads, it is admitted.
     standbys[0].wake();
     world.settle().await;
     all_rows(&standbys[0].view().unwrap()).await.unwrap();
