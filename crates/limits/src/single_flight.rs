@@ -44,6 +44,31 @@ impl<T: Clone + Send + Sync + 'static> SingleFlight<T> {
         outcome.await.ok()
     }
 
+    /// The result of the run in flight, or else of `work`, which runs within this call. If its caller
+    /// gives up, another that was waiting runs its own.
+    pub async fn run(&self, work: impl Future<Output = T>) -> T {
+        loop {
+            let (outcome, leader) = self.join();
+            if let Some(leader) = leader {
+                let result = work.await;
+                leader.finish(result.clone());
+                return result;
+            }
+            if let Ok(result) = outcome.await {
+                return result;
+            }
+        }
+    }
+
+    /// As [`SingleFlight::run`], but the result is never that of a run that started before this call.
+    pub async fn run_fresh(&self, work: impl Future<Output = T>) -> T {
+        let earlier = self.0.lock().clone();
+        if let Some(earlier) = earlier {
+            let _ = earlier.await;
+        }
+        self.run(work).await
+    }
+
     /// The run in flight. If it is new, the caller leads it.
     fn join(&self) -> (Outcome<T>, Option<Leader<T>>) {
         let (mut in_flight, mut leader) = (self.0.lock(), None);
@@ -91,5 +116,22 @@ mod tests {
         assert!(flight.is_in_flight());
         assert_eq!(flight.spawn(&env, work(&env, 2)).await, Some(1));
         assert_eq!(flight.spawn(&env, work(&env, 3)).await, Some(3));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_waiting_caller_takes_over_from_one_that_gives_up() {
+        let (env, flight) = (Env::seeded(1), SingleFlight::default());
+        let [first, second, third] = [1, 2, 3].map(|number| flight.run(work(&env, number)));
+        let (first, second, third) =
+            tokio::join!(biased; env.timeout(SECOND, first), second, third);
+        assert!(first.is_err());
+        assert_eq!((second, third), (2, 2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fresh_callers_share_the_next_run_and_not_the_one_in_flight() {
+        let (env, flight) = (Env::seeded(1), SingleFlight::default());
+        let [first, second, third] = [1, 2, 3].map(|number| flight.run_fresh(work(&env, number)));
+        assert_eq!(tokio::join!(biased; first, second, third), (1, 2, 2));
     }
 }

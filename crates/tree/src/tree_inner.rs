@@ -1,11 +1,11 @@
 //! What a tree shares with its writer and its views: its versions, its warmer, and the refresh of
 //! its manifest.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
+use tidemark_limits::SingleFlight;
 
 use crate::error::Error;
 use crate::manifest::{VersionSet, read_manifest};
@@ -20,9 +20,7 @@ pub struct TreeInner {
     pub versions: Arc<VersionSet>,
     /// A weak reference to itself, for its views.
     outdated: Arc<dyn OutdatedCheck>,
-    refreshes_started: AtomicU64,
-    /// The number and the outcome of the last refresh that ended.
-    last_refresh: tokio::sync::Mutex<(u64, Result<(), Error>)>,
+    refreshes: SingleFlight<Result<(), Error>>,
 }
 
 impl TreeInner {
@@ -31,8 +29,7 @@ impl TreeInner {
             warmer: Warmer::new(versions.clone(), admission),
             versions,
             outdated: Arc::new(tree.clone()),
-            refreshes_started: AtomicU64::default(),
-            last_refresh: tokio::sync::Mutex::new((0, Ok(()))),
+            refreshes: SingleFlight::default(),
         })
     }
 
@@ -43,13 +40,7 @@ impl TreeInner {
 
     /// Switches to the manifest in storage. Callers share a GET only if it started after their call.
     pub async fn refresh(&self) -> Result<(), Error> {
-        let started_before = self.refreshes_started.load(SeqCst);
-        let mut last = self.last_refresh.lock().await;
-        if last.0 <= started_before {
-            let number = self.refreshes_started.fetch_add(1, SeqCst) + 1;
-            *last = (number, self.reload().await);
-        }
-        last.1.clone()
+        self.refreshes.run_fresh(pin!(self.reload())).await
     }
 
     async fn reload(&self) -> Result<(), Error> {

@@ -1,11 +1,13 @@
 //! Finds one task's primary, and follows it when it moves.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Instant};
+use tidemark_limits::SingleFlight;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane};
@@ -30,9 +32,7 @@ pub(crate) struct Router {
     pub(crate) task: TaskId,
     pub(crate) nodes: Arc<Nodes>,
     route: Mutex<Route>,
-    /// Lets one caller locate the task for all who want to, and tells them how it went.
-    locating: tokio::sync::Mutex<Result<(), CallError>>,
-    times_located: AtomicU64,
+    locating: SingleFlight<Result<(), CallError>>,
     next_background_refresh: Mutex<Instant>,
 }
 
@@ -42,8 +42,7 @@ impl Router {
             task,
             nodes,
             route: Mutex::default(),
-            locating: tokio::sync::Mutex::new(Ok(())),
-            times_located: AtomicU64::new(0),
+            locating: SingleFlight::default(),
             next_background_refresh: Mutex::default(),
         }
     }
@@ -74,15 +73,12 @@ impl Router {
     }
 
     async fn refresh(&self) -> Result<(), CallError> {
-        let times_before = self.times_located.load(Ordering::Relaxed);
-        let mut outcome = self.locating.lock().await;
-        if self.times_located.load(Ordering::Relaxed) == times_before {
+        let locate = async {
             let primary = self.route().primary;
             let route = self.nodes.locate(&self.task, primary.as_deref()).await;
-            *outcome = route.map(|route| _ = self.learn(&route));
-            self.times_located.fetch_add(1, Ordering::Relaxed);
-        }
-        outcome.clone()
+            route.map(|route| _ = self.learn(&route))
+        };
+        self.locating.run(pin!(locate)).await
     }
 
     /// Locates the task again without holding up the caller, unless that was done a moment ago.
