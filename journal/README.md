@@ -38,6 +38,7 @@ either what was chosen or a target that was missed.
 | [compaction-policy](compaction-policy.md) | Which runs are compacted, and when? | A binomial schedule, restated in sizes. It beat tiering narrowly. |
 | [compaction-debt](compaction-debt.md) | What do compactions that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
 | [restored-manifest](restored-manifest.md) | What if an operator puts an older manifest back? | A lineage tells caches that history has forked, and a second object keeps epochs from coming again. |
+| [tree-layers](tree-layers.md) | How do the tree's folders come to import one way? | Lower layers report upward through queues, and a test checks every import. |
 | [replay](replay.md) | How fast can one partition be filled, and who pays for it? | About 500,000 records a second, with flushes that overlap. Compactions are the limit. |
 
 ## Caches and memory
