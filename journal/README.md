@@ -60,7 +60,8 @@ either what was chosen or a target that was missed.
 | entry | the question | the answer |
 | --- | --- | --- |
 | [tail](tail.md) | How does a task keep and find what it has written? | One index into the same bytes that go to the log and the node. |
-| [client-cache](client-cache.md) | What does a task cache, and how does that stay right? | Rows, absent keys and ranges, updated as records leave the tail. |
+| [known-ranges](known-ranges.md) | How does a task answer any read of what it has lately read or written? | It keeps ranges of keys, and applies each write to them at once. |
+| [client-cache](client-cache.md) | What did a task cache at first, and how does that stay right? | Rows, absent keys and ranges, updated as records leave the tail. |
 | [future-timestamps](future-timestamps.md) | How is one bad timestamp kept from emptying a store? | Clients refuse it by their clocks. For one that is in the log, the manifest keeps a ceiling. |
 | [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? | It watches the producer, and learns which keys to prefetch. |
 | [scanned-pages](scanned-pages.md) | Why did a punctuator wait for a node on each delete? | A scan forgot its rows. Its pages are now cached, and keys that come in order are read ahead. |

@@ -1,5 +1,7 @@
 # The client's cache
 
+**Later:** replaced by [known ranges](known-ranges.md). The admission of new entries stays as it is told here.
+
 ## The problem
 
 A payment reads a random id, a card's profile and the card's newest 10 events. The id is nearly always

@@ -11,9 +11,9 @@ use tidemark_protocol::{Ceiling, Offset, PartitionId, TaskId};
 use tidemark_rpc::{CallError, Grpc, Lane, Network};
 use tokio::sync::Semaphore;
 
+use crate::cache::Budget;
 use crate::metrics::Metrics;
 use crate::owner::open;
-use crate::partition::Cache;
 use crate::read::MAX_SLOW_HEDGES;
 use crate::route::{Nodes, Router};
 use crate::{Changelog, Config, Error, Reader, StoreSpec, Task};
@@ -28,7 +28,7 @@ pub struct Client(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub(crate) env: Env,
     pub(crate) config: Config,
-    pub(crate) cache: Arc<Cache>,
+    pub(crate) cache: Arc<Budget>,
     pub(crate) metrics: Metrics,
     pub(crate) slow_hedges: Arc<Semaphore>,
     nodes: Arc<Nodes>,
@@ -99,7 +99,7 @@ impl Client {
     /// On any platform and network.
     pub fn on(env: Env, network: Arc<dyn Network>, config: Config) -> Self {
         Self(Arc::new(Shared {
-            cache: Arc::new(Cache::new(config.cache_bytes, env.random())),
+            cache: Arc::new(Budget::new(config.cache_bytes)),
             metrics: Metrics::default(),
             slow_hedges: Semaphore::new(MAX_SLOW_HEDGES).into(),
             nodes: Arc::new(Nodes::new(env.clone(), network, config.seeds.clone())),
@@ -198,7 +198,7 @@ impl Client {
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         let mut metrics = self.0.metrics.list();
         metrics.push(("requests", self.0.nodes.requests.get()));
-        metrics.push(("cache_bytes", self.0.cache.size_bytes()));
+        metrics.push(("cache_bytes", self.0.cache.used_bytes() as u64));
         metrics
     }
 }

@@ -4,15 +4,18 @@
 //!
 //! - `owner`: a write's way, from the task to the log and on to the primary.
 //! - `read`: a read's way, from the task to a node and back.
-//! - `partition`: what both work on: a store's overlay, tail and cache. No I/O.
+//! - `partition`: what both work on: a store's overlay and tail. No I/O.
+//! - `cache`: the ranges of keys that a task knows, and need not ask a node for. No I/O.
 //! - `route`: where tasks live, and which nodes answer.
 //! - `timestamps`: refuses those that are far ahead of the clock, in writes and in the log.
 //! - `admin`: importing, rebuilding and verifying a partition.
 
 mod admin;
+mod cache;
 mod changelog;
 mod client;
 mod config;
+mod constants;
 mod error;
 mod metrics;
 mod owner;

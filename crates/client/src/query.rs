@@ -67,6 +67,22 @@ impl Range {
             .filter(|rest| !rest.is_empty())
     }
 
+    /// What is left to read after `rows` rows of `part`, which starts where this range does and
+    /// was read to its end, or as far as the key `edge`.
+    pub(crate) fn beyond(&self, part: &Self, edge: Option<&[u8]>, rows: usize) -> Option<Self> {
+        let limit = self.limit.checked_sub(rows).filter(|&limit| limit > 0)?;
+        let keys = match (edge, self.direction) {
+            (Some(edge), _) => self.keys.after(edge, self.direction),
+            (None, Direction::Forward) => {
+                KeyRange { start: part.keys.end.clone()?, ..self.keys.clone() }
+            }
+            (None, Direction::Reverse) => {
+                KeyRange { end: Some(part.keys.start.clone()), ..self.keys.clone() }
+            }
+        };
+        Some(Self { keys, direction: self.direction, limit }).filter(|rest| !rest.is_empty())
+    }
+
     pub(crate) fn to_wire(&self) -> wire::Range {
         wire::Range {
             start: self.keys.start.clone(),
@@ -97,6 +113,14 @@ impl Query {
     pub(crate) fn store(&self) -> Store {
         let (Self::Get(store, _) | Self::Range(store, _)) = self;
         *store
+    }
+
+    /// Its key, or the start of its range.
+    pub(crate) fn key(&self) -> &[u8] {
+        match self {
+            Self::Get(_, key) => key,
+            Self::Range(_, range) => &range.keys.start,
+        }
     }
 
     /// About how much of a request it takes.

@@ -10,13 +10,12 @@ use tidemark_env::Spawned;
 use tidemark_protocol::{Epoch, Invalid, Record, TARGET_MESSAGE_BYTES, Timestamp, check_key};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
 use crate::owner::{Command, Ending, Owner, State};
-use crate::read::{Read, announce, scan_page};
+use crate::partition::Partition;
+use crate::read::{Read, announce};
 use crate::timestamps::TimeLimit;
-use crate::{Answer, Error, Offsets, Query, Range, Row, Store};
-
-/// A scan's first page has this many rows, in case the caller soon has enough. Then they double.
-const FIRST_PAGE_ROWS: usize = 128;
+use crate::{Answer, Error, Offsets, Query, Range, Row, Rows, Store};
 
 /// A commit that the log has not confirmed yet. It goes on whether or not it is awaited.
 pub type PendingCommit = BoxFuture<'static, Result<(), Error>>;
@@ -100,15 +99,32 @@ impl Task {
         if let Err(invalid) = self.check_store(store).and_then(|()| range.check()) {
             return stream::iter([Err(invalid.into())]).boxed();
         }
-        self.node_reads += self.count_reads(1, 1);
-        let owner = &*self.owner;
-        let first = ((!range.is_empty()).then_some(range), FIRST_PAGE_ROWS);
-        let pages = stream::try_unfold(first, move |(range, page_rows)| async move {
+        let first = (self, (!range.is_empty()).then_some(range), FIRST_SCAN_ROWS);
+        let pages = stream::try_unfold(first, move |(task, range, page_rows)| async move {
             let Some(range) = range else { return Ok::<_, Error>(None) };
-            let (rows, rest) = scan_page(owner, store, &range, page_rows).await?;
-            Ok(Some((stream::iter(rows).map(Ok), (rest, page_rows.saturating_mul(2)))))
+            let (rows, rest) = task.scan_page(store, range, page_rows).await?;
+            let next = (task, rest, MAX_SCAN_ROWS.min(2 * page_rows));
+            Ok(Some((stream::iter(Vec::from(rows)).map(Ok), next)))
         });
         pages.try_flatten().boxed()
+    }
+
+    /// The first rows of `range`, for one round trip at most, and what is left of it. Each page may
+    /// come from another offset: with the overlay laid over them, all show one state.
+    async fn scan_page(
+        &mut self,
+        store: Store,
+        range: Range,
+        page_rows: usize,
+    ) -> Result<(Rows, Option<Range>), Error> {
+        let page = [Query::Range(store, range.clone().limit(range.limit.min(page_rows)))];
+        let read = Read::start(&self.owner, &page, false)?;
+        self.node_reads += self.count_reads(1, read.page_needs_node().into());
+        let (rows, unread) = read.finish_page().await?;
+        let last = rows.iter().last().filter(|_| rows.len() == page_rows);
+        let keys = unread.or_else(|| Some(range.keys.after(last?.0, range.direction)));
+        let rest = keys.map(|keys| Range { keys, limit: range.limit - rows.len(), ..range });
+        Ok((rows, rest.filter(|rest| !rest.is_empty())))
     }
 
     /// Several reads in one round trip.
@@ -175,10 +191,10 @@ impl Task {
         if opened.settings.retention_ms != 0 {
             TimeLimit::now(&self.owner.client).check_write(&opened.id, record.timestamp)?;
         }
-        let overlay = &mut self.owner.lock()?.partitions[store.0].overlay;
+        let partition = &mut self.owner.lock()?.partitions[store.0];
         let send_bytes = self.owner.client.config.send_bytes.min(TARGET_MESSAGE_BYTES);
-        if overlay.write(record)? >= send_bytes
-            && let Some(records) = overlay.seal()
+        if partition.write(record)? >= send_bytes
+            && let Some(records) = partition.overlay.seal()
         {
             self.has_sent = true;
             _ = self.committer.send(Command::Send(store.0, records));
@@ -212,7 +228,7 @@ impl Task {
     pub async fn abort(&mut self) -> Result<(), Error> {
         let pending = {
             let mut state = self.owner.lock()?;
-            state.partitions.iter_mut().for_each(|partition| partition.overlay.abort());
+            state.partitions.iter_mut().for_each(Partition::abort);
             if !std::mem::take(&mut self.has_sent) {
                 return Ok(());
             }

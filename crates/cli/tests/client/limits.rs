@@ -161,7 +161,8 @@ async fn bad_input_gets_an_error_and_loses_nothing() {
 #[tokio::test]
 async fn dropping_a_store_fences_its_owner_and_the_next_one_replays_the_log() {
     let world = World::start(1, "").await;
-    let client = Client::new(world.config());
+    // An owner learns of a drop when it next needs a node.
+    let client = Client::new(Config { cache_bytes: 0, ..world.config() });
     let mut task = world.open(&client, &[StoreSpec::new("store")]).await;
     task.put(STORE, b"key", b"value", NOW).unwrap();
     task.commit(1).await.unwrap();

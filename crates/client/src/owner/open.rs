@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 
 use super::committer::start_committer;
 use super::{Opened, Owner, replay, start_senders};
+use crate::cache::Budget;
 use crate::client::Shared;
 use crate::partition::Partition;
 use crate::route::RETRIES;
@@ -150,7 +151,10 @@ impl Target {
             work: Notify::new(),
         };
         let (durable, time) = (Offset(description.durable), Timestamp(description.stream_time_ms));
-        let (cache, seed) = (client.cache.clone(), client.env.random());
+        // An import reads nothing, so it has no use for a cache.
+        let is_import = matches!(claim, Claim::Import(_));
+        let cache = if is_import { Arc::new(Budget::new(0)) } else { client.cache.clone() };
+        let seed = client.env.random();
         Ok((opened, Partition::new(self.settings, durable, time, cache, seed)))
     }
 }

@@ -122,7 +122,7 @@ impl Sender {
     async fn trim(&self) -> Result<Infallible, Error> {
         loop {
             self.floor_rose.notified().await;
-            while self.owner.lock()?.partitions[self.store].trim(TRIM_STEP_RECORDS) {
+            while self.owner.lock()?.partitions[self.store].overlay.trim(TRIM_STEP_RECORDS) {
                 self.owner.client.env.sleep(TRIM_PAUSE).await;
             }
         }

@@ -15,6 +15,7 @@ use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::{Direction, KeyRange, Prefix};
 
 use super::overlay::{Batches, Slot};
+use crate::cache::{Key, widen};
 
 /// What one record takes of an index, with the table's spare room.
 pub(crate) const INDEX_BYTES_PER_RECORD: u64 = 48;
@@ -32,7 +33,7 @@ pub(crate) struct Index {
 #[derive(Default)]
 pub(crate) struct Sweep {
     bucket: usize,
-    key: Box<[u8]>,
+    key: Key,
     /// The most groups that it has seen.
     groups: usize,
 }
@@ -40,7 +41,7 @@ pub(crate) struct Sweep {
 enum Shape {
     Hashed(HashTable<Group>),
     Ordered {
-        slots: BTreeMap<Box<[u8]>, Slot>,
+        slots: BTreeMap<Key, Slot>,
         /// Whether anything has needed the order since the last trim.
         needed: bool,
     },
@@ -67,11 +68,6 @@ impl Probe<'_> {
     }
 }
 
-/// The table takes its bucket from the low bits, and a tag from the high ones.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
 fn prefix_of(key: &[u8], prefix: Prefix) -> &[u8] {
     prefix.of(key).unwrap_or(key)
 }
@@ -90,12 +86,8 @@ impl Group {
     }
 
     /// Says whether any slot is left.
-    fn remove_before(&mut self, batch: u32, removed: &mut Vec<Slot>) -> bool {
-        self.slots.retain(|slot| {
-            let leaves = slot.is_before(batch);
-            removed.extend(leaves.then_some(*slot));
-            !leaves
-        });
+    fn remove_before(&mut self, batch: u32) -> bool {
+        self.slots.retain(|slot| !slot.is_before(batch));
         !self.slots.is_empty()
     }
 
@@ -116,16 +108,15 @@ impl Index {
         Probe { hash: self.hasher.hash_one(prefix) as u32, prefix, rule: self.prefix }
     }
 
-    pub(crate) fn get(&mut self, key: &[u8], batches: &Batches) -> Option<&mut Slot> {
-        let probe = self.probe(key);
-        match &mut self.shape {
+    pub(crate) fn get(&self, key: &[u8], batches: &Batches) -> Option<Slot> {
+        match &self.shape {
             Shape::Hashed(groups) => {
+                let probe = self.probe(key);
                 let group =
-                    groups.find_mut(widen(probe.hash), |group| probe.matches(group, batches))?;
-                let index = group.search(key, batches).ok()?;
-                Some(&mut group.slots[index])
+                    groups.find(widen(probe.hash), |group| probe.matches(group, batches))?;
+                Some(group.slots[group.search(key, batches).ok()?])
             }
-            Shape::Ordered { slots, .. } => slots.get_mut(key),
+            Shape::Ordered { slots, .. } => slots.get(key).copied(),
         }
     }
 
@@ -134,10 +125,7 @@ impl Index {
         let probe = self.probe(key);
         let groups = match &mut self.shape {
             Shape::Hashed(groups) => groups,
-            Shape::Ordered { slots, .. } => {
-                let old = slots.entry(key.into()).or_insert(slot);
-                return (*old != slot).then(|| old.replace(slot));
-            }
+            Shape::Ordered { slots, .. } => return slots.insert(key.into(), slot),
         };
         let Some(group) = groups.find_mut(widen(probe.hash), |group| probe.matches(group, batches))
         else {
@@ -146,7 +134,7 @@ impl Index {
             return None;
         };
         let index = match group.search(key, batches) {
-            Ok(index) => return Some(group.slots[index].replace(slot)),
+            Ok(index) => return Some(std::mem::replace(&mut group.slots[index], slot)),
             Err(index) => index,
         };
         group.slots.insert(index, slot);
@@ -216,53 +204,47 @@ impl Index {
         }
     }
 
-    /// Removes about `count` more of the slots of the batches before `batch`, or fewer if the sweep
-    /// has come to its end. A trim takes most of a tail, so a sweep beats a lookup for each.
-    pub(crate) fn sweep(&mut self, sweep: &mut Sweep, batch: u32, count: usize) -> Vec<Slot> {
-        let mut removed = Vec::new();
+    /// Removes about `count` more of the slots of the batches before `batch`, and says whether the
+    /// sweep goes on. A trim takes most of a tail, so a sweep beats a lookup for each.
+    pub(crate) fn sweep(&mut self, sweep: &mut Sweep, batch: u32, count: usize) -> bool {
+        let mut removed = 0;
         match &mut self.shape {
             Shape::Hashed(groups) => {
                 sweep.groups = sweep.groups.max(groups.len());
-                while removed.len() < count && sweep.bucket < groups.num_buckets() {
-                    if let Ok(mut entry) = groups.get_bucket_entry(sweep.bucket)
-                        && !entry.get_mut().remove_before(batch, &mut removed)
-                    {
-                        entry.remove();
+                while removed < count && sweep.bucket < groups.num_buckets() {
+                    if let Ok(mut entry) = groups.get_bucket_entry(sweep.bucket) {
+                        let len_before = entry.get().slots.len();
+                        let has_slots = entry.get_mut().remove_before(batch);
+                        removed += len_before - entry.get().slots.len();
+                        if !has_slots {
+                            entry.remove();
+                        }
                     }
                     sweep.bucket += 1;
                 }
             }
             Shape::Ordered { slots, .. } => {
                 let old = slots.extract_if(sweep.key.clone().., |_, slot| slot.is_before(batch));
-                for (key, slot) in old.take(count) {
-                    sweep.key = key;
-                    removed.push(slot);
+                for (key, _) in old.take(count) {
+                    (sweep.key, removed) = (key, removed + 1);
                 }
             }
         }
-        removed
+        removed >= count
     }
 
-    /// Ends `sweep`, by removing all slots that are left of the batches before `batch`. Both give
-    /// the keys of each prefix together and ascending.
-    pub(crate) fn remove_before(
-        &mut self,
-        sweep: &Sweep,
-        batch: u32,
-        batches: &Batches,
-    ) -> Vec<Slot> {
-        let mut removed = Vec::new();
+    /// Ends `sweep`, by removing all slots that are left of the batches before `batch`.
+    pub(crate) fn remove_before(&mut self, sweep: &Sweep, batch: u32, batches: &Batches) {
         match &mut self.shape {
             Shape::Hashed(groups) => {
                 let len_before = groups.len().max(sweep.groups);
-                groups.retain(|group| group.remove_before(batch, &mut removed));
+                groups.retain(|group| group.remove_before(batch));
                 // A busy store will fill the same room again; an idle one gives it all back.
                 let room = if groups.is_empty() { 0 } else { len_before };
                 groups.shrink_to(room, |group| widen(group.hash));
             }
             Shape::Ordered { slots, needed } => {
-                let old = slots.extract_if(.., |_, slot| slot.is_before(batch));
-                removed.extend(old.map(|(_, slot)| slot));
+                slots.retain(|_, slot| !slot.is_before(batch));
                 if !std::mem::take(needed) {
                     let slots = std::mem::take(slots);
                     self.shape = Shape::Hashed(HashTable::new());
@@ -272,6 +254,5 @@ impl Index {
                 }
             }
         }
-        removed
     }
 }

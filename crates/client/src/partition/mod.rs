@@ -1,14 +1,13 @@
 //! What the owner knows of one store. No I/O.
 //!
-//! A write is packed once, into the `overlay`, where the `index` finds it. Once the log confirms it,
-//! the `tail` has the same bytes for the primary. When they are below the floor they leave both, and
-//! update the `cache` on their way out. A read lays the overlay over the cache, or a node's answer.
+//! A write is packed once, into the `overlay`, where the `index` finds it, and is applied to the
+//! known ranges of the [`cache`](crate::cache). Once the log confirms it, the `tail` has the same bytes
+//! for the primary. When they are below the floor they leave both.
+//!
+//! A read of known ranges needs nothing else. Any other lays the overlay over a node's answer.
 
-mod admission;
-mod cache;
 mod index;
 mod overlay;
-mod span;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -16,22 +15,26 @@ mod tests;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tidemark_protocol::{
-    Offset, Page, Record, Records, Settings, TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
+    Invalid, Offset, Page, Record, Records, Settings, TARGET_MESSAGE_BYTES, Timestamp, lay_over,
+    wire,
 };
 
-pub(crate) use self::cache::Cache;
-use self::cache::StoreCache;
 use self::overlay::Overlay;
+pub(crate) use self::overlay::warm;
 pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};
-use crate::{Answer, Error, Query, Range, Rows};
+use crate::cache::{Budget, Cause, Expiry, Learned, Miss, SequenceDetector, StoreCache};
+use crate::rows::USUAL_ROWS;
+use crate::{Error, Range, Rows};
 
 pub(crate) struct Partition {
     pub(crate) overlay: Overlay,
     pub(crate) tail: Tail,
-    pub(crate) cache: StoreCache,
+    pub(crate) sequence: SequenceDetector,
+    cache: StoreCache,
     settings: Settings,
 }
 
@@ -41,15 +44,28 @@ impl Partition {
         settings: Settings,
         durable: Offset,
         time: Timestamp,
-        cache: Arc<Cache>,
+        budget: Arc<Budget>,
         seed: u64,
     ) -> Self {
         Self {
             overlay: Overlay::new(settings, time, seed),
             tail: Tail::new(durable),
-            cache: StoreCache::new(cache, settings),
+            sequence: SequenceDetector::default(),
+            cache: StoreCache::new(budget, settings.prefix, durable == Offset::ZERO, seed),
             settings,
         }
+    }
+
+    /// Adds a record to the open transaction, and gives the size of the batch that it joined.
+    pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
+        let batch_bytes = self.overlay.write(record)?;
+        self.cache.write(Record { timestamp: self.overlay.time(), ..record });
+        Ok(batch_bytes)
+    }
+
+    /// Discards the open transaction. What its keys were before is not kept, so it is read again.
+    pub(crate) fn abort(&mut self) {
+        self.overlay.abort(|key| self.cache.forget(key));
     }
 
     /// Takes in the committed records up to `end`, read back from the log.
@@ -59,52 +75,36 @@ impl Partition {
             batches.push(records.split_front(TARGET_MESSAGE_BYTES));
         }
         self.tail.confirm(end, batches.clone())?;
-        batches.iter().for_each(|batch| self.overlay.replay(batch));
+        batches.iter().for_each(|batch| self.overlay.replay(batch, |row| self.cache.write(row)));
         Ok(())
     }
 
-    /// Takes in the primary's report, and says whether that leaves more to [`Partition::trim`].
+    /// Takes in the primary's report, and says whether that leaves more to [`Overlay::trim`].
+    /// Records below the floor do no harm meanwhile: the overlay has each key's newest.
     pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<bool, Error> {
         let count = self.tail.progress(progress)?;
         self.overlay.release(count);
         Ok(count > 0)
     }
 
-    /// Moves about this many `records` that are below the floor from the overlay to the cache, and
-    /// says whether any are left. Those do no harm: the overlay answers with a key's newest record,
-    /// wherever the floor is.
-    pub(crate) fn trim(&mut self, records: usize) -> bool {
-        let time = self.overlay.settled_time();
-        self.overlay.trim(records, |slots, batches| self.cache.absorb(slots, batches, time))
+    fn expiry(&self) -> Expiry {
+        let (now, settled) = (self.overlay.time(), self.overlay.settled_time());
+        Expiry { settings: self.settings, now, settled }
     }
 
-    /// The whole answer, if it needs no node.
-    pub(crate) fn answer(&mut self, query: &Query) -> Option<Answer> {
-        match query {
-            Query::Get(_, key) => self.get(key).map(Answer::Get),
-            Query::Range(_, range) => self.range(range).map(Answer::Range),
-        }
-    }
-
+    /// The key's value or its absence, if that needs no node.
     pub(crate) fn get(&mut self, key: &[u8]) -> Option<Option<Bytes>> {
-        let time = self.overlay.time();
-        if let Some(row) = self.overlay.get(key) {
-            let expired = self.settings.expired(row.timestamp, time);
-            return Some(row.value.filter(|_| !expired).map(Bytes::copy_from_slice));
-        }
-        let lookup = self.cache.row(key)?;
-        Some(self.value(lookup))
+        let expiry = self.expiry();
+        self.cache.get(key, expiry).or_else(|| {
+            let row = self.overlay.get(key)?;
+            self.cache.learn_row(row);
+            Some(row.value.filter(|_| expiry.is_live(&row)).map(Bytes::copy_from_slice))
+        })
     }
 
-    fn range(&mut self, range: &Range) -> Option<Rows> {
-        if range.is_empty() {
-            return Some(Rows::default());
-        }
-        self.cache.span(range, |span| {
-            let ((cached, more), mut rows) = (span.page(range)?, Rows::default());
-            collect(&mut self.overlay, self.settings, range, (cached, more), &mut rows);
-            (!more || rows.len() == range.limit).then_some(rows)
-        })
+    /// Adds to `rows` the first rows of `range`, as far as that needs no node. Gives what is left.
+    pub(crate) fn read(&mut self, range: &Range, rows: &mut Rows) -> Option<Miss> {
+        if range.is_empty() { None } else { self.cache.read(range, self.expiry(), rows) }
     }
 
     /// The value now of a key that the overlay does not hold, given its row at the floor or above.
@@ -113,30 +113,54 @@ impl Partition {
         lookup.value.filter(|_| !self.settings.expired(written, self.overlay.time()))
     }
 
-    /// Adds to `rows` what `range` holds now, as far as `page` reaches, which was read at the floor
-    /// or above. Gives what is left to read.
-    pub(crate) fn read_page(
-        &mut self,
-        range: &Range,
-        page: &Page,
-        rows: &mut Rows,
-    ) -> Option<Range> {
-        let len_before = rows.len();
-        collect(&mut self.overlay, self.settings, range, (page.rows.iter(), page.more), rows);
-        range.after(page, rows.len() - len_before)
+    /// Offers the cache the row, at the floor or above, of a key that the overlay does not hold.
+    pub(crate) fn learn_row(&mut self, key: &[u8], lookup: &wire::Lookup) {
+        let stored =
+            Record { key, value: lookup.value.as_deref(), timestamp: Timestamp(lookup.written_ms) };
+        self.cache.learn_row(stored);
     }
-}
 
-/// Adds to `rows` the live rows of `range`: those of `overlay`, laid over `stored`.
-fn collect<'a>(
-    overlay: &'a mut Overlay,
-    settings: Settings,
-    range: &Range,
-    (stored, more): (impl Iterator<Item = Record<'a>>, bool),
-    rows: &mut Rows,
-) {
-    let time = overlay.time();
-    let live = lay_over(overlay.range(range), stored, more, range.direction)
-        .filter(|row| !settings.expired(row.timestamp, time));
-    rows.extend(live.filter_map(|row| Some((row.key, row.value?))).take(range.limit));
+    /// Lays the overlay over the first `page` of `asked`, read at the floor or above, and offers the
+    /// result to the cache if there is a `cause`. `read` is a read that starts where `asked` does,
+    /// with its rows so far. Gives what is left of that.
+    pub(crate) fn take_page(
+        &mut self,
+        asked: &Range,
+        page: &Page,
+        cause: Option<Cause>,
+        read: Option<(&Range, &mut Rows)>,
+    ) -> Option<Range> {
+        let expiry = self.expiry();
+        let (mut rows, mut live_rows, mut dead_rows) = (SmallVec::<[_; USUAL_ROWS]>::new(), 0, 0);
+        let mut last = None;
+        for row in lay_over(self.overlay.range(asked), page.rows.iter(), page.more, asked.direction)
+        {
+            last = Some(row.key);
+            if expiry.is_dead(&row) {
+                dead_rows += 1;
+                continue;
+            }
+            rows.push(row);
+            live_rows += usize::from(expiry.is_live(&row));
+            if live_rows == asked.limit {
+                break;
+            }
+        }
+        let edge = last.filter(|_| page.more || live_rows == asked.limit);
+        if let Some(cause) = cause {
+            let page_rows = page.rows.len();
+            self.cache.learn_range(Learned {
+                asked,
+                cause,
+                rows: &rows,
+                edge,
+                page_rows,
+                dead_rows,
+            });
+        }
+        let (range, answer) = read?;
+        let live = rows.iter().filter(|row| expiry.is_live(row));
+        answer.extend(live.filter_map(|row| Some((row.key, row.value?))).take(range.limit));
+        range.beyond(asked, edge, live_rows)
+    }
 }

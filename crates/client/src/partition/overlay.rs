@@ -20,32 +20,18 @@ const MAX_TRIM_STEPS: [usize; 2] = [128, 8];
 pub(crate) struct Slot {
     /// Batches are numbered in order, and the numbers wrap around.
     batch: u32,
-    /// The position in the batch, and [`Slot::HOT`].
-    bits: u32,
+    position: u32,
     written: Timestamp,
 }
 
 impl Slot {
-    /// The key has been read from the overlay, where the cache could not see it being used.
-    const HOT: u32 = 1 << 31;
-
     fn new(batch: u32, position: usize, written: Timestamp) -> Self {
-        assert!(position < Self::HOT as usize, "a batch is a few megabytes at most");
-        Self { batch, bits: position as u32, written }
-    }
-
-    pub(crate) fn is_hot(self) -> bool {
-        self.bits & Self::HOT != 0
+        let position = position.try_into().expect("a batch is a few megabytes at most");
+        Self { batch, position, written }
     }
 
     pub(crate) fn is_before(self, batch: u32) -> bool {
         self.batch.wrapping_sub(batch).cast_signed() < 0
-    }
-
-    /// Gives way to another record of the same key, which inherits its heat.
-    pub(crate) fn replace(&mut self, mut other: Self) -> Self {
-        other.bits |= self.bits & Self::HOT;
-        std::mem::replace(self, other)
     }
 }
 
@@ -69,7 +55,7 @@ impl Batches {
         } else {
             self.sealed[slot.batch.wrapping_sub(self.first) as usize].bytes()
         };
-        &batch[(slot.bits & !Slot::HOT) as usize..]
+        &batch[slot.position as usize..]
     }
 
     /// The record, with the stream time at which it was written for its timestamp.
@@ -90,7 +76,7 @@ impl Batches {
 /// Brings `bytes` into the processor's cache. These loads wait for memory all at once, where those
 /// of a walk from one record to the next would wait in turn.
 #[inline]
-pub(super) fn warm(bytes: &[u8]) {
+pub(crate) fn warm(bytes: &[u8]) {
     std::hint::black_box(bytes.chunks(CACHE_LINE_BYTES).fold(0, |bits, line| bits | line[0]));
 }
 
@@ -159,12 +145,13 @@ impl Overlay {
         Ok(self.batches.growing.len_bytes())
     }
 
-    /// Adds a batch from the log, while no transaction is open.
-    pub(crate) fn replay(&mut self, records: &Records) {
+    /// Adds a batch from the log, while no transaction is open. `written` sees each of its rows.
+    pub(crate) fn replay(&mut self, records: &Records, mut written: impl FnMut(Record<'_>)) {
         let batch = self.batches.growing_number();
         self.batches.sealed.push_back(records.clone());
         for (position, record) in records.positioned() {
             self.note(record, batch, position);
+            written(Record { timestamp: self.time, ..record });
         }
         self.settle();
     }
@@ -195,12 +182,13 @@ impl Overlay {
         self.undo.hidden.clear();
     }
 
-    /// Forgets the open transaction.
-    pub(crate) fn abort(&mut self) {
+    /// Forgets the open transaction. `undone` sees each key that it wrote.
+    pub(crate) fn abort(&mut self, mut undone: impl FnMut(&[u8])) {
         self.seal();
         let settled = self.undo.batch.wrapping_sub(self.batches.first) as usize;
         for record in self.batches.sealed.range(settled..).flat_map(Records::iter) {
             self.index.remove(record.key, &self.batches);
+            undone(record.key);
         }
         self.batches.sealed.truncate(settled);
         for slot in self.undo.hidden.drain(..) {
@@ -210,10 +198,8 @@ impl Overlay {
     }
 
     /// The newest record of `key`.
-    pub(crate) fn get(&mut self, key: &[u8]) -> Option<Record<'_>> {
-        let slot = self.index.get(key, &self.batches)?;
-        slot.bits |= Slot::HOT;
-        Some(self.batches.row(*slot))
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Record<'_>> {
+        Some(self.batches.row(self.index.get(key, &self.batches)?))
     }
 
     /// The newest record of each key of `range`, which is not empty, whatever its limit.
@@ -232,14 +218,8 @@ impl Overlay {
         self.due += count;
     }
 
-    /// Forgets `records` or more of those below the floor, and says whether any are left. `leave`
-    /// sees each that is its key's newest, or that an abort would make so. In one call, the keys of
-    /// a prefix come together and ascending.
-    pub(crate) fn trim(
-        &mut self,
-        records: usize,
-        mut leave: impl FnMut(&[Slot], &Batches),
-    ) -> bool {
+    /// Forgets `records` or more of those below the floor, and says whether any are left.
+    pub(crate) fn trim(&mut self, records: usize) -> bool {
         let mut trim = self.trim.take().unwrap_or_else(|| {
             let count = std::mem::take(&mut self.due);
             let records = self.batches.sealed.range(..count).map(Records::len).sum();
@@ -247,18 +227,12 @@ impl Overlay {
         });
         let cut = self.batches.first.wrapping_add(trim.count as u32);
         let step = records.max(trim.records / MAX_TRIM_STEPS[usize::from(self.due > 0)]);
-        if step < trim.records {
-            let slots = self.index.sweep(&mut trim.sweep, cut, step);
-            leave(&slots, &self.batches);
-            if slots.len() >= step {
-                self.trim = Some(trim);
-                return true;
-            }
+        if step < trim.records && self.index.sweep(&mut trim.sweep, cut, step) {
+            self.trim = Some(trim);
+            return true;
         }
-        leave(&self.index.remove_before(&trim.sweep, cut, &self.batches), &self.batches);
-        for slot in self.undo.hidden.extract_if(.., |slot| slot.is_before(cut)) {
-            leave(&[slot], &self.batches);
-        }
+        self.index.remove_before(&trim.sweep, cut, &self.batches);
+        self.undo.hidden.retain(|slot| !slot.is_before(cut));
         self.batches.sealed.drain(..trim.count);
         self.batches.first = cut;
         self.due > 0

@@ -7,7 +7,7 @@ use tidemark_protocol::{Direction, KeyRange, Prefix};
 
 use super::tail::Action;
 use super::*;
-use crate::{Row, Store};
+use crate::{Answer, Query, Row, Store};
 
 /// A store's rows at one point of its log.
 #[derive(Clone, Default)]
@@ -56,19 +56,25 @@ struct Rig {
     committed: Vec<(Offset, Model)>,
     unconfirmed: Vec<Records>,
     writes: u64,
+    value_words: [usize; 3],
     node_reads: u64,
 }
 
 impl Rig {
     fn new(settings: Settings, cache_bytes: u64) -> Self {
-        let cache = Arc::new(Cache::new(cache_bytes, 1));
+        Self::opened_at(Offset(1), settings, &Arc::new(Budget::new(cache_bytes)))
+    }
+
+    /// It has no rows at `offset`, but knows that only at 0.
+    fn opened_at(offset: Offset, settings: Settings, budget: &Arc<Budget>) -> Self {
         Self {
-            partition: Partition::new(settings, Offset::ZERO, Timestamp::ZERO, cache, 1),
+            partition: Partition::new(settings, offset, Timestamp::ZERO, budget.clone(), 1),
             settings,
             now: Model::default(),
-            committed: vec![Default::default()],
+            committed: vec![(offset, Model::default())],
             unconfirmed: Vec::new(),
             writes: 0,
+            value_words: [1; 3],
             node_reads: 0,
         }
     }
@@ -76,10 +82,11 @@ impl Rig {
     /// Writes a value that was never written before, or a delete.
     fn write(&mut self, key: &[u8], is_put: bool, timestamp: u64) {
         self.writes += 1;
-        let value = self.writes.to_be_bytes();
+        // Of three sizes, so that some are overwritten in place, and a few fill a span.
+        let value = self.writes.to_be_bytes().repeat(self.value_words[self.writes as usize % 3]);
         let record =
             Record { key, value: is_put.then_some(&value[..]), timestamp: Timestamp(timestamp) };
-        self.partition.overlay.write(record).unwrap();
+        self.partition.write(record).unwrap();
         self.now.apply(record);
     }
 
@@ -94,11 +101,11 @@ impl Rig {
         let end = Offset(self.partition.tail.offsets().committed.0 + records as u64 + 1);
         self.partition.tail.confirm(end, std::mem::take(&mut self.unconfirmed)).unwrap();
         self.committed.push((end, self.now.clone()));
-        self.partition.trim(1);
+        self.partition.overlay.trim(1);
     }
 
     fn abort(&mut self) {
-        self.partition.overlay.abort();
+        self.partition.abort();
         self.unconfirmed.clear();
         self.now = self.committed.last().unwrap().1.clone();
     }
@@ -106,7 +113,7 @@ impl Rig {
     /// Has all that is committed applied, and all but the last `spared` segments made durable.
     fn flush(&mut self, spared: usize) {
         self.flush_untrimmed(spared);
-        while self.partition.trim(usize::MAX) {}
+        while self.partition.overlay.trim(usize::MAX) {}
     }
 
     fn flush_untrimmed(&mut self, spared: usize) {
@@ -119,33 +126,50 @@ impl Rig {
         self.partition.progress(&progress).unwrap();
     }
 
-    /// Reads as a task does, from a copy that `pick` chooses among those at or above the floor.
+    /// Reads as a task does, from a replica that `pick` chooses among those at or above the floor.
     fn read(&mut self, query: &Query, pick: usize) -> Answer {
-        if let Some(answer) = self.partition.answer(query) {
-            return answer;
-        }
-        self.node_reads += 1;
-        let copy = |step: usize| &self.committed[(pick + step) % self.committed.len()].1;
-        match query {
-            Query::Get(_, key) => {
-                let lookup = copy(0).lookup(self.settings, key);
-                self.partition.cache.admit_row(key, &lookup);
-                Answer::Get(self.partition.value(lookup))
-            }
+        let Self { partition, committed, settings, node_reads, .. } = self;
+        let mut replica = || {
+            *node_reads += 1;
+            &committed[(pick + *node_reads as usize) % committed.len()].1
+        };
+        let max_rows = if pick.is_multiple_of(4) { 2 } else { usize::MAX };
+        let mut ahead = Vec::new();
+        let answer = match query {
+            Query::Get(_, key) => Answer::Get(partition.get(key).unwrap_or_else(|| {
+                let (replica, range) = (replica(), partition.sequence.note(key));
+                ahead.extend(
+                    range.map(|it| (replica.page(*settings, &it, max_rows), it, Cause::Sequence)),
+                );
+                let lookup = replica.lookup(*settings, key);
+                partition.learn_row(key, &lookup);
+                partition.value(lookup)
+            })),
             Query::Range(_, range) => {
-                let max_rows = if pick.is_multiple_of(4) { 2 } else { usize::MAX };
-                let page = copy(0).page(self.settings, range, max_rows);
-                self.partition.cache.admit_page(range, &page);
-                let (mut rows, mut step) = (Rows::default(), 0);
-                let mut rest = self.partition.read_page(range, &page, &mut rows);
-                while let Some(range) = rest {
-                    step += 1;
-                    let page = copy(step).page(self.settings, &range, max_rows);
-                    rest = self.partition.read_page(&range, &page, &mut rows);
+                let mut rows = Rows::default();
+                let mut miss = partition.read(range, &mut rows);
+                while let Some(Miss { rest, gap, beyond }) = miss {
+                    let replica = replica();
+                    ahead.extend(
+                        beyond
+                            .map(|it| (replica.page(*settings, &it, max_rows), it, Cause::Beyond)),
+                    );
+                    let page = replica.page(*settings, &gap, max_rows);
+                    let rest = partition.take_page(
+                        &gap,
+                        &page,
+                        Some(Cause::Read),
+                        Some((&rest, &mut rows)),
+                    );
+                    miss = rest.and_then(|rest| partition.read(&rest, &mut rows));
                 }
                 Answer::Range(rows)
             }
+        };
+        for (page, range, cause) in ahead {
+            partition.take_page(&range, &page, Some(cause), None);
         }
+        answer
     }
 
     fn check(&mut self, query: &Query, pick: usize) {
@@ -249,7 +273,7 @@ fn play(mut rig: Rig, steps: Vec<Step>) {
             Step::Abort => rig.abort(),
             Step::Flush { spared } => rig.flush(spared),
             Step::FlushUntrimmed { spared } => rig.flush_untrimmed(spared),
-            Step::Trim { records } => _ = rig.partition.trim(records),
+            Step::Trim { records } => _ = rig.partition.overlay.trim(records),
             Step::Read { query, pick } => rig.check(&query, pick),
         }
     }
@@ -265,8 +289,25 @@ proptest! {
         retention_ms in prop::sample::select(vec![0, 10, 60]),
         prefix in prop::sample::select(vec![0, 1, 1, 2]).prop_map(Prefix::Bytes),
         cache_bytes in prop::sample::select(vec![0, 700, 3000, 1 << 20]),
+        opened_at in 0..2u64,
     ) {
-        play(Rig::new(Settings { retention_ms, prefix }, cache_bytes), steps);
+        let budget = Arc::new(Budget::new(cache_bytes));
+        play(Rig::opened_at(Offset(opened_at), Settings { retention_ms, prefix }, &budget), steps);
+        assert_eq!(budget.used_bytes(), 0);
+    }
+
+    #[test]
+    fn every_read_agrees_with_a_map_when_spans_are_split_and_joined(
+        steps in prop::collection::vec(step(), 0..600),
+        retention_ms in prop::sample::select(vec![0, 60]),
+        prefix in prop::sample::select(vec![0, 1]).prop_map(Prefix::Bytes),
+        cache_bytes in prop::sample::select(vec![60_000, 150_000, 1 << 20]),
+        opened_at in 0..2u64,
+    ) {
+        let budget = Arc::new(Budget::new(cache_bytes));
+        let rig = Rig::opened_at(Offset(opened_at), Settings { retention_ms, prefix }, &budget);
+        play(Rig { value_words: [100, 400, 1000], ..rig }, steps);
+        assert_eq!(budget.used_bytes(), 0);
     }
 
     #[test]
@@ -278,6 +319,11 @@ proptest! {
         steps.iter_mut().for_each(escape);
         play(Rig::new(Settings { retention_ms, prefix: Prefix::Escaped }, cache_bytes), steps);
     }
+}
+
+/// Keys in order would be read ahead.
+fn scattered(number: u32) -> [u8; 4] {
+    number.reverse_bits().to_be_bytes()
 }
 
 const PREFIXED: Settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(1) };
@@ -329,7 +375,7 @@ fn a_row_that_was_read_from_the_tail_is_cached_when_it_leaves() {
 #[test]
 fn keys_that_are_read_once_do_not_displace_rows_that_are_read_often() {
     let mut rig = Rig::new(Settings::default(), 64 << 10);
-    let key = |number: u32| number.to_be_bytes();
+    let key = scattered;
     (0..5000).for_each(|number| rig.write(&key(number), true, 0));
     rig.commit();
     rig.flush(0);
@@ -346,7 +392,7 @@ fn a_cached_row_that_grows_too_large_for_the_cache_leaves_it() {
     let mut rig = Rig::new(Settings::default(), 1000);
     rig.get(b"key");
     let record = Record { key: b"key", value: Some(&[0; 2000]), timestamp: Timestamp::ZERO };
-    rig.partition.overlay.write(record).unwrap();
+    rig.partition.write(record).unwrap();
     rig.now.apply(record);
     rig.commit();
     rig.flush(0);
@@ -358,7 +404,7 @@ fn absent_keys_are_cached_only_while_they_come_back() {
     let mut rig = Rig::new(Settings::default(), 64 << 20);
     let mut node_reads = |keys: std::ops::Range<u32>| {
         let before = rig.node_reads;
-        keys.for_each(|number| rig.get(&number.to_be_bytes()));
+        keys.for_each(|number| rig.get(&scattered(number)));
         rig.node_reads - before
     };
     assert_eq!((node_reads(0..100), node_reads(0..100)), (100, 0));
@@ -371,11 +417,11 @@ fn absent_keys_are_cached_only_while_they_come_back() {
 #[test]
 fn a_full_cache_takes_in_a_row_on_its_second_visit() {
     let mut rig = Rig::new(Settings::default(), 64 << 10);
-    (0..2000u32).for_each(|number| rig.write(&number.to_be_bytes(), true, 0));
+    (0..2000u32).for_each(|number| rig.write(&scattered(number), true, 0));
     rig.commit();
     rig.flush(0);
-    (1..2000u32).for_each(|number| rig.get(&number.to_be_bytes()));
+    (1..2000u32).for_each(|number| rig.get(&scattered(number)));
     let before = rig.node_reads;
-    (0..5).for_each(|_| rig.get(&0u32.to_be_bytes()));
+    (0..5).for_each(|_| rig.get(&scattered(0)));
     assert_eq!(rig.node_reads - before, 2);
 }

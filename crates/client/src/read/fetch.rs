@@ -42,7 +42,7 @@ impl Fetched {
 /// Asks a node. Gives an entry for each of the first queries; at least one of those is answered.
 pub(crate) async fn fetch<'a>(
     owner: &Owner,
-    queries: impl ExactSizeIterator<Item = &'a Query> + Clone + Send + Sync,
+    queries: impl Iterator<Item = &'a Query> + Clone + Send + Sync,
 ) -> Result<Vec<Option<Fetched>>, Error> {
     let mut room_bytes = TARGET_MESSAGE_BYTES;
     let fitting = queries.clone().take(MAX_READS_PER_REQUEST).take_while(|query| {
@@ -64,10 +64,7 @@ pub(crate) async fn fetch<'a>(
     fetched.map_err(|error| if let Error::Fenced(_) = error { owner.fail(error) } else { error })
 }
 
-fn request<'a>(
-    owner: &Owner,
-    queries: impl ExactSizeIterator<Item = &'a Query> + Clone,
-) -> wire::Read {
+fn request<'a>(owner: &Owner, queries: impl Iterator<Item = &'a Query> + Clone) -> wire::Read {
     let state = owner.state.lock();
     let mut stores = Vec::with_capacity(owner.stores.len());
     for (store, (opened, partition)) in owner.stores.iter().zip(&state.partitions).enumerate() {
@@ -97,11 +94,12 @@ fn request<'a>(
 /// Matches a reply with the queries of its request.
 fn sort_out<'a>(
     owner: &Owner,
-    queries: impl ExactSizeIterator<Item = &'a Query> + Clone,
+    queries: impl Iterator<Item = &'a Query> + Clone,
     answers: wire::Answers,
 ) -> Result<Vec<Option<Fetched>>, Error> {
     let state = owner.lock()?;
-    let (mut fetched, mut answers) = (vec![None; queries.len()], answers.stores.into_iter());
+    let (mut fetched, mut answers) =
+        (vec![None; queries.clone().count()], answers.stores.into_iter());
     for (store, (opened, partition)) in owner.stores.iter().zip(&state.partitions).enumerate() {
         let asked = queries.clone().zip(&mut fetched).filter(|(query, _)| query.store().0 == store);
         let mut asked = asked.peekable();

@@ -1,6 +1,6 @@
 //! An owner's read, from its queries to their answers.
 //!
-//! The partition answers what it can. `fetch` asks for the rest in one request, `hedge` picks the
+//! The partition answers what it knows. `fetch` asks for the rest in one request, `hedge` picks the
 //! node, and `prefetch` keeps the answers that were asked for ahead of their reads.
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
@@ -19,12 +19,12 @@ pub(crate) use self::fetch::checked_page;
 use self::fetch::{Fetched, Found, fetch};
 pub(crate) use self::hedge::MAX_SLOW_HEDGES;
 pub(crate) use self::prefetch::{Prefetched, announce};
+use crate::cache::{Cause, Miss};
+use crate::constants::PAGE_GROWTH;
 use crate::owner::{Owner, State};
-use crate::{Answer, Error, Query, Range, Row, Rows, Store};
+use crate::partition::Partition;
+use crate::{Answer, Error, KeyRange, Query, Range, Rows, Store};
 
-/// Each further page of a range is this much longer than the last, so that a long stretch of
-/// deleted or expired rows takes few round trips.
-const PAGE_GROWTH: usize = 4;
 /// A read that needs a node for this many queries is large.
 const LARGE_READ_QUERIES: usize = 512;
 
@@ -34,43 +34,122 @@ struct Want<'a> {
     index: usize,
     /// What to ask next.
     query: Cow<'a, Query>,
-    /// What is left of a range once a page of it has been read. `query` asks for more rows than this.
+    /// What is left of a range, unless that is `query`. Both start at the same key.
     rest: Option<Range>,
 }
 
-impl Want<'_> {
-    /// Takes in a node's answer, and says whether `answer` is now whole.
+/// A range that is asked for only for the sake of the cache.
+struct ReadAhead {
+    query: Query,
+    cause: Cause,
+}
+
+impl<'a> Want<'a> {
+    /// For the first gap in the range of `query`.
+    fn of_miss(index: usize, query: &'a Query, Miss { rest, gap, .. }: Miss) -> Self {
+        match query {
+            Query::Range(_, range) if *range == gap && rest == gap => {
+                Self { index, query: Cow::Borrowed(query), rest: None }
+            }
+            _ => Self {
+                index,
+                query: Cow::Owned(Query::Range(query.store(), gap)),
+                rest: Some(rest),
+            },
+        }
+    }
+
+    /// Takes in a node's answer, and says whether `answer` is now whole. It is offered to the cache
+    /// if there is a `cause`.
     fn take(
         &mut self,
-        owner: &Owner,
-        state: &mut State,
-        fetched: Fetched,
+        partition: &mut Partition,
+        found: Found,
+        cause: Option<Cause>,
         answer: &mut Answer,
     ) -> bool {
-        let partition = &mut state.partitions[self.query.store().0];
-        // The records between the two have left the overlay, so nothing would make up for them.
-        if fetched.offset < partition.tail.offsets().floor {
-            owner.client.metrics.discarded_answers.add(1);
-            return false;
-        }
-        match (&*self.query, fetched.found, answer) {
+        match (&*self.query, found, answer) {
             (Query::Get(_, key), Found::Lookup(lookup), Answer::Get(value)) => {
-                partition.cache.admit_row(key, &lookup);
+                if cause.is_some() {
+                    partition.learn_row(key, &lookup);
+                }
                 *value = partition.value(lookup);
                 true
             }
             (Query::Range(store, asked), Found::Page(page), Answer::Range(rows)) => {
-                if self.rest.is_none() {
-                    partition.cache.admit_page(asked, &page);
-                }
-                self.rest = partition.read_page(self.rest.as_ref().unwrap_or(asked), &page, rows);
-                let Some(rest) = self.rest.clone() else { return true };
-                let longer = rest.limit.max(page.rows.len().saturating_mul(PAGE_GROWTH));
-                self.query = Cow::Owned(Query::Range(*store, rest.limit(longer)));
+                let read = (self.rest.as_ref().unwrap_or(asked), &mut *rows);
+                let rest = partition.take_page(asked, &page, cause, Some(read));
+                let Some(Miss { rest, gap, .. }) = rest.and_then(|it| partition.read(&it, rows))
+                else {
+                    return true;
+                };
+                // All of the rest, or many small spans would cost a round trip each.
+                let limit = gap.limit.max(page.rows.len().saturating_mul(PAGE_GROWTH));
+                self.query = Cow::Owned(Query::Range(*store, rest.clone().limit(limit)));
+                self.rest = Some(rest);
                 false
             }
             _ => unreachable!("a query, its reply and its answer are of one kind"),
         }
+    }
+}
+
+impl ReadAhead {
+    fn query(&self) -> &Query {
+        &self.query
+    }
+
+    fn learn_all(
+        state: &mut State,
+        all: Vec<Self>,
+        fetched: impl Iterator<Item = Option<Fetched>>,
+    ) {
+        for (ahead, fetched) in all.iter().zip(fetched) {
+            fetched.inspect(|fetched| learn(state, &ahead.query, fetched, ahead.cause));
+        }
+    }
+
+    fn beyond(store: Store, miss: &mut Miss) -> Option<Self> {
+        Some(Self { query: Query::Range(store, miss.beyond.take()?), cause: Cause::Beyond })
+    }
+
+    /// For each store whose `misses` go on from its earlier ones.
+    fn of_sequences<'a>(
+        state: &mut State,
+        misses: impl DoubleEndedIterator<Item = &'a Query> + Clone,
+    ) -> impl Iterator<Item = Self> {
+        state.partitions.iter_mut().enumerate().filter_map(move |(store, partition)| {
+            let last = misses.clone().rfind(|query| query.store().0 == store)?;
+            let range = partition.sequence.note(last.key())?;
+            Some(Self { query: Query::Range(Store(store), range), cause: Cause::Sequence })
+        })
+    }
+}
+
+/// Rule 7: the partition that an answer is for, unless the floor has passed the answer. The records
+/// between the two have left the overlay, so nothing would make up for them.
+fn if_fresh<'a>(
+    state: &'a mut State,
+    query: &Query,
+    fetched: &Fetched,
+) -> Option<&'a mut Partition> {
+    let partition = &mut state.partitions[query.store().0];
+    (fetched.offset >= partition.tail.offsets().floor).then_some(partition)
+}
+
+/// Offers the cache an answer that no read is waiting for.
+fn learn(state: &mut State, query: &Query, fetched: &Fetched, cause: Cause) {
+    match (if_fresh(state, query, fetched), query, &fetched.found) {
+        // The task may have written the key since it asked.
+        (Some(partition), Query::Get(_, key), Found::Lookup(lookup))
+            if partition.overlay.get(key).is_none() =>
+        {
+            partition.learn_row(key, lookup);
+        }
+        (Some(partition), Query::Range(_, asked), Found::Page(page)) => {
+            partition.take_page(asked, page, Some(cause), None);
+        }
+        _ => {}
     }
 }
 
@@ -82,32 +161,50 @@ pub(crate) struct Read<'a> {
     prefetches: bool,
     answers: Vec<Answer>,
     wants: Vec<Want<'a>>,
+    /// These go along with the first request.
+    ahead: Vec<ReadAhead>,
 }
 
 impl<'a> Read<'a> {
-    /// Answers all that the overlay and the cache can.
+    /// Answers all that the partitions know.
     pub(crate) fn start(
         owner: &'a Arc<Owner>,
         queries: &'a [Query],
         last_was_dropped: bool,
     ) -> Result<Self, Error> {
-        let mut state = owner.lock()?;
-        let (mut answers, mut wants) = (Vec::with_capacity(queries.len()), Vec::new());
+        let State { partitions, prefetched, .. } = &mut *owner.lock()?;
+        let (mut answers, mut wants, mut ahead) =
+            (Vec::with_capacity(queries.len()), Vec::new(), Vec::new());
         for (index, query) in queries.iter().enumerate() {
-            if let Some(answer) = state.partitions[query.store().0].answer(query) {
-                answers.push(answer);
-                continue;
+            let whole = || Want { index, query: Cow::Borrowed(query), rest: None };
+            let (answer, want) = match query {
+                Query::Get(store, key) => match partitions[store.0].get(key) {
+                    Some(value) => (Answer::Get(value), None),
+                    None => (Answer::Get(None), Some(whole())),
+                },
+                Query::Range(store, range) => {
+                    let mut rows = Rows::default();
+                    match partitions[store.0].read(range, &mut rows) {
+                        None => (Answer::Range(rows), None),
+                        Some(_) if prefetched.has(query) => {
+                            (Answer::Range(Rows::default()), Some(whole()))
+                        }
+                        Some(mut miss) => {
+                            ahead.extend(ReadAhead::beyond(*store, &mut miss));
+                            (Answer::Range(rows), Some(Want::of_miss(index, query, miss)))
+                        }
+                    }
+                }
+            };
+            answers.push(answer);
+            if let Some(want) = want {
+                wants.reserve(queries.len() - index);
+                wants.push(want);
             }
-            wants.reserve(queries.len() - index);
-            wants.push(Want { index, query: Cow::Borrowed(query), rest: None });
-            answers.push(match query {
-                Query::Get(..) => Answer::Get(None),
-                Query::Range(..) => Answer::Range(Rows::default()),
-            });
         }
         let prefetches =
-            last_was_dropped || wants.len() >= LARGE_READ_QUERIES || !state.prefetched.is_empty();
-        Ok(Self { owner, queries, prefetches, answers, wants })
+            last_was_dropped || wants.len() >= LARGE_READ_QUERIES || !prefetched.is_empty();
+        Ok(Self { owner, queries, prefetches, answers, wants, ahead })
     }
 
     /// How many of the queries need a node.
@@ -117,15 +214,56 @@ impl<'a> Read<'a> {
 
     pub(crate) async fn finish(mut self) -> Result<Vec<Answer>, Error> {
         let later_pages = if self.prefetches { self.take_prefetched().await? } else { Vec::new() };
+        self.note_misses()?;
         while !self.wants.is_empty() {
-            let mut fetched = fetch(self.owner, self.wants.iter().map(query_of)).await?.into_iter();
-            self.take(|_, _| fetched.next().flatten())?;
+            self.round_trip().await?;
         }
         if self.prefetches {
             let prefetched = &mut self.owner.lock()?.prefetched;
             self.queries.iter().chain(&later_pages).for_each(|query| prefetched.release(query));
         }
         Ok(self.answers)
+    }
+
+    /// For a read of one range: whether not even its first row is known.
+    pub(crate) fn page_needs_node(&self) -> bool {
+        !self.wants.is_empty()
+            && matches!(&self.answers[..], [Answer::Range(rows)] if rows.is_empty())
+    }
+
+    /// For a read of one range: its known rows, or if there are none, those of one round trip. Also
+    /// gives the keys that it has not come to.
+    pub(crate) async fn finish_page(mut self) -> Result<(Rows, Option<KeyRange>), Error> {
+        if self.page_needs_node() {
+            self.note_misses()?;
+            self.round_trip().await?;
+        }
+        let unread = self.wants.pop().map(|want| match (want.rest, want.query.into_owned()) {
+            (Some(rest), _) | (None, Query::Range(_, rest)) => rest.keys,
+            (None, Query::Get(..)) => unreachable!("it reads a range"),
+        });
+        let Some(Answer::Range(rows)) = self.answers.pop() else {
+            unreachable!("it reads a range")
+        };
+        Ok((rows, unread))
+    }
+
+    fn note_misses(&mut self) -> Result<(), Error> {
+        if !self.wants.is_empty() {
+            let misses = self.wants.iter().map(query_of);
+            self.ahead.extend(ReadAhead::of_sequences(&mut *self.owner.lock()?, misses));
+        }
+        Ok(())
+    }
+
+    async fn round_trip(&mut self) -> Result<(), Error> {
+        let ahead = std::mem::take(&mut self.ahead);
+        let asked = self.wants.iter().map(query_of).chain(ahead.iter().map(ReadAhead::query));
+        let mut fetched = fetch(self.owner, asked).await?.into_iter();
+        let state = &mut *self.owner.lock()?;
+        self.take(state, Some(Cause::Read), |_, _| fetched.next().flatten());
+        ReadAhead::learn_all(state, ahead, fetched);
+        Ok(())
     }
 
     /// Reads by way of the prefetched answers, until it is done or one fails to come. Gives the
@@ -135,57 +273,39 @@ impl<'a> Read<'a> {
         while all_came && !self.wants.is_empty() {
             let later = self.wants.iter().filter(|want| want.rest.is_some());
             later_pages.extend(later.map(query_of).cloned());
-            let wanted = || self.wants.iter().map(query_of);
-            prefetch::start(self.owner, &mut *self.owner.lock()?, wanted(), 0);
+            let (wanted, ahead) =
+                (|| self.wants.iter().map(query_of), std::mem::take(&mut self.ahead));
+            prefetch::start(self.owner, &mut *self.owner.lock()?, wanted(), ahead, 0);
             self.owner
                 .until(|state| !wanted().any(|query| state.prefetched.is_on_its_way(query)))
                 .await?;
-            self.take(|state, query| {
+            // The cache was offered them as they came.
+            self.take(&mut *self.owner.lock()?, None, |state, query| {
                 let fetched = state.prefetched.get(query);
                 all_came &= fetched.is_some();
                 fetched
-            })?;
+            });
         }
         Ok(later_pages)
     }
 
     fn take(
         &mut self,
+        state: &mut State,
+        cause: Option<Cause>,
         mut source: impl FnMut(&State, &Query) -> Option<Fetched>,
-    ) -> Result<(), Error> {
-        let mut state = self.owner.lock()?;
+    ) {
         self.wants.retain_mut(|want| {
-            let Some(fetched) = source(&state, &want.query) else { return true };
-            !want.take(self.owner, &mut state, fetched, &mut self.answers[want.index])
+            let Some(fetched) = source(state, &want.query) else { return true };
+            let Some(partition) = if_fresh(state, &want.query, &fetched) else {
+                self.owner.client.metrics.discarded_answers.add(1);
+                return true;
+            };
+            !want.take(partition, fetched.found, cause, &mut self.answers[want.index])
         });
-        Ok(())
     }
 }
 
 fn query_of<'a>(want: &'a Want<'_>) -> &'a Query {
     &want.query
-}
-
-/// The first rows of `range`, which is not empty, and what is left of it. It leaves the cache alone.
-///
-/// Each page may come from another offset: with the overlay laid over them, all show one state.
-pub(crate) async fn scan_page(
-    owner: &Owner,
-    store: Store,
-    range: &Range,
-    page_rows: usize,
-) -> Result<(Vec<Row>, Option<Range>), Error> {
-    let query = [Query::Range(store, range.clone().limit(page_rows))];
-    loop {
-        let fetched = fetch(owner, query.iter()).await?.pop().flatten();
-        let partition = &mut owner.lock()?.partitions[store.0];
-        if let Some(Fetched { offset, found: Found::Page(page) }) = fetched
-            && offset >= partition.tail.offsets().floor
-        {
-            let mut rows = Rows::default();
-            let rest = partition.read_page(range, &page, &mut rows);
-            return Ok((rows.into(), rest));
-        }
-        owner.client.metrics.discarded_answers.add(1);
-    }
 }

@@ -1,5 +1,5 @@
-//! Answers fetched ahead of their reads. They wait apart from the cache, which may be too small for
-//! them, and are checked against the floor and laid under the overlay only when they are read.
+//! Answers fetched ahead of their reads. The cache is offered them, but may be too small. So they
+//! also wait here, and are checked against the floor and laid under the overlay only when they are read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +10,10 @@ use tidemark_env::Instant;
 use tidemark_protocol::{MAX_READS_PER_REQUEST, Offset};
 
 use super::fetch::{Fetched, fetch};
-use crate::Query;
+use super::{ReadAhead, learn};
+use crate::cache::Cause;
 use crate::owner::{Owner, State};
+use crate::{Query, Rows};
 
 const MAX_QUERIES: usize = 4 * MAX_READS_PER_REQUEST;
 const MAX_BYTES: usize = 16 << 20;
@@ -87,6 +89,11 @@ impl Prefetched {
         }
     }
 
+    /// Whether its answer is here, or on its way.
+    pub(crate) fn has(&self, query: &Query) -> bool {
+        !self.is_empty() && self.entries.contains_key(query)
+    }
+
     pub(crate) fn is_on_its_way(&self, query: &Query) -> bool {
         self.entries.get(query).is_some_and(|entry| entry.fetched.is_none())
     }
@@ -108,18 +115,25 @@ impl Prefetched {
 
 /// Announces a read of each of `queries`, and starts to fetch those that would need a node now.
 pub(crate) fn announce<'a>(owner: &Arc<Owner>, queries: impl Iterator<Item = &'a Query>) {
-    let Ok(mut state) = owner.lock() else { return };
-    let needed = queries.filter(|query| state.partitions[query.store().0].answer(query).is_none());
+    let (Ok(mut state), mut ahead) = (owner.lock(), Vec::new()) else { return };
+    let needed = queries.filter(|query| match query {
+        Query::Get(store, key) => state.partitions[store.0].get(key).is_none(),
+        Query::Range(store, range) => {
+            let miss = state.partitions[store.0].read(range, &mut Rows::default());
+            miss.map(|mut miss| ahead.extend(ReadAhead::beyond(*store, &mut miss))).is_some()
+        }
+    });
     let needed: Vec<_> = needed.collect();
-    start(owner, &mut state, needed.into_iter(), 1);
+    start(owner, &mut state, needed.into_iter(), ahead, 1);
 }
 
 /// Starts to fetch those of `queries` that are neither here nor on their way, as far as there is
-/// room. Each counts as `reads` more announced reads.
-pub(crate) fn start<'a>(
+/// room, and `ahead` with them. Each counts as `reads` more announced reads.
+pub(super) fn start<'a>(
     owner: &Arc<Owner>,
     state: &mut State,
     queries: impl Iterator<Item = &'a Query>,
+    mut ahead: Vec<ReadAhead>,
     reads: usize,
 ) {
     let now = owner.client.env.now();
@@ -130,24 +144,27 @@ pub(crate) fn start<'a>(
     });
     let missing: Vec<_> = missing.cloned().collect();
     if !missing.is_empty() {
-        owner.client.env.detach(deliver(owner.clone(), missing));
+        ahead.extend(ReadAhead::of_sequences(state, missing.iter()));
+        owner.client.env.detach(deliver(owner.clone(), missing, ahead));
     }
 }
 
-async fn deliver(owner: Arc<Owner>, mut queries: Vec<Query>) {
+async fn deliver(owner: Arc<Owner>, mut queries: Vec<Query>, mut ahead: Vec<ReadAhead>) {
     while !queries.is_empty() {
-        let outcome = fetch(&owner, queries.iter()).await;
+        let outcome = fetch(&owner, queries.iter().chain(ahead.iter().map(ReadAhead::query))).await;
         let failed = outcome.is_err();
         let mut fetched = outcome.unwrap_or_default().into_iter();
-        owner.update(|State { prefetched, .. }| {
+        owner.update(|state| {
             queries.retain(|query| {
                 let fetched = fetched.next().flatten();
-                let again = fetched.is_none() && !failed && prefetched.size_bytes < MAX_BYTES;
+                fetched.iter().for_each(|it| learn(state, query, it, Cause::Read));
+                let again = fetched.is_none() && !failed && state.prefetched.size_bytes < MAX_BYTES;
                 if !again {
-                    prefetched.deliver(query, fetched);
+                    state.prefetched.deliver(query, fetched);
                 }
-                again && prefetched.is_on_its_way(query)
+                again && state.prefetched.is_on_its_way(query)
             });
+            ReadAhead::learn_all(state, std::mem::take(&mut ahead), fetched);
         });
     }
 }

@@ -108,8 +108,20 @@ impl Producer for Log {
 
 /// Opens the task on an empty log.
 pub async fn open(client: &Client, job: &str, index: u32, epoch: LogEpoch) -> Task {
-    let (id, stores) = (TaskId::new(job, index).unwrap(), [StoreSpec::new("store")]);
-    client.open(id, Arc::new(Log(Offset(0), epoch)), &stores).await.unwrap()
+    open_at(client, job, index, &StoreSpec::new("store"), Offset(0), epoch).await
+}
+
+/// Opens the task on a log that ends at `end`, all of which is durable.
+pub async fn open_at(
+    client: &Client,
+    job: &str,
+    index: u32,
+    store: &StoreSpec,
+    end: Offset,
+    epoch: LogEpoch,
+) -> Task {
+    let (id, log) = (TaskId::new(job, index).unwrap(), Arc::new(Log(end, epoch)));
+    client.open(id, log, std::slice::from_ref(store)).await.unwrap()
 }
 
 /// Has a busy spell, with several flushes and some reads, and leaves its last records unflushed.

@@ -1,0 +1,127 @@
+//! The memory that all of a client's stores share, with CLOCK eviction weighted by size.
+//!
+//! A hit earns an entry credit, and each pass of the hand costs it its size. So an entry stays by
+//! the round trips that it saves for each of its bytes, as in GreedyDual-Size. One hand goes through
+//! all stores in turn, so a busy task takes memory from an idle one.
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use super::admission::Doorkeeper;
+use super::store_index::StoreIndex;
+use crate::constants::{
+    EVICTION_STEP_PART, FULL_CACHE_PART, HIT_CREDIT_BYTES, LARGEST_ENTRY_PART, MAX_CREDIT_PASSES,
+    SCARCE_CACHE_PART, USUAL_ENTRY_BYTES,
+};
+
+pub(crate) struct Budget {
+    capacity_bytes: usize,
+    used_bytes: AtomicUsize,
+    /// The hand is in the first. Locked before any of them.
+    stores: Mutex<VecDeque<Weak<Mutex<StoreIndex>>>>,
+    doorkeeper: Doorkeeper,
+}
+
+/// What an entry has left to pay for passes of the hand with, in bytes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Credit(u32);
+
+impl Budget {
+    pub(crate) fn new(capacity_bytes: u64) -> Self {
+        let capacity_bytes = capacity_bytes.try_into().unwrap_or(usize::MAX);
+        let (used_bytes, stores) = Default::default();
+        let doorkeeper = Doorkeeper::new(capacity_bytes / USUAL_ENTRY_BYTES);
+        Self { capacity_bytes, used_bytes, stores, doorkeeper }
+    }
+
+    pub(crate) fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    pub(super) fn register(&self, store: &Arc<Mutex<StoreIndex>>) {
+        let mut stores = self.stores.lock();
+        if stores.len() == stores.capacity() {
+            stores.retain(|store| store.strong_count() > 0);
+        }
+        stores.push_back(Arc::downgrade(store));
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.used_bytes() >= self.capacity_bytes - self.capacity_bytes / FULL_CACHE_PART
+    }
+
+    pub(super) fn is_scarce(&self) -> bool {
+        self.used_bytes() >= self.capacity_bytes - self.capacity_bytes / SCARCE_CACHE_PART
+    }
+
+    /// Whether an entry of this size may be kept at all.
+    pub(super) fn fits(&self, size_bytes: usize) -> bool {
+        size_bytes < self.capacity_bytes / LARGEST_ENTRY_PART
+    }
+
+    /// Whether to keep a new entry. A full cache does so only when it is offered again.
+    pub(super) fn admits(&self, hash: u32) -> bool {
+        !self.is_full() || self.doorkeeper.has_returned(hash)
+    }
+
+    /// Notes that a store has changed its size, and says whether it is time to [`Budget::evict`].
+    pub(super) fn resize(&self, before_bytes: usize, after_bytes: usize) -> bool {
+        let change = after_bytes.wrapping_sub(before_bytes);
+        change != 0
+            && self.used_bytes.fetch_add(change, Relaxed).wrapping_add(change) > self.capacity_bytes
+    }
+
+    /// The caller holds no store's lock.
+    pub(super) fn evict(&self) {
+        let mut stores = self.stores.lock();
+        let aim_bytes = self.capacity_bytes - self.capacity_bytes / EVICTION_STEP_PART;
+        while let Some(wanted_bytes @ 1..) = self.used_bytes().checked_sub(aim_bytes) {
+            let Some(store) = stores.front() else { return };
+            let Some(store) = store.upgrade() else {
+                stores.pop_front();
+                continue;
+            };
+            let mut store = store.lock();
+            let before_bytes = store.size_bytes();
+            if store.sweep(wanted_bytes) {
+                stores.rotate_left(1);
+            }
+            self.resize(before_bytes, store.size_bytes());
+        }
+    }
+}
+
+impl Credit {
+    /// Enough for one pass, since the hand may be just about to come by.
+    pub(super) fn new(size_bytes: usize) -> Self {
+        Self(size_bytes as u32)
+    }
+
+    /// For a hit that gave `returned_bytes`, in an entry of `size_bytes`.
+    pub(super) fn earn(&mut self, returned_bytes: usize, size_bytes: usize) {
+        let earned = self.0 as usize + HIT_CREDIT_BYTES + returned_bytes;
+        self.0 = earned.min(MAX_CREDIT_PASSES * size_bytes.max(HIT_CREDIT_BYTES / 2)) as u32;
+    }
+
+    /// For a pass of the hand. Says whether the entry stays.
+    pub(super) fn pay(&mut self, size_bytes: usize) -> bool {
+        self.0.checked_sub(size_bytes as u32).map(|left| self.0 = left).is_some()
+    }
+
+    /// What goes to a part of the entry.
+    pub(super) fn part(self, part_bytes: usize, whole_bytes: usize) -> Self {
+        Self((u64::from(self.0) * part_bytes as u64).div_ceil(whole_bytes as u64) as u32)
+    }
+}
+
+impl std::ops::Add for Credit {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
+    }
+}

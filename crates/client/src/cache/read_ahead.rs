@@ -1,0 +1,99 @@
+//! What to ask a node for: the part of a read that is not known, and a little more, so that the next
+//! read is.
+
+use bytes::Bytes;
+use tidemark_protocol::{Direction, KeyRange, Prefix, Record};
+
+use super::Key;
+use super::span::Span;
+use super::store_index::StoreIndex;
+use crate::Range;
+use crate::constants::{
+    FIRST_READ_AHEAD_ROWS, MAX_READ_AHEAD_BYTES, MAX_READ_AHEAD_ROWS, SEQUENTIAL_MISSES,
+};
+
+/// A range that has come to a gap in what is known.
+pub(crate) struct Miss {
+    /// All that is left of the read. It starts in the gap.
+    pub(crate) rest: Range,
+    /// What to ask for: from the same start up to the next span, with a limit that is no lower.
+    pub(crate) gap: Range,
+    /// Above the read's end. Where time follows the key, that end rises with each read, and what
+    /// lies beyond is nothing but the owner's own next writes.
+    pub(crate) beyond: Option<Range>,
+}
+
+impl Miss {
+    pub(super) fn plan(rest: Range, index: &StoreIndex, prefix: Prefix) -> Self {
+        let (keys, direction) = (&rest.keys, rest.direction);
+        let (mut gap, mut ahead, mut lower) = (rest.clone(), 0, None::<&Span>);
+        // The span behind the gap, the one ahead of it, and perhaps the prefix's own.
+        for span in index.spans_near(keys, direction).take(3) {
+            let (start, end) = (&gap.keys.start[..], gap.keys.end.as_deref());
+            let is_behind = match direction {
+                Direction::Forward => span.end.as_deref() == Some(start),
+                Direction::Reverse => Some(&span.start[..]) == end,
+            };
+            match (direction, span.end.as_deref()) {
+                _ if is_behind => ahead = span.ahead[direction as usize],
+                (Direction::Forward, _)
+                    if *span.start > *start && end.is_none_or(|end| *span.start < *end) =>
+                {
+                    gap.keys.end = Some(Bytes::copy_from_slice(&span.start));
+                }
+                (Direction::Reverse, Some(top))
+                    if top > start && end.is_none_or(|end| top < end) =>
+                {
+                    gap.keys.start = Bytes::copy_from_slice(top);
+                }
+                _ => {}
+            }
+            if span.end.as_deref() == Some(&gap.keys.start[..]) {
+                lower = Some(span);
+            }
+        }
+        gap.limit = gap.limit.saturating_add(ahead.into());
+        // With no declared prefix, only an end that has been seen to move is worth a second range.
+        let prefix = prefix.of_range(keys);
+        let is_inside = |end: &&Bytes| prefix.map_or(lower.is_some(), |it| end.starts_with(it));
+        let beyond = keys
+            .end
+            .as_ref()
+            .filter(|end| gap.keys.end.as_ref() == Some(end))
+            .filter(is_inside)
+            .map(|start| {
+                let rows = lower.map_or(0, |span| span.ahead[Direction::Forward as usize]);
+                let end = prefix.and_then(|prefix| KeyRange::prefix(prefix).end);
+                Range::from(KeyRange { start: start.clone(), end }).limit(usize::from(rows) + 1)
+            });
+        Self { rest, gap, beyond }
+    }
+}
+
+/// How many more rows to ask for when a read runs off a page of `page_rows`, like those in `sample`.
+pub(super) fn rows_ahead(page_rows: usize, sample: &[Record<'_>]) -> u16 {
+    let sample_bytes: usize = sample.iter().map(Record::size_bytes).sum();
+    let by_bytes = (MAX_READ_AHEAD_BYTES * sample.len()).checked_div(sample_bytes);
+    (2 * page_rows).min(by_bytes.unwrap_or(usize::MAX)).min(MAX_READ_AHEAD_ROWS) as u16
+}
+
+/// Notices that a store's misses come in ascending order: keys that rise with time, or a sweep. Then
+/// it reads ahead. Beyond the store's last key there is nothing, so rising keys need no read again.
+#[derive(Default)]
+pub(crate) struct SequenceDetector {
+    last: Key,
+    /// How many round trips in a row have ended above the one before.
+    streak: u32,
+}
+
+impl SequenceDetector {
+    /// Takes the last key of a round trip, and gives what else to ask for in it.
+    pub(crate) fn note(&mut self, key: &[u8]) -> Option<Range> {
+        self.streak = if *key > *self.last { self.streak.saturating_add(1) } else { 0 };
+        self.last.clear();
+        self.last.extend_from_slice(key);
+        let doublings = self.streak.checked_sub(SEQUENTIAL_MISSES)?.min(u16::BITS);
+        let keys = KeyRange { start: Bytes::copy_from_slice(key), end: None };
+        Some(Range::from(keys).limit((FIRST_READ_AHEAD_ROWS << doublings).min(MAX_READ_AHEAD_ROWS)))
+    }
+}

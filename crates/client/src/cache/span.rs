@@ -1,0 +1,297 @@
+//! A known range: two bounds, and all the live rows between them, as a slotted page.
+
+use tidemark_protocol::{Direction, KeyRange, Record};
+
+use super::budget::Credit;
+use super::{Expiry, Key, packed_row};
+use crate::constants::{MAX_SPAN_BYTES, WARMED_SPAN_BYTES};
+use crate::partition::warm;
+use crate::{Range, Rows};
+
+/// What a span takes beside its rows: itself, its share of its table, and its allocations' headers.
+const OVERHEAD_BYTES: usize = size_of::<Span>() * 3 / 2 + 32;
+const NO_READ: u16 = u16::MAX;
+
+pub(super) struct Span {
+    pub(super) start: Key,
+    /// Exclusive. `None`: to the last key.
+    pub(super) end: Option<Key>,
+    /// Packed rows in any order, with dead ones among them.
+    heap: Vec<u8>,
+    /// Where each row starts in the heap, in key order.
+    slots: Vec<u32>,
+    live_bytes: u32,
+    /// For each [`Direction`], how many more rows to ask for when a read runs off that side.
+    pub(super) ahead: [u16; 2],
+    /// How many of its lowest rows no read has reached since it was last packed.
+    unread: u16,
+    pub(super) credit: Credit,
+}
+
+impl Span {
+    /// `rows` are ascending.
+    pub(super) fn new<'a>(
+        keys: &KeyRange,
+        rows: impl Iterator<Item = &'a Record<'a>> + Clone,
+    ) -> Self {
+        let (start, end) = (Key::from_slice(&keys.start), keys.end.as_deref().map(Key::from_slice));
+        let mut span = Self::pack(start, end, rows.copied(), 0);
+        span.credit = Credit::new(span.size_bytes());
+        span
+    }
+
+    /// Leaves room for `more_bytes`, and for an eighth more than all that.
+    fn pack<'a>(
+        start: Key,
+        end: Option<Key>,
+        rows: impl Iterator<Item = Record<'a>> + Clone,
+        more_bytes: usize,
+    ) -> Self {
+        let add = |(count, bytes), row| (count + 1, bytes + packed_row::size_bytes(&row));
+        let (count, live_bytes) = rows.clone().fold((0, 0), add);
+        let room_bytes = live_bytes + more_bytes;
+        let mut heap = Vec::with_capacity(room_bytes + room_bytes.min(MAX_SPAN_BYTES) / 8);
+        let mut slots = Vec::with_capacity(count + count / 8 + 2);
+        for row in rows {
+            slots.push(heap.len() as u32);
+            packed_row::append(&mut heap, &row);
+        }
+        let (live_bytes, credit) = (live_bytes as u32, Credit::default());
+        Self { start, end, heap, slots, live_bytes, ahead: [0; 2], unread: NO_READ, credit }
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        let spilled = |key: &Key| if key.spilled() { 2 * key.len() } else { 0 };
+        let bounds_bytes = spilled(&self.start) + self.end.as_ref().map_or(0, spilled);
+        OVERHEAD_BYTES + bounds_bytes + self.heap.capacity() + 4 * self.slots.capacity()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub(super) fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && self.ends_above(key)
+    }
+
+    pub(super) fn ends_above(&self, key: &[u8]) -> bool {
+        self.end.as_ref().is_none_or(|end| *key < **end)
+    }
+
+    /// Whether it goes on at least up to `end`.
+    pub(super) fn reaches(&self, end: Option<&[u8]>) -> bool {
+        self.end.as_ref().is_none_or(|own| end.is_some_and(|end| *end <= **own))
+    }
+
+    /// Whether it has the keys just below `end`.
+    pub(super) fn is_just_below(&self, end: Option<&[u8]>) -> bool {
+        end.is_none_or(|end| *self.start < *end) && self.reaches(end)
+    }
+
+    /// Whether it overlaps these bounds, or borders on them.
+    pub(super) fn touches(&self, start: &[u8], end: Option<&[u8]>) -> bool {
+        end.is_none_or(|end| *self.start <= *end) && self.reaches(Some(start))
+    }
+
+    fn row(&self, slot: u32) -> Record<'_> {
+        packed_row::first(&self.heap[slot as usize..])
+    }
+
+    fn rows(&self, indexes: std::ops::Range<usize>) -> impl Iterator<Item = Record<'_>> + Clone {
+        self.slots[indexes].iter().map(|&slot| self.row(slot))
+    }
+
+    /// Keys mostly arrive in order, so the last row is tried first.
+    fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        match self.slots.last() {
+            Some(&last) if self.row(last).key < key => Err(self.slots.len()),
+            _ => self.slots.binary_search_by(|&slot| self.row(slot).key.cmp(key)),
+        }
+    }
+
+    fn rows_below(&self, key: &[u8]) -> usize {
+        if *key <= *self.start { 0 } else { self.search(key).unwrap_or_else(|index| index) }
+    }
+
+    fn note_read(&mut self, lowest: usize, returned_bytes: usize) {
+        self.unread = self.unread.min(lowest.min(NO_READ as usize - 1) as u16);
+        self.credit.earn(returned_bytes, self.size_bytes());
+    }
+
+    /// The row of a key that it contains.
+    pub(super) fn get(&mut self, key: &[u8]) -> Option<Record<'_>> {
+        let found = self.search(key);
+        let row_bytes = found.map_or(0, |index| self.row(self.slots[index]).size_bytes());
+        self.note_read(found.unwrap_or_else(|index| index), row_bytes);
+        found.ok().map(|index| self.row(self.slots[index]))
+    }
+
+    /// Adds its live rows of `range` to `rows`, and says whether that is the end of the read.
+    pub(super) fn read(&mut self, range: &Range, expiry: Expiry, rows: &mut Rows) -> bool {
+        if self.heap.len() <= WARMED_SPAN_BYTES {
+            warm(&self.heap);
+        }
+        let (start, end) = (&range.keys.start[..], range.keys.end.as_deref());
+        let is_own_end = |end: &&[u8]| self.end.as_ref().is_some_and(|own| **own <= **end);
+        let high =
+            end.filter(|end| !is_own_end(end)).map_or(self.slots.len(), |it| self.rows_below(it));
+        let low = self.rows_below(start).min(high);
+        let (before, mut passed, mut has_dead_rows) = ((rows.len(), rows.size_bytes()), 0, false);
+        let found =
+            range.direction.arrange(self.slots[low..high].iter()).map(|&slot| self.row(slot));
+        let live = found.filter(|row| {
+            let is_live = expiry.is_live(row);
+            passed += 1;
+            has_dead_rows |= !is_live && expiry.is_dead(row);
+            is_live
+        });
+        rows.extend(live.filter_map(|row| Some((row.key, row.value?))).take(range.limit));
+        let lowest = if range.direction == Direction::Forward { low } else { high - passed };
+        self.note_read(lowest, rows.size_bytes() - before.1);
+        if has_dead_rows {
+            self.remove_dead_rows(expiry);
+        }
+        rows.len() - before.0 == range.limit
+            || match range.direction {
+                Direction::Forward => self.reaches(end),
+                Direction::Reverse => *self.start <= *start,
+            }
+    }
+
+    fn remove_dead_rows(&mut self, expiry: Expiry) {
+        let Self { slots, heap, live_bytes, .. } = self;
+        slots.retain(|&slot| {
+            let row = packed_row::first(&heap[slot as usize..]);
+            let is_dead = expiry.is_dead(&row);
+            *live_bytes -= if is_dead { packed_row::size_bytes(&row) as u32 } else { 0 };
+            !is_dead
+        });
+        self.unread = 0;
+        self.shrink_if_sparse();
+    }
+
+    /// Applies a put or a delete of a key that it contains.
+    ///
+    /// A time series gains rows at its top while reads move away from its bottom. So if memory
+    /// `is_scarce`, an append makes its room by raising the start past the rows that no read reaches.
+    pub(super) fn write(&mut self, row: &Record<'_>, is_scarce: bool) {
+        let mut index = match self.search(row.key) {
+            Err(index) => index,
+            Ok(index) => {
+                let old = &mut self.heap[self.slots[index] as usize..];
+                if row.value.is_some() && packed_row::overwrite(old, row) {
+                    return;
+                }
+                self.live_bytes -= packed_row::size_bytes(&packed_row::first(old)) as u32;
+                self.slots.remove(index);
+                index
+            }
+        };
+        if row.value.is_none() {
+            return self.shrink_if_sparse();
+        }
+        let size_bytes = packed_row::size_bytes(row);
+        if self.heap.len() + size_bytes > self.heap.capacity() {
+            let may_drop = is_scarce && index == self.slots.len() && self.unread != NO_READ;
+            let dropped = if may_drop { index.min(self.unread.into()) } else { 0 };
+            self.repack(dropped, size_bytes);
+            index -= dropped;
+        }
+        self.slots.insert(index, self.heap.len() as u32);
+        packed_row::append(&mut self.heap, row);
+        self.live_bytes += size_bytes as u32;
+    }
+
+    fn shrink_if_sparse(&mut self) {
+        if self.heap.capacity() > OVERHEAD_BYTES + 4 * self.live_bytes as usize {
+            self.repack(0, 0);
+        }
+    }
+
+    /// Without its `dropped` lowest rows.
+    fn repack(&mut self, dropped: usize, more_bytes: usize) {
+        let start = match dropped.checked_sub(1) {
+            Some(last) => self.row(self.slots[last]).key.iter().copied().chain([0]).collect(),
+            None => self.start.clone(),
+        };
+        let packed =
+            Self::pack(start, self.end.clone(), self.rows(dropped..self.slots.len()), more_bytes);
+        *self = Self { ahead: self.ahead, credit: self.credit, ..packed };
+    }
+
+    /// A copy of the rows at `indexes`, which lie between these bounds, with their part of its credit.
+    fn part(&self, start: &[u8], end: Option<&[u8]>, indexes: std::ops::Range<usize>) -> Self {
+        let part = Self::pack(start.into(), end.map(Key::from_slice), self.rows(indexes), 0);
+        let keeps_side = [end == self.end.as_deref(), *start == *self.start];
+        let ahead = [0, 1].map(|side| if keeps_side[side] { self.ahead[side] } else { 0 });
+        Self { ahead, credit: self.credit.part(part.size_bytes(), self.size_bytes()), ..part }
+    }
+
+    /// What it has below `other`, and what it has above.
+    pub(super) fn without(&self, other: &Self) -> [Option<Self>; 2] {
+        let below = (self.start < other.start).then(|| {
+            let end = if self.ends_above(&other.start) {
+                Some(&other.start[..])
+            } else {
+                self.end.as_deref()
+            };
+            self.part(&self.start, end, 0..self.rows_below(&other.start))
+        });
+        let above = other.end.as_deref().filter(|end| self.ends_above(end)).map(|end| {
+            let indexes = self.rows_below(end)..self.slots.len();
+            self.part(end.max(&self.start), self.end.as_deref(), indexes)
+        });
+        [below, above]
+    }
+
+    /// Whether `upper` starts where it ends.
+    pub(super) fn borders_on(&self, upper: &Self) -> bool {
+        self.end.as_ref() == Some(&upper.start)
+    }
+
+    /// Whether it [borders on](Span::borders_on) `upper`, and the two together would be small.
+    pub(super) fn should_join(&self, upper: &Self) -> bool {
+        let is_small = (self.live_bytes + upper.live_bytes) as usize <= MAX_SPAN_BYTES / 2;
+        self.borders_on(upper) && (is_small || self.is_empty() || upper.is_empty())
+    }
+
+    /// Takes in the span that it [borders on](Span::borders_on).
+    pub(super) fn join(mut self, mut upper: Self) -> Self {
+        assert!(self.borders_on(&upper), "a gap between two spans would become known");
+        let (start, end) = (std::mem::take(&mut self.start), upper.end.take());
+        let ahead =
+            [upper.ahead[Direction::Forward as usize], self.ahead[Direction::Reverse as usize]];
+        let credit = self.credit + upper.credit;
+        let joined = match (self.is_empty(), upper.is_empty()) {
+            (true, _) => Self { start, end, ..upper },
+            (_, true) => Self { start, end, ..self },
+            _ => {
+                let rows = self.rows(0..self.slots.len()).chain(upper.rows(0..upper.slots.len()));
+                Self::pack(start, end, rows, 0)
+            }
+        };
+        Self { ahead, credit, ..joined }
+    }
+
+    pub(super) fn is_too_large(&self) -> bool {
+        self.live_bytes as usize > MAX_SPAN_BYTES && self.slots.len() > 1
+    }
+
+    /// Cuts one that [is too large](Span::is_too_large) into halves of the largest size, ascending.
+    pub(super) fn split(&self) -> Vec<Self> {
+        let (mut parts, mut first, mut size_bytes) = (Vec::new(), 0, 0);
+        let mut start = &self.start[..];
+        for (index, row) in self.rows(0..self.slots.len()).enumerate() {
+            let row_bytes = packed_row::size_bytes(&row);
+            if index > first
+                && (size_bytes >= MAX_SPAN_BYTES / 2 || size_bytes + row_bytes > MAX_SPAN_BYTES)
+            {
+                parts.push(self.part(start, Some(row.key), first..index));
+                (start, first, size_bytes) = (row.key, index, 0);
+            }
+            size_bytes += row_bytes;
+        }
+        parts.push(self.part(start, self.end.as_deref(), first..self.slots.len()));
+        parts
+    }
+}

@@ -1,0 +1,402 @@
+//! Finds one store's known ranges, in one of three places:
+//!
+//! - single keys, present or absent, in a hash table;
+//! - the newest span within each declared prefix, in another;
+//! - all other spans in a B-tree, where they do not overlap.
+//!
+//! A key may be in all three. A write goes to each, and an empty one costs nothing.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use tidemark_protocol::{Direction, KeyRange, Prefix, Record};
+
+use super::budget::Credit;
+use super::span::Span;
+use super::{Expiry, Key, packed_row};
+use crate::{Range, Rows};
+
+/// What a single row takes beside its bytes: its share of the table, and its allocation's header.
+const ROW_OVERHEAD_BYTES: usize = 2 * size_of::<RowEntry>() + 16;
+
+pub(super) struct StoreIndex {
+    prefix: Prefix,
+    hasher: FixedState,
+    rows: HashTable<RowEntry>,
+    by_prefix: HashTable<Span>,
+    /// By their starts.
+    ordered: BTreeMap<Key, Span>,
+    size_bytes: usize,
+    hand: Hand,
+}
+
+struct RowEntry {
+    packed: Box<[u8]>,
+    /// Spares the table a visit to each row when it grows.
+    hash: u32,
+    credit: Credit,
+}
+
+/// Where the CLOCK sweep goes on.
+enum Hand {
+    Rows(usize),
+    ByPrefix(usize),
+    Ordered(Key),
+}
+
+impl RowEntry {
+    fn size_bytes(&self) -> usize {
+        ROW_OVERHEAD_BYTES + self.packed.len()
+    }
+
+    fn is_of(&self, hash: u32, key: &[u8]) -> bool {
+        self.hash == hash && packed_row::first(&self.packed).key == key
+    }
+}
+
+fn pack(row: &Record<'_>) -> Box<[u8]> {
+    let mut packed = Vec::with_capacity(packed_row::size_bytes(row));
+    packed_row::append(&mut packed, row);
+    packed.into()
+}
+
+/// A table takes its bucket from the low bits, and a tag from the high ones.
+pub(crate) fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+/// Changes `span`, and adds the change of its size to `size_bytes`.
+fn resizing<T>(size_bytes: &mut usize, span: &mut Span, change: impl FnOnce(&mut Span) -> T) -> T {
+    *size_bytes -= span.size_bytes();
+    let outcome = change(span);
+    *size_bytes += span.size_bytes();
+    outcome
+}
+
+impl StoreIndex {
+    pub(super) fn new(prefix: Prefix, seed: u64) -> Self {
+        let (rows, by_prefix, ordered) = Default::default();
+        let hasher = FixedState::with_seed(seed);
+        Self { prefix, hasher, rows, by_prefix, ordered, size_bytes: 0, hand: Hand::Rows(0) }
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub(super) fn hash(&self, bytes: &[u8]) -> u32 {
+        self.hasher.hash_one(bytes) as u32
+    }
+
+    pub(super) fn get_row(&mut self, key: &[u8]) -> Option<Record<'_>> {
+        let hash = (!self.rows.is_empty()).then(|| self.hash(key))?;
+        let entry = self.rows.find_mut(widen(hash), |entry| entry.is_of(hash, key))?;
+        entry.credit.earn(entry.packed.len(), entry.size_bytes());
+        Some(packed_row::first(&entry.packed))
+    }
+
+    pub(super) fn insert_row(&mut self, hash: u32, row: Record<'_>) {
+        let is_same = |entry: &RowEntry| entry.is_of(hash, row.key);
+        self.rows.entry(widen(hash), is_same, |entry| widen(entry.hash)).or_insert_with(|| {
+            let mut entry = RowEntry { packed: pack(&row), hash, credit: Credit::default() };
+            entry.credit = Credit::new(entry.size_bytes());
+            self.size_bytes += entry.size_bytes();
+            entry
+        });
+    }
+
+    /// The bucket of the span of `prefix`.
+    fn bucket_of(&self, prefix: Option<&[u8]>) -> Option<usize> {
+        let prefix = prefix.filter(|_| !self.by_prefix.is_empty())?;
+        let is_same = |span: &Span| span.start.starts_with(prefix);
+        self.by_prefix.find_bucket_index(widen(self.hash(prefix)), is_same)
+    }
+
+    /// The span that has `key`.
+    pub(super) fn span_of(&mut self, key: &[u8]) -> Option<&mut Span> {
+        let bucket = self.bucket_of(self.prefix.of(key));
+        let hashed = bucket.and_then(|bucket| self.by_prefix.get_bucket_mut(bucket));
+        hashed.filter(|span| span.contains(key)).or_else(|| ordered_at(&mut self.ordered, key))
+    }
+
+    /// The spans that may have some of `keys` or border on them, nearest to their start first.
+    pub(super) fn spans_near<'a>(
+        &'a self,
+        keys: &'a KeyRange,
+        direction: Direction,
+    ) -> impl Iterator<Item = &'a Span> {
+        let bucket = self.bucket_of(self.prefix.of_range(keys));
+        let (start, end) = (&keys.start[..], keys.end.as_deref());
+        let below = self.ordered.range::<[u8], _>((Unbounded, Excluded(start))).next_back();
+        let within =
+            self.ordered.range::<[u8], _>((Included(start), end.map_or(Unbounded, Included)));
+        let ordered = direction.arrange(below.into_iter().chain(within)).map(|(_, span)| span);
+        let hashed = bucket.and_then(|bucket| self.by_prefix.get_bucket(bucket));
+        hashed.into_iter().chain(ordered).filter(move |span| span.touches(start, end))
+    }
+
+    pub(super) fn touches(&self, keys: &KeyRange) -> bool {
+        self.spans_near(keys, Direction::Forward).next().is_some()
+    }
+
+    /// Adds to `rows` the first rows of `range`, from span to span. Gives what is left at a gap.
+    pub(super) fn read(&mut self, range: &Range, expiry: Expiry, rows: &mut Rows) -> Option<Range> {
+        let (mut rest, mut empty_spans) = (Cow::Borrowed(range), 0);
+        let bucket = self.bucket_of(self.prefix.of_range(&range.keys));
+        let is_whole = loop {
+            let (start, end) = (&rest.keys.start[..], rest.keys.end.as_deref());
+            let hashed = bucket.and_then(|bucket| self.by_prefix.get_bucket_mut(bucket));
+            let span = match range.direction {
+                Direction::Forward => hashed
+                    .filter(|it| it.contains(start))
+                    .or_else(|| ordered_at(&mut self.ordered, start)),
+                Direction::Reverse => hashed
+                    .filter(|it| it.is_just_below(end))
+                    .or_else(|| ordered_below(&mut self.ordered, end)),
+            };
+            let (Some(span), len_before) = (span, rows.len()) else { break false };
+            if resizing(&mut self.size_bytes, span, |span| span.read(&rest, expiry, rows)) {
+                break true;
+            }
+            empty_spans += usize::from(span.is_empty());
+            let rest = rest.to_mut();
+            rest.limit -= rows.len() - len_before;
+            match (range.direction, &span.end) {
+                (Direction::Forward, Some(end)) => rest.keys.start = Bytes::copy_from_slice(end),
+                _ => rest.keys.end = Some(Bytes::copy_from_slice(&span.start)),
+            }
+        };
+        if empty_spans > 1 {
+            let (from, to) = match range.direction {
+                Direction::Forward => (&range.keys.start[..], Some(&rest.keys.start[..])),
+                Direction::Reverse => {
+                    (rest.keys.end.as_deref().unwrap_or_default(), range.keys.end.as_deref())
+                }
+            };
+            self.join_empty_spans(from, to);
+        }
+        (!is_whole).then(|| rest.into_owned())
+    }
+
+    /// So that the next read of a queue's head steps over one span, and not all that were emptied.
+    fn join_empty_spans(&mut self, from: &[u8], to: Option<&[u8]>) {
+        let spans = self.ordered.range::<[u8], _>((Included(from), to.map_or(Unbounded, Excluded)));
+        let empty: Vec<_> =
+            spans.filter(|(_, span)| span.is_empty()).map(|it| it.0.clone()).collect();
+        for start in empty {
+            let lower =
+                ordered_below(&mut self.ordered, Some(&start)).map(|span| span.start.clone());
+            if let Some(lower) = lower {
+                let joined = self.take_ordered(&lower).join(self.take_ordered(&start));
+                self.put_ordered(joined);
+            }
+        }
+    }
+
+    /// Applies a put or a delete wherever its key is known. See [`Span::write`] for `is_scarce`.
+    pub(super) fn write(&mut self, row: Record<'_>, is_scarce: bool) {
+        if !self.rows.is_empty() {
+            let hash = self.hash(row.key);
+            if let Some(entry) = self.rows.find_mut(widen(hash), |entry| entry.is_of(hash, row.key))
+                && !packed_row::overwrite(&mut entry.packed, &row)
+            {
+                self.size_bytes -= entry.size_bytes();
+                entry.packed = pack(&row);
+                self.size_bytes += entry.size_bytes();
+            }
+        }
+        let write = |span: &mut Span| span.write(&row, is_scarce);
+        if let Some(span) = ordered_at(&mut self.ordered, row.key) {
+            let start = span.start.clone();
+            resizing(&mut self.size_bytes, span, write);
+            if span.start != start || span.is_too_large() {
+                let span = self.take_ordered(&start);
+                self.put_ordered(span);
+            }
+        }
+        if let Some(bucket) = self.bucket_of(self.prefix.of(row.key))
+            && let Some(span) =
+                self.by_prefix.get_bucket_mut(bucket).filter(|it| it.contains(row.key))
+        {
+            resizing(&mut self.size_bytes, span, write);
+            if span.is_too_large() {
+                let span = self.take_hashed(bucket);
+                self.put_hashed(span);
+            }
+        }
+    }
+
+    /// Drops each entry that covers `key`.
+    pub(super) fn forget(&mut self, key: &[u8]) {
+        let hash = self.hash(key);
+        if let Ok(entry) = self.rows.find_entry(widen(hash), |entry| entry.is_of(hash, key)) {
+            self.size_bytes -= entry.remove().0.size_bytes();
+        }
+        if let Some(bucket) = self.bucket_of(self.prefix.of(key))
+            && self.by_prefix.get_bucket(bucket).is_some_and(|span| span.contains(key))
+        {
+            self.take_hashed(bucket);
+        }
+        if let Some(start) = ordered_at(&mut self.ordered, key).map(|span| span.start.clone()) {
+            self.take_ordered(&start);
+        }
+    }
+
+    /// Adds a span, in place of whatever was known of its keys.
+    pub(super) fn insert_span(&mut self, mut span: Span) {
+        let keys = KeyRange {
+            start: Bytes::copy_from_slice(&span.start),
+            end: span.end.as_deref().map(Bytes::copy_from_slice),
+        };
+        let Some(prefix) = self.prefix.of_range(&keys) else { return self.insert_ordered(span) };
+        match self.bucket_of(Some(prefix)).map(|bucket| self.take_hashed(bucket)) {
+            Some(old) if old.touches(&span.start, span.end.as_deref()) => {
+                let [below, above] = old.without(&span);
+                span = [below, Some(span), above]
+                    .into_iter()
+                    .flatten()
+                    .reduce(Span::join)
+                    .expect("one is there");
+            }
+            Some(old) => self.insert_ordered(old),
+            None => {}
+        }
+        self.put_hashed(span);
+    }
+
+    fn insert_ordered(&mut self, mut span: Span) {
+        let last = span.end.as_deref().map_or(Unbounded, Included);
+        let touched = self.ordered.range::<[u8], _>((Unbounded, last)).rev();
+        let touched = touched.take_while(|(_, old)| old.reaches(Some(&span.start)));
+        for start in touched.map(|(start, _)| start.clone()).collect::<Vec<_>>() {
+            let old = self.take_ordered(&start);
+            let [below, above] = match (old.borders_on(&span), span.borders_on(&old)) {
+                (true, _) => [Some(old), None],
+                (_, true) => [None, Some(old)],
+                _ => old.without(&span),
+            };
+            match above {
+                Some(above) if span.should_join(&above) => span = span.join(above),
+                above => above.into_iter().for_each(|above| self.put_ordered(above)),
+            }
+            match below {
+                Some(below) if below.should_join(&span) => span = below.join(span),
+                below => below.into_iter().for_each(|below| self.put_ordered(below)),
+            }
+        }
+        self.put_ordered(span);
+    }
+
+    fn take_hashed(&mut self, bucket: usize) -> Span {
+        let span = self.by_prefix.get_bucket_entry(bucket).ok().expect("it was found").remove().0;
+        self.size_bytes -= span.size_bytes();
+        span
+    }
+
+    /// For a prefix that has no span. Of a large one, only the top stays in the hash table.
+    fn put_hashed(&mut self, mut span: Span) {
+        if span.is_too_large() {
+            let mut parts = span.split();
+            span = parts.pop().expect("a span has a last part");
+            parts.into_iter().for_each(|part| self.insert_ordered(part));
+        }
+        let (prefix, hasher) = (self.prefix, &self.hasher);
+        let hash = |span: &Span| prefix_hash(hasher, prefix, span);
+        self.size_bytes += span.size_bytes();
+        self.by_prefix.insert_unique(hash(&span), span, hash);
+    }
+
+    fn take_ordered(&mut self, start: &[u8]) -> Span {
+        let span = self.ordered.remove(start).expect("it was found");
+        self.size_bytes -= span.size_bytes();
+        span
+    }
+
+    /// For a span that overlaps no other.
+    fn put_ordered(&mut self, span: Span) {
+        if span.is_too_large() {
+            return span.split().into_iter().for_each(|part| self.put_ordered(part));
+        }
+        self.size_bytes += span.size_bytes();
+        let replaced = self.ordered.insert(span.start.clone(), span);
+        assert!(replaced.is_none(), "two spans start at one key");
+    }
+
+    /// Moves the CLOCK's hand until it has evicted `wanted_bytes`. Says whether it came round first.
+    pub(super) fn sweep(&mut self, wanted_bytes: usize) -> bool {
+        let aim_bytes = self.size_bytes.saturating_sub(wanted_bytes.max(1));
+        while self.size_bytes > aim_bytes {
+            match &mut self.hand {
+                Hand::Rows(bucket) if *bucket >= self.rows.num_buckets() => {
+                    self.rows.shrink_to(2 * self.rows.len(), |entry| widen(entry.hash));
+                    self.hand = Hand::ByPrefix(0);
+                }
+                Hand::Rows(bucket) => {
+                    if let Ok(mut entry) = self.rows.get_bucket_entry(*bucket)
+                        && let size_bytes = entry.get().size_bytes()
+                        && !entry.get_mut().credit.pay(size_bytes)
+                    {
+                        self.size_bytes -= entry.remove().0.size_bytes();
+                    }
+                    *bucket += 1;
+                }
+                Hand::ByPrefix(bucket) if *bucket >= self.by_prefix.num_buckets() => {
+                    let (prefix, hasher) = (self.prefix, &self.hasher);
+                    self.by_prefix.shrink_to(2 * self.by_prefix.len(), |span| {
+                        prefix_hash(hasher, prefix, span)
+                    });
+                    self.hand = Hand::Ordered(Key::new());
+                }
+                Hand::ByPrefix(bucket) => {
+                    if let Ok(mut entry) = self.by_prefix.get_bucket_entry(*bucket)
+                        && !stays(entry.get_mut())
+                    {
+                        self.size_bytes -= entry.remove().0.size_bytes();
+                    }
+                    *bucket += 1;
+                }
+                Hand::Ordered(from) => {
+                    let unpaid =
+                        self.ordered.extract_if(from.clone().., |_, span| !stays(span)).next();
+                    let Some((start, span)) = unpaid else { break };
+                    (self.size_bytes, *from) = (self.size_bytes - span.size_bytes(), start);
+                }
+            }
+        }
+        let came_round = self.size_bytes > aim_bytes || self.size_bytes == 0;
+        if came_round {
+            self.hand = Hand::Rows(0);
+        }
+        came_round
+    }
+}
+
+fn stays(span: &mut Span) -> bool {
+    let size_bytes = span.size_bytes();
+    span.credit.pay(size_bytes)
+}
+
+fn prefix_hash(hasher: &FixedState, prefix: Prefix, span: &Span) -> u64 {
+    widen(hasher.hash_one(prefix.of(&span.start).expect("the span is within a prefix")) as u32)
+}
+
+/// The span that has `key`.
+fn ordered_at<'a>(spans: &'a mut BTreeMap<Key, Span>, key: &[u8]) -> Option<&'a mut Span> {
+    let (_, span) = spans.range_mut::<[u8], _>((Unbounded, Included(key))).next_back()?;
+    span.ends_above(key).then_some(span)
+}
+
+/// The span that has the keys just below `end`.
+fn ordered_below<'a>(
+    spans: &'a mut BTreeMap<Key, Span>,
+    end: Option<&[u8]>,
+) -> Option<&'a mut Span> {
+    let (_, span) =
+        spans.range_mut::<[u8], _>((Unbounded, end.map_or(Unbounded, Excluded))).next_back()?;
+    span.reaches(end).then_some(span)
+}

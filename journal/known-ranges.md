@@ -1,0 +1,52 @@
+# How does a task answer any read of what it has lately read or written?
+
+**The decision.** A task keeps *known ranges*: two bounds and all the live rows between them. Each write is applied to them at once, so
+a read inside needs neither a node nor the overlay. Single keys and each prefix's newest range are in hash tables, and all other ranges in a
+B-tree. One CLOCK, weighted by size, evicts across all tasks.
+
+**The problem.** [The first cache](client-cache.md) remembered answers to questions, and only to those that the benchmark asks: a key, or the first
+rows of one declared prefix. Workloads from outside showed three cliffs. A range that ends at the current time never hit. A range with no declared
+prefix was never cached. And deletes reached the cache only when they left the tail, so each poll of a queue's head stepped over a minute of them.
+
+## The options
+
+These were reasoned about. Only the chosen one was built.
+
+| question | chosen | and not |
+| --- | --- | --- |
+| Where is a range found? | Three indexes. A key may be in all three, and a write goes to each that is not empty. | One B-tree, which is simpler, but a get would take several misses of the processor's cache in place of two. |
+| When does a write reach it? | At once. | As it leaves the tail. Then each read has to merge the overlay in, which is the third cliff. |
+| What does an abort do? | It forgets the ranges that it wrote to. | An undo log costs each write a copy of the old row. And a range that was learned during the transaction has no old rows to go back to, so it would need the forgetting too. |
+| What is evicted? | What has earned the least for its size: a hit earns 1 KiB and the bytes returned, and a pass of the hand costs the size. | Plain CLOCK or LRU, under which one hot key keeps 16 KiB of cold neighbours. |
+| How does a time series stay small? | When memory is scarce, an append that finds its span full drops the lowest rows that no read has reached. | Keeping as many rows as the first read's limit, which is wrong for a window with no limit. |
+
+## Asking for a little more
+
+There are three rules, each for one kind of read.
+
+- **A read runs off a page that its limit cut.** It asks for twice that page more, up to 128 KiB. That is a queue's head.
+- **A range ends inside its prefix.** A second range, of one row, goes from that end to the prefix's. Usually it is empty, and then the next read up to a
+  later time is known. To widen the first range would have returned the wrong rows for a read of the past. With no declared prefix it is asked only once an end has been
+  seen to move, since it costs the node a seek in every run.
+- **Twelve round trips in a row have each ended at a higher key.** The store reads ahead from there. Random keys do that once in 13!; at six, `peak` would
+  have done it several times a second, and each time turned the overlay's hash table into a B-tree.
+
+## Measured
+
+`crates/protocol/vectors/known-ranges.txt` has the scripts, and `cargo test --test known_ranges -- --nocapture` prints these counts.
+
+| script | reads | needed a node |
+| --- | --- | --- |
+| a key's latest 10 rows up to now, with a declared prefix; with none | 1,951; 1,950 | 1; 2 |
+| the head of a queue of 50,000, ten at a time | 5,000 | 51 |
+| timers that are due | 3,999 | 28 |
+| short ranges that start among 15,000 deletes | 15,000 | 1 |
+| keys that rise with time | 19,999 | 12 |
+
+MEASURED
+
+## What it does not do
+
+- The bound of a scan that moves on by more than one key at a time is followed only by the third rule, so only upwards.
+- A row that is written and not read is not cached. It is in the overlay until the floor passes it.
+- A batch still waits for its slowest answer.
