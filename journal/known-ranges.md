@@ -43,7 +43,9 @@ There are three rules, each for one kind of read.
 | short ranges that start among 15,000 deletes | 15,000 | 1 |
 | keys that rise with time | 19,999 | 12 |
 
-MEASURED
+**What it costs `peak`,** whose reads the first cache was made for. Both builds ran at once on one machine of 8 cores, with
+`tidemark bench peak --scale 0.05 --cache-on-tmpfs`, and without link-time optimization. On two machines it gave 4% and 3% fewer payments a
+core-second. The workers took 5% more CPU, and 1.67 reads a payment reached a node, against 1.65.
 
 ## What it does not do
 

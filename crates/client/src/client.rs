@@ -12,14 +12,11 @@ use tidemark_rpc::{CallError, Grpc, Lane, Network};
 use tokio::sync::Semaphore;
 
 use crate::cache::Budget;
+use crate::constants::{MAX_ROUTES, MAX_SLOW_HEDGES};
 use crate::metrics::Metrics;
 use crate::owner::open;
-use crate::read::MAX_SLOW_HEDGES;
 use crate::route::{Nodes, Router};
 use crate::{Changelog, Config, Error, Reader, StoreSpec, Task};
-
-/// Beyond this many routes, those that nobody is using are forgotten.
-const MAX_ROUTES: usize = 1 << 16;
 
 /// A worker's connections, routes and cache. Clones share them.
 #[derive(Clone)]

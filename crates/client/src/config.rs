@@ -22,7 +22,7 @@ pub struct Config {
     /// primary that is slow with one read and answers others is not silent. While such hedges are in
     /// vain, the wait grows, up to 16 times.
     pub hedge_after: Duration,
-    /// A read, an open or an outside call gives up with [`Error::Retry`](crate::Error::Retry) after
+    /// A read, an open or an external call gives up with [`Error::Retry`](crate::Error::Retry) after
     /// this long.
     pub timeout: Duration,
     /// In a store with retention, a write whose timestamp is further than this ahead of the wall

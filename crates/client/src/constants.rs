@@ -1,5 +1,10 @@
 //! The client's policy constants. What users may set is in [`Config`](crate::Config).
 
+use std::time::Duration;
+
+use tidemark_env::Backoff;
+use tidemark_protocol::MAX_READS_PER_REQUEST;
+
 // ---- Known ranges ----
 
 /// A span is split above this size. A write may copy all of it, and an eviction forgets all of it.
@@ -47,3 +52,84 @@ pub(crate) const PAGE_GROWTH: usize = 4;
 pub(crate) const FIRST_SCAN_ROWS: usize = 128;
 /// up to the most that a node sends.
 pub(crate) const MAX_SCAN_ROWS: usize = 16_384;
+
+// ---- Sending segments ----
+
+/// A task that keeps committing hears of the floor in the replies to its segments, and never watches.
+pub(crate) const WATCH_AFTER: Duration = Duration::from_millis(250);
+/// How long the primary may leave a watch unanswered.
+pub(crate) const WATCH_WAIT: Duration = Duration::from_secs(3);
+/// A step of a trim takes under a millisecond, and the task reads and writes between them.
+pub(crate) const TRIM_STEP_RECORDS: usize = 1024;
+pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(2);
+/// A busy primary has room again once a flush has ended, which takes two requests to storage.
+pub(crate) const BUSY_PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const SEND_TIMEOUT: Duration = Duration::from_secs(15);
+/// How often the metric is brought up to date while a task is blocked.
+pub(crate) const BLOCKED_TICK: Duration = Duration::from_millis(250);
+
+// ---- The overlay ----
+
+/// How much of a record is fetched from memory ahead of a range that will copy it.
+pub(crate) const WARMED_RECORD_BYTES: usize = 256;
+/// A trim takes at most the first number of steps, or the second if another trim is waiting.
+pub(crate) const MAX_TRIM_STEPS: [usize; 2] = [128, 8];
+/// What one record takes of an index, with the table's spare room.
+pub(crate) const INDEX_BYTES_PER_RECORD: u64 = 48;
+/// A prefix is crowded once an insert would move more slots than this.
+pub(crate) const MAX_SHIFTED_SLOTS: usize = 2048;
+/// What a segment takes beside its records. It makes even empty ones fill a tail in the end.
+pub(crate) const SEGMENT_BYTES: u64 = 192;
+
+// ---- Reads and prefetches ----
+
+/// After this long a request is sent afresh, wherever the task lives by then.
+pub(crate) const READ_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A range of more rows than this stays out of the way of small reads.
+pub(crate) const MAX_QUICK_ROWS: usize = 256;
+/// A read that needs a node for this many queries is large.
+pub(crate) const LARGE_READ_QUERIES: usize = 512;
+/// What one task may have prefetched and not yet read.
+pub(crate) const MAX_PREFETCHED_QUERIES: usize = 4 * MAX_READS_PER_REQUEST;
+pub(crate) const MAX_PREFETCHED_BYTES: usize = 16 << 20;
+/// An answer that nobody has asked for in this long is forgotten.
+pub(crate) const PREFETCH_EXPIRY: Duration = Duration::from_secs(10);
+
+// ---- Hedges ----
+
+/// A read that a live node has left unanswered for this many rounds of probing is hedged after all.
+pub(crate) const SLOW_ROUNDS: u32 = 12;
+/// The most such hedges that a client has under way.
+pub(crate) const MAX_SLOW_HEDGES: usize = 2;
+/// A hedge that lost still counts as under way, for this many times as long as it ran, up to a limit.
+/// Nodes that are slow from overload would otherwise get each large read twice.
+pub(crate) const LOST_HEDGE_RATIO: u32 = 16;
+pub(crate) const LONGEST_LOST_HEDGE: Duration = Duration::from_secs(8);
+/// How long a node that failed a probe is left alone.
+pub(crate) const PROBE_PAUSE: Duration = Duration::from_millis(200);
+/// Lost hedges raise a node's hedge delay to at most 16 times the usual one.
+pub(crate) const MAX_HEDGE_DELAY_DOUBLINGS: u32 = 4;
+/// One doubling is taken back after this long.
+pub(crate) const HEDGE_DELAY_HALF_LIFE: Duration = Duration::from_secs(1);
+
+// ---- Routes ----
+
+/// A node that has not said where a task lives by then is joined by the next one.
+pub(crate) const LOCATE_STAGGER: Duration = Duration::from_millis(50);
+pub(crate) const LOCATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many of a route's members are kept, to ask when its own nodes fail.
+pub(crate) const MAX_MEMBERS: usize = 16;
+/// While a primary leaves a request unanswered, others are asked this often whether it still is one.
+pub(crate) const RELOCATE_AFTER: Duration = Duration::from_millis(400);
+pub(crate) const RETRIES: Backoff =
+    Backoff::new(Duration::from_millis(4), Duration::from_millis(500));
+/// Beyond this many routes, those that nobody is using are forgotten.
+pub(crate) const MAX_ROUTES: usize = 1 << 16;
+
+// ---- External reads and operators' commands ----
+
+pub(crate) const UNPIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The primary reads every file before it answers.
+pub(crate) const VERIFY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// What one key takes of a pass, with the table's spare room and its copy while it grows.
+pub(crate) const VERIFY_BYTES_PER_KEY: u64 = 128;

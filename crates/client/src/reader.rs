@@ -1,4 +1,4 @@
-//! Reads from outside a task. Only the primary answers them, from what it has applied.
+//! External reads, which come from outside a task. Only the primary answers them, from what it has applied.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,11 @@ use tidemark_protocol::{MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason
 use tidemark_rpc::{CallError, Lane};
 
 use crate::client::Shared;
+use crate::constants::UNPIN_TIMEOUT;
 use crate::error::reason;
 use crate::read::checked_page;
 use crate::route::{Node, Router};
 use crate::{Error, Range, Row};
-
-const UNPIN_LIMIT: Duration = Duration::from_secs(5);
 
 /// A result, and the one offset at which all of it was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -186,7 +185,7 @@ impl Drop for View {
             (self.reader.router.nodes.clone(), self.primary.clone(), self.lane);
         let unpin = request::Body::Unpin(wire::Unpin { view: self.id });
         // If this is lost, the primary lets the view go after a while.
-        let unpin = async move { _ = nodes.call(&primary, lane, unpin, UNPIN_LIMIT).await };
+        let unpin = async move { _ = nodes.call(&primary, lane, unpin, UNPIN_TIMEOUT).await };
         self.reader.router.env().detach(unpin);
     }
 }

@@ -21,10 +21,13 @@ use crate::rig::{Wires, open_at};
 const SCRIPTS: &str = include_str!("../../../crates/protocol/vectors/known-ranges.txt");
 const STORE: Store = Store(0);
 
-/// Each key's value and time of writing, and stream time.
+/// A value, and when it was written.
+type Stored = (Vec<u8>, u64);
+
+/// The rows, and stream time.
 #[derive(Clone, Default)]
 struct Model {
-    rows: BTreeMap<Vec<u8>, (Vec<u8>, u64)>,
+    rows: BTreeMap<Vec<u8>, Stored>,
     time_ms: u64,
 }
 
@@ -36,8 +39,9 @@ struct Case<'a> {
     value_bytes: usize,
     retention_ms: u64,
     model: Model,
-    /// Each key that the open transaction has written with its earlier row, and the earlier time.
-    undo: (Vec<(Vec<u8>, Option<(Vec<u8>, u64)>)>, u64),
+    /// Each key that the open transaction has written, with its earlier row.
+    undo: Vec<(Vec<u8>, Option<Stored>)>,
+    committed_time_ms: u64,
     timestamp_ms: u64,
     /// Counts writes and opens, so that no two values or epochs are alike.
     serial: u64,
@@ -65,7 +69,8 @@ impl<'a> Case<'a> {
         let task = open_at(&client, "job", 0, &spec, Offset::ZERO, LogEpoch(0)).await;
         let (name, value_bytes) =
             (header.split(' ').next().unwrap(), option("value=", 100) as usize);
-        let (model, undo, timestamp_ms, serial, counted_reads) = Default::default();
+        let (model, undo, committed_time_ms, timestamp_ms, serial, counted_reads) =
+            Default::default();
         Self {
             name,
             client,
@@ -75,6 +80,7 @@ impl<'a> Case<'a> {
             retention_ms,
             model,
             undo,
+            committed_time_ms,
             timestamp_ms,
             serial,
             counted_reads,
@@ -120,7 +126,7 @@ impl<'a> Case<'a> {
             self.task.delete(STORE, key, timestamp).unwrap();
             model.rows.remove(key)
         };
-        self.undo.0.push((key.into(), old));
+        self.undo.push((key.into(), old));
     }
 
     async fn range(&mut self, start: &str, end: &str, options: &[&str]) {
@@ -157,8 +163,8 @@ impl<'a> Case<'a> {
 
     async fn abort(&mut self) {
         self.task.abort().await.unwrap();
-        self.model.time_ms = self.undo.1;
-        for (key, old) in self.undo.0.drain(..).rev() {
+        self.model.time_ms = self.committed_time_ms;
+        for (key, old) in self.undo.drain(..).rev() {
             self.model.rows.remove(&key);
             self.model.rows.extend(old.map(|old| (key, old)));
         }
@@ -166,7 +172,8 @@ impl<'a> Case<'a> {
 
     async fn commit(&mut self, command: &str) {
         self.task.commit(0).await.unwrap();
-        (self.undo, self.serial) = ((Vec::new(), self.model.time_ms), self.serial + 1);
+        self.undo.clear();
+        (self.committed_time_ms, self.serial) = (self.model.time_ms, self.serial + 1);
         if command != "commit" {
             self.task.flush().await.unwrap();
         }

@@ -5,7 +5,6 @@
 //! last record of each key, so it takes as many passes as there are memory's worths of keys.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use futures::TryStreamExt;
@@ -16,15 +15,10 @@ use tidemark_rpc::Lane;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use crate::client::Shared;
+use crate::constants::{RELOCATE_AFTER, VERIFY_BYTES_PER_KEY, VERIFY_TIMEOUT};
 use crate::error::reason;
 use crate::owner::read_log;
-use crate::route::DOUBT_AFTER;
 use crate::{Changelog, Client, Error, Extent, KeyTime, Range};
-
-/// The primary reads every file before it answers.
-const FILES_LIMIT: Duration = Duration::from_secs(3600);
-/// What one key takes of a pass, with the table's spare room and its copy while it grows.
-const BYTES_PER_KEY: u64 = 128;
 
 /// What [`Client::verify`] found to be sound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,16 +137,17 @@ impl Client {
         let verify = |cache_only| {
             request::Body::Verify(wire::Verify { partition: partition.clone(), cache_only })
         };
-        let reply::Body::Verified(files) = router.request(verify(false), FILES_LIMIT).await? else {
+        let reply::Body::Verified(files) = router.request(verify(false), VERIFY_TIMEOUT).await?
+        else {
             return Err(Error::malformed("it does not say what was verified"));
         };
         let Some(standby) = router.route().standby else { return Ok(files) };
         let is_away = async {
             while router.nodes.ask(&standby, &router.task).await.is_ok() {
-                self.0.env.sleep(DOUBT_AFTER).await;
+                self.0.env.sleep(RELOCATE_AFTER).await;
             }
         };
-        let check = router.nodes.call(&standby, Lane::Bulk, verify(true), FILES_LIMIT);
+        let check = router.nodes.call(&standby, Lane::Bulk, verify(true), VERIFY_TIMEOUT);
         tokio::select! {
             biased;
             reply = check => match reply {
@@ -202,7 +197,8 @@ impl History<'_> {
         memory_bytes: u64,
     ) -> Result<bool, Error> {
         let Self { partition, until, .. } = *self;
-        let problem = match self.digest((memory_bytes / BYTES_PER_KEY).max(1) as usize).await {
+        let problem = match self.digest((memory_bytes / VERIFY_BYTES_PER_KEY).max(1) as usize).await
+        {
             Ok(logged) if logged == stored => return Ok(true),
             Ok(logged) => format!(
                 "at offset {until} the {} rows of {partition} differ from the {} of its log",

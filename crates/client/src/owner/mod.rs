@@ -10,7 +10,6 @@ mod replay;
 mod sender;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_protocol::{Ceiling, Epoch, Incarnation, Offset, PartitionId, Settings, wire};
@@ -22,12 +21,10 @@ pub(crate) use self::replay::{read_log, replay};
 pub(crate) use self::sender::start_senders;
 use crate::Error;
 use crate::client::Shared;
+use crate::constants::BLOCKED_TICK;
 use crate::partition::Partition;
 use crate::read::Prefetched;
 use crate::route::Router;
-
-/// How often the metric is brought up to date while a task is blocked.
-const BLOCKED_TICK: Duration = Duration::from_millis(250);
 
 pub(crate) struct Owner {
     pub(crate) client: Arc<Shared>,

@@ -15,8 +15,8 @@ use super::committer::start_committer;
 use super::{Opened, Owner, replay, start_senders};
 use crate::cache::Budget;
 use crate::client::Shared;
+use crate::constants::RETRIES;
 use crate::partition::Partition;
-use crate::route::RETRIES;
 use crate::{Changelog, Error, Extent, Ownership, Producer, StoreSpec, Task};
 
 /// A store that is about to be opened.

@@ -4,7 +4,7 @@ use tidemark_protocol::{Ceiling, Offset, PartitionId, Records, Segment, TARGET_M
 
 use super::Owner;
 use crate::client::Shared;
-use crate::route::RETRIES;
+use crate::constants::RETRIES;
 use crate::timestamps::TimeLimit;
 use crate::{Changelog, Error, Extent};
 

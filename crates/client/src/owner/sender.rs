@@ -12,19 +12,11 @@ use tokio::sync::Notify;
 
 use super::{Opened, Owner};
 use crate::Error;
+use crate::constants::{
+    BUSY_PAUSE, RETRIES, SEND_TIMEOUT, TRIM_PAUSE, TRIM_STEP_RECORDS, WATCH_AFTER, WATCH_WAIT,
+};
 use crate::error::{is_final, reason};
 use crate::partition::{Action, Outgoing};
-use crate::route::RETRIES;
-
-/// A task that keeps committing hears of the floor in the replies to its segments, and never watches.
-const WATCH_AFTER: Duration = Duration::from_millis(250);
-const WATCH_WAIT: Duration = Duration::from_secs(3);
-/// A step of a trim takes under a millisecond, and the task reads and writes between them.
-const TRIM_STEP_RECORDS: usize = 1024;
-const TRIM_PAUSE: Duration = Duration::from_millis(2);
-/// A busy primary has room again once a flush has ended, which takes two requests to storage.
-const BUSY_PAUSE: Duration = Duration::from_millis(100);
-const CALL_LIMIT: Duration = Duration::from_secs(15);
 
 /// Starts a sender for each of the owner's stores.
 pub(crate) fn start_senders(owner: &Arc<Owner>) -> Vec<Spawned<()>> {
@@ -99,7 +91,7 @@ impl Sender {
                     if let Some(Reason::Busy | Reason::NotPrimary | Reason::Unavailable) =
                         reason(&error)
                     {
-                        self.owner.lock()?.partitions[self.store].tail.turned_away();
+                        self.owner.lock()?.partitions[self.store].tail.note_rejection();
                     }
                     if reason(&error) == Some(Reason::Busy) {
                         let env = &self.owner.client.env;
@@ -130,7 +122,7 @@ impl Sender {
 
     async fn call(&self, body: request::Body) -> Result<reply::Body, CallError> {
         let router = &self.owner.router;
-        router.call(&router.primary(CALL_LIMIT).await?, Lane::Bulk, body, CALL_LIMIT).await
+        router.call(&router.primary(SEND_TIMEOUT).await?, Lane::Bulk, body, SEND_TIMEOUT).await
     }
 
     async fn watch(

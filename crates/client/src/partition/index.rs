@@ -16,11 +16,7 @@ use tidemark_protocol::{Direction, KeyRange, Prefix};
 
 use super::overlay::{Batches, Slot};
 use crate::cache::{Key, widen};
-
-/// What one record takes of an index, with the table's spare room.
-pub(crate) const INDEX_BYTES_PER_RECORD: u64 = 48;
-/// A prefix is crowded once an insert would move more slots than this.
-const MAX_SHIFTED_SLOTS: usize = 2048;
+use crate::constants::MAX_SHIFTED_SLOTS;
 
 pub(crate) struct Index {
     prefix: Prefix,

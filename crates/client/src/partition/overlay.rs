@@ -7,13 +7,10 @@ use tidemark_protocol::{Invalid, Record, Records, RecordsBuilder, Settings, Time
 
 use super::index::{Index, Sweep};
 use crate::Range;
+use crate::constants::{MAX_TRIM_STEPS, WARMED_RECORD_BYTES};
 use crate::rows::USUAL_ROWS;
 
-/// How much of a record is fetched from memory ahead of a range that will copy it.
-const WARM_BYTES: usize = 256;
 const CACHE_LINE_BYTES: usize = 64;
-/// A trim takes at most the first number of steps, or the second if another trim is waiting.
-const MAX_TRIM_STEPS: [usize; 2] = [128, 8];
 
 /// Where a record lies, and when it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -209,7 +206,7 @@ impl Overlay {
     ) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let batches = &self.batches;
         let slots = self.index.range(&range.keys, range.direction, batches);
-        batches.warm(slots.clone().take(range.limit.min(USUAL_ROWS)), WARM_BYTES);
+        batches.warm(slots.clone().take(range.limit.min(USUAL_ROWS)), WARMED_RECORD_BYTES);
         slots.map(|slot| batches.row(slot))
     }
 

@@ -4,11 +4,8 @@ use std::collections::VecDeque;
 
 use tidemark_protocol::{Offset, Records, TARGET_MESSAGE_BYTES, wire};
 
-use super::index::INDEX_BYTES_PER_RECORD;
 use crate::Error;
-
-/// What a segment takes beside its records. It makes even empty ones fill a tail in the end.
-const SEGMENT_BYTES: u64 = 192;
+use crate::constants::{INDEX_BYTES_PER_RECORD, SEGMENT_BYTES};
 
 /// How far one of a task's stores has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,12 +44,12 @@ pub(crate) struct Outgoing {
 }
 
 /// The records of one transaction, or of one read from the log. It starts where the last one ends.
-struct Held {
+struct TailSegment {
     end: Offset,
     batches: Vec<Records>,
 }
 
-impl Held {
+impl TailSegment {
     fn packed_bytes(&self) -> usize {
         self.batches.iter().map(|records| records.bytes().len()).sum()
     }
@@ -64,7 +61,7 @@ impl Held {
 }
 
 pub(crate) struct Tail {
-    segments: VecDeque<Held>,
+    segments: VecDeque<TailSegment>,
     size_bytes: u64,
     offsets: Offsets,
     durable: Offset,
@@ -73,7 +70,7 @@ pub(crate) struct Tail {
     /// The primary is asked to flush until this is durable.
     flush_to: Offset,
     /// The primary had no room for the last request.
-    is_unwelcome: bool,
+    was_rejected: bool,
 }
 
 impl Tail {
@@ -86,7 +83,7 @@ impl Tail {
             durable,
             sent: durable,
             flush_to: durable,
-            is_unwelcome: false,
+            was_rejected: false,
         }
     }
 
@@ -112,9 +109,9 @@ impl Tail {
             )));
         }
         if end > start {
-            let held = Held { end, batches };
-            self.size_bytes += held.memory_bytes();
-            self.segments.push_back(held);
+            let segment = TailSegment { end, batches };
+            self.size_bytes += segment.memory_bytes();
+            self.segments.push_back(segment);
             self.offsets.committed = end;
         }
         Ok(())
@@ -135,8 +132,8 @@ impl Tail {
     }
 
     /// The primary is busy, or has no lease. Until it takes something, one segment at a time will do to ask.
-    pub(crate) fn turned_away(&mut self) {
-        self.is_unwelcome = true;
+    pub(crate) fn note_rejection(&mut self) {
+        self.was_rejected = true;
     }
 
     pub(crate) fn next(&mut self) -> Action {
@@ -148,13 +145,13 @@ impl Tail {
             return Action::Watch { applied, floor, flush: self.durable < self.flush_to };
         }
         let (mut end, mut batches, mut size_bytes) = (applied, Vec::new(), 0);
-        for held in self.segments.range(self.count_below(applied)..) {
-            size_bytes += held.packed_bytes();
-            if (size_bytes > TARGET_MESSAGE_BYTES || self.is_unwelcome) && end > applied {
+        for segment in self.segments.range(self.count_below(applied)..) {
+            size_bytes += segment.packed_bytes();
+            if (size_bytes > TARGET_MESSAGE_BYTES || self.was_rejected) && end > applied {
                 break;
             }
-            batches.extend_from_slice(&held.batches);
-            end = held.end;
+            batches.extend_from_slice(&segment.batches);
+            end = segment.end;
         }
         let flush = self.durable < self.flush_to && self.flush_to <= end;
         let again = applied < self.sent;
@@ -163,7 +160,7 @@ impl Tail {
     }
 
     fn count_below(&self, offset: Offset) -> usize {
-        self.segments.partition_point(|held| held.end <= offset)
+        self.segments.partition_point(|segment| segment.end <= offset)
     }
 
     /// Only this owner's segments move a store, so a primary can only be between two of them.
@@ -197,11 +194,11 @@ impl Tail {
         let floor = self.offsets.floor.max(Offset(progress.floor));
         self.check_boundary(floor)?;
         self.durable = self.durable.max(Offset(progress.durable));
-        (self.offsets.floor, self.is_unwelcome) = (floor, false);
+        (self.offsets.floor, self.was_rejected) = (floor, false);
         let mut batches = 0;
-        for held in self.segments.drain(..self.count_below(floor)) {
-            self.size_bytes -= held.memory_bytes();
-            batches += held.batches.len();
+        for segment in self.segments.drain(..self.count_below(floor)) {
+            self.size_bytes -= segment.memory_bytes();
+            batches += segment.batches.len();
         }
         Ok(batches)
     }

@@ -1,20 +1,14 @@
 //! One round trip of an owner's queries, and the checks on what comes back.
 
-use std::time::Duration;
-
 use prost::Message;
 use tidemark_protocol::wire::{self, reply};
 use tidemark_protocol::{MAX_READS_PER_REQUEST, Offset, Page, TARGET_MESSAGE_BYTES};
 use tidemark_rpc::Lane;
 
 use super::hedge::Attempt;
+use crate::constants::{MAX_QUICK_ROWS, READ_ATTEMPT_TIMEOUT};
 use crate::owner::Owner;
 use crate::{Error, Query, Range};
-
-/// After this long a request is sent afresh, wherever the task lives by then.
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(5);
-/// A range of more rows than this stays out of the way of small reads.
-const MAX_QUICK_ROWS: usize = 256;
 
 /// A node's answer to one query, without the overlay.
 #[derive(Clone)]
@@ -54,8 +48,9 @@ pub(crate) async fn fetch<'a>(
     let lane = if queries.clone().any(is_long) { Lane::Bulk } else { Lane::Quick };
     let (client, router, request) =
         (&*owner.client, &owner.router, &|| request(owner, queries.clone()));
-    let attempt =
-        |left| Attempt { client, router, lane, request, limit: ATTEMPT_LIMIT.min(left) }.run();
+    let attempt = |left| {
+        Attempt { client, router, lane, request, limit: READ_ATTEMPT_TIMEOUT.min(left) }.run()
+    };
     let fetched = match router.persist(client.config.timeout, attempt).await {
         Ok(reply::Body::Answers(answers)) => sort_out(owner, queries, answers),
         Ok(_) => Err(Error::malformed("it does not answer a read")),

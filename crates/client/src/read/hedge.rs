@@ -1,5 +1,5 @@
-//! Which node an owner's read goes to. Any copy at or above the floor will do, so the standby
-//! stands in for a primary that is dead or stalled.
+//! Which node an owner's read goes to. Any replica at or above the floor will do, so the standby
+//! answers for a primary that is dead or stalled.
 //!
 //! A slow read alone proves little: it may be waiting for object storage, as the standby's would.
 //! So a late node is first probed, and is passed over only if it answers nothing at all.
@@ -17,33 +17,25 @@ use tidemark_rpc::{CallError, Lane};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::client::Shared;
+use crate::constants::{
+    LONGEST_LOST_HEDGE, LOST_HEDGE_RATIO, PROBE_PAUSE, RELOCATE_AFTER, SLOW_ROUNDS,
+};
 use crate::error::{is_final, reason};
-use crate::route::{DOUBT_AFTER, Node, Route, Router};
+use crate::route::{Node, Route, Router};
 
-/// A read that a live node has left unanswered for this many rounds of probing is hedged after all.
-const SLOW_ROUNDS: u32 = 12;
-/// The most such hedges that a client has under way.
-pub(crate) const MAX_SLOW_HEDGES: usize = 2;
-/// A hedge that lost still counts as under way, for this many times as long as it ran, up to a limit.
-/// Nodes that are slow from overload would otherwise get each large read twice.
-const VAIN_HEDGE_RATIO: u32 = 16;
-const LONGEST_VAIN_HEDGE: Duration = Duration::from_secs(8);
-/// How long a node that failed a probe is left alone.
-const PROBE_PAUSE: Duration = Duration::from_millis(200);
-
-/// A place among the [`MAX_SLOW_HEDGES`].
+/// A permit for one of the [`MAX_SLOW_HEDGES`].
 struct SlowHedge<'a> {
     env: &'a Env,
     began: Instant,
     /// `None` once the hedge has brought the answer.
-    place: Option<OwnedSemaphorePermit>,
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Drop for SlowHedge<'_> {
     fn drop(&mut self) {
-        let Some(place) = self.place.take() else { return };
-        let rest = ((self.env.now() - self.began) * VAIN_HEDGE_RATIO).min(LONGEST_VAIN_HEDGE);
-        self.env.detach(self.env.sleep(rest).map(|()| drop(place)));
+        let Some(permit) = self.permit.take() else { return };
+        let rest = ((self.env.now() - self.began) * LOST_HEDGE_RATIO).min(LONGEST_LOST_HEDGE);
+        self.env.detach(self.env.sleep(rest).map(|()| drop(permit)));
     }
 }
 
@@ -72,19 +64,19 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
                 self.router.refresh_in_background();
                 (standby, None)
             }
-            (None, None) => return Err(CallError::Unreachable("no node holds the task".into())),
+            (None, None) => return Err(CallError::Unreachable("the task has no primary".into())),
         };
         // What follows a delay is boxed, to keep the future of the usual case small.
         let late = self.client.env.sleep(self.client.config.hedge_after / 2);
         let seen = first.replies();
         let waited = AtomicU32::new(0);
-        let late = late.then(|()| Box::pin(self.stand_in(&route, first, seen, second, &waited)));
+        let late = late.then(|()| Box::pin(self.hedge(&route, first, seen, second, &waited)));
         let error = tokio::select! {
             biased;
             reply = self.ask(&route, first) => match reply {
                 Ok(reply) => {
                     if let factor @ 1.. = waited.load(Relaxed) {
-                        first.trust.lock().vindicate(factor, self.client.env.now());
+                        first.hedge_delay.lock().double(factor, self.client.env.now());
                     }
                     return Ok(reply);
                 }
@@ -102,7 +94,7 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
             tokio::select! {
                 biased;
                 reply = self.ask(&route, second) => reply,
-                _ = self.overdue(second, second.replies(), self.trust(second)) => Err(CallError::TimedOut),
+                _ = self.overdue(second, second.replies(), self.delay_factor(second)) => Err(CallError::TimedOut),
             }
         });
         reply.await.map_err(|other| if is_final(&other) { other } else { error })
@@ -123,8 +115,8 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
 
     /// Runs beside a request that `first` is late with. Completes with an answer from `second`, or
     /// when the task has moved. If it passes `first` over for its silence, it sets `waited` to the
-    /// trust that `first` had.
-    async fn stand_in(
+    /// delay factor that `first` had.
+    async fn hedge(
         &self,
         route: &Route,
         first: &Arc<Node>,
@@ -132,33 +124,33 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
         second: Option<&Arc<Node>>,
         waited: &AtomicU32,
     ) -> Result<reply::Body, CallError> {
-        let hedge = async {
+        let ask_second = async {
             let second = second?;
-            let trust = self.trust(first);
+            let factor = self.delay_factor(first);
             let turn = async {
-                let place = self.overdue(first, seen, trust).await;
-                waited.store(if place.is_none() { trust } else { 0 }, Relaxed);
-                place
+                let permit = self.overdue(first, seen, factor).await;
+                waited.store(if permit.is_none() { factor } else { 0 }, Relaxed);
+                permit
             };
-            let place = tokio::select! {
+            let permit = tokio::select! {
                 biased;
-                place = turn => place,
+                permit = turn => permit,
                 () = self.primary_is_back(route, second) => None,
             };
             self.client.metrics.hedged_reads.add(1);
             let env = &self.client.env;
-            let mut slow = SlowHedge { env, began: env.now(), place };
-            self.ask(route, second).await.ok().inspect(|_| slow.place = None)
+            let mut slow = SlowHedge { env, began: env.now(), permit };
+            self.ask(route, second).await.ok().inspect(|_| slow.permit = None)
         };
         tokio::select! {
             biased;
-            Some(reply) = hedge => Ok(reply),
-            () = self.router.moved(route.primary.as_ref(), DOUBT_AFTER) => Err(CallError::TimedOut),
+            Some(reply) = ask_second => Ok(reply),
+            () = self.router.moved(route.primary.as_ref(), RELOCATE_AFTER) => Err(CallError::TimedOut),
         }
     }
 
-    fn trust(&self, node: &Node) -> u32 {
-        node.trust.lock().factor(self.client.env.now())
+    fn delay_factor(&self, node: &Node) -> u32 {
+        node.hedge_delay.lock().factor(self.client.env.now())
     }
 
     /// Completes if `second` is the primary, and is no longer suspect. The standby may be a new one
@@ -173,19 +165,19 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
     }
 
     /// Completes once it is time to turn from `node`, whose count of replies stood at `seen` when
-    /// it was asked. Gives a place if the node is alive and merely slow.
+    /// it was asked. Gives a permit if the node is alive and merely slow.
     async fn overdue(
         &self,
         node: &Arc<Node>,
         mut seen: u64,
-        trust: u32,
+        factor: u32,
     ) -> Option<OwnedSemaphorePermit> {
         let (env, hedge_after) = (&self.client.env, self.client.config.hedge_after);
         let mut rounds = 0;
         loop {
             if node.replies() == seen {
                 self.probe(node);
-                env.sleep(hedge_after.saturating_mul(trust) - hedge_after / 2).await;
+                env.sleep(hedge_after.saturating_mul(factor) - hedge_after / 2).await;
                 if node.replies() == seen {
                     node.suspect();
                     return None;
@@ -193,9 +185,9 @@ impl<R: Fn() -> wire::Read + Sync> Attempt<'_, R> {
             }
             rounds += 1;
             if rounds > SLOW_ROUNDS
-                && let Ok(place) = self.client.slow_hedges.clone().try_acquire_owned()
+                && let Ok(permit) = self.client.slow_hedges.clone().try_acquire_owned()
             {
-                return Some(place);
+                return Some(permit);
             }
             seen = node.replies();
             env.sleep(hedge_after.saturating_mul(rounds.min(4))).await;

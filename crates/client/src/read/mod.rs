@@ -17,16 +17,12 @@ use std::sync::Arc;
 
 pub(crate) use self::fetch::checked_page;
 use self::fetch::{Fetched, Found, fetch};
-pub(crate) use self::hedge::MAX_SLOW_HEDGES;
 pub(crate) use self::prefetch::{Prefetched, announce};
 use crate::cache::{Cause, Miss};
-use crate::constants::PAGE_GROWTH;
+use crate::constants::{LARGE_READ_QUERIES, PAGE_GROWTH};
 use crate::owner::{Owner, State};
 use crate::partition::Partition;
 use crate::{Answer, Error, KeyRange, Query, Range, Rows, Store};
-
-/// A read that needs a node for this many queries is large.
-const LARGE_READ_QUERIES: usize = 512;
 
 /// A query that needs a node, or needs more from one.
 struct Want<'a> {

@@ -2,23 +2,18 @@
 //! also wait here, and are checked against the floor and laid under the overlay only when they are read.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tidemark_env::Instant;
-use tidemark_protocol::{MAX_READS_PER_REQUEST, Offset};
+use tidemark_protocol::Offset;
 
 use super::fetch::{Fetched, fetch};
 use super::{ReadAhead, learn};
 use crate::cache::Cause;
+use crate::constants::{MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY};
 use crate::owner::{Owner, State};
 use crate::{Query, Rows};
-
-const MAX_QUERIES: usize = 4 * MAX_READS_PER_REQUEST;
-const MAX_BYTES: usize = 16 << 20;
-/// An answer that nobody has asked for in this long is forgotten.
-const UNCLAIMED_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Prefetched {
     entries: HashMap<Query, Entry, FixedState>,
@@ -59,7 +54,8 @@ impl Prefetched {
             self.size_bytes -= stale.as_ref().map_or(0, Fetched::size_bytes);
             return stale.is_some();
         }
-        let has_room = self.entries.len() < MAX_QUERIES && self.size_bytes < MAX_BYTES;
+        let has_room =
+            self.entries.len() < MAX_PREFETCHED_QUERIES && self.size_bytes < MAX_PREFETCHED_BYTES;
         if has_room {
             self.entries.insert(query.clone(), Entry { fetched: None, reads, last_wanted: now });
         }
@@ -70,9 +66,9 @@ impl Prefetched {
         if now < self.next_sweep {
             return;
         }
-        self.next_sweep = now + UNCLAIMED_AFTER;
+        self.next_sweep = now + PREFETCH_EXPIRY;
         let unclaimed = self.entries.extract_if(|_, entry| {
-            entry.fetched.is_some() && now - entry.last_wanted >= UNCLAIMED_AFTER
+            entry.fetched.is_some() && now - entry.last_wanted >= PREFETCH_EXPIRY
         });
         self.size_bytes -= unclaimed.map(|(_, entry)| entry.size_bytes()).sum::<usize>();
     }
@@ -80,7 +76,7 @@ impl Prefetched {
     /// Ends the wait for `query`. Without an answer, its reads will ask for themselves.
     fn deliver(&mut self, query: &Query, fetched: Option<Fetched>) {
         let awaited = self.entries.get_mut(query).filter(|entry| entry.fetched.is_none());
-        match (awaited, fetched.filter(|_| self.size_bytes < MAX_BYTES)) {
+        match (awaited, fetched.filter(|_| self.size_bytes < MAX_PREFETCHED_BYTES)) {
             (Some(entry), Some(fetched)) => {
                 self.size_bytes += entry.fetched.insert(fetched).size_bytes()
             }
@@ -158,7 +154,9 @@ async fn deliver(owner: Arc<Owner>, mut queries: Vec<Query>, mut ahead: Vec<Read
             queries.retain(|query| {
                 let fetched = fetched.next().flatten();
                 fetched.iter().for_each(|it| learn(state, query, it, Cause::Read));
-                let again = fetched.is_none() && !failed && state.prefetched.size_bytes < MAX_BYTES;
+                let again = fetched.is_none()
+                    && !failed
+                    && state.prefetched.size_bytes < MAX_PREFETCHED_BYTES;
                 if !again {
                     state.prefetched.deliver(query, fetched);
                 }

@@ -1,10 +1,10 @@
 //! Where tasks live, and which nodes answer.
 //!
-//! Each task has a `router`. They all call through the same `nodes`, and each node has its `trust`.
+//! Each task has a `router`. They all call through the same `nodes`, and each node has its `hedge_delay`.
 
+mod hedge_delay;
 mod nodes;
 mod router;
-mod trust;
 
 pub(crate) use self::nodes::{Node, Nodes};
-pub(crate) use self::router::{DOUBT_AFTER, RETRIES, Route, Router};
+pub(crate) use self::router::{Route, Router};

@@ -18,14 +18,10 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane, Network, Peers};
 
-use super::trust::Trust;
+use super::hedge_delay::HedgeDelay;
+use crate::constants::{LOCATE_STAGGER, LOCATE_TIMEOUT, MAX_MEMBERS};
 use crate::error::reason;
 use crate::metrics::Metric;
-
-/// A node that has not said where a task lives by then is joined by the next one.
-const LOCATE_STAGGER: Duration = Duration::from_millis(50);
-pub(crate) const LOCATE_LIMIT: Duration = Duration::from_secs(2);
-const MAX_MEMBERS: usize = 16;
 
 pub(crate) struct Node {
     pub(crate) address: String,
@@ -37,7 +33,7 @@ pub(crate) struct Node {
     replies: AtomicU64,
     /// A request is out only to see whether it answers.
     pub(crate) probed: AtomicBool,
-    pub(crate) trust: Mutex<Trust>,
+    pub(crate) hedge_delay: Mutex<HedgeDelay>,
 }
 
 impl Node {
@@ -109,7 +105,7 @@ impl Nodes {
             lapsed: AtomicBool::new(false),
             replies: AtomicU64::new(0),
             probed: AtomicBool::new(false),
-            trust: Mutex::default(),
+            hedge_delay: Mutex::default(),
         });
         by_address.insert(address.into(), node.clone());
         node
@@ -152,7 +148,7 @@ impl Nodes {
 
     /// Asks one node where `task` lives.
     pub(crate) async fn ask(&self, node: &Node, task: &TaskId) -> Result<wire::Route, CallError> {
-        let reply = self.call(node, Lane::Quick, locate(task), LOCATE_LIMIT).await?;
+        let reply = self.call(node, Lane::Quick, locate(task), LOCATE_TIMEOUT).await?;
         let route = route_in(reply, node)?;
         node.lapsed.store(route.lapsed, Relaxed);
         self.accept(0, node, route)
@@ -194,7 +190,7 @@ impl Nodes {
         let mut failure = CallError::Unreachable("no node's address is known".into());
         loop {
             asked.extend(unasked.next().map(|node| ask(node)));
-            let wait = if unasked.len() == 0 { LOCATE_LIMIT } else { LOCATE_STAGGER };
+            let wait = if unasked.len() == 0 { LOCATE_TIMEOUT } else { LOCATE_STAGGER };
             match self.env.timeout(wait, asked.next()).await {
                 Ok(Some((_, Ok(route))))
                     if route.lapsed && foreign.iter().any(|it| self.is_seed(it)) =>
@@ -236,7 +232,8 @@ impl Nodes {
 
     /// Leaves cluster `old` for that of `seed`, if the seed's lease runs.
     async fn change_cluster(&self, old: u64, seed: &Node, task: &TaskId) -> Option<wire::Route> {
-        let reply = self.call_address(&seed.address, Lane::Quick, locate(task), LOCATE_LIMIT).await;
+        let reply =
+            self.call_address(&seed.address, Lane::Quick, locate(task), LOCATE_TIMEOUT).await;
         let route = route_in(reply.ok()?, seed).ok().filter(|route| !route.lapsed)?;
         if self.cluster() == old {
             tracing::warn!(seed = seed.address, "the cluster was replaced; following this seed");

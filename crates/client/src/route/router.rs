@@ -13,12 +13,8 @@ use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane};
 
 use super::nodes::{Node, Nodes};
+use crate::constants::{RELOCATE_AFTER, RETRIES};
 use crate::error::is_final;
-
-/// While a primary leaves a request unanswered, others are asked this often whether it still is one.
-pub(crate) const DOUBT_AFTER: Duration = Duration::from_millis(400);
-pub(crate) const RETRIES: Backoff =
-    Backoff::new(Duration::from_millis(4), Duration::from_millis(500));
 
 #[derive(Clone, Default)]
 pub(crate) struct Route {
@@ -85,7 +81,7 @@ impl Router {
     pub(crate) fn refresh_in_background(self: &Arc<Self>) {
         let (now, mut next) = (self.env().now(), self.next_background_refresh.lock());
         if now >= *next {
-            *next = now + DOUBT_AFTER;
+            *next = now + RELOCATE_AFTER;
             let router = self.clone();
             self.env().detach(async move { _ = router.refresh().await });
         }
@@ -108,7 +104,7 @@ impl Router {
             if self.route().primary.as_ref().map(Arc::as_ptr) != primary.map(Arc::as_ptr) {
                 return;
             }
-            self.env().sleep(self.env().jitter(DOUBT_AFTER)).await;
+            self.env().sleep(self.env().jitter(RELOCATE_AFTER)).await;
         }
     }
 
@@ -118,7 +114,7 @@ impl Router {
             return Ok(primary);
         }
         self.env().timeout(limit, self.refresh()).await.map_err(|_| CallError::TimedOut)??;
-        let unplaced = || CallError::Unreachable(format!("no node holds task {} yet", self.task));
+        let unplaced = || CallError::Unreachable(format!("task {} has no primary yet", self.task));
         self.route().primary.ok_or_else(unplaced)
     }
 
@@ -137,7 +133,7 @@ impl Router {
         tokio::select! {
             biased;
             reply = self.nodes.call(primary, lane, body, limit) => reply,
-            () = self.moved(Some(primary), expected_wait + DOUBT_AFTER) => Err(CallError::TimedOut),
+            () = self.moved(Some(primary), expected_wait + RELOCATE_AFTER) => Err(CallError::TimedOut),
         }
     }
 
