@@ -87,7 +87,9 @@ async fn a_store_that_one_timestamp_has_emptied_is_repaired_as_documented_and_go
     }
     for command in [&rebuild.replace(" --timestamp-ceiling now", ""), "drop fraud/seen --yes"] {
         world.run(command).await.expect(0, "fraud/seen");
-        assert_eq!(keys(&mut open(&world, world.config()).await).await, "c d e f");
+        // It lives on, since the store has yet to get what it has replayed.
+        let mut task = open(&world, world.config()).await;
+        assert_eq!(keys(&mut task).await, "c d e f");
         world.run(verify).await.expect(0, "fraud/seen/0 ok: 4 rows");
         assert_eq!(ceiling().await, first);
     }
