@@ -1,11 +1,11 @@
-//! Stops a process at a chosen moment, which random timing would rarely hit.
+//! Failpoints: pauses a process at a chosen step, which random timing would rarely hit.
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 
 use crate::machine::Process;
 
-/// A moment in a worker's or a node's work for one task.
+/// A step in a worker's or a node's work for one task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Moment {
     /// The log has told a worker that it is the owner, and the store has not heard of it.
@@ -16,15 +16,15 @@ pub(crate) enum Moment {
     Committed,
     /// A node is about to write a compaction's output.
     Compacting,
-    /// A compaction has swapped in a part of its output, and its node has not heard so yet.
+    /// A compaction has committed a part of its output, and its node has not had the reply yet.
     Staged,
-    /// A node is about to swap a manifest.
+    /// A node is about to write a manifest by compare-and-swap.
     Swapping,
     /// A node is about to delete files.
     Deleting,
 }
 
-/// A process that an ambush has paused, and the task that it was working for.
+/// A process that a failpoint has paused, and the task that it was working for.
 pub(crate) struct Caught {
     pub(crate) process: Process,
     pub(crate) task: usize,
@@ -40,14 +40,14 @@ struct Ambush {
 pub(crate) struct Ambushes(Mutex<Vec<Ambush>>);
 
 impl Ambushes {
-    /// Waits for the next process to reach `moment`, for `task` if one is named.
+    /// Waits for the next process to reach `point`, for `task` if one is named.
     pub(crate) fn lay(&self, moment: Moment, task: Option<usize>) -> oneshot::Receiver<Caught> {
         let (catch, caught) = oneshot::channel();
         self.0.lock().push(Ambush { moment, task, catch });
         caught
     }
 
-    /// Pauses `process` if an ambush waits for this moment.
+    /// Pauses `process` if this failpoint is armed.
     pub(crate) fn spring(&self, moment: Moment, process: &Process, task: usize) -> bool {
         let mut ambushes = self.0.lock();
         ambushes.retain(|ambush| !ambush.catch.is_canceled());

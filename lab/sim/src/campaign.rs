@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 
 use crate::{Outcome, run};
 
-/// Many seeds, summed up.
+/// The totals of a run of many seeds.
 #[derive(Debug, Default)]
 pub struct Campaign {
     /// How many were run.

@@ -1,4 +1,4 @@
-//! An operator's steps that make a new cluster: on a copy of the bucket, or in place of the old one.
+//! An operator starts a new cluster: on a copy of the bucket, or in place of the old one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +35,7 @@ pub(crate) async fn copy_bucket(world: &Arc<World>, partition: Partition) {
 
     let client = Client::on(process.env(), network, Config::new([address]));
     let log = LogClient::new(world.clone(), process.clone());
-    // Either may fail: the copy has the original's damage, and the log may be away or trimmed.
+    // Either may fail: the copy has the original's corruption, and the log may be down or trimmed.
     let change = async {
         if client.drop_store(&partition.id()).await.is_ok() {
             world.trace.count("store dropped in a copy");

@@ -4,7 +4,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-/// All the randomness of one run.
+/// The seeded random number generator of one run.
 pub(crate) struct Dice(Mutex<fastrand::Rng>);
 
 impl Dice {

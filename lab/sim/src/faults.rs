@@ -1,4 +1,5 @@
-//! What goes wrong. Faults start at random times, overlap, and each mends itself in the end.
+//! The nemesis and its faults. They start at random times, overlap, and each heals itself in the
+//! end.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use crate::plan::{MAX_NODES, Partition};
 use crate::restore::restore_manifest;
 use crate::world::World;
 
-/// How long an ambush waits for its moment.
+/// How long an armed failpoint waits to be reached.
 const AMBUSH_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,7 +90,8 @@ pub fn fault_names() -> impl Iterator<Item = &'static str> {
 }
 
 impl Fault {
-    /// A few kinds reach deeper than all at once, which mostly keep the cluster down.
+    /// Swarm testing: a few kinds of fault reach deeper than all at once, which mostly keep the
+    /// cluster down.
     pub(crate) fn draw(dice: &Dice) -> Vec<Self> {
         let rarity = dice.pick(&[1, 2, 4, 8]);
         let mut faults: Vec<_> =
@@ -103,12 +105,12 @@ impl Fault {
     }
 }
 
-/// Knows whether any fault is still at work.
+/// Counts the faults that are still active.
 #[derive(Default)]
 pub(crate) struct Storm(Arc<()>);
 
 impl Storm {
-    /// The storm is not over while the result lives.
+    /// Counts as an active fault while the result lives.
     pub(crate) fn prolong(&self) -> Arc<()> {
         self.0.clone()
     }
@@ -118,7 +120,7 @@ impl Storm {
     }
 }
 
-/// Injects the plan's faults, and returns once the last has mended.
+/// Injects the plan's faults, and returns once the last has healed.
 pub(crate) async fn rage(world: &Arc<World>) {
     if [KillNode, StalePrimary].iter().any(|fault| world.plan.faults.contains(fault)) {
         world.nature.detach(cut_compactions_short(world.clone(), world.storm.prolong()));
@@ -141,7 +143,7 @@ pub(crate) async fn rage(world: &Arc<World>) {
     world.note(format_args!("the faults have stopped"));
 }
 
-/// `None` if there was nothing for the fault to strike.
+/// `None` if the fault found no target.
 async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
     let dice = &world.dice;
     let partition = world.plan.any_partition(dice);
@@ -281,9 +283,9 @@ async fn spoil_disk(world: &Arc<World>, process: Process) {
     }
 }
 
-/// For a while the log forgets all that the store has made durable, and no more.
+/// For a while, trims or compacts the log up to the store's durable offset.
 async fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()> {
-    // Compaction would change stream time, and with it the age of rows.
+    // Log compaction would change stream time, and with it the age of rows.
     if fault == CompactLog && world.plan.stores[partition.store].retention_ms != 0 {
         return None;
     }
@@ -307,7 +309,7 @@ async fn rebuild(world: &Arc<World>, partition: Partition) {
     world.office.rebuild(world, partition).await;
 }
 
-/// Damages or removes a live object. Later it is restored as from a backup, unless a rebuild has
+/// Corrupts or removes a live object. Later it is restored as from a backup, unless a rebuild has
 /// made that needless.
 async fn damage(world: &Arc<World>, partition: Partition) -> Option<()> {
     let path = manifests::any_live_object(world, partition)?;
@@ -365,7 +367,7 @@ async fn stale_owner_and_primary(world: &World) -> Option<()> {
     world.workers.move_task(owner.task, owner.process.host);
     world.sleep(world.dice.millis(8_000..35_000)).await;
     drop((owner, primary));
-    // Without the bucket, only its own clock can tell the primary that it is one no more.
+    // Cut off from the bucket, only its own clock can tell it that it is no longer the primary.
     if world.dice.one_in(2) {
         suffer(world, &[cut]).await;
     }
@@ -392,7 +394,8 @@ async fn stale_primary(world: &World) -> Option<()> {
     Some(())
 }
 
-/// Leaves compactions half done for the next primary. Their moments are too few for a fault to wait for one.
+/// Leaves compactions half done for the next primary. They are too rare for an ordinary fault to
+/// wait for one.
 async fn cut_compactions_short(world: Arc<World>, _storm: Arc<()>) {
     while world.executor.now() < world.plan.storm {
         let Some(primary) = ambush(&world, Moment::Staged, None).await else { continue };

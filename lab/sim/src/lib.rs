@@ -1,4 +1,5 @@
-//! Runs the real client, node, tree and cluster code under faults, in virtual time.
+//! A deterministic simulation: runs the real client, node, tree and cluster code under faults, in
+//! virtual time.
 //!
 //! A seed draws a `plan`: a configuration, a workload and some kinds of `faults`. The `actors` run
 //! the store's code on a simulated `machine`, while the `oracle` checks every answer against the

@@ -1,4 +1,4 @@
-//! `tidemark-sim`: runs many seeds, or tells the story of one.
+//! `tidemark-sim`: runs many seeds, or prints the events of one.
 
 use std::num::NonZero;
 use std::process::ExitCode;

@@ -45,7 +45,7 @@ pub(crate) struct Plan {
     pub(crate) client: tidemark_client::Config,
     pub(crate) disk_bytes: Option<u64>,
 
-    /// How many different bytes may stand at each place of a key.
+    /// How many different bytes may occur at each position of a key.
     pub(crate) key_letters: usize,
     /// How often a key's first byte is repeated, so that keys differ only far from their start.
     pub(crate) key_filler_bytes: usize,

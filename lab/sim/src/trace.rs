@@ -23,7 +23,7 @@ impl fmt::Display for Violation {
     }
 }
 
-/// What a run has seen so far.
+/// A run's counts, its hash and its first violation.
 pub(crate) struct Trace {
     hash: Mutex<u64>,
     counts: Mutex<BTreeMap<&'static str, u64>>,

@@ -11,7 +11,7 @@ use crate::oracle::Ledgers;
 use crate::plan::Plan;
 use crate::trace::{Trace, Violation};
 
-/// Everything in one run.
+/// The state that all parts of one run share.
 pub(crate) struct World {
     pub(crate) plan: Plan,
     pub(crate) dice: Dice,

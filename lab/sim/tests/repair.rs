@@ -1,4 +1,5 @@
-//! Verifies, rebuilds and replays beside an owner, and a log that forgets. None may cry "corrupt".
+//! Verifies, rebuilds and replays that race with an owner, with trimming and with log compaction.
+//! None may report corruption.
 
 #[expect(dead_code, reason = "these tests bring a log of their own")]
 mod rig;
@@ -58,7 +59,7 @@ impl State {
         }
     }
 
-    /// Every key is deleted in the end, so compaction leaves nothing.
+    /// Every key is deleted in the end, so log compaction leaves nothing.
     fn compact(&mut self) {
         self.records.fill(Records::default());
         self.intact_from = self.extent().end;

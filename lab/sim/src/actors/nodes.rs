@@ -118,7 +118,7 @@ async fn run(
     }
 }
 
-/// Counts the situations that show in no request.
+/// Counts the situations that show only in a node's metrics.
 async fn watch_caches(world: Arc<World>, process: Process, node: Arc<Node>) {
     let mut counts = [0; CACHE_METRICS.len()];
     loop {

@@ -1,4 +1,4 @@
-//! External readers, and the operator who verifies, drops and rebuilds stores.
+//! The operator, who verifies, drops and rebuilds stores, and the external readers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -152,7 +152,7 @@ async fn read(
     Ok(())
 }
 
-/// Dawdles between rows, so that the partition moves on under the scan.
+/// Pauses between rows, so that the partition changes under the scan.
 async fn scan(world: &World, reader: &Reader, range: Range) -> Result<(Offset, Answer), Error> {
     let (mut scan, mut rows) = (reader.scan(range).await?, Vec::new());
     while let Some(row) = scan.value.next().await {

@@ -1,4 +1,5 @@
-//! One spell of owning a task: random calls, each answer checked against a model.
+//! One ownership of a task, from its open to its close: random calls, each answer checked against a
+//! model.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -229,7 +230,7 @@ impl<'a> Owner<'a> {
         })
     }
 
-    /// Dawdles between rows, and may leave the scan half read.
+    /// Pauses between rows, and may leave the scan half read.
     async fn scan(&mut self, store: Store, range: Range) -> Result<(), Error> {
         let dice = &self.world.dice;
         let wanted = range.limit.min(dice.pick(&[3, usize::MAX]));

@@ -104,7 +104,7 @@ pub(super) fn start(world: &Arc<World>, worker: usize) {
     });
 }
 
-/// When its worker dies, counts the situations that only the client can see.
+/// Counts, when its worker dies, the situations that show only in the client's metrics.
 struct Tally {
     world: Arc<World>,
     client: Client,

@@ -1,4 +1,4 @@
-//! Object storage with S3's meaning.
+//! Object storage with S3's semantics.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,7 +25,7 @@ impl Objects {
         self.0.lock().get(path).cloned()
     }
 
-    /// Sets or removes an object behind everyone's back.
+    /// Sets or removes an object directly, as an operator or a fault would.
     pub(crate) fn tamper(&self, path: &str, object: Option<Object>) {
         match object {
             Some(object) => self.0.lock().insert(path.to_owned(), object),

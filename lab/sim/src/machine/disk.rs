@@ -18,7 +18,7 @@ const LATENCY: Duration = Duration::from_micros(400);
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
     files: BTreeMap<String, Bytes>,
-    /// Those that count as room, and are evicted first.
+    /// The files that count as free space, and are evicted first.
     spare: BTreeSet<String>,
     /// While set, it declines every file.
     pub(crate) full: bool,

@@ -20,7 +20,7 @@ const MAIN: u64 = 0;
 
 pub(crate) struct Executor {
     pub(super) dice: Dice,
-    /// The longest that a flush or a compaction is kept off its thread at a time.
+    /// The longest that a flush or a compaction is descheduled at a time.
     stall: Duration,
     woken: Arc<Mutex<Vec<u64>>>,
     pub(super) state: Mutex<State>,
@@ -91,7 +91,7 @@ impl Executor {
         self.state.lock().now
     }
 
-    /// Sums up which task ran when.
+    /// A hash of which task ran when.
     pub(crate) fn schedule_hash(&self) -> u64 {
         self.state.lock().schedule_hash
     }

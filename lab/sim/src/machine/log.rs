@@ -1,4 +1,4 @@
-//! A transactional log with Kafka's meaning.
+//! A transactional log with Kafka's semantics.
 
 use std::sync::Arc;
 

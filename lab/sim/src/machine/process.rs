@@ -16,7 +16,7 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(1);
 /// A machine, which outlives the processes on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Host {
-    /// Wires, faults and whatever else no fault can stop.
+    /// The simulation's own tasks, such as the network and the faults. No fault stops them.
     Nature,
     Node(usize),
     Worker(usize),

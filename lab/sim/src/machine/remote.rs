@@ -1,4 +1,4 @@
-//! One request to the bucket or the log, and all that can befall it.
+//! One request to the bucket or the log, with its latency and its faults.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +11,8 @@ use crate::world::World;
 /// How long a caller waits in silence.
 const TIMEOUT: Duration = Duration::from_secs(8);
 
-/// Has `service` carry out `request`. `None` says nothing of whether it did, or yet will. Once sent,
-/// a request goes its way whatever becomes of the caller.
+/// Has `service` carry out `request`. After `None` it may have been carried out, or may yet be.
+/// Once sent, a request survives its caller.
 pub(super) async fn call<T: Send + 'static>(
     world: &Arc<World>,
     caller: &Process,

@@ -2,7 +2,7 @@ use parking_lot::Mutex;
 
 use crate::machine::Host;
 
-/// Something that is wrong with the network, the bucket or the log for a while.
+/// A temporary fault of the network, the bucket or the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trouble {
     /// Nothing gets from the first to the second.
@@ -21,11 +21,11 @@ pub(crate) enum Trouble {
     Late(Host),
     /// Streams break at random.
     Resets,
-    /// Some messages, and so all behind them, are held back for seconds.
+    /// Some messages, and so all behind them, are delayed for seconds.
     HeldMessages,
 }
 
-/// The troubles of the moment. The same one may be there several times.
+/// The faults that are in force. The same one may be there several times.
 #[derive(Default)]
 pub(crate) struct Troubles(Mutex<Vec<Trouble>>);
 

@@ -1,4 +1,4 @@
-//! What must come about once the faults stop.
+//! Liveness checks, after the faults have stopped.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use crate::world::World;
 
 /// How long each step may take.
 const TIMEOUT: Duration = Duration::from_secs(150);
-/// Sweeps for orphans come ever more rarely as a primary ages, and only while its tree is written.
+/// Orphan scans get rarer as a primary ages, and run only while its tree is written.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(450);
 /// How long an idle cluster must stay silent.
 const SILENCE: Duration = Duration::from_secs(30);

@@ -1,4 +1,4 @@
-//! State as a function of the log, written as plainly as possible.
+//! The reference model: state as a function of the log, written as plainly as possible.
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,5 @@
-//! Watches the bucket. Manifests are read through the tree's public interface, on a machine of
-//! their own where no time of the run passes.
+//! Checks every write and delete in the bucket. Manifests are read through the tree's public
+//! interface, on an executor of their own, where no time of the run passes.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Watches what nodes are asked and what they answer.
+//! Checks every request that a node gets, and its answer.
 
 use std::sync::Arc;
 
@@ -41,7 +41,7 @@ struct Opened {
     applied: Offset,
 }
 
-/// How things stood when a request reached its node.
+/// The partition's state when a request reached its node.
 #[derive(Clone, Copy)]
 struct Arrival {
     number: u64,
@@ -288,7 +288,7 @@ fn counters(ledger: &Ledger) -> (Epoch, Generation) {
     (epoch.max(ledger.answered_epoch), generation)
 }
 
-/// A message without its bulk.
+/// Formats a message without its payload.
 struct Brief<'a, T>(&'a T);
 
 impl<T: std::fmt::Debug> std::fmt::Display for Brief<'_, T> {

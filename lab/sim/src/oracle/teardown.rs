@@ -14,7 +14,7 @@ use crate::world::World;
 
 pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
     let dice = &world.dice;
-    // Few plans have tasks that share a slot, and only those can have dormant ones.
+    // Few plans have tasks that share a slot, and only those can have idle ones.
     let shares_a_slot = world.plan.tasks > world.plan.node.cluster.slots as usize;
     if !shares_a_slot && !dice.one_in(4) {
         return;
@@ -31,7 +31,8 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
         if world.nodes.alive().is_empty() && corrupt.is_none() && dice.one_in(3) {
             corrupt = corrupt_manifest(world, world.plan.any_partition(dice));
         }
-        // One by one, so that slots move on while their first primary has yet to sweep them.
+        // One by one, so that slots move on before their first primary has scanned them for
+        // orphans.
         for node in stopped {
             revive(world, node.host);
             world.sleep(dice.millis(0..8_000)).await;
@@ -49,8 +50,9 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
     world.plan.partitions().for_each(|partition| manifests::audit(world, partition));
 }
 
-/// Leaves files that compactions have just replaced, and uploads that no manifest names yet. Only one
-/// task runs. If its standby is replaced meanwhile, the others in its slot stay behind as dormant.
+/// Leaves files that compactions have just replaced, and uploads that no manifest names yet. Only
+/// one task runs. If its standby is replaced meanwhile, the others in its slot are idle, and are
+/// not prewarmed.
 async fn work_and_stop(world: &Arc<World>, replaces_standby: bool) {
     let (dice, busy) = (&world.dice, world.plan.any_partition(&world.dice));
     world.note(format_args!("task {} runs once more", busy.task));

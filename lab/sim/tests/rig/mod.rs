@@ -1,4 +1,4 @@
-//! Nodes and a log that never fail, in virtual time.
+//! The directed tests' fixture: nodes, a network and a log that never fail, in virtual time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
