@@ -25,7 +25,7 @@ same lane. The floor had never waited for a move target, so the race was old, an
 
 ## The options
 
-`lab/sim/tests/moves.rs` has twelve tasks flush about once a second while a node joins whose ranged GETs take 0.8 s. It counts
+`lab/sim/tests/slow_replicas.rs` has twelve tasks flush about once a second while a node joins whose ranged GETs take 0.8 s. It counts
 `reads_behind`, and watches the floor of owners that ask for a flush.
 
 | | reads that found the move target behind | slots move | an owner that asks for a flush |

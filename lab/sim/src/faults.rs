@@ -6,18 +6,16 @@ use std::time::Duration;
 
 use tidemark_protocol::Offset;
 
-use crate::actors::revive;
-use crate::ambush::{Caught, Moment};
-use crate::clusters::{copy_bucket, recreate_cluster};
-use crate::dice::Dice;
-use crate::machine::{Disk, Host, Process, Trouble};
+use crate::actors::ensure_running;
+use crate::constants::{FAILPOINT_TIMEOUT, MAX_NODES};
+use crate::failpoints::{Failpoint, Paused};
+use crate::machine::{Disk, Host, Outage, Process};
+use crate::manifest_restore::restore_manifest;
+use crate::new_cluster::{copy_bucket, recreate_cluster};
 use crate::oracle::manifests;
-use crate::plan::{MAX_NODES, Partition};
-use crate::restore::restore_manifest;
+use crate::plan::Partition;
+use crate::rng::SeededRng;
 use crate::world::World;
-
-/// How long an armed failpoint waits to be reached.
-const AMBUSH_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -40,7 +38,7 @@ pub(crate) enum Fault {
     CompactLog,
     TrimLog,
     DropStore,
-    DamageObject,
+    CorruptObject,
     DieAfterCommit,
     StaleOwner,
     StaleOwnerAndPrimary,
@@ -73,7 +71,7 @@ const FAULTS: [(Fault, &str); 28] = [
     (CompactLog, "fault: log compacted"),
     (TrimLog, "fault: log trimmed"),
     (DropStore, "fault: store dropped"),
-    (DamageObject, "fault: object corrupt"),
+    (CorruptObject, "fault: object corrupt"),
     (DieAfterCommit, "fault: worker killed between commit and segment"),
     (StaleOwner, "fault: stale owner woke"),
     (StaleOwnerAndPrimary, "fault: stale owner and primary woke together"),
@@ -92,13 +90,13 @@ pub fn fault_names() -> impl Iterator<Item = &'static str> {
 impl Fault {
     /// Swarm testing: a few kinds of fault reach deeper than all at once, which mostly keep the
     /// cluster down.
-    pub(crate) fn draw(dice: &Dice) -> Vec<Self> {
-        let rarity = dice.pick(&[1, 2, 4, 8]);
+    pub(crate) fn draw(rng: &SeededRng) -> Vec<Self> {
+        let rarity = rng.pick(&[1, 2, 4, 8]);
         let mut faults: Vec<_> =
-            FAULTS.iter().map(|it| it.0).filter(|_| dice.one_in(rarity)).collect();
+            FAULTS.iter().map(|it| it.0).filter(|_| rng.one_in(rarity)).collect();
         // A dropped store cannot be made again from a trimmed log.
         if faults.contains(&DropStore) && faults.contains(&TrimLog) {
-            let excluded = dice.pick(&[DropStore, TrimLog, TrimLog]);
+            let excluded = rng.pick(&[DropStore, TrimLog, TrimLog]);
             faults.retain(|fault| *fault != excluded);
         }
         faults
@@ -107,11 +105,11 @@ impl Fault {
 
 /// Counts the faults that are still active.
 #[derive(Default)]
-pub(crate) struct Storm(Arc<()>);
+pub(crate) struct ActiveFaults(Arc<()>);
 
-impl Storm {
+impl ActiveFaults {
     /// Counts as an active fault while the result lives.
-    pub(crate) fn prolong(&self) -> Arc<()> {
+    pub(crate) fn add_one(&self) -> Arc<()> {
         self.0.clone()
     }
 
@@ -121,35 +119,35 @@ impl Storm {
 }
 
 /// Injects the plan's faults, and returns once the last has healed.
-pub(crate) async fn rage(world: &Arc<World>) {
+pub(crate) async fn run_nemesis(world: &Arc<World>) {
     if [KillNode, StalePrimary].iter().any(|fault| world.plan.faults.contains(fault)) {
-        world.nature.detach(cut_compactions_short(world.clone(), world.storm.prolong()));
+        world.simulator.detach(cut_compactions_short(world.clone(), world.active.add_one()));
     }
-    while world.executor.now() < world.plan.storm {
-        world.sleep(world.dice.up_to(world.plan.fault_gap)).await;
+    while world.executor.now() < world.plan.active {
+        world.sleep(world.rng.up_to(world.plan.fault_gap)).await;
         let chosen = FAULTS.iter().filter(|(fault, _)| world.plan.faults.contains(fault));
-        let Some(&(fault, name)) = world.dice.any(chosen) else { continue };
-        let (shared, storm) = (world.clone(), world.storm.prolong());
-        world.nature.detach(async move {
+        let Some(&(fault, name)) = world.rng.any(chosen) else { continue };
+        let (shared, active) = (world.clone(), world.active.add_one());
+        world.simulator.detach(async move {
             shared.note(format_args!("FAULT {fault:?}"));
             if inject(&shared, fault).await.is_some() {
                 shared.trace.count(name);
             }
-            drop(storm);
+            drop(active);
         });
     }
-    let over = world.until(Duration::from_secs(600), || world.storm.is_over()).await;
-    assert!(over, "every fault mends itself");
+    let over = world.until(Duration::from_secs(600), || world.active.is_over()).await;
+    assert!(over, "every fault heals itself");
     world.note(format_args!("the faults have stopped"));
 }
 
 /// `None` if the fault found no target.
 async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
-    let dice = &world.dice;
-    let partition = world.plan.any_partition(dice);
+    let rng = &world.rng;
+    let partition = world.plan.any_partition(rng);
     match fault {
-        KillWorker => crash(world, dice.any(world.workers.alive())?).await,
-        KillNode => crash(world, dice.any(world.nodes.alive())?).await,
+        KillWorker => crash(world, rng.any(world.workers.alive())?).await,
+        KillNode => crash(world, rng.any(world.nodes.alive())?).await,
         KillAllNodes => {
             let nodes = world.nodes.alive();
             (0..MAX_NODES).for_each(|node| *world.nodes.disk(node) = Disk::default());
@@ -157,36 +155,38 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         }
         Pause => {
             let _paused = pause(world, any_process(world)?, partition.task);
-            world.sleep(a_while(dice)).await;
+            world.sleep(a_while(rng)).await;
         }
         Stutter => stutter(world, any_process(world)?, partition.task).await,
         JumpClock => {
-            let (process, forward) =
-                (any_process(world)?, a_while(dice) * dice.pick(&[1, 1, 1_000]));
+            let (process, forward) = (any_process(world)?, a_while(rng) * rng.pick(&[1, 1, 1_000]));
             world.note(format_args!("the clock of {process:?} jumps {forward:?}"));
             process.jump(forward);
         }
-        MoveTask => world.workers.move_task(partition.task, Host::Nature),
-        Drain => world.nodes.drain(dice.below(MAX_NODES)),
-        Join => revive(world, Host::Node(dice.below(MAX_NODES))),
+        MoveTask => world.workers.move_task(partition.task, Host::Simulator),
+        Drain => world.nodes.drain(rng.below(MAX_NODES)),
+        Join => ensure_running(world, Host::Node(rng.below(MAX_NODES))),
         Cut | Isolate | BadNetwork | BadBucket | BadLog => {
-            suffer(world, &troubles(world, fault)?).await
+            suffer_outages(world, &outages(world, fault)?).await
         }
-        BadDisk => spoil_disk(world, dice.any(world.nodes.alive())?).await,
+        BadDisk => break_disk(world, rng.any(world.nodes.alive())?).await,
         TimeOutTransaction => world.log.task(partition.task).fence(),
         CompactLog | TrimLog => forget(world, partition, fault).await?,
-        DropStore if dice.one_in(2) => world.office.drop_store(world, partition).await,
+        DropStore if rng.one_in(2) => world.operator.drop_store(world, partition).await,
         DropStore => rebuild(world, partition).await,
-        DamageObject => damage(world, partition).await?,
+        CorruptObject => corrupt(world, partition).await?,
         DieAfterCommit => {
-            let owner = ambush(world, Moment::Committed, None).await?;
+            let owner = armed(world, Failpoint::Committed, None).await?;
             crash(world, owner.process.clone()).await;
         }
-        StaleOwner => stale_owner(world, Moment::Committed).await?,
+        StaleOwner => stale_owner(world, Failpoint::Committed).await?,
         LateOpen => {
-            world.workers.move_task(partition.task, Host::Nature);
-            stale_owner(world, dice.pick(&[Moment::Opening, Moment::Opening, Moment::Opened]))
-                .await?;
+            world.workers.move_task(partition.task, Host::Simulator);
+            stale_owner(
+                world,
+                rng.pick(&[Failpoint::Opening, Failpoint::Opening, Failpoint::Opened]),
+            )
+            .await?;
         }
         StaleOwnerAndPrimary => stale_owner_and_primary(world).await?,
         StalePrimary => stale_primary(world).await?,
@@ -198,84 +198,84 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
 }
 
 /// Well within a lease, about as long as one, or far longer.
-pub(crate) fn a_while(dice: &Dice) -> Duration {
-    dice.millis(dice.pick(&[1..1_000, 1_000..8_000, 1_000..8_000, 8_000..35_000]))
+pub(crate) fn a_while(rng: &SeededRng) -> Duration {
+    rng.millis(rng.pick(&[1..1_000, 1_000..8_000, 1_000..8_000, 8_000..35_000]))
 }
 
 fn any_process(world: &World) -> Option<Process> {
-    world.dice.any(world.nodes.alive().into_iter().chain(world.workers.alive()))
+    world.rng.any(world.nodes.alive().into_iter().chain(world.workers.alive()))
 }
 
-fn pause(world: &World, process: Process, task: usize) -> Caught {
+fn pause(world: &World, process: Process, task: usize) -> Paused {
     world.note(format_args!("{process:?} is paused"));
-    Caught::new(process, task)
+    Paused::new(process, task)
 }
 
 /// Runs only for moments, between pauses about as long as a lease.
 async fn stutter(world: &World, process: Process, task: usize) {
     for _ in 0..8 {
         let paused = pause(world, process.clone(), task);
-        world.sleep(world.dice.up_to(world.plan.node.cluster.lease * 3 / 2)).await;
+        world.sleep(world.rng.up_to(world.plan.node.cluster.lease * 3 / 2)).await;
         drop(paused);
-        world.sleep(world.dice.up_to(world.plan.bucket_latency * 5)).await;
+        world.sleep(world.rng.up_to(world.plan.bucket_latency * 5)).await;
     }
 }
 
 async fn crash(world: &Arc<World>, process: Process) {
     world.note(format_args!("{process:?} is killed"));
     process.kill();
-    if matches!(process.host, Host::Worker(_)) && world.dice.one_in(2) {
+    if matches!(process.host, Host::Worker(_)) && world.rng.one_in(2) {
         (0..world.plan.tasks).for_each(|task| world.workers.move_task(task, process.host));
     }
-    world.sleep(a_while(&world.dice)).await;
-    revive(world, process.host);
+    world.sleep(a_while(&world.rng)).await;
+    ensure_running(world, process.host);
 }
 
-fn troubles(world: &World, fault: Fault) -> Option<Vec<Trouble>> {
-    use Trouble::{Down, Flaky, HeldMessages, Late, LosingAnswers, Resets, Slow, Throttling};
-    let dice = &world.dice;
+fn outages(world: &World, fault: Fault) -> Option<Vec<Outage>> {
+    use Outage::{DelayedMessages, Down, Flaky, Late, LosingAnswers, Resets, Slow, Throttling};
+    let rng = &world.rng;
     let host = any_process(world)?.host;
     let service = if matches!(host, Host::Node(_)) { Host::Bucket } else { Host::Log };
     let peers = (0..MAX_NODES).map(Host::Node).chain((0..world.plan.workers).map(Host::Worker));
-    let both_ways = |other| [Trouble::Cut(host, other), Trouble::Cut(other, host)];
+    let both_ways = |other| [Outage::Cut(host, other), Outage::Cut(other, host)];
     Some(match fault {
         Cut => {
-            let other = dice.pick(&[service, dice.any(world.nodes.alive())?.host]);
-            both_ways(other)[dice.pick(&[0..1, 1..2, 0..2])].to_vec()
+            let other = rng.pick(&[service, rng.any(world.nodes.alive())?.host]);
+            both_ways(other)[rng.pick(&[0..1, 1..2, 0..2])].to_vec()
         }
-        Isolate => peers.chain(dice.one_in(2).then_some(service)).flat_map(both_ways).collect(),
-        BadNetwork => vec![dice.pick(&[Resets, HeldMessages, HeldMessages])],
+        Isolate => peers.chain(rng.one_in(2).then_some(service)).flat_map(both_ways).collect(),
+        BadNetwork => vec![rng.pick(&[Resets, DelayedMessages, DelayedMessages])],
         _ => {
             let service = if fault == BadLog { Host::Log } else { Host::Bucket };
             let kinds = [Down, Throttling, Flaky, Slow, LosingAnswers, LosingAnswers, Late, Late];
-            vec![dice.pick(&kinds)(service)]
+            vec![rng.pick(&kinds)(service)]
         }
     })
 }
 
-async fn suffer(world: &World, troubles: &[Trouble]) {
-    world.note(format_args!("{troubles:?} begins"));
-    troubles.iter().for_each(|trouble| world.troubles.begin(*trouble));
-    world.sleep(a_while(&world.dice)).await;
-    troubles.iter().for_each(|trouble| world.troubles.end(*trouble));
-    world.note(format_args!("{troubles:?} ends"));
+async fn suffer_outages(world: &World, outages: &[Outage]) {
+    world.note(format_args!("{outages:?} begins"));
+    outages.iter().for_each(|outage| world.outages.begin(*outage));
+    world.sleep(a_while(&world.rng)).await;
+    outages.iter().for_each(|outage| world.outages.end(*outage));
+    world.note(format_args!("{outages:?} ends"));
 }
 
-async fn spoil_disk(world: &Arc<World>, process: Process) {
+async fn break_disk(world: &Arc<World>, process: Process) {
     let Host::Node(node) = process.host else { unreachable!("only nodes have disks") };
-    match world.dice.below(4) {
-        0 => world.nodes.disk(node).damage(&world.dice),
+    match world.rng.below(4) {
+        0 => world.nodes.disk(node).corrupt(&world.rng),
         1 => *world.nodes.disk(node) = Disk::default(),
         2 => {
             world.nodes.disk(node).full = true;
-            world.sleep(a_while(&world.dice)).await;
+            world.sleep(a_while(&world.rng)).await;
             world.nodes.disk(node).full = false;
         }
         _ => {
             let mut old = world.nodes.disk(node).clone();
-            world.sleep(a_while(&world.dice)).await;
-            if world.dice.one_in(2) {
-                old.damage(&world.dice);
+            world.sleep(a_while(&world.rng)).await;
+            if world.rng.one_in(2) {
+                old.corrupt(&world.rng);
             }
             *world.nodes.disk(node) = old;
             crash(world, process).await;
@@ -289,42 +289,42 @@ async fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()>
     if fault == CompactLog && world.plan.stores[partition.store].retention_ms != 0 {
         return None;
     }
-    let (end, mut forgotten) = (world.executor.now() + a_while(&world.dice), Offset::ZERO);
+    let (end, mut forgotten) = (world.executor.now() + a_while(&world.rng), Offset::ZERO);
     while world.executor.now() < end {
-        let durable = world.ledgers.of(partition).durable();
+        let durable = world.facts.of(partition).durable();
         if std::mem::replace(&mut forgotten, durable) < durable {
             world.note(format_args!("{fault:?} of {} below {durable}", partition.id()));
             let log = &mut world.log.task(partition.task).stores[partition.store];
             if fault == TrimLog { log.trim(durable) } else { log.compact(durable) }
         }
-        world.sleep(world.dice.millis(1..100)).await;
+        world.sleep(world.rng.millis(1..100)).await;
     }
     Some(())
 }
 
 /// Mostly while the job stands still, since its owner would take the replay over at once.
 async fn rebuild(world: &Arc<World>, partition: Partition) {
-    let workers = world.workers.alive().into_iter().filter(|_| !world.dice.one_in(4));
+    let workers = world.workers.alive().into_iter().filter(|_| !world.rng.one_in(4));
     let _paused: Vec<_> = workers.map(|worker| pause(world, worker, partition.task)).collect();
-    world.office.rebuild(world, partition).await;
+    world.operator.rebuild(world, partition).await;
 }
 
 /// Corrupts or removes a live object. Later it is restored as from a backup, unless a rebuild has
 /// made that needless.
-async fn damage(world: &Arc<World>, partition: Partition) -> Option<()> {
+async fn corrupt(world: &Arc<World>, partition: Partition) -> Option<()> {
     let path = manifests::any_live_object(world, partition)?;
-    if world.ledgers.of(partition).corrupt.contains(&path) {
+    if world.facts.of(partition).corrupt.contains(&path) {
         return None;
     }
     let whole = world.objects.object(&path)?;
-    let is_removed = world.dice.one_in(3) && !manifests::is_last_object(world, partition, &path);
+    let is_removed = world.rng.one_in(3) && !manifests::is_last_object(world, partition, &path);
     let mut corrupt = (!is_removed).then(|| whole.clone());
-    corrupt.iter_mut().for_each(|object| object.bytes = world.dice.damage(&object.bytes));
+    corrupt.iter_mut().for_each(|object| object.bytes = world.rng.corrupt(&object.bytes));
     world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));
-    world.ledgers.of(partition).corrupt.push(path.clone());
+    world.facts.of(partition).corrupt.push(path.clone());
     world.objects.tamper(&path, corrupt.clone());
-    world.sleep(a_while(&world.dice)).await;
-    if world.plan.faults.contains(&DropStore) && world.dice.one_in(2) {
+    world.sleep(a_while(&world.rng)).await;
+    if world.plan.faults.contains(&DropStore) && world.rng.one_in(2) {
         rebuild(world, partition).await;
     }
     if world.objects.object(&path) == corrupt && manifests::is_live(world, partition, &path) {
@@ -334,42 +334,41 @@ async fn damage(world: &Arc<World>, partition: Partition) -> Option<()> {
     Some(())
 }
 
-async fn ambush(world: &World, moment: Moment, task: Option<usize>) -> Option<Caught> {
-    let caught = world.ambushes.lay(moment, task);
-    let caught = world.nature.env().timeout(AMBUSH_TIMEOUT, caught).await.ok()?.ok()?;
-    world
-        .note(format_args!("{:?} is paused at {moment:?} of task {}", caught.process, caught.task));
-    Some(caught)
+async fn armed(world: &World, point: Failpoint, task: Option<usize>) -> Option<Paused> {
+    let paused = world.failpoints.arm(point, task);
+    let paused = world.simulator.env().timeout(FAILPOINT_TIMEOUT, paused).await.ok()?.ok()?;
+    world.note(format_args!("{:?} is paused at {point:?} of task {}", paused.process, paused.task));
+    Some(paused)
 }
 
 /// The old owner wakes long after its task has moved. Or it wakes between the new owner's open and
 /// its replay, when the old one's segment starts at exactly the right offset.
-async fn stale_owner(world: &World, moment: Moment) -> Option<()> {
-    let old = ambush(world, moment, None).await?;
-    if world.dice.one_in(2) {
+async fn stale_owner(world: &World, point: Failpoint) -> Option<()> {
+    let old = armed(world, point, None).await?;
+    if world.rng.one_in(2) {
         world.workers.move_task(old.task, old.process.host);
-        world.sleep(world.dice.millis(1_000..35_000)).await;
+        world.sleep(world.rng.millis(1_000..35_000)).await;
         return Some(());
     }
-    world.sleep(a_while(&world.dice)).await;
+    world.sleep(a_while(&world.rng)).await;
     world.workers.move_task(old.task, old.process.host);
-    let _new = ambush(world, Moment::Opened, Some(old.task)).await?;
+    let _new = armed(world, Failpoint::Opened, Some(old.task)).await?;
     drop(old);
-    world.sleep(world.dice.millis(10..1_000)).await;
+    world.sleep(world.rng.millis(10..1_000)).await;
     Some(())
 }
 
 async fn stale_owner_and_primary(world: &World) -> Option<()> {
-    let owner = ambush(world, Moment::Committed, None).await?;
-    let primary = world.ledgers.of(Partition { task: owner.task, store: 0 }).primary.clone()?;
-    let cut = Trouble::Cut(primary.host, Host::Bucket);
+    let owner = armed(world, Failpoint::Committed, None).await?;
+    let primary = world.facts.of(Partition { task: owner.task, store: 0 }).primary.clone()?;
+    let cut = Outage::Cut(primary.host, Host::Bucket);
     let primary = pause(world, primary, owner.task);
     world.workers.move_task(owner.task, owner.process.host);
-    world.sleep(world.dice.millis(8_000..35_000)).await;
+    world.sleep(world.rng.millis(8_000..35_000)).await;
     drop((owner, primary));
     // Cut off from the bucket, only its own clock can tell it that it is no longer the primary.
-    if world.dice.one_in(2) {
-        suffer(world, &[cut]).await;
+    if world.rng.one_in(2) {
+        suffer_outages(world, &[cut]).await;
     }
     Some(())
 }
@@ -377,32 +376,33 @@ async fn stale_owner_and_primary(world: &World) -> Option<()> {
 /// A primary stops half way through its work, and wakes after a takeover, or even after its store
 /// was dropped and made again.
 async fn stale_primary(world: &World) -> Option<()> {
-    let moment = world.dice.pick(&[Moment::Compacting, Moment::Swapping, Moment::Deleting]);
-    let primary = ambush(world, moment, None).await?;
-    world.trace.count(match moment {
-        Moment::Compacting => "primary stopped in a compaction",
-        Moment::Swapping => "primary stopped before a swap",
+    let point =
+        world.rng.pick(&[Failpoint::Compacting, Failpoint::WritingManifest, Failpoint::Deleting]);
+    let primary = armed(world, point, None).await?;
+    world.trace.count(match point {
+        Failpoint::Compacting => "primary stopped in a compaction",
+        Failpoint::WritingManifest => "primary stopped before a manifest write",
         _ => "primary stopped before a delete",
     });
-    world.sleep(world.dice.millis(5_000..20_000)).await;
-    if world.plan.faults.contains(&DropStore) && world.dice.one_in(2) {
-        let store = world.dice.below(world.plan.stores.len());
-        world.office.drop_store(world, Partition { task: primary.task, store }).await;
+    world.sleep(world.rng.millis(5_000..20_000)).await;
+    if world.plan.faults.contains(&DropStore) && world.rng.one_in(2) {
+        let store = world.rng.below(world.plan.stores.len());
+        world.operator.drop_store(world, Partition { task: primary.task, store }).await;
         world.trace.count("store dropped under a stopped primary");
     }
-    world.sleep(world.dice.millis(0..15_000)).await;
+    world.sleep(world.rng.millis(0..15_000)).await;
     Some(())
 }
 
 /// Leaves compactions half done for the next primary. They are too rare for an ordinary fault to
 /// wait for one.
-async fn cut_compactions_short(world: Arc<World>, _storm: Arc<()>) {
-    while world.executor.now() < world.plan.storm {
-        let Some(primary) = ambush(&world, Moment::Staged, None).await else { continue };
+async fn cut_compactions_short(world: Arc<World>, _active: Arc<()>) {
+    while world.executor.now() < world.plan.active {
+        let Some(primary) = armed(&world, Failpoint::Staged, None).await else { continue };
         world.trace.count("primary stopped with a compaction half done");
-        match world.dice.one_in(2) {
+        match world.rng.one_in(2) {
             true => crash(&world, primary.process.clone()).await,
-            false => world.sleep(world.dice.millis(5_000..10_000)).await,
+            false => world.sleep(world.rng.millis(5_000..10_000)).await,
         }
     }
 }
@@ -417,14 +417,14 @@ mod tests {
 
     /// A partition of which nothing is left looks new, and no store could tell.
     #[test]
-    fn damage_never_removes_the_last_object_of_a_partition() {
+    fn corruption_never_removes_the_last_object_of_a_partition() {
         let world = &World::new(0, Trace::new(oneshot::channel().0), false);
         let partition = Partition { task: 0, store: 0 };
         let story = async {
             (0..world.plan.nodes)
                 .map(Host::Node)
                 .chain([Host::Worker(0)])
-                .for_each(|it| revive(world, it));
+                .for_each(|it| ensure_running(world, it));
             let has_file = || manifests::any_live_object(world, partition).is_some();
             assert!(world.until(Duration::from_secs(600), has_file).await);
             let live = || {
@@ -435,8 +435,8 @@ mod tests {
             assert!(live() > 1);
             for _ in 0..1000 {
                 // It is given no time to restore anything.
-                _ = damage(world, partition).now_or_never();
-                world.ledgers.of(partition).corrupt.clear();
+                _ = corrupt(world, partition).now_or_never();
+                world.facts.of(partition).corrupt.clear();
             }
             assert_eq!(live(), 1);
         };

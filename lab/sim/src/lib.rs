@@ -7,20 +7,21 @@
 //! exactly the same again.
 
 mod actors;
-mod ambush;
-mod campaign;
-mod clusters;
-mod dice;
+mod batch;
+mod constants;
+mod failpoints;
 mod faults;
 mod machine;
+mod manifest_restore;
+mod new_cluster;
 mod oracle;
 mod plan;
-mod restore;
+mod rng;
 mod run;
 mod trace;
 mod world;
 
-pub use crate::campaign::Campaign;
+pub use crate::batch::Batch;
 pub use crate::faults::fault_names;
-pub use crate::run::{Outcome, narrate, run};
+pub use crate::run::{Outcome, run, run_verbosely};
 pub use crate::trace::Violation;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::thread::available_parallelism;
 
 use clap::{Parser, Subcommand};
-use tidemark_sim::{Campaign, Outcome, narrate};
+use tidemark_sim::{Batch, Outcome, run_verbosely};
 
 /// Runs Tidemark under faults in virtual time, and checks its promises.
 #[derive(Parser)]
@@ -47,10 +47,10 @@ fn main() -> ExitCode {
         Command::Run { seeds, from, threads, max_failures, hashes } => {
             let threads = threads.or(available_parallelism().ok()).map_or(1, usize::from);
             let watch = |outcome: &Outcome| report(outcome, hashes);
-            let campaign =
-                Campaign::run(from..from.saturating_add(seeds), threads, max_failures.get(), watch);
-            summarize(&campaign);
-            campaign.failures.is_empty()
+            let batch =
+                Batch::run(from..from.saturating_add(seeds), threads, max_failures.get(), watch);
+            summarize(&batch);
+            batch.failures.is_empty()
         }
         Command::Replay { seed } => {
             tracing_subscriber::fmt()
@@ -58,7 +58,7 @@ fn main() -> ExitCode {
                 .without_time()
                 .with_ansi(false)
                 .init();
-            let outcome = narrate(seed);
+            let outcome = run_verbosely(seed);
             report(&outcome, true);
             outcome.violation.is_none()
         }
@@ -75,7 +75,7 @@ fn report(Outcome { seed, violation, hash, .. }: &Outcome, with_hash: bool) {
     }
 }
 
-fn summarize(Campaign { seeds, simulated, counts, failures }: &Campaign) {
+fn summarize(Batch { seeds, simulated, counts, failures }: &Batch) {
     for (situation, count) in counts {
         println!("{count:>12}  {situation}");
     }

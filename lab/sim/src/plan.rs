@@ -6,10 +6,10 @@ use tidemark_client::StoreSpec;
 use tidemark_protocol::{PartitionId, Prefix, Settings, TaskId};
 use tidemark_tree::Warmth;
 
-use crate::dice::Dice;
+use crate::constants::MAX_NODES;
 use crate::faults::Fault;
+use crate::rng::SeededRng;
 
-pub(crate) const MAX_NODES: usize = 4;
 pub(crate) const JOB: &str = "job";
 const STORE_NAMES: [&str; 3] = ["cards", "seen", "windows"];
 
@@ -65,40 +65,40 @@ pub(crate) struct Plan {
 
     pub(crate) faults: Vec<Fault>,
     pub(crate) fault_gap: Duration,
-    pub(crate) storm: Duration,
+    pub(crate) active: Duration,
 }
 
 impl Plan {
-    pub(crate) fn draw(dice: &Dice) -> Self {
-        let millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
+    pub(crate) fn draw(rng: &SeededRng) -> Self {
+        let millis = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
         let store = |_| Settings {
-            retention_ms: dice.pick(&[0, 0, 300, 5_000]),
-            prefix: Prefix::Bytes(dice.pick(&[0, 1, 1, 2, 2, 8, 70])),
+            retention_ms: rng.pick(&[0, 0, 300, 5_000]),
+            prefix: Prefix::Bytes(rng.pick(&[0, 1, 1, 2, 2, 8, 70])),
         };
-        let huge_values = dice.one_in(16);
+        let huge_values = rng.one_in(16);
         Self {
-            nodes: dice.pick(&[1, 2, 2, 3, 3, MAX_NODES]),
-            workers: dice.pick(&[2, 3]),
-            tasks: dice.pick(&[1, 1, 2, 3]),
-            stores: (0..dice.pick(&[1, 1, 2, 3])).map(store).collect(),
-            node: node_config(dice, huge_values),
-            client: client_config(dice),
-            disk_bytes: dice.pick(&[None, Some(4 << 10), Some(64 << 10), Some(1 << 30)]),
-            key_letters: dice.pick(&[2, 4, 7]),
-            key_filler_bytes: dice.pick(&[0, 0, 0, 6, 14, 62, 100]),
-            value_bytes: dice.pick(&[1, 40, 300]),
+            nodes: rng.pick(&[1, 2, 2, 3, 3, MAX_NODES]),
+            workers: rng.pick(&[2, 3]),
+            tasks: rng.pick(&[1, 1, 2, 3]),
+            stores: (0..rng.pick(&[1, 1, 2, 3])).map(store).collect(),
+            node: node_config(rng, huge_values),
+            client: client_config(rng),
+            disk_bytes: rng.pick(&[None, Some(4 << 10), Some(64 << 10), Some(1 << 30)]),
+            key_letters: rng.pick(&[2, 4, 7]),
+            key_filler_bytes: rng.pick(&[0, 0, 0, 6, 14, 62, 100]),
+            value_bytes: rng.pick(&[1, 40, 300]),
             huge_values,
             pace: millis(&[30, 80, 250]),
-            log_epochs: dice.one_in(2),
-            log_read_bytes: dice.pick(&[1 << 10, 8 << 10, usize::MAX]),
+            log_epochs: rng.one_in(2),
+            log_read_bytes: rng.pick(&[1 << 10, 8 << 10, usize::MAX]),
             log_latency: millis(&[1, 5, 20]),
             bucket_latency: millis(&[1, 10, 40]),
-            network_latency: Duration::from_micros(dice.pick(&[100, 1_000, 10_000])),
+            network_latency: Duration::from_micros(rng.pick(&[100, 1_000, 10_000])),
             stall: millis(&[0, 2, 50, 1_000]),
-            drift_ppm: dice.pick(&[0, 500, 70_000]),
-            faults: Fault::draw(dice),
+            drift_ppm: rng.pick(&[0, 500, 70_000]),
+            faults: Fault::draw(rng),
             fault_gap: millis(&[2_000, 6_000, 15_000]),
-            storm: dice.millis(20_000..90_000),
+            active: rng.millis(20_000..90_000),
         }
     }
 
@@ -108,8 +108,8 @@ impl Plan {
             .flat_map(move |task| (0..stores).map(move |store| Partition { task, store }))
     }
 
-    pub(crate) fn any_partition(&self, dice: &Dice) -> Partition {
-        Partition { task: dice.below(self.tasks), store: dice.below(self.stores.len()) }
+    pub(crate) fn any_partition(&self, rng: &SeededRng) -> Partition {
+        Partition { task: rng.below(self.tasks), store: rng.below(self.stores.len()) }
     }
 
     /// The partition that a request names.
@@ -130,32 +130,32 @@ impl Plan {
     }
 }
 
-fn node_config(dice: &Dice, huge_values: bool) -> tidemark_node::Config {
-    let millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
+fn node_config(rng: &SeededRng, huge_values: bool) -> tidemark_node::Config {
+    let millis = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
     let mut config = tidemark_node::Config::new(String::new());
     config.cluster.lease = millis(&[2_000, 4_000]);
-    config.cluster.slots = dice.pick(&[1, 3, 16, 64]);
+    config.cluster.slots = rng.pick(&[1, 3, 16, 64]);
     config.tree.memory_bytes =
-        dice.pick(&[64 << 10, 1 << 20, 64 << 20]) + if huge_values { 2 << 20 } else { 0 };
-    config.tree.file_bytes = dice.pick(&[600, 4 << 10, 1 << 20]);
+        rng.pick(&[64 << 10, 1 << 20, 64 << 20]) + if huge_values { 2 << 20 } else { 0 };
+    config.tree.file_bytes = rng.pick(&[600, 4 << 10, 1 << 20]);
     config.tree.stage_files = 1;
-    config.tree.block_bytes = dice.pick(&[64, 400, 4 << 10]);
+    config.tree.block_bytes = rng.pick(&[64, 400, 4 << 10]);
     config.tree.delete_grace = millis(&[0, 1_000, 10_000]);
-    config.tree.gets_per_s = dice.pick(&[100, 1_000]);
+    config.tree.gets_per_s = rng.pick(&[100, 1_000]);
     config.tree.hot_set_age = millis(&[200, 3_000, 20_000]);
-    config.tree.warmth = dice.pick(&[Warmth::None, Warmth::HotSet, Warmth::Everything]);
-    config.flush_bytes = dice.pick(&[200, 2 << 10, 1 << 20]);
+    config.tree.warmth = rng.pick(&[Warmth::None, Warmth::HotSet, Warmth::Everything]);
+    config.flush_bytes = rng.pick(&[200, 2 << 10, 1 << 20]);
     config.flush_age = millis(&[300, 3_000, 20_000]);
     config.standby_timeout = millis(&[20, 2_000]);
     config
 }
 
-fn client_config(dice: &Dice) -> tidemark_client::Config {
-    let millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
+fn client_config(rng: &SeededRng) -> tidemark_client::Config {
+    let millis = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
     let mut config = tidemark_client::Config::new((0..MAX_NODES).map(address));
-    config.cache_bytes = dice.pick(&[0, 4 << 10, 32 << 10, 16 << 20]);
-    config.tail_bytes = dice.pick(&[1 << 10, 16 << 10, 16 << 20]);
-    config.send_bytes = dice.pick(&[1, 500, 1 << 20]);
+    config.cache_bytes = rng.pick(&[0, 4 << 10, 32 << 10, 16 << 20]);
+    config.tail_bytes = rng.pick(&[1 << 10, 16 << 10, 16 << 20]);
+    config.send_bytes = rng.pick(&[1, 500, 1 << 20]);
     config.hedge_after = millis(&[1, 20, 200]);
     config.timeout = millis(&[3_000, 30_000]);
     config

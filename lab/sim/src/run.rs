@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 
-use crate::actors::revive;
+use crate::actors::ensure_running;
 use crate::faults;
 use crate::machine::{Host, Stuck};
 use crate::oracle::{convergence, teardown};
@@ -35,13 +35,13 @@ pub fn run(seed: u64) -> Outcome {
 }
 
 /// As [`run`], and prints the plan and every event.
-pub fn narrate(seed: u64) -> Outcome {
+pub fn run_verbosely(seed: u64) -> Outcome {
     simulate(seed, true)
 }
 
-fn simulate(seed: u64, narrate: bool) -> Outcome {
+fn simulate(seed: u64, run_verbosely: bool) -> Outcome {
     let (alarm, violated) = oneshot::channel();
-    let world = World::new(seed, Trace::new(alarm), narrate);
+    let world = World::new(seed, Trace::new(alarm), run_verbosely);
     world.note(format_args!("{:?}", world.plan));
     let until_violated = async {
         match select(violated, pin!(story(&world))).await {
@@ -65,7 +65,7 @@ fn simulate(seed: u64, narrate: bool) -> Outcome {
         }
     };
     let hash = world.trace.hash() ^ world.executor.schedule_hash();
-    world.office.close();
+    world.operator.close();
     world.executor.shut_down();
     Outcome { seed, violation, hash, simulated, counts: world.trace.counts() }
 }
@@ -73,8 +73,8 @@ fn simulate(seed: u64, narrate: bool) -> Outcome {
 async fn story(world: &Arc<World>) {
     let nodes = (0..world.plan.nodes).map(Host::Node);
     let workers = (0..world.plan.workers).map(Host::Worker);
-    nodes.chain(workers).chain([Host::Office]).for_each(|host| revive(world, host));
-    faults::rage(world).await;
+    nodes.chain(workers).chain([Host::Operator]).for_each(|host| ensure_running(world, host));
+    faults::run_nemesis(world).await;
     convergence::check(world).await;
     teardown::drop_before_a_restart(world).await;
 }

@@ -2,59 +2,59 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::actors::{Nodes, Office, Workers};
-use crate::ambush::Ambushes;
-use crate::dice::Dice;
-use crate::faults::Storm;
-use crate::machine::{Clock, Executor, Host, Listeners, Log, Objects, Process, Troubles};
-use crate::oracle::Ledgers;
+use crate::actors::{Nodes, Operator, Workers};
+use crate::failpoints::Failpoints;
+use crate::faults::ActiveFaults;
+use crate::machine::{Clock, Executor, Host, Listeners, Log, Objects, Outages, Process};
+use crate::oracle::AllFacts;
 use crate::plan::Plan;
+use crate::rng::SeededRng;
 use crate::trace::{Trace, Violation};
 
 /// The state that all parts of one run share.
 pub(crate) struct World {
     pub(crate) plan: Plan,
-    pub(crate) dice: Dice,
+    pub(crate) rng: SeededRng,
     pub(crate) trace: Trace,
-    narrate: bool,
+    run_verbosely: bool,
 
     pub(crate) executor: Arc<Executor>,
-    pub(crate) nature: Process,
+    pub(crate) simulator: Process,
     pub(crate) listeners: Listeners,
     pub(crate) objects: Arc<Objects>,
     pub(crate) log: Log,
 
     pub(crate) nodes: Nodes,
     pub(crate) workers: Workers,
-    pub(crate) office: Office,
+    pub(crate) operator: Operator,
 
-    pub(crate) storm: Storm,
-    pub(crate) troubles: Troubles,
-    pub(crate) ambushes: Ambushes,
-    pub(crate) ledgers: Ledgers,
+    pub(crate) active: ActiveFaults,
+    pub(crate) outages: Outages,
+    pub(crate) failpoints: Failpoints,
+    pub(crate) facts: AllFacts,
 }
 
 impl World {
-    pub(crate) fn new(seed: u64, trace: Trace, narrate: bool) -> Arc<Self> {
-        let dice = Dice::new(seed);
-        let plan = Plan::draw(&dice);
-        let executor = Executor::new(dice.bits(), plan.stall);
+    pub(crate) fn new(seed: u64, trace: Trace, run_verbosely: bool) -> Arc<Self> {
+        let rng = SeededRng::new(seed);
+        let plan = Plan::draw(&rng);
+        let executor = Executor::new(rng.bits(), plan.stall);
         Arc::new(Self {
-            nature: Process::start(&executor, Host::Nature, Clock::TRUE),
+            simulator: Process::start(&executor, Host::Simulator, Clock::TRUE),
             listeners: Listeners::default(),
             objects: Arc::default(),
             log: Log::new(&plan),
             nodes: Nodes::default(),
             workers: Workers::new(&plan),
-            office: Office::default(),
-            storm: Storm::default(),
-            troubles: Troubles::default(),
-            ambushes: Ambushes::default(),
-            ledgers: Ledgers::new(&plan),
+            operator: Operator::default(),
+            active: ActiveFaults::default(),
+            outages: Outages::default(),
+            failpoints: Failpoints::default(),
+            facts: AllFacts::new(&plan),
             plan,
-            dice,
+            rng,
             trace,
-            narrate,
+            run_verbosely,
             executor,
         })
     }
@@ -62,8 +62,8 @@ impl World {
     /// Starts a process with a clock of its own.
     pub(crate) fn start(&self, host: Host) -> Process {
         let drift_ppm = self.plan.drift_ppm;
-        let rate_ppm = self.dice.within(1_000_000 - drift_ppm..1_000_001 + drift_ppm);
-        let clock = Clock::new(self.dice.millis(0..1_000_000_000), rate_ppm);
+        let rate_ppm = self.rng.within(1_000_000 - drift_ppm..1_000_001 + drift_ppm);
+        let clock = Clock::new(self.rng.millis(0..1_000_000_000), rate_ppm);
         let process = Process::start(&self.executor, host, clock);
         self.note(format_args!("{process:?} starts"));
         process
@@ -71,7 +71,7 @@ impl World {
 
     /// Waits in true time.
     pub(crate) async fn sleep(&self, duration: Duration) {
-        self.nature.sleep(duration).await;
+        self.simulator.sleep(duration).await;
     }
 
     /// Waits up to `limit` for `condition`, and says whether it came.
@@ -88,7 +88,7 @@ impl World {
 
     /// Tells whoever is replaying this seed.
     pub(crate) fn note(&self, event: fmt::Arguments<'_>) {
-        if self.narrate {
+        if self.run_verbosely {
             println!("{:11.6} {event}", self.executor.now().as_secs_f64());
         }
     }

@@ -1,7 +1,7 @@
 //! When the planner moves tasks for their load, with real nodes at the default flush age of 60 s.
 
 #[expect(dead_code, reason = "the count of messages is for other tests")]
-mod rig;
+mod fixture;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tidemark_env::Env;
 use tidemark_protocol::{LogEpoch, TaskId, Timestamp};
 use tidemark_storage::{Cloud, Storage};
 
-use self::rig::{Wires, open};
+use self::fixture::{PerfectNetwork, open};
 
 const NODES: [&str; 4] = ["first", "second", "third", "fourth"];
 const TASKS: u32 = 24;
@@ -24,7 +24,7 @@ const UPDATES_PER_S: u64 = 50;
 
 struct Cluster {
     env: Env,
-    wires: Arc<Wires>,
+    network: Arc<PerfectNetwork>,
     storage: Storage,
     client: Client,
 }
@@ -33,15 +33,15 @@ impl Cluster {
     async fn start(seed: u64, nodes: &[&str]) -> Self {
         let env = Env::seeded(seed);
         let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
-        let mut wires = Wires::new(&env, 120);
-        Arc::get_mut(&mut wires).unwrap().config.tree.memory_bytes = 256 << 20;
+        let mut network = PerfectNetwork::new(&env, 120);
+        Arc::get_mut(&mut network).unwrap().config.tree.memory_bytes = 256 << 20;
         for address in nodes {
-            wires.start(address, &storage).await;
+            network.start(address, &storage).await;
         }
         // With no cache, a read goes to the node unless its key is in the tail. So a task's reads
         // dwindle as its tail fills, and all come back at each flush.
         let config = Config { cache_bytes: 0, ..Config::new(nodes.iter().copied()) };
-        Self { client: Client::on(env.clone(), wires.clone(), config), env, wires, storage }
+        Self { client: Client::on(env.clone(), network.clone(), config), env, network, storage }
     }
 
     /// Reads and writes random keys, `pace(index)` times as fast as usual. It never ends.
@@ -183,7 +183,7 @@ async fn nodes_that_join_get_their_share_at_once_and_then_nothing_moves() {
     let cluster = Cluster::start(1, &NODES[..2]).await;
     let check = async {
         cluster.env.sleep(3 * MINUTE).await;
-        join_all(NODES[2..].iter().map(|node| cluster.wires.start(node, &cluster.storage))).await;
+        join_all(NODES[2..].iter().map(|node| cluster.network.start(node, &cluster.storage))).await;
         cluster.env.sleep(20 * SECOND).await;
         let shares = cluster.shares(|_| 1).await;
         assert!(shares.iter().all(|share| (5..=7).contains(share)), "{shares:?}");

@@ -2,7 +2,7 @@
 //!
 //! The allocator counts for the whole process, so this file has one test.
 
-mod rig;
+mod fixture;
 
 use std::alloc::System;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tidemark_client::{Client, Config};
 use tidemark_env::Env;
 use tidemark_storage::{Cloud, Storage};
 
-use self::rig::{Wires, busy_once};
+use self::fixture::{PerfectNetwork, busy_once};
 
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -46,12 +46,12 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     let (storage, meter) = storage.metered(|path| path.split('/').next());
-    let wires = Wires::new(&env, 5040);
+    let network = PerfectNetwork::new(&env, 5040);
     for address in NODES {
-        wires.start(address, &storage).await;
+        network.start(address, &storage).await;
     }
     let config = Config { cache_bytes: 0, ..Config::new(NODES) };
-    let client = Client::on(env.clone(), wires.clone(), config);
+    let client = Client::on(env.clone(), network.clone(), config);
     // The first half fills the caches, so that the second shows what a partition adds.
     let (mut tasks, mut sizes_bytes) = (Vec::new(), Vec::new());
     for first in [0, TASKS] {
@@ -59,10 +59,12 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
             join_all((first..first + TASKS).map(|index| busy_once(&client, "job", index))).await,
         );
         env.sleep(QUIET_AFTER).await;
-        assert!(meter.take_requests().contains_key("files") && wires.messages.swap(0, Relaxed) > 0);
+        assert!(
+            meter.take_requests().contains_key("files") && network.messages.swap(0, Relaxed) > 0
+        );
         env.sleep(QUIET_AFTER).await;
         assert_eq!(meter.take_requests().into_keys().collect::<Vec<_>>(), ["cluster"]);
-        assert_eq!(wires.messages.load(Relaxed), 0);
+        assert_eq!(network.messages.load(Relaxed), 0);
         sizes_bytes.push(other_bytes(&client, &storage).await);
     }
     let loaded = client.status(NODES[1]).await.unwrap().metrics["loaded_partitions"];
@@ -71,7 +73,7 @@ async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     assert!(loaded == tasks.len() as u64 && (0..64_000).contains(&each_bytes));
 
     // A move of its own slot is the one thing that costs an idle partition requests. It leaves its standby level.
-    wires.start("third", &storage).await;
+    network.start("third", &storage).await;
     env.sleep(QUIET_AFTER).await;
     for address in [NODES[0], NODES[1], "third"] {
         let metrics = client.status(address).await.unwrap().metrics;

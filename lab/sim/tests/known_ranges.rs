@@ -2,7 +2,7 @@
 //! without a node.
 
 #[expect(dead_code, reason = "other tests use the rest")]
-mod rig;
+mod fixture;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use tidemark_env::Env;
 use tidemark_protocol::{LogEpoch, Offset};
 use tidemark_storage::{Cloud, Storage};
 
-use crate::rig::{Wires, open_at};
+use crate::fixture::{PerfectNetwork, open_at};
 
 const SCRIPTS: &str = include_str!("../../../crates/protocol/vectors/known-ranges.txt");
 const STORE: Store = Store(0);
@@ -55,13 +55,13 @@ impl<'a> Case<'a> {
             value.map_or(default, |value| value.parse::<u64>().unwrap())
         };
         let env = Env::seeded(1);
-        let mut wires = Wires::new(&env, 1);
-        Arc::get_mut(&mut wires).unwrap().config.tree.memory_bytes = 1 << 30;
-        wires
+        let mut network = PerfectNetwork::new(&env, 1);
+        Arc::get_mut(&mut network).unwrap().config.tree.memory_bytes = 1 << 30;
+        network
             .start("node", &Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone()))))
             .await;
         let config = Config { cache_bytes: option("cache=", 64 << 20), ..Config::new(["node"]) };
-        let (client, retention_ms) = (Client::on(env, wires, config), option("retention=", 0));
+        let (client, retention_ms) = (Client::on(env, network, config), option("retention=", 0));
         let mut spec = StoreSpec::new("store").prefix_bytes(option("prefix=", 0) as u32);
         if retention_ms > 0 {
             spec = spec.retention(Duration::from_millis(retention_ms));

@@ -1,6 +1,6 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
-use tidemark_sim::{Campaign, run};
+use tidemark_sim::{Batch, run};
 
 const SEEDS: u64 = 400;
 
@@ -12,10 +12,10 @@ const SITUATIONS: &[&str] = &[
     "abort",
     "answer lost",
     "answer overtaken by the floor",
-    "copy synced under its node",
+    "bucket copy synced under its node",
     "corrupt hot set read",
     "corrupt object named",
-    "dormant task left behind",
+    "idle task not prewarmed",
     "drain finished",
     "dropped store's file left by a crash",
     "dropped store's file left by a drain",
@@ -26,7 +26,7 @@ const SITUATIONS: &[&str] = &[
     "move target warm",
     "primary slow but alive",
     "primary stopped before a delete",
-    "primary stopped before a swap",
+    "primary stopped before a manifest write",
     "primary stopped in a compaction",
     "primary stopped with a compaction half done",
     "primary without its filters",
@@ -38,7 +38,7 @@ const SITUATIONS: &[&str] = &[
     "manifest corrupt through a restart",
     "manifest restored to an earlier epoch",
     "compaction",
-    "compaction for the sake of room",
+    "disk pressure compaction",
     "compaction half done",
     "millisecond blocked on a full tail",
     "move waits for its move target",
@@ -58,10 +58,10 @@ const SITUATIONS: &[&str] = &[
     "stale segment at an old primary",
     "stale segment at the right offset",
     "standby still downloading",
-    "standby without a place on disk",
-    "store dropped in a copy",
+    "standby without a disk cache",
+    "store dropped in a bucket copy",
     "store dropped under a stopped primary",
-    "store filled in a copy",
+    "store filled in a bucket copy",
     "store made again",
     "store rebuilt",
     "store verified",
@@ -74,11 +74,11 @@ const SITUATIONS: &[&str] = &[
 
 #[test]
 fn no_seed_breaks_a_promise_and_the_rare_situations_are_reached() {
-    let campaign = Campaign::run(0..SEEDS, 2, 5, |_| ());
-    let failures: Vec<_> = campaign.failures.iter().map(|it| (it.seed, &it.violation)).collect();
+    let batch = Batch::run(0..SEEDS, 2, 5, |_| ());
+    let failures: Vec<_> = batch.failures.iter().map(|it| (it.seed, &it.violation)).collect();
     assert!(failures.is_empty(), "`tidemark-sim replay SEED` tells the story of {failures:#?}");
     for situation in SITUATIONS.iter().copied().chain(tidemark_sim::fault_names()) {
-        assert!(campaign.counts.get(situation) > Some(&0), "never reached: {situation}");
+        assert!(batch.counts.get(situation) > Some(&0), "never reached: {situation}");
     }
 }
 

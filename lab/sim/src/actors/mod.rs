@@ -1,7 +1,7 @@
 //! The processes that run the store's real code.
 
 mod nodes;
-mod office;
+mod operator;
 mod owner;
 mod workers;
 mod workload;
@@ -9,18 +9,18 @@ mod workload;
 use std::sync::Arc;
 
 pub(crate) use self::nodes::Nodes;
-pub(crate) use self::office::Office;
+pub(crate) use self::operator::Operator;
 pub(crate) use self::workers::Workers;
 use crate::machine::Host;
 use crate::world::World;
 
 /// Starts the process of `host`, unless it is alive.
-pub(crate) fn revive(world: &Arc<World>, host: Host) {
+pub(crate) fn ensure_running(world: &Arc<World>, host: Host) {
     match host {
         Host::Node(node) => nodes::start(world, node),
         Host::Worker(worker) => workers::start(world, worker),
-        Host::Office => office::start(world),
+        Host::Operator => operator::start(world),
         Host::Copy => unreachable!("no fault stops the node on a copy"),
-        Host::Nature | Host::Bucket | Host::Log => unreachable!("{host:?} never dies"),
+        Host::Simulator | Host::Bucket | Host::Log => unreachable!("{host:?} never dies"),
     }
 }

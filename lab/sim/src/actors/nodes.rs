@@ -9,8 +9,9 @@ use tidemark_rpc::Service;
 use tidemark_storage::{ProbeError, Storage};
 use tidemark_tree::FileCache;
 
+use crate::constants::MAX_NODES;
 use crate::machine::{BucketClient, Disk, DiskCache, Host, Process, Socket, serve};
-use crate::plan::{MAX_NODES, address};
+use crate::plan::address;
 use crate::world::World;
 
 /// A node's metric, and the situation in which it rises.
@@ -19,9 +20,9 @@ const CACHE_METRICS: [(&str, &str); 8] = [
     ("hedged_gets", "GET hedged"),
     ("hot_sets_loaded", "hot set loaded"),
     ("evicted_filter_bytes", "primary without its filters"),
-    ("standbys_without_disk_cache", "standby without a place on disk"),
-    ("disk_pressure_compactions", "compaction for the sake of room"),
-    ("idle_partitions_not_prewarmed", "dormant task left behind"),
+    ("standbys_without_disk_cache", "standby without a disk cache"),
+    ("disk_pressure_compactions", "disk pressure compaction"),
+    ("idle_partitions_not_prewarmed", "idle task not prewarmed"),
     ("late_probes", "primary slow but alive"),
 ];
 

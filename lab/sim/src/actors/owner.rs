@@ -9,17 +9,13 @@ use tidemark_client::{Answer, Client, Error, PendingCommit, Query, Range, Store,
 use tidemark_protocol::{LogEpoch, Settings};
 
 use crate::actors::workload;
+use crate::constants::{LONGEST_BURST, LONGEST_PAUSE, MAX_HUGE_TRANSACTIONS};
 use crate::machine::{LogClient, Process};
-use crate::oracle::{State, Update, errors};
+use crate::oracle::{State, Update, allowed_errors};
 use crate::plan::{Partition, task_id};
 use crate::world::World;
 
-/// How often the workload may fill a request in one run, since that is slow.
-const MAX_HUGE_TRANSACTIONS: u64 = 3;
 const DAY: Duration = Duration::from_secs(86_400);
-const LONGEST_LULL: Duration = Duration::from_secs(15);
-/// In calls, made with no pause between them.
-const LONGEST_BURST: usize = 400;
 
 struct Owner<'a> {
     world: &'a World,
@@ -47,8 +43,8 @@ pub(super) async fn own(world: &Arc<World>, worker: &Process, client: &Client, i
     let spell = async {
         let specs = world.plan.specs();
         let open = client.open(task_id(index), Arc::new(log.clone()), &specs);
-        let timeout = if world.dice.one_in(8) { world.plan.bucket_latency * 8 } else { DAY };
-        let Ok(task) = worker.env().timeout(world.dice.up_to(timeout), open).await else {
+        let timeout = if world.rng.one_in(8) { world.plan.bucket_latency * 8 } else { DAY };
+        let Ok(task) = worker.env().timeout(world.rng.up_to(timeout), open).await else {
             world.trace.count("open cancelled");
             return Ok(());
         };
@@ -57,9 +53,11 @@ pub(super) async fn own(world: &Arc<World>, worker: &Process, client: &Client, i
     let Err(error) = spell.await else { return };
     world.note(format_args!("{worker:?} loses task {index}: {error}"));
     let partitions = || world.plan.partitions().filter(|it| it.task == index);
-    match partitions().find(|partition| errors::is_broken_rebuild(world, *partition, &error)) {
-        Some(partition) => world.office.start_over(world, partition).await,
-        None => errors::check(world, partitions(), &error),
+    match partitions()
+        .find(|partition| allowed_errors::is_broken_rebuild(world, *partition, &error))
+    {
+        Some(partition) => world.operator.start_over(world, partition).await,
+        None => allowed_errors::check(world, partitions(), &error),
     }
 }
 
@@ -106,7 +104,7 @@ impl<'a> Owner<'a> {
     /// The store must rank owners as the log does.
     fn check_epochs(&self) {
         for store in 0..self.current.len() {
-            let epochs = &mut self.world.ledgers.of(Partition { task: self.index, store }).epochs;
+            let epochs = &mut self.world.facts.of(Partition { task: self.index, store }).epochs;
             epochs.insert(self.epoch, self.task.epoch(Store(store)));
             if !epochs.values().is_sorted_by(|earlier, later| earlier < later) {
                 self.world
@@ -118,18 +116,18 @@ impl<'a> Owner<'a> {
     async fn work(mut self) -> Result<(), Error> {
         let (world, mut burst) = (self.world, 0);
         while !world.workers.is_idle() {
-            if world.dice.one_in(40) && !world.workers.is_assigned(self.index, self.worker) {
+            if world.rng.one_in(40) && !world.workers.is_assigned(self.index, self.worker) {
                 return Ok(());
             }
-            match world.dice.below(600) {
+            match world.rng.below(600) {
                 _ if burst > 0 => burst -= 1,
-                0 => self.worker.sleep(world.dice.up_to(LONGEST_LULL)).await,
-                1..4 => burst = world.dice.below(LONGEST_BURST),
-                4..300 => self.worker.sleep(world.dice.up_to(world.plan.pace * 4)).await,
+                0 => self.worker.sleep(world.rng.up_to(LONGEST_PAUSE)).await,
+                1..4 => burst = world.rng.below(LONGEST_BURST),
+                4..300 => self.worker.sleep(world.rng.up_to(world.plan.pace * 4)).await,
                 _ => {}
             }
             match self.step().await {
-                Err(error @ Error::Retry(_)) => errors::check(world, [], &error),
+                Err(error @ Error::Retry(_)) => allowed_errors::check(world, [], &error),
                 other => other?,
             }
         }
@@ -137,9 +135,9 @@ impl<'a> Owner<'a> {
     }
 
     async fn step(&mut self) -> Result<(), Error> {
-        let (world, dice) = (self.world, &self.world.dice);
-        match dice.below(100) {
-            0..30 => (0..dice.pick(&[1, 1, 3, 12])).try_for_each(|_| self.write(false)),
+        let (world, rng) = (self.world, &self.world.rng);
+        match rng.below(100) {
+            0..30 => (0..rng.pick(&[1, 1, 3, 12])).try_for_each(|_| self.write(false)),
             30..50 => self.read_one(workload::query(world)).await,
             50..58 => self.read(self.queries()).await,
             58..63 => {
@@ -148,14 +146,12 @@ impl<'a> Owner<'a> {
                 Ok(())
             }
             63..67 => self.read(self.prefetched.clone()).await,
-            67..70 => {
-                self.scan(Store(dice.below(self.current.len())), workload::range(world)).await
-            }
+            67..70 => self.scan(Store(rng.below(self.current.len())), workload::range(world)).await,
             70..73 => self.read_impatiently().await,
             73..85 => self.commit().await,
             85..95 => self.start_commit().await,
             95..98 => self.abort().await,
-            98 if dice.one_in(4) => self.flush().await,
+            98 if rng.one_in(4) => self.flush().await,
             99 if world.plan.huge_values
                 && world.trace.count_of("huge transaction") < MAX_HUGE_TRANSACTIONS =>
             {
@@ -168,7 +164,7 @@ impl<'a> Owner<'a> {
 
     /// Ends with an abort or a commit, so that the log may end in either marker.
     async fn rest(&mut self) -> Result<(), Error> {
-        if self.world.dice.one_in(2) {
+        if self.world.rng.one_in(2) {
             self.abort().await?;
             self.settle().await?;
         } else {
@@ -182,7 +178,7 @@ impl<'a> Owner<'a> {
     }
 
     fn write(&mut self, huge: bool) -> Result<(), Error> {
-        let store = self.world.dice.below(self.current.len());
+        let store = self.world.rng.below(self.current.len());
         let update = workload::update(self.world, self.current[store].stream_time, huge);
         self.note(format_args!(
             "writes {:?} to store {store}: {:?} at {}",
@@ -200,7 +196,7 @@ impl<'a> Owner<'a> {
     }
 
     fn queries(&self) -> Vec<Query> {
-        (0..self.world.dice.below(8)).map(|_| workload::query(self.world)).collect()
+        (0..self.world.rng.below(8)).map(|_| workload::query(self.world)).collect()
     }
 
     async fn read_one(&mut self, query: Query) -> Result<(), Error> {
@@ -223,7 +219,7 @@ impl<'a> Owner<'a> {
 
     async fn read_impatiently(&mut self) -> Result<(), Error> {
         let (world, queries) = (self.world, self.queries());
-        let limit = world.dice.up_to(world.plan.network_latency * 2);
+        let limit = world.rng.up_to(world.plan.network_latency * 2);
         self.worker.env().timeout(limit, self.read(queries)).await.unwrap_or_else(|_| {
             world.trace.count("read cancelled");
             Ok(())
@@ -232,13 +228,13 @@ impl<'a> Owner<'a> {
 
     /// Pauses between rows, and may leave the scan half read.
     async fn scan(&mut self, store: Store, range: Range) -> Result<(), Error> {
-        let dice = &self.world.dice;
-        let wanted = range.limit.min(dice.pick(&[3, usize::MAX]));
+        let rng = &self.world.rng;
+        let wanted = range.limit.min(rng.pick(&[3, usize::MAX]));
         let (mut rows, mut scan) = (Vec::new(), self.task.scan(store, range.clone()).take(wanted));
         while let Some(row) = scan.next().await {
             rows.push(row?);
-            if dice.one_in(100) {
-                self.worker.sleep(dice.millis(0..2_000)).await;
+            if rng.one_in(100) {
+                self.worker.sleep(rng.millis(0..2_000)).await;
             }
         }
         drop(scan);
@@ -250,8 +246,8 @@ impl<'a> Owner<'a> {
         let (Query::Get(store, _) | Query::Range(store, _)) = query;
         self.world.trace.count("owner read");
         self.note(format_args!("has read {query:?} at {:?}", self.task.offsets(*store)));
-        if let Some(dispute) = self.current[store.0].dispute(query, answer) {
-            let detail = format!("{:?}, task {}: {dispute}", self.worker, self.index);
+        if let Some(mismatch) = self.current[store.0].mismatch(query, answer) {
+            let detail = format!("{:?}, task {}: {mismatch}", self.worker, self.index);
             self.world.violate("wrong owner read", detail);
         }
     }
@@ -288,8 +284,8 @@ impl<'a> Owner<'a> {
             (0..self.current.len()).map(|it| self.task.offsets(Store(it)).committed).collect();
         self.task.flush().await?;
         for (store, end) in ends.into_iter().enumerate() {
-            let ledger = self.world.ledgers.of(Partition { task: self.index, store });
-            if !ledger.was_durable_for(self.task.epoch(Store(store)), end) && !ledger.dropped {
+            let facts = self.world.facts.of(Partition { task: self.index, store });
+            if !facts.was_durable_for(self.task.epoch(Store(store)), end) && !facts.dropped {
                 self.world
                     .violate("flush returned too early", format!("task {} at {end}", self.index));
             }

@@ -2,18 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_client::Client;
 use tidemark_protocol::LogEpoch;
 
 use crate::actors::owner;
+use crate::constants::POLL_EVERY;
 use crate::machine::{Host, Process, Socket};
 use crate::plan::Plan;
 use crate::world::World;
-
-const POLL_EVERY: Duration = Duration::from_millis(300);
 
 pub(crate) struct Workers {
     processes: Vec<Mutex<Option<Process>>>,
@@ -97,20 +95,20 @@ pub(super) fn start(world: &Arc<World>, worker: usize) {
     for task in 0..world.plan.tasks {
         process.detach(run(world.clone(), process.clone(), client.clone(), task));
     }
-    let tally = Tally { world: world.clone(), client };
+    let client_counts = ClientCounts { world: world.clone(), client };
     process.detach(async move {
-        let _tally = tally;
+        let _tally = client_counts;
         std::future::pending().await
     });
 }
 
 /// Counts, when its worker dies, the situations that show only in the client's metrics.
-struct Tally {
+struct ClientCounts {
     world: Arc<World>,
     client: Client,
 }
 
-impl Drop for Tally {
+impl Drop for ClientCounts {
     fn drop(&mut self) {
         for (metric, value) in self.client.metrics() {
             let situation = match metric {
@@ -141,6 +139,8 @@ async fn run(world: Arc<World>, worker: Process, client: Client, task: usize) {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::channel::oneshot;
     use futures::future::select;
 
@@ -154,7 +154,7 @@ mod tests {
     fn owners_are_not_sent_to_rest_while_a_dropped_partition_has_only_empty_commits() {
         let rest = |dropped| {
             let world = &World::new(0, Trace::new(oneshot::channel().0), false);
-            world.ledgers.of(Partition { task: 0, store: 0 }).dropped = dropped;
+            world.facts.of(Partition { task: 0, store: 0 }).dropped = dropped;
             let commits = async {
                 for _ in 0..20 {
                     world.sleep(Duration::from_secs(1)).await;

@@ -11,8 +11,8 @@ use tidemark_env::Pool;
 use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ambush::Moment;
-use crate::machine::{Host, Process, Trouble, remote};
+use crate::failpoints::Failpoint;
+use crate::machine::{Host, Outage, Process, remote_call};
 use crate::oracle::{manifests, restores};
 use crate::world::World;
 
@@ -123,14 +123,14 @@ impl BucketClient {
             world.note(format_args!("{node:?} {verb} {path}: {:?}", result.as_ref().map(drop)));
             result
         };
-        let answer = remote::call(&self.world, &self.node, Host::Bucket, noted).await;
+        let answer = remote_call::call(&self.world, &self.node, Host::Bucket, noted).await;
         answer.unwrap_or_else(|| Err(Error::Unavailable("no good answer".into())))
     }
 
-    /// Lets an ambush stop the node just before its request leaves.
-    async fn reach(&self, moment: Moment, path: &str) {
+    /// Lets a failpoint pause the node just before its request leaves.
+    async fn reach(&self, point: Failpoint, path: &str) {
         if let Some(partition) = manifests::partition_of(&self.world, path)
-            && self.world.ambushes.spring(moment, &self.node, partition.task)
+            && self.world.failpoints.trigger(point, &self.node, partition.task)
         {
             tidemark_env::yield_now().await;
         }
@@ -168,17 +168,17 @@ impl Bucket for BucketClient {
             Condition::Is(tag) => (false, Some(tag.clone())),
         };
         if expected.is_some() {
-            self.reach(Moment::Swapping, path).await;
+            self.reach(Failpoint::WritingManifest, path).await;
         } else if self.world.executor.running_on() == Some(Pool::Compaction) {
-            self.reach(Moment::Compacting, path).await;
+            self.reach(Failpoint::Compacting, path).await;
         }
         let (node, sender) = (self.node.clone(), restores::sender(&self.world, &self.node, path));
         let write = move |world: &World, path: &str| {
             let otherwise = if create { Condition::Absent } else { Condition::None };
             let condition = expected.as_ref().map_or(otherwise, Condition::Is);
             // S3 reports a conflict with a rival write, even one that goes on to fail.
-            let is_flaky = world.troubles.has(Trouble::Flaky(Host::Bucket));
-            if is_flaky && !matches!(condition, Condition::None) && world.dice.one_in(4) {
+            let is_flaky = world.outages.has(Outage::Flaky(Host::Bucket));
+            if is_flaky && !matches!(condition, Condition::None) && world.rng.one_in(4) {
                 return Err(Error::ConditionFailed);
             }
             let tag = world.objects.write(path, bytes, condition)?;
@@ -195,7 +195,7 @@ impl Bucket for BucketClient {
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
         let Some(first) = paths.first() else { return Ok(()) };
-        self.reach(Moment::Deleting, first).await;
+        self.reach(Failpoint::Deleting, first).await;
         let sent = |path: &String| (path.clone(), restores::sender(&self.world, &self.node, path));
         let (paths, node) = (Vec::from_iter(paths.iter().map(sent)), self.node.clone());
         let delete = move |world: &World, _: &str| {

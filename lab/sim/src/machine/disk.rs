@@ -3,17 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::MappedMutexGuard;
 use tidemark_tree::FileCache;
 
-use crate::dice::Dice;
+use crate::constants::DISK_LATENCY;
+use crate::rng::SeededRng;
 use crate::world::World;
-
-const LATENCY: Duration = Duration::from_micros(400);
 
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
@@ -26,12 +24,12 @@ pub(crate) struct Disk {
 
 impl Disk {
     /// Flips a bit in some files, cuts some short, and gives some the bytes of another.
-    pub(crate) fn damage(&mut self, dice: &Dice) {
+    pub(crate) fn corrupt(&mut self, rng: &SeededRng) {
         let mut previous = Bytes::new();
         for file in self.files.values_mut() {
-            let corrupt = match dice.below(6) {
+            let corrupt = match rng.below(6) {
                 0 => previous,
-                1..4 => dice.damage(file),
+                1..4 => rng.corrupt(file),
                 _ => file.clone(),
             };
             previous = std::mem::replace(file, corrupt);
@@ -59,7 +57,7 @@ impl DiskCache {
 #[async_trait]
 impl FileCache for DiskCache {
     async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
-        self.world.sleep(self.world.dice.latency(LATENCY)).await;
+        self.world.sleep(self.world.rng.latency(DISK_LATENCY)).await;
         let file = self.disk().files.get(path).cloned()?;
         self.world.trace.count("read from disk");
         let end = file.len().min(range.end as usize);
@@ -67,14 +65,14 @@ impl FileCache for DiskCache {
     }
 
     async fn insert(&self, path: &str, bytes: Bytes) {
-        self.world.sleep(self.world.dice.latency(LATENCY)).await;
+        self.world.sleep(self.world.rng.latency(DISK_LATENCY)).await;
         let mut disk = self.disk();
         let Some(room_bytes) = self.capacity_bytes.checked_sub(bytes.len() as u64) else { return };
         if disk.full {
             return;
         }
         while disk.used_bytes() > room_bytes {
-            let any = self.world.dice.any(disk.files.keys()).expect("some are used").clone();
+            let any = self.world.rng.any(disk.files.keys()).expect("some are used").clone();
             let victim = disk.spare.pop_first().unwrap_or(any);
             disk.files.remove(&victim);
         }

@@ -10,16 +10,15 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_env::Pool;
 
-use crate::dice::Dice;
+use crate::constants::MAX_POLLS_PER_S;
 use crate::machine::Clock;
+use crate::rng::SeededRng;
 
-/// More polls than this within one virtual second is a livelock.
-const MAX_POLLS_PER_S: u64 = 500_000;
 /// The future given to [`Executor::run`], which belongs to no process.
 const MAIN: u64 = 0;
 
 pub(crate) struct Executor {
-    pub(super) dice: Dice,
+    pub(super) rng: SeededRng,
     /// The longest that a flush or a compaction is descheduled at a time.
     stall: Duration,
     woken: Arc<Mutex<Vec<u64>>>,
@@ -38,7 +37,7 @@ pub(crate) enum Stuck {
 #[derive(Default)]
 pub(super) struct State {
     pub(super) now: Duration,
-    pub(super) processes: Vec<Life>,
+    pub(super) processes: Vec<ProcessState>,
     /// By true time, then by id. Each has its process.
     pub(super) timers: BTreeMap<(Duration, u64), (usize, Waker)>,
     last_id: u64,
@@ -52,7 +51,7 @@ pub(super) struct State {
     schedule_hash: u64,
 }
 
-pub(super) struct Life {
+pub(super) struct ProcessState {
     pub(super) clock: Clock,
     pub(super) alive: bool,
     pub(super) pauses: u32,
@@ -83,7 +82,7 @@ impl Wake for Alarm {
 impl Executor {
     pub(crate) fn new(seed: u64, stall: Duration) -> Arc<Self> {
         let (woken, state) = Default::default();
-        Arc::new(Self { dice: Dice::new(seed), stall, woken, state })
+        Arc::new(Self { rng: SeededRng::new(seed), stall, woken, state })
     }
 
     /// True time, which no process can read.
@@ -174,7 +173,7 @@ impl Executor {
         if state.ready.is_empty() {
             return None;
         }
-        let index = self.dice.below(state.ready.len());
+        let index = self.rng.below(state.ready.len());
         let task = state.ready.remove(index);
         let step = task ^ (state.now.as_nanos() as u64).rotate_left(24);
         state.schedule_hash =
@@ -201,13 +200,13 @@ impl Executor {
     fn admit(&self, id: u64) -> Option<(BoxFuture<'static, ()>, Waker)> {
         let state = &mut *self.state.lock();
         let task = state.tasks.get_mut(&id).filter(|task| task.stalled_until <= state.now)?;
-        let life = &mut state.processes[task.process];
-        if life.pauses > 0 {
-            life.parked.push(task.waker.clone());
+        let process_state = &mut state.processes[task.process];
+        if process_state.pauses > 0 {
+            process_state.parked.push(task.waker.clone());
             return None;
         }
-        if task.pool != Pool::Serve && !self.stall.is_zero() && self.dice.one_in(8) {
-            task.stalled_until = state.now + self.dice.up_to(self.stall);
+        if task.pool != Pool::Serve && !self.stall.is_zero() && self.rng.one_in(8) {
+            task.stalled_until = state.now + self.rng.up_to(self.stall);
             // True time decides, so that a jump of the process's clock leaves this timer alone.
             state.timers.insert((task.stalled_until, id), (usize::MAX, task.waker.clone()));
             return None;
@@ -253,17 +252,17 @@ mod tests {
 
     fn processes(clock: Clock) -> (Arc<Executor>, Process, Process) {
         let executor = Executor::new(1, Duration::ZERO);
-        let nature = Process::start(&executor, Host::Nature, Clock::TRUE);
+        let simulator = Process::start(&executor, Host::Simulator, Clock::TRUE);
         let node = Process::start(&executor, Host::Node(0), clock);
-        (executor, nature, node)
+        (executor, simulator, node)
     }
 
     #[test]
     fn a_sleep_follows_its_own_clock_through_drift_and_jumps() {
-        let (executor, nature, node) = processes(Clock::new(SECOND * 500, 2_000_000));
+        let (executor, simulator, node) = processes(Clock::new(SECOND * 500, 2_000_000));
         let sleeper = node.env().spawn(node.sleep(SECOND * 10));
         let run = executor.run(async {
-            nature.sleep(SECOND).await;
+            simulator.sleep(SECOND).await;
             node.jump(SECOND * 4);
             sleeper.await;
         });
@@ -272,12 +271,12 @@ mod tests {
 
     #[test]
     fn a_paused_process_does_nothing_until_it_is_resumed() {
-        let (executor, nature, node) = processes(Clock::TRUE);
+        let (executor, simulator, node) = processes(Clock::TRUE);
         let clock = executor.clone();
         node.pause();
         let ran_at = node.env().spawn(async move { clock.now() });
         let run = executor.run(async {
-            nature.sleep(SECOND * 30).await;
+            simulator.sleep(SECOND * 30).await;
             node.resume();
             ran_at.await
         });
@@ -295,12 +294,12 @@ mod tests {
 
     #[test]
     fn a_task_that_spins_is_a_livelock() {
-        let (executor, nature, node) = processes(Clock::TRUE);
+        let (executor, simulator, node) = processes(Clock::TRUE);
         node.env().detach(async {
             loop {
                 yield_now().await;
             }
         });
-        assert_eq!(executor.run(nature.sleep(SECOND)), Err(Stuck::Livelock));
+        assert_eq!(executor.run(simulator.sleep(SECOND)), Err(Stuck::Livelock));
     }
 }

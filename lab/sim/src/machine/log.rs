@@ -9,8 +9,8 @@ use tidemark_protocol::{
     ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, RecordsBuilder, Segment, TaskId,
 };
 
-use crate::ambush::Moment;
-use crate::machine::{Host, Process, remote};
+use crate::failpoints::Failpoint;
+use crate::machine::{Host, Process, remote_call};
 use crate::oracle::{History, Update};
 use crate::plan::{Partition, Plan};
 use crate::world::World;
@@ -165,7 +165,7 @@ impl LogClient {
         request: impl FnOnce(&World, &mut TaskLog) -> Result<T, LogError> + Send + 'static,
     ) -> Result<T, LogError> {
         let request = move |world: &World| request(world, &mut world.log.task(task));
-        let answer = remote::call(&self.world, &self.worker, Host::Log, request).await;
+        let answer = remote_call::call(&self.world, &self.worker, Host::Log, request).await;
         answer.unwrap_or_else(|| Err(LogError::Unavailable("no answer".into())))
     }
 
@@ -186,7 +186,7 @@ impl Changelog for LogClient {
         let (epoch, commits, extents) = self.call(task, fence).await?;
         let ends = extents.iter().map(|extent| extent.end).collect();
         *self.fenced.lock() = Some(Fenced { epoch, commits, ends });
-        if self.world.ambushes.spring(Moment::Opening, &self.worker, task) {
+        if self.world.failpoints.trigger(Failpoint::Opening, &self.worker, task) {
             tidemark_env::yield_now().await;
         }
         let unsent = vec![Vec::new(); stores.len()];
@@ -257,7 +257,7 @@ impl Writer {
 impl Producer for Writer {
     async fn send(&mut self, store: usize, records: Records) -> Result<(), LogError> {
         self.unsent[store].extend(records.iter().map(Update::from));
-        if self.client.world.dice.one_in(2) { self.call(|_, _| ()).await } else { Ok(()) }
+        if self.client.world.rng.one_in(2) { self.call(|_, _| ()).await } else { Ok(()) }
     }
 
     async fn commit(&mut self, position: u64) -> Result<Vec<Offset>, LogError> {
@@ -268,7 +268,7 @@ impl Producer for Writer {
             }
             let ends = log.decide(true);
             world.note(format_args!("{worker:?} commits task {task} up to {ends:?}"));
-            world.ambushes.spring(Moment::Committed, &worker, task);
+            world.failpoints.trigger(Failpoint::Committed, &worker, task);
             ends
         })
         .await
@@ -280,7 +280,8 @@ impl Producer for Writer {
 
     async fn confirm(&mut self) -> Result<(), LogError> {
         self.call(|_, _| ()).await?;
-        if self.client.world.ambushes.spring(Moment::Opening, &self.client.worker, self.task) {
+        if self.client.world.failpoints.trigger(Failpoint::Opening, &self.client.worker, self.task)
+        {
             tidemark_env::yield_now().await;
         }
         Ok(())

@@ -6,9 +6,9 @@ mod disk;
 mod executor;
 mod log;
 mod network;
+mod outages;
 mod process;
-mod remote;
-mod troubles;
+mod remote_call;
 
 pub(crate) use self::bucket::{BucketClient, Objects};
 pub(crate) use self::clock::Clock;
@@ -16,5 +16,5 @@ pub(crate) use self::disk::{Disk, DiskCache};
 pub(crate) use self::executor::{Executor, Stuck};
 pub(crate) use self::log::{Log, LogClient};
 pub(crate) use self::network::{Listeners, Socket, serve};
+pub(crate) use self::outages::{Outage, Outages};
 pub(crate) use self::process::{Host, Process};
-pub(crate) use self::troubles::{Trouble, Troubles};

@@ -14,14 +14,10 @@ use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tidemark_protocol::wire::{Replies, Requests};
 use tidemark_rpc::{Broken, Network, Service, exchange};
 
-use crate::machine::{Host, Process, Trouble};
-use crate::oracle::Tap;
+use crate::constants::{MISSED_PINGS, PING_EVERY, RESEND_EVERY};
+use crate::machine::{Host, Outage, Process};
+use crate::oracle::CheckedSession;
 use crate::world::World;
-
-/// A caller gives up a stream once its node has missed this many pings in a row.
-const MISSED_PINGS: u32 = 7;
-const PING_EVERY: Duration = Duration::from_secs(1);
-const RESEND_EVERY: Duration = Duration::from_millis(200);
 
 /// The process that last listened at each address.
 #[derive(Default)]
@@ -46,7 +42,12 @@ pub(crate) async fn serve(
         let session = match node.host {
             // The oracle knows only the original bucket.
             Host::Copy => service.session(),
-            _ => Arc::new(Tap::new(world.clone(), caller, node.clone(), service.session())),
+            _ => Arc::new(CheckedSession::new(
+                world.clone(),
+                caller,
+                node.clone(),
+                service.session(),
+            )),
         };
         node.detach(pump(exchange(node.env(), session, requests.boxed()), replies));
     }
@@ -76,7 +77,7 @@ async fn open(
     requests: BoxStream<'static, Requests>,
 ) -> BoxStream<'static, Result<Replies, Broken>> {
     let failure = |why: &str| stream::once(future::ready(Err(Broken::Lost(why.into())))).boxed();
-    world.sleep(world.dice.latency(world.plan.network_latency * 2)).await;
+    world.sleep(world.rng.latency(world.plan.network_latency * 2)).await;
     let listener = world.listeners.0.lock().get(&address).cloned();
     let Some((node, listener)) = listener else { return failure("connection refused") };
     if (caller.host == Host::Copy) != (node.host == Host::Copy) {
@@ -118,7 +119,7 @@ async fn keep_alive(world: Arc<World>, caller: Process, node: Process) {
 }
 
 fn is_cut(world: &World, one: Host, other: Host) -> bool {
-    world.troubles.has(Trouble::Cut(one, other)) || world.troubles.has(Trouble::Cut(other, one))
+    world.outages.has(Outage::Cut(one, other)) || world.outages.has(Outage::Cut(other, one))
 }
 
 /// One direction of a stream. Its end arrives in order too.
@@ -129,7 +130,7 @@ fn wire<T: Message + 'static>(
 ) -> (UnboundedSender<T>, UnboundedReceiver<T>) {
     let ((entry, sent), (arrived, exit)) = (unbounded(), unbounded());
     let shared = world.clone();
-    world.nature.detach(async move { carry(&shared, (from, to), sent, arrived).await });
+    world.simulator.detach(async move { carry(&shared, (from, to), sent, arrived).await });
     (entry, exit)
 }
 
@@ -139,19 +140,19 @@ async fn carry<T: Message>(
     mut sent: UnboundedReceiver<T>,
     arrived: UnboundedSender<T>,
 ) {
-    let strikes = |trouble, times| world.troubles.has(trouble) && world.dice.one_in(times);
+    let strikes = |outage, times| world.outages.has(outage) && world.rng.one_in(times);
     loop {
         let mut flight: Vec<T> = sent.next().await.into_iter().collect();
         flight.extend(std::iter::from_fn(|| sent.next().now_or_never().flatten()));
-        world.sleep(world.dice.latency(world.plan.network_latency)).await;
-        if strikes(Trouble::HeldMessages, 12) {
-            let _storm = world.storm.prolong();
-            world.sleep(world.dice.millis(100..8_000)).await;
+        world.sleep(world.rng.latency(world.plan.network_latency)).await;
+        if strikes(Outage::DelayedMessages, 12) {
+            let _active = world.active.add_one();
+            world.sleep(world.rng.millis(100..8_000)).await;
         }
-        while world.troubles.has(Trouble::Cut(from, to)) {
+        while world.outages.has(Outage::Cut(from, to)) {
             world.sleep(RESEND_EVERY).await;
         }
-        if flight.is_empty() || strikes(Trouble::Resets, 15) {
+        if flight.is_empty() || strikes(Outage::Resets, 15) {
             return;
         }
         for message in flight {

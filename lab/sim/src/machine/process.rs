@@ -7,21 +7,19 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tidemark_env::{Env, Instant, Platform, Pool};
 
-use crate::machine::executor::Life;
+use crate::constants::SHORTEST_SLEEP;
+use crate::machine::executor::ProcessState;
 use crate::machine::{Clock, Executor};
-
-/// Even a sleep of nothing lets some time pass, as it does on a real machine.
-const SHORTEST_SLEEP: Duration = Duration::from_micros(1);
 
 /// A machine, which outlives the processes on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Host {
     /// The simulation's own tasks, such as the network and the faults. No fault stops them.
-    Nature,
+    Simulator,
     Node(usize),
     Worker(usize),
     /// External readers and the operator.
-    Office,
+    Operator,
     /// A node on a copy of the bucket, with its client.
     Copy,
     Bucket,
@@ -39,7 +37,7 @@ pub(crate) struct Process {
 impl Process {
     pub(crate) fn start(executor: &Arc<Executor>, host: Host, clock: Clock) -> Self {
         let processes = &mut executor.state.lock().processes;
-        processes.push(Life { clock, alive: true, pauses: 0, parked: Vec::new() });
+        processes.push(ProcessState { clock, alive: true, pauses: 0, parked: Vec::new() });
         Self { executor: executor.clone(), id: processes.len() - 1, host }
     }
 
@@ -59,11 +57,11 @@ impl Process {
     }
 
     pub(crate) fn is_alive(&self) -> bool {
-        self.life(|life| life.alive)
+        self.process_state(|process_state| process_state.alive)
     }
 
     pub(crate) fn is_running(&self) -> bool {
-        self.life(|life| life.alive && life.pauses == 0)
+        self.process_state(|process_state| process_state.alive && process_state.pauses == 0)
     }
 
     /// None of its tasks is polled again.
@@ -73,13 +71,13 @@ impl Process {
 
     /// Its clock runs on. Pauses may overlap: each needs its own resume.
     pub(crate) fn pause(&self) {
-        self.life(|life| life.pauses += 1);
+        self.process_state(|process_state| process_state.pauses += 1);
     }
 
     pub(crate) fn resume(&self) {
-        self.life(|life| {
-            life.pauses -= 1;
-            life.parked.drain(..).for_each(Waker::wake);
+        self.process_state(|process_state| {
+            process_state.pauses -= 1;
+            process_state.parked.drain(..).for_each(Waker::wake);
         });
     }
 
@@ -92,7 +90,7 @@ impl Process {
         timers.into_iter().for_each(|(_, (_, waker))| waker.wake());
     }
 
-    fn life<T>(&self, look: impl FnOnce(&mut Life) -> T) -> T {
+    fn process_state<T>(&self, look: impl FnOnce(&mut ProcessState) -> T) -> T {
         look(&mut self.executor.state.lock().processes[self.id])
     }
 }
@@ -117,7 +115,7 @@ impl Platform for Process {
     }
 
     fn random(&self) -> u64 {
-        self.executor.dice.bits()
+        self.executor.rng.bits()
     }
 }
 

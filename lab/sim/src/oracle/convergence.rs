@@ -1,25 +1,18 @@
 //! Liveness checks, after the faults have stopped.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use crate::actors::revive;
+use crate::actors::ensure_running;
+use crate::constants::{CONVERGENCE_TIMEOUT, ORPHAN_SCAN_TIMEOUT, SILENCE};
 use crate::oracle::manifests;
 use crate::plan::Partition;
 use crate::world::World;
-
-/// How long each step may take.
-const TIMEOUT: Duration = Duration::from_secs(150);
-/// Orphan scans get rarer as a primary ages, and run only while its tree is written.
-const SWEEP_TIMEOUT: Duration = Duration::from_secs(450);
-/// How long an idle cluster must stay silent.
-const SILENCE: Duration = Duration::from_secs(30);
 
 pub(crate) async fn check(world: &Arc<World>) {
     let orphans = manifests::orphans(world);
     let commits = || (0..world.plan.tasks).map(|task| world.workers.commits(task));
     let before: Vec<_> = commits().collect();
-    let dropped = world.plan.partitions().filter(|it| world.ledgers.of(*it).was_replaced());
+    let dropped = world.plan.partitions().filter(|it| world.facts.of(*it).was_replaced());
     let ends: Vec<_> = dropped.map(|it| (it, world.log.end(it))).collect();
     expect(world, "a task does not commit again", || {
         commits().zip(&before).position(|(now, before)| now < before + 3)
@@ -33,7 +26,7 @@ pub(crate) async fn check(world: &Arc<World>) {
     // A primary accepts segments until its next swap meets the restore. Only then is the owner fenced.
     expect(world, "a restored partition is not flushed again", || {
         ends.iter().find(|(partition, before)| {
-            let ledger = world.ledgers.of(*partition);
+            let ledger = world.facts.of(*partition);
             ledger.restores.count > 0 && ledger.durable() <= *before
         })
     })
@@ -44,27 +37,27 @@ pub(crate) async fn check(world: &Arc<World>) {
             .iter()
             .find(|path| world.objects.object(path).is_some() && manifests::is_orphan(world, path))
     };
-    world.until(SWEEP_TIMEOUT, || stays().is_none()).await;
+    world.until(ORPHAN_SCAN_TIMEOUT, || stays().is_none()).await;
     expect(world, "an orphan stays", stays).await;
 
     world.note(format_args!("owners go idle"));
     world.workers.idle();
     expect(world, "an owner does not come to rest", || world.workers.busy_task()).await;
-    if world.dice.one_in(3) {
+    if world.rng.one_in(3) {
         restart_a_primary(world).await;
     }
-    let is_behind = |it: &Partition| world.ledgers.of(*it).durable() != world.log.end(*it);
+    let is_behind = |it: &Partition| world.facts.of(*it).durable() != world.log.end(*it);
     expect(world, "the durable offset stays behind", || world.plan.partitions().find(is_behind))
         .await;
     for partition in world.plan.partitions() {
         manifests::audit(world, partition);
-        if !world.office.reads_at_the_end(world, partition, TIMEOUT).await {
+        if !world.operator.reads_at_the_end(world, partition, CONVERGENCE_TIMEOUT).await {
             world.violate("a reader at the log's end gets no answer", partition.id().to_string());
         }
     }
 
     world.note(format_args!("readers stop"));
-    world.office.close();
+    world.operator.close();
     expect(world, "an orphan stays", || manifests::orphans(world).pop()).await;
     falls_silent(world).await;
 }
@@ -75,7 +68,7 @@ pub(super) async fn expect<T: std::fmt::Debug>(
     kind: &'static str,
     culprit: impl Fn() -> Option<T>,
 ) {
-    world.until(TIMEOUT, || culprit().is_none()).await;
+    world.until(CONVERGENCE_TIMEOUT, || culprit().is_none()).await;
     if let Some(culprit) = culprit() {
         world.violate(kind, format!("{culprit:?}"));
     }
@@ -83,25 +76,25 @@ pub(super) async fn expect<T: std::fmt::Debug>(
 
 /// Nobody calls the idle owner, so it must notice by itself that its tail is needed.
 async fn restart_a_primary(world: &Arc<World>) {
-    let partition = world.plan.any_partition(&world.dice);
-    let Some(primary) = world.ledgers.of(partition).primary.clone() else { return };
-    if primary.is_alive() && world.ledgers.of(partition).durable() < world.log.end(partition) {
+    let partition = world.plan.any_partition(&world.rng);
+    let Some(primary) = world.facts.of(partition).primary.clone() else { return };
+    if primary.is_alive() && world.facts.of(partition).durable() < world.log.end(partition) {
         world.trace.count("idle owner lost its primary");
         world.note(format_args!("{primary:?} is killed"));
         primary.kill();
-        world.sleep(world.dice.millis(1..8_000)).await;
-        revive(world, primary.host);
+        world.sleep(world.rng.millis(1..8_000)).await;
+        ensure_running(world, primary.host);
     }
 }
 
 pub(super) async fn falls_silent(world: &World) {
     let requests = || (world.trace.count_of("call"), world.trace.count_of("partition request"));
-    for _ in 0..TIMEOUT.as_secs() / SILENCE.as_secs() {
+    for _ in 0..CONVERGENCE_TIMEOUT.as_secs() / SILENCE.as_secs() {
         let before = requests();
         world.sleep(SILENCE).await;
         if requests() == before {
             return;
         }
     }
-    world.violate("idle partitions make requests", format!("still after {TIMEOUT:?}"));
+    world.violate("idle partitions make requests", format!("still after {CONVERGENCE_TIMEOUT:?}"));
 }

@@ -8,16 +8,13 @@ use tidemark_protocol::{Direction, Generation, KeyRange};
 use tidemark_storage::{Object, Storage};
 use tidemark_tree::{Config, Error, Forest, PartitionMeta, View};
 
-use crate::ambush::Moment;
+use crate::constants::{AUDIT_ONE_IN, MAX_RUNS};
+use crate::failpoints::Failpoint;
 use crate::machine::{Clock, Executor, Host, Process};
-use crate::oracle::ledger::Ledger;
+use crate::oracle::partition_facts::PartitionFacts;
 use crate::oracle::restores::Sender;
 use crate::plan::Partition;
 use crate::world::World;
-
-const MAX_RUNS: usize = 12;
-/// One manifest in this many is compared with the log, row by row.
-const AUDIT_ONE_IN: u64 = 16;
 
 #[derive(Clone)]
 pub(crate) struct Manifest {
@@ -39,7 +36,7 @@ pub(crate) fn partition_of(world: &World, path: &str) -> Option<Partition> {
 pub(crate) fn written(world: &World, node: &Process, sender: Sender, path: &str) {
     let Some(partition) = partition_of(world, path) else { return };
     if path.starts_with("fences/") {
-        world.ledgers.of(partition).restores.note_fence(sender);
+        world.facts.of(partition).restores.note_fence(sender);
     } else if path.starts_with("manifests/") {
         manifest_written(world, node, sender, partition, path);
     }
@@ -59,32 +56,32 @@ fn manifest_written(
         let (path, is_half_compacted) = (path.to_owned(), view.is_half_compacted());
         Ok((Manifest { head, generation, path, files, hot_set, is_half_compacted }, view.runs()))
     });
-    let mut ledger = world.ledgers.of(partition);
+    let mut facts = world.facts.of(partition);
     let (new, runs) = match read {
         Ok(Some(read)) => read,
         // It only vouches for uploads, ahead of the first open.
-        Ok(None) if ledger.manifest.is_none() => return,
+        Ok(None) if facts.manifest.is_none() => return,
         Ok(None) => return world.violate("manifest went back", format!("{node:?} emptied {path}")),
         Err(error) => return world.violate("unreadable manifest", error.to_string()),
     };
     world.note(format_args!("{path}: generation {}, {runs} runs, {:?}", new.generation, new.head));
-    let is_no_claim = ledger.manifest.as_ref().is_some_and(|old| old.generation == new.generation);
-    if std::mem::take(&mut ledger.is_restored) && is_no_claim {
+    let is_no_claim = facts.manifest.as_ref().is_some_and(|old| old.generation == new.generation);
+    if std::mem::take(&mut facts.is_restored) && is_no_claim {
         for file in new.files.iter().filter(|file| world.objects.object(file).is_none()) {
-            world.objects.tamper(file, ledger.deleted.get(file).cloned());
+            world.objects.tamper(file, facts.deleted.get(file).cloned());
         }
-        let Ledger { restores, manifest, highest_epoch, .. } = &mut *ledger;
+        let PartitionFacts { restores, manifest, highest_epoch, .. } = &mut *facts;
         restores.note(manifest.as_ref(), &new, *highest_epoch);
     }
-    if !is_no_claim && !ledger.restores.note_claim(node, sender, new.generation) {
+    if !is_no_claim && !facts.restores.note_claim(node, sender, new.generation) {
         world.violate("generation used again", format!("{node:?} claimed {}", new.generation));
     }
-    let is_new = |file| !ledger.manifest.as_ref().is_some_and(|old| old.files.contains(file));
+    let is_new = |file| !facts.manifest.as_ref().is_some_and(|old| old.files.contains(file));
     if new.files.iter().any(is_new) {
-        ledger.restores.note_publish(new.generation);
+        facts.restores.note_publish(new.generation);
     }
     let is_missing =
-        |file: &&String| world.objects.object(file).is_none() && !ledger.corrupt.contains(file);
+        |file: &&String| world.objects.object(file).is_none() && !facts.corrupt.contains(file);
     if let Some(file) = new.files.iter().find(is_missing) {
         world.violate("live file deleted", format!("{node:?} named {file}, which is gone"));
     }
@@ -93,7 +90,7 @@ fn manifest_written(
     } else if runs == MAX_RUNS {
         world.trace.count("tree at its cap of runs");
     }
-    if let Some(old) = &ledger.manifest {
+    if let Some(old) = &facts.manifest {
         if !new.may_follow(old) {
             let (from, to) = ((old.generation, &old.head), (new.generation, &new.head));
             world.violate(
@@ -104,16 +101,16 @@ fn manifest_written(
         world.trace.count(new.change_from(old));
     }
     let is_stage =
-        new.is_half_compacted && ledger.manifest.as_ref().is_some_and(|it| !it.is_half_compacted);
-    ledger.durable_offsets.insert(new.head.offset);
-    ledger.highest_epoch = ledger.highest_epoch.max(new.head.epoch);
-    (ledger.manifest, ledger.primary) = (Some(new), Some(node.clone()));
-    drop(ledger);
+        new.is_half_compacted && facts.manifest.as_ref().is_some_and(|it| !it.is_half_compacted);
+    facts.durable_offsets.insert(new.head.offset);
+    facts.highest_epoch = facts.highest_epoch.max(new.head.epoch);
+    (facts.manifest, facts.primary) = (Some(new), Some(node.clone()));
+    drop(facts);
     if is_stage {
         world.trace.count("compaction half done");
-        world.ambushes.spring(Moment::Staged, node, partition.task);
+        world.failpoints.trigger(Failpoint::Staged, node, partition.task);
     }
-    if world.dice.one_in(AUDIT_ONE_IN) || is_stage {
+    if world.rng.one_in(AUDIT_ONE_IN) || is_stage {
         audit(world, partition);
     }
 }
@@ -151,10 +148,10 @@ impl Manifest {
 /// Notes what kind of object a node is reading.
 pub(crate) fn reading(world: &World, path: &str) {
     let Some(partition) = partition_of(world, path) else { return };
-    let ledger = world.ledgers.of(partition);
+    let facts = world.facts.of(partition);
     let is_among = |paths: &[String]| paths.iter().any(|other| other == path);
-    if ledger.manifest.as_ref().is_some_and(|manifest| is_among(&manifest.hot_set)) {
-        let is_corrupt = is_among(&ledger.corrupt);
+    if facts.manifest.as_ref().is_some_and(|manifest| is_among(&manifest.hot_set)) {
+        let is_corrupt = is_among(&facts.corrupt);
         world.trace.count(if is_corrupt { "corrupt hot set read" } else { "hot set read" });
     }
 }
@@ -169,13 +166,13 @@ pub(crate) fn deleted(
 ) {
     let Some(partition) = partition_of(world, path) else { return };
     world.trace.count("file deleted");
-    let (is_live, mut ledger) = (is_live(world, partition, path), world.ledgers.of(partition));
-    if is_live && ledger.restores.excuses_delete(path, sender) {
+    let (is_live, mut facts) = (is_live(world, partition, path), world.facts.of(partition));
+    if is_live && facts.restores.excuses_delete(path, sender) {
         world.objects.tamper(path, object);
     } else if is_live {
         world.violate("live file deleted", format!("{node:?} deleted {path}"));
     } else {
-        ledger.deleted.extend(object.map(|object| (path.to_owned(), object)));
+        facts.deleted.extend(object.map(|object| (path.to_owned(), object)));
     }
 }
 
@@ -183,16 +180,16 @@ pub(crate) fn is_live(world: &World, partition: Partition, path: &str) -> bool {
     let names = |manifest: &Manifest| {
         manifest.path == path || manifest.files.iter().any(|file| file == path)
     };
-    world.ledgers.of(partition).manifest.as_ref().is_some_and(names)
+    world.facts.of(partition).manifest.as_ref().is_some_and(names)
 }
 
 /// One of a partition's files, or its manifest. Without files, a partition that has lost its
 /// manifest could not be told from a new one.
 pub(crate) fn any_live_object(world: &World, partition: Partition) -> Option<String> {
-    let ledger = world.ledgers.of(partition);
-    let manifest = ledger.manifest.as_ref()?;
-    let file = world.dice.any(&manifest.files)?;
-    Some(if world.dice.one_in(4) { &manifest.path } else { file }.clone())
+    let facts = world.facts.of(partition);
+    let manifest = facts.manifest.as_ref()?;
+    let file = world.rng.any(&manifest.files)?;
+    Some(if world.rng.one_in(4) { &manifest.path } else { file }.clone())
 }
 
 /// Whether nothing else of the partition is left. Without it, nobody could know that it existed.
@@ -222,7 +219,7 @@ pub(crate) fn audit(world: &World, partition: Partition) {
         Ok(Some((head, rows))) if head.offset >= head.ready_at => (head, rows),
         Ok(_) => return,
         Err(Error::Corrupt { object, .. })
-            if world.ledgers.of(partition).corrupt.contains(&object) =>
+            if world.facts.of(partition).corrupt.contains(&object) =>
         {
             return;
         }
@@ -233,10 +230,10 @@ pub(crate) fn audit(world: &World, partition: Partition) {
     let state = log.stores[partition.store].history.state(head.offset, head.settings.retention_ms);
     let rows: Vec<_> = rows.into_iter().map(|row| Row { key: row.key, value: row.value }).collect();
     let everything = Query::Range(Store(partition.store), Range::all());
-    if let Some(dispute) = state.dispute(&everything, &Answer::Range(rows.into())) {
+    if let Some(mismatch) = state.mismatch(&everything, &Answer::Range(rows.into())) {
         world.violate(
             "wrong durable state",
-            format!("{} at {}: {dispute}", partition.id(), head.offset),
+            format!("{} at {}: {mismatch}", partition.id(), head.offset),
         );
     }
 }
@@ -247,7 +244,7 @@ fn inspect<T>(
     look: impl AsyncFnOnce(View) -> Result<T, Error>,
 ) -> Result<Option<T>, Error> {
     let executor = Executor::new(0, Duration::ZERO);
-    let env = Process::start(&executor, Host::Nature, Clock::TRUE).env();
+    let env = Process::start(&executor, Host::Simulator, Clock::TRUE).env();
     let storage = Storage::new(env.clone(), world.objects.clone());
     let config = Config { memory_bytes: 1 << 20, gets_per_s: 1_000_000, ..Config::default() };
     let tree = Forest::new(env, storage, None, config).tree(partition.id());

@@ -1,14 +1,14 @@
 //! Decides what is right, from the log and from what passes over the wire and into the bucket.
 
+pub(crate) mod allowed_errors;
 pub(crate) mod convergence;
-pub(crate) mod errors;
-mod history;
-mod ledger;
 pub(crate) mod manifests;
+mod model;
+mod partition_facts;
 pub(crate) mod restores;
-mod tap;
+mod rpc_checker;
 pub(crate) mod teardown;
 
-pub(crate) use self::history::{History, State, Update};
-pub(crate) use self::ledger::Ledgers;
-pub(crate) use self::tap::Tap;
+pub(crate) use self::model::{History, State, Update};
+pub(crate) use self::partition_facts::AllFacts;
+pub(crate) use self::rpc_checker::CheckedSession;

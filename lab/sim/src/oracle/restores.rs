@@ -11,7 +11,7 @@ use crate::world::World;
 /// Of one partition.
 #[derive(Default)]
 pub(super) struct Restores {
-    /// How many there have been. A swap from before one that lands after it counts as another.
+    /// How many there have been. A manifest write from before one that lands after it counts as another.
     pub(super) count: u64,
     /// The highest epoch and durable offset before the last.
     epoch: Epoch,
@@ -65,7 +65,7 @@ impl Restores {
         self.used = self.used.max(sender.generation);
     }
 
-    /// Whether a restore has come since `node` last claimed. It learns of that only at its next swap.
+    /// Whether a restore has come since `node` last claimed. It learns of that only at its next manifest write.
     pub(super) fn is_unknown_to(&self, node: &Process) -> bool {
         self.claims.get(&node.id).is_some_and(|&(_, count)| count < self.count)
     }
@@ -83,15 +83,14 @@ impl Restores {
 /// Called as the bucket serves a GET.
 pub(crate) fn serve_read(world: &World, path: &str) -> Reads {
     let Some(partition) = partition_of(world, path) else { return Reads::default() };
-    let restores = &world.ledgers.of(partition).restores;
+    let restores = &world.facts.of(partition).restores;
     Reads { count: Some(restores.count), used: restores.used }
 }
 
 /// Called as the answer reaches the running task.
 pub(crate) fn note_read(world: &World, path: &str, served: Reads) {
     let Some(partition) = partition_of(world, path) else { return };
-    let (task, restores) =
-        (world.executor.running_task(), &mut world.ledgers.of(partition).restores);
+    let (task, restores) = (world.executor.running_task(), &mut world.facts.of(partition).restores);
     if path.starts_with("manifests/") {
         restores.reads.entry(task).or_default().count = served.count;
     } else if path.starts_with("fences/") {
@@ -102,7 +101,7 @@ pub(crate) fn note_read(world: &World, path: &str, served: Reads) {
 /// Called as the running task of `node` sends a write or a delete.
 pub(crate) fn sender(world: &World, node: &Process, path: &str) -> Sender {
     let Some(partition) = partition_of(world, path) else { return Sender::default() };
-    let (task, restores) = (world.executor.running_task(), &world.ledgers.of(partition).restores);
+    let (task, restores) = (world.executor.running_task(), &world.facts.of(partition).restores);
     Sender {
         reads: restores.reads.get(&task).copied().unwrap_or_default(),
         generation: restores.claims.get(&node.id).map_or(Generation::ZERO, |claim| claim.0),

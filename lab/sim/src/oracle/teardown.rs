@@ -5,37 +5,38 @@ use std::sync::Arc;
 
 use tidemark_storage::Object;
 
-use crate::actors::revive;
+use crate::actors::ensure_running;
+use crate::constants::MAX_NODES;
 use crate::machine::{Disk, Host, Process};
 use crate::oracle::convergence::{expect, falls_silent};
 use crate::oracle::manifests;
-use crate::plan::{MAX_NODES, Partition};
+use crate::plan::Partition;
 use crate::world::World;
 
 pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
-    let dice = &world.dice;
+    let rng = &world.rng;
     // Few plans have tasks that share a slot, and only those can have idle ones.
     let shares_a_slot = world.plan.tasks > world.plan.node.cluster.slots as usize;
-    if !shares_a_slot && !dice.one_in(4) {
+    if !shares_a_slot && !rng.one_in(4) {
         return;
     }
     work_and_stop(world, shares_a_slot).await;
-    revive(world, Host::Office);
-    for partition in world.plan.partitions().filter(|_| dice.one_in(2)) {
-        world.office.drop_store(world, partition).await;
+    ensure_running(world, Host::Operator);
+    for partition in world.plan.partitions().filter(|_| rng.one_in(2)) {
+        world.operator.drop_store(world, partition).await;
     }
-    world.office.close();
+    world.operator.close();
     let mut corrupt = None;
-    for _ in 0..dice.pick(&[1, 1, 2, 3]) {
+    for _ in 0..rng.pick(&[1, 1, 2, 3]) {
         let stopped = stop_nodes(world).await;
-        if world.nodes.alive().is_empty() && corrupt.is_none() && dice.one_in(3) {
-            corrupt = corrupt_manifest(world, world.plan.any_partition(dice));
+        if world.nodes.alive().is_empty() && corrupt.is_none() && rng.one_in(3) {
+            corrupt = corrupt_manifest(world, world.plan.any_partition(rng));
         }
         // One by one, so that slots move on before their first primary has scanned them for
         // orphans.
         for node in stopped {
-            revive(world, node.host);
-            world.sleep(dice.millis(0..8_000)).await;
+            ensure_running(world, node.host);
+            world.sleep(rng.millis(0..8_000)).await;
         }
     }
     let is_sound = |path: &String| {
@@ -54,17 +55,17 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
 /// one task runs. If its standby is replaced meanwhile, the others in its slot are idle, and are
 /// not prewarmed.
 async fn work_and_stop(world: &Arc<World>, replaces_standby: bool) {
-    let (dice, busy) = (&world.dice, world.plan.any_partition(&world.dice));
+    let (rng, busy) = (&world.rng, world.plan.any_partition(&world.rng));
     world.note(format_args!("task {} runs once more", busy.task));
     world.workers.alive().iter().for_each(Process::kill);
     world.workers.resume_alone(busy.task);
-    revive(world, Host::Worker(0));
-    world.sleep(dice.millis(1_000..8_000)).await;
+    ensure_running(world, Host::Worker(0));
+    world.sleep(rng.millis(1_000..8_000)).await;
     if replaces_standby {
-        let primary = world.ledgers.of(busy).primary.as_ref().map(|primary| primary.host);
+        let primary = world.facts.of(busy).primary.as_ref().map(|primary| primary.host);
         world.nodes.alive().iter().filter(|it| Some(it.host) != primary).for_each(Process::kill);
-        (0..MAX_NODES).for_each(|node| revive(world, Host::Node(node)));
-        world.sleep(dice.millis(5_000..10_000)).await;
+        (0..MAX_NODES).for_each(|node| ensure_running(world, Host::Node(node)));
+        world.sleep(rng.millis(5_000..10_000)).await;
     }
     world.note(format_args!("the job stops for good"));
     world.workers.alive().iter().for_each(Process::kill);
@@ -72,11 +73,11 @@ async fn work_and_stop(world: &Arc<World>, replaces_standby: bool) {
 
 /// Drains or kills one node or all, and wipes their disks.
 async fn stop_nodes(world: &World) -> Vec<Process> {
-    let (dice, mut nodes) = (&world.dice, world.nodes.alive());
-    if dice.one_in(3) {
-        nodes = Vec::from_iter(dice.any(nodes));
+    let (rng, mut nodes) = (&world.rng, world.nodes.alive());
+    if rng.one_in(3) {
+        nodes = Vec::from_iter(rng.any(nodes));
     }
-    let is_orderly = dice.one_in(2);
+    let is_orderly = rng.one_in(2);
     world.note(format_args!("{nodes:?} are {}", if is_orderly { "drained" } else { "killed" }));
     for node in &nodes {
         match node.host {
@@ -88,7 +89,7 @@ async fn stop_nodes(world: &World) -> Vec<Process> {
     (0..MAX_NODES).for_each(|node| *world.nodes.disk(node) = Disk::default());
     for path in manifests::orphans(world) {
         let partition = manifests::partition_of(world, &path).expect("an orphan has one");
-        let is_dropped = world.ledgers.of(partition).manifest.as_ref().map(|it| it.head.dropped);
+        let is_dropped = world.facts.of(partition).manifest.as_ref().map(|it| it.head.dropped);
         world.trace.count(match (is_dropped, is_orderly) {
             (Some(true), true) => "dropped store's file left by a drain",
             (Some(true), false) => "dropped store's file left by a crash",
@@ -108,8 +109,8 @@ struct Corrupt {
 fn corrupt_manifest(world: &World, partition: Partition) -> Option<Corrupt> {
     let path = format!("manifests/{}", partition.id());
     let whole = world.objects.object(&path)?;
-    let mut corrupt = world.dice.one_in(2).then(|| whole.clone());
-    corrupt.iter_mut().for_each(|object| object.bytes = world.dice.damage(&object.bytes));
+    let mut corrupt = world.rng.one_in(2).then(|| whole.clone());
+    corrupt.iter_mut().for_each(|object| object.bytes = world.rng.corrupt(&object.bytes));
     world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));
     world.trace.count("manifest corrupt through a restart");
     world.objects.tamper(&path, corrupt);

@@ -1,6 +1,6 @@
 //! A log that is trimmed while `verify` reads it.
 
-mod rig;
+mod fixture;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,7 +11,7 @@ use tidemark_env::Env;
 use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId, Segment, TaskId};
 use tidemark_storage::{Cloud, Storage};
 
-use self::rig::{Wires, busy_once};
+use self::fixture::{PerfectNetwork, busy_once};
 
 /// Compacted up to its end, and trimmed to the same offset at the first read.
 struct Log {
@@ -45,9 +45,11 @@ impl Changelog for Log {
 #[tokio::test(start_paused = true)]
 async fn a_compacted_log_that_is_trimmed_under_verify_is_not_compared_and_not_corrupt() {
     let env = Env::seeded(1);
-    let wires = Wires::new(&env, 1);
-    wires.start("node", &Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())))).await;
-    let client = Client::on(env, wires, Config::new(["node"]));
+    let network = PerfectNetwork::new(&env, 1);
+    network
+        .start("node", &Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone()))))
+        .await;
+    let client = Client::on(env, network, Config::new(["node"]));
     let mut task = busy_once(&client, "job", 0).await;
     task.flush().await.unwrap();
     let log = Log { end: task.offsets(Store(0)).committed, trimmed: false.into() };

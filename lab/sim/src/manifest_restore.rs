@@ -1,7 +1,7 @@
 //! An operator saves a manifest with its files, and later puts them back, with the nodes running.
 //!
 //! Requests that are on their way cannot know of it. A delete may remove a file that the restored
-//! manifest names, and a swap from the time of that manifest may land on it, since it has its old tag
+//! manifest names, and a manifest write from the time of that manifest may land on it, since it has its old tag
 //! again. `verify` then names a missing file, and the operator puts that back too. The oracle does so
 //! at once, for the files of those two manifests, and only if the delete was decided before.
 
@@ -16,19 +16,19 @@ pub(crate) async fn restore_manifest(world: &Arc<World>, partition: Partition) -
     if [Fault::TrimLog, Fault::CompactLog].iter().any(|fault| world.plan.faults.contains(fault)) {
         return None;
     }
-    let saved = world.ledgers.of(partition).manifest.clone()?;
-    let corrupt = world.ledgers.of(partition).corrupt.clone();
+    let saved = world.facts.of(partition).manifest.clone()?;
+    let corrupt = world.facts.of(partition).corrupt.clone();
     let copy = |path: &String| {
         Some((path.clone(), world.objects.object(path).filter(|_| !corrupt.contains(path))?))
     };
     let backup: Vec<_> = saved.paths().map(copy).collect::<Option<_>>()?;
-    world.sleep(a_while(&world.dice)).await;
+    world.sleep(a_while(&world.rng)).await;
     world.note(format_args!("{} is restored to {:?}", partition.id(), saved.head));
     backup.iter().for_each(|(path, object)| world.objects.tamper(path, Some(object.clone())));
-    let mut ledger = world.ledgers.of(partition);
-    if saved.head.epoch < ledger.answered_epoch {
+    let mut facts = world.facts.of(partition);
+    if saved.head.epoch < facts.answered_epoch {
         world.trace.count("manifest restored to an earlier epoch");
     }
-    ledger.restore(saved);
+    facts.restore(saved);
     Some(())
 }

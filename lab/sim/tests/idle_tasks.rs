@@ -1,6 +1,6 @@
 //! Idle tasks that share their slots with busy ones.
 
-mod rig;
+mod fixture;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use tidemark_env::Env;
 use tidemark_protocol::Timestamp;
 use tidemark_storage::{Cloud, Storage};
 
-use self::rig::{Wires, busy_once};
+use self::fixture::{PerfectNetwork, busy_once};
 
 const SLOTS: u32 = 12;
 const NODES: [&str; 3] = ["first", "second", "third"];
@@ -35,12 +35,12 @@ async fn an_idle_task_costs_no_request_when_its_slot_moves_and_follows_once_it_i
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     let (storage, meter) = storage.metered(tidemark_tree::job_of);
-    let wires = Wires::new(&env, SLOTS);
+    let network = PerfectNetwork::new(&env, SLOTS);
     for address in &NODES[..2] {
-        wires.start(address, &storage).await;
+        network.start(address, &storage).await;
     }
     let config = Config { cache_bytes: 0, ..Config::new(NODES[..2].iter().copied()) };
-    let client = &Client::on(env.clone(), wires.clone(), config);
+    let client = &Client::on(env.clone(), network.clone(), config);
     let open = |job| join_all((0..SLOTS).map(move |index| busy_once(client, job, index)));
     let (mut busy, mut idle) = (open("busy").await, open("idle").await);
     let counts = async |name: &str| {
@@ -50,7 +50,7 @@ async fn an_idle_task_costs_no_request_when_its_slot_moves_and_follows_once_it_i
     work(&env, &mut busy, 900).await;
     assert!(meter.take_requests().contains_key("idle"));
 
-    wires.start(NODES[2], &storage).await;
+    network.start(NODES[2], &storage).await;
     work(&env, &mut busy, 60).await;
     assert!(counts("primary_partitions").await[2] > 0);
     assert!(!meter.take_requests().contains_key("idle"));

@@ -8,7 +8,7 @@ use crate::{Outcome, run};
 
 /// The totals of a run of many seeds.
 #[derive(Debug, Default)]
-pub struct Campaign {
+pub struct Batch {
     /// How many were run.
     pub seeds: u64,
     /// Their virtual time together.
@@ -19,7 +19,7 @@ pub struct Campaign {
     pub failures: Vec<Outcome>,
 }
 
-impl Campaign {
+impl Batch {
     /// Runs `seeds` in order on `threads`, and starts no more after `max_failures`. Shows each
     /// outcome to `watch` as it comes.
     pub fn run(
@@ -28,21 +28,21 @@ impl Campaign {
         max_failures: usize,
         watch: impl Fn(&Outcome) + Sync,
     ) -> Self {
-        let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Self::default()));
-        let next = || seeds.lock().next().filter(|_| campaign.lock().failures.len() < max_failures);
+        let (seeds, batch) = (Mutex::new(seeds), Mutex::new(Self::default()));
+        let next = || seeds.lock().next().filter(|_| batch.lock().failures.len() < max_failures);
         std::thread::scope(|scope| {
             for _ in 0..threads {
                 scope.spawn(|| {
                     for outcome in std::iter::from_fn(next).map(run) {
                         watch(&outcome);
-                        campaign.lock().add(outcome);
+                        batch.lock().add(outcome);
                     }
                 });
             }
         });
-        let mut campaign = campaign.into_inner();
-        campaign.failures.sort_by_key(|outcome| outcome.seed);
-        campaign
+        let mut batch = batch.into_inner();
+        batch.failures.sort_by_key(|outcome| outcome.seed);
+        batch
     }
 
     fn add(&mut self, outcome: Outcome) {

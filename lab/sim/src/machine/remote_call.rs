@@ -5,11 +5,9 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 
-use crate::machine::{Host, Process, Trouble};
+use crate::constants::REMOTE_CALL_TIMEOUT;
+use crate::machine::{Host, Outage, Process};
 use crate::world::World;
-
-/// How long a caller waits in silence.
-const TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Has `service` carry out `request`. After `None` it may have been carried out, or may yet be.
 /// Once sent, a request survives its caller.
@@ -22,9 +20,9 @@ pub(super) async fn call<T: Send + 'static>(
     let (sender, answer) = oneshot::channel();
     let (shared, from) = (world.clone(), caller.host);
     world
-        .nature
+        .simulator
         .detach(async move { drop(sender.send(travel(&shared, from, service, request).await)) });
-    caller.env().timeout(TIMEOUT, answer).await.ok()?.ok()?
+    caller.env().timeout(REMOTE_CALL_TIMEOUT, answer).await.ok()?.ok()?
 }
 
 async fn travel<T>(
@@ -33,31 +31,28 @@ async fn travel<T>(
     service: Host,
     request: impl FnOnce(&World) -> T,
 ) -> Option<T> {
-    let strikes = |trouble, times| world.troubles.has(trouble) && world.dice.one_in(times);
+    let strikes = |outage, times| world.outages.has(outage) && world.rng.one_in(times);
     world.sleep(latency(world, service)).await;
-    if world.troubles.has(Trouble::Cut(from, service)) {
-        world.sleep(TIMEOUT).await;
+    if world.outages.has(Outage::Cut(from, service)) {
+        world.sleep(REMOTE_CALL_TIMEOUT).await;
         return None;
     }
-    let throttled = world.troubles.has(Trouble::Throttling(service)) && !world.dice.one_in(4);
-    if throttled
-        || world.troubles.has(Trouble::Down(service))
-        || strikes(Trouble::Flaky(service), 4)
-    {
+    let throttled = world.outages.has(Outage::Throttling(service)) && !world.rng.one_in(4);
+    if throttled || world.outages.has(Outage::Down(service)) || strikes(Outage::Flaky(service), 4) {
         return None;
     }
-    if strikes(Trouble::Late(service), 6) {
-        let _storm = world.storm.prolong();
-        world.sleep(world.dice.millis(2_000..40_000)).await;
+    if strikes(Outage::Late(service), 6) {
+        let _active = world.active.add_one();
+        world.sleep(world.rng.millis(2_000..40_000)).await;
         world.trace.count("request carried out late");
     }
     let answer = request(world);
     world.sleep(latency(world, service)).await;
-    if world.troubles.has(Trouble::Cut(service, from)) {
-        world.sleep(TIMEOUT).await;
+    if world.outages.has(Outage::Cut(service, from)) {
+        world.sleep(REMOTE_CALL_TIMEOUT).await;
         return None;
     }
-    if strikes(Trouble::LosingAnswers(service), 3) {
+    if strikes(Outage::LosingAnswers(service), 3) {
         world.trace.count("answer lost");
         return None;
     }
@@ -65,9 +60,9 @@ async fn travel<T>(
 }
 
 fn latency(world: &World, service: Host) -> Duration {
-    if world.troubles.has(Trouble::Slow(service)) {
-        return world.dice.millis(50..1_800);
+    if world.outages.has(Outage::Slow(service)) {
+        return world.rng.millis(50..1_800);
     }
     let plan = &world.plan;
-    world.dice.latency(if service == Host::Log { plan.log_latency } else { plan.bucket_latency })
+    world.rng.latency(if service == Host::Log { plan.log_latency } else { plan.bucket_latency })
 }

@@ -8,9 +8,9 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Epoch, Generation, Offset, Reason, Refusal};
 use tidemark_rpc::Session;
 
-use crate::ambush::Moment;
+use crate::failpoints::Failpoint;
 use crate::machine::Process;
-use crate::oracle::ledger::Ledger;
+use crate::oracle::partition_facts::PartitionFacts;
 use crate::plan::Partition;
 use crate::world::World;
 
@@ -18,7 +18,7 @@ type Answer = Result<reply::Body, Refusal>;
 
 /// What one node process has been asked about one partition.
 #[derive(Default)]
-pub(super) struct Visit {
+pub(super) struct NodeCalls {
     arrivals: u64,
     /// The ends of segments that it has not answered yet, and may have applied.
     unanswered: Vec<Offset>,
@@ -53,14 +53,14 @@ struct Arrival {
 }
 
 /// A session with the oracle listening in.
-pub(crate) struct Tap {
+pub(crate) struct CheckedSession {
     world: Arc<World>,
     caller: Process,
     node: Process,
     session: Arc<dyn Session>,
 }
 
-impl Session for Tap {
+impl Session for CheckedSession {
     fn check_cluster(&self, cluster: u64) -> Result<(), Refusal> {
         let checked = self.session.check_cluster(cluster);
         checked.inspect_err(|refusal| {
@@ -75,7 +75,7 @@ impl Session for Tap {
             "{:?} asks {:?}: {}",
             self.caller,
             self.node,
-            Brief(&request)
+            WithoutPayload(&request)
         ));
         let arrival = self.arrive(&request);
         let answer = self.session.clone().answer(request.clone());
@@ -83,7 +83,7 @@ impl Session for Tap {
     }
 }
 
-impl Tap {
+impl CheckedSession {
     pub(crate) fn new(
         world: Arc<World>,
         caller: Process,
@@ -101,15 +101,15 @@ impl Tap {
             _ => None,
         }?;
         let partition = self.world.plan.partition(&named.store, named.task);
-        let mut ledger = self.world.ledgers.of(partition);
-        let ((epoch, generation), durable) = (counters(&ledger), ledger.durable());
-        let visit = ledger.visits.entry(self.node.id).or_default();
-        visit.arrivals += 1;
+        let mut facts = self.world.facts.of(partition);
+        let ((epoch, generation), durable) = (counters(&facts), facts.durable());
+        let calls = facts.node_calls.entry(self.node.id).or_default();
+        calls.arrivals += 1;
         if let request::Body::Append(append) = request {
-            visit.unanswered.push(Offset(append.end));
+            calls.unanswered.push(Offset(append.end));
         }
-        let serving = visit.accepted.last().is_some_and(|it| it.arrival.generation == generation);
-        Some((partition, Arrival { number: visit.arrivals, epoch, generation, durable, serving }))
+        let serving = calls.accepted.last().is_some_and(|it| it.arrival.generation == generation);
+        Some((partition, Arrival { number: calls.arrivals, epoch, generation, durable, serving }))
     }
 
     fn depart(
@@ -119,7 +119,7 @@ impl Tap {
         answer: &Answer,
     ) {
         let (world, node) = (&self.world, &self.node);
-        world.note(format_args!("{node:?} answers {:?}: {}", self.caller, Brief(answer)));
+        world.note(format_args!("{node:?} answers {:?}: {}", self.caller, WithoutPayload(answer)));
         match answer {
             Err(refusal) => world.trace.count(refusal.reason().as_str_name()),
             Ok(reply::Body::Answers(answers)) if answers.stores.iter().any(|it| it.view != 0) => {
@@ -138,31 +138,35 @@ impl Tap {
             Ok(_) => {}
         }
         let Some((partition, arrival)) = arrival else { return };
-        let mut ledger = world.ledgers.of(partition);
+        let mut facts = world.facts.of(partition);
         let verdict = match (request, answer) {
             (request::Body::Append(append), _) => {
-                self.appended(&mut ledger, partition, arrival, append, answer)
+                self.appended(&mut facts, partition, arrival, append, answer)
             }
             (request::Body::Watch(watch), Ok(reply::Body::Progress(progress))) => {
-                check_progress(&ledger, node, Epoch(watch.epoch), progress)
+                check_progress(&facts, node, Epoch(watch.epoch), progress)
             }
             (request::Body::Open(_), Ok(reply::Body::Description(description))) => {
-                world.ambushes.spring(Moment::Opened, &self.caller, partition.task);
-                self.opened(&mut ledger, arrival, description)
+                world.failpoints.trigger(Failpoint::Opened, &self.caller, partition.task);
+                self.opened(&mut facts, arrival, description)
             }
             _ => Ok(()),
         };
         if let Err(kind) = verdict {
             world.violate(
                 kind,
-                format!("{node:?} answered {} with {}", Brief(request), Brief(answer)),
+                format!(
+                    "{node:?} answered {} with {}",
+                    WithoutPayload(request),
+                    WithoutPayload(answer)
+                ),
             );
         }
     }
 
     fn appended(
         &self,
-        ledger: &mut Ledger,
+        facts: &mut PartitionFacts,
         partition: Partition,
         arrival: Arrival,
         append: &wire::Append,
@@ -170,10 +174,10 @@ impl Tap {
     ) -> Result<(), &'static str> {
         let (epoch, start, end) = (Epoch(append.epoch), Offset(append.start), Offset(append.end));
         let (generation, from_manifest) =
-            (counters(ledger).1, ledger.durable_offsets.contains(&start));
-        let visit = ledger.visits.entry(self.node.id).or_default();
-        let index = visit.unanswered.iter().position(|other| *other == end).expect("it arrived");
-        visit.unanswered.swap_remove(index);
+            (counters(facts).1, facts.durable_offsets.contains(&start));
+        let calls = facts.node_calls.entry(self.node.id).or_default();
+        let index = calls.unanswered.iter().position(|other| *other == end).expect("it arrived");
+        calls.unanswered.swap_remove(index);
         if end > self.world.log.end(partition) {
             return Err("segment beyond the log");
         }
@@ -193,14 +197,14 @@ impl Tap {
             return Ok(());
         }
         let segment = Accepted { arrival, epoch, start, end, generation };
-        if !(from_manifest || visit.has_reached(start)) || visit.overlaps(&segment) {
+        if !(from_manifest || calls.has_reached(start)) || calls.overlaps(&segment) {
             return Err("segment accepted at a wrong offset");
         }
-        if visit.opens.last().is_some_and(|open| slipped_past(&segment, open)) {
+        if calls.opens.last().is_some_and(|open| slipped_past(&segment, open)) {
             return Err("segment accepted during a newer open");
         }
-        visit.accepted.push(segment);
-        check_progress(ledger, &self.node, epoch, progress)
+        calls.accepted.push(segment);
+        check_progress(facts, &self.node, epoch, progress)
     }
 
     fn count_stale(&self, refusal: &Refusal, at_the_right_offset: bool) {
@@ -213,7 +217,7 @@ impl Tap {
 
     fn opened(
         &self,
-        ledger: &mut Ledger,
+        facts: &mut PartitionFacts,
         arrival: Arrival,
         description: &wire::Description,
     ) -> Result<(), &'static str> {
@@ -222,25 +226,25 @@ impl Tap {
             epoch: Epoch(description.epoch),
             applied: Offset(description.applied),
         };
-        let is_durable = ledger.durable_offsets.contains(&Offset(description.durable));
-        let stored_epoch = match ledger.restores.is_unknown_to(&self.node) {
-            true => ledger.highest_epoch,
-            false => ledger.manifest.as_ref().map_or(Epoch::ZERO, |it| it.head.epoch),
+        let is_durable = facts.durable_offsets.contains(&Offset(description.durable));
+        let stored_epoch = match facts.restores.is_unknown_to(&self.node) {
+            true => facts.highest_epoch,
+            false => facts.manifest.as_ref().map_or(Epoch::ZERO, |it| it.head.epoch),
         };
         if stored_epoch < open.epoch || !is_durable {
             return Err("open answered before it was durable");
         }
-        ledger.answered_epoch = ledger.answered_epoch.max(open.epoch);
-        let visit = ledger.visits.entry(self.node.id).or_default();
-        if visit.accepted.iter().any(|segment| slipped_past(segment, &open)) {
+        facts.answered_epoch = facts.answered_epoch.max(open.epoch);
+        let calls = facts.node_calls.entry(self.node.id).or_default();
+        if calls.accepted.iter().any(|segment| slipped_past(segment, &open)) {
             return Err("segment accepted during a newer open");
         }
-        visit.opens.push(open);
+        calls.opens.push(open);
         Ok(())
     }
 }
 
-impl Visit {
+impl NodeCalls {
     fn has_reached(&self, offset: Offset) -> bool {
         self.unanswered.contains(&offset)
             || self.accepted.iter().rev().any(|other| other.end == offset)
@@ -267,31 +271,31 @@ fn slipped_past(segment: &Accepted, open: &Opened) -> bool {
 }
 
 fn check_progress(
-    ledger: &Ledger,
+    facts: &PartitionFacts,
     node: &Process,
     epoch: Epoch,
     progress: &wire::Progress,
 ) -> Result<(), &'static str> {
-    let current = ledger.manifest.as_ref().filter(|it| it.head.epoch == epoch && !it.head.dropped);
+    let current = facts.manifest.as_ref().filter(|it| it.head.epoch == epoch && !it.head.dropped);
     let reported = Offset(progress.durable.max(progress.floor));
     let was_durable =
-        ledger.restores.is_unknown_to(node) && ledger.durable_offsets.contains(&reported);
+        facts.restores.is_unknown_to(node) && facts.durable_offsets.contains(&reported);
     if current.is_some_and(|it| reported > it.head.offset) && !was_durable {
         return Err("offset reported durable too early");
     }
     Ok(())
 }
 
-fn counters(ledger: &Ledger) -> (Epoch, Generation) {
-    let stored = ledger.manifest.as_ref().map(|it| (it.head.epoch, it.generation));
+fn counters(facts: &PartitionFacts) -> (Epoch, Generation) {
+    let stored = facts.manifest.as_ref().map(|it| (it.head.epoch, it.generation));
     let (epoch, generation) = stored.unwrap_or_default();
-    (epoch.max(ledger.answered_epoch), generation)
+    (epoch.max(facts.answered_epoch), generation)
 }
 
 /// Formats a message without its payload.
-struct Brief<'a, T>(&'a T);
+struct WithoutPayload<'a, T>(&'a T);
 
-impl<T: std::fmt::Debug> std::fmt::Display for Brief<'_, T> {
+impl<T: std::fmt::Debug> std::fmt::Display for WithoutPayload<'_, T> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let text = format!("{:?}", self.0);
         match text.floor_char_boundary(300) {

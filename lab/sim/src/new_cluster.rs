@@ -1,23 +1,19 @@
 //! An operator starts a new cluster: on a copy of the bucket, or in place of the old one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_client::{Client, Config};
 use tidemark_node::Node;
 use tidemark_storage::Storage;
 
-use crate::actors::revive;
+use crate::actors::ensure_running;
+use crate::constants::{COPY_TIMEOUT, LATE_REQUESTS_LAND, MAX_NODES, REQUESTS_LAND};
 use crate::faults::Fault;
 use crate::machine::{Host, LogClient, Objects, Socket, serve};
-use crate::plan::{MAX_NODES, Partition};
+use crate::plan::Partition;
 use crate::world::World;
 
 const FOLDER: &str = "cluster/";
-/// Longer than any request takes to reach the bucket: usually, and when the bucket is bad.
-const REQUESTS_LAND: Duration = Duration::from_secs(1);
-const LATE_REQUESTS_LAND: Duration = Duration::from_secs(45);
-const COPY_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Starts a node on a copy of the bucket, and at once drops and fills a store through it. The
 /// network reports any call between that node or its client and the original's processes.
@@ -38,23 +34,23 @@ pub(crate) async fn copy_bucket(world: &Arc<World>, partition: Partition) {
     // Either may fail: the copy has the original's corruption, and the log may be down or trimmed.
     let change = async {
         if client.drop_store(&partition.id()).await.is_ok() {
-            world.trace.count("store dropped in a copy");
+            world.trace.count("store dropped in a bucket copy");
         }
         let settings = world.plan.stores[partition.store];
         if client.rebuild(&partition.id(), &log, Some(settings), None).await.is_ok() {
-            world.trace.count("store filled in a copy");
+            world.trace.count("store filled in a bucket copy");
         }
     };
     let sync_again = async {
-        for _ in 0..world.dice.below(3) {
-            world.sleep(world.dice.up_to(world.plan.node.cluster.lease * 2)).await;
+        for _ in 0..world.rng.below(3) {
+            world.sleep(world.rng.up_to(world.plan.node.cluster.lease * 2)).await;
             world.note(format_args!("{FOLDER} is copied again for {process:?}"));
-            world.trace.count("copy synced under its node");
+            world.trace.count("bucket copy synced under its node");
             sync(world, &copy, FOLDER);
         }
     };
     let both = futures::future::join(change, sync_again);
-    let _ = world.nature.env().timeout(COPY_TIMEOUT, both).await;
+    let _ = world.simulator.env().timeout(COPY_TIMEOUT, both).await;
     process.kill();
 }
 
@@ -76,7 +72,7 @@ pub(crate) async fn recreate_cluster(world: &Arc<World>) -> Option<()> {
     world.note(format_args!("{FOLDER} is deleted"));
     world.nodes.allow_starts();
     for _ in 0..MAX_NODES {
-        revive(world, Host::Node(world.dice.below(MAX_NODES)));
+        ensure_running(world, Host::Node(world.rng.below(MAX_NODES)));
     }
     Some(())
 }

@@ -5,9 +5,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 /// The seeded random number generator of one run.
-pub(crate) struct Dice(Mutex<fastrand::Rng>);
+pub(crate) struct SeededRng(Mutex<fastrand::Rng>);
 
-impl Dice {
+impl SeededRng {
     pub(crate) fn new(seed: u64) -> Self {
         Self(Mutex::new(fastrand::Rng::with_seed(seed)))
     }
@@ -52,7 +52,7 @@ impl Dice {
     }
 
     /// `bytes` with one bit flipped, or cut short.
-    pub(crate) fn damage(&self, bytes: &Bytes) -> Bytes {
+    pub(crate) fn corrupt(&self, bytes: &Bytes) -> Bytes {
         if bytes.is_empty() {
             return Bytes::new();
         }

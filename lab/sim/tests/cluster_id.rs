@@ -1,7 +1,7 @@
 //! Running tasks beside a copy of their bucket, and in a cluster that is created again.
 
 #[expect(dead_code, reason = "these tests stop nodes, so they have a network of their own")]
-mod rig;
+mod fixture;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use tidemark_rpc::{Broken, Network, Service, exchange};
 use tidemark_storage::{Cloud, Storage};
 use tokio::sync::watch;
 
-use self::rig::busy_once;
+use self::fixture::busy_once;
 
 /// In virtual time. It only turns a hang into a failure.
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -183,7 +183,7 @@ async fn a_node_on_a_copy_serves_nobody_who_looks_for_a_member_at_its_address() 
     }
 }
 
-/// The first cluster's primary is at the address of a node that holds nothing in the second.
+/// The first cluster's primary is at the address of a node that has no slot in the second.
 #[tokio::test(start_paused = true)]
 async fn a_task_goes_on_in_a_recreated_cluster_whether_its_version_is_lower_equal_or_higher() {
     let mut orders = BTreeSet::new();
@@ -204,7 +204,7 @@ async fn a_task_goes_on_in_a_recreated_cluster_whether_its_version_is_lower_equa
     assert_eq!(orders.len(), 3);
 }
 
-/// The forgotten node has no seat, and still names itself as the primary.
+/// The forgotten node is in no placement, and still names itself as the primary.
 #[tokio::test(start_paused = true)]
 async fn a_node_that_outlives_its_cluster_does_not_keep_a_task_from_the_next() {
     let world = World::new();

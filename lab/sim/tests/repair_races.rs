@@ -2,7 +2,7 @@
 //! None may report corruption.
 
 #[expect(dead_code, reason = "these tests bring a log of their own")]
-mod rig;
+mod fixture;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +24,7 @@ use tidemark_protocol::{
 use tidemark_rpc::{Broken, Network};
 use tidemark_storage::{Cloud, Storage};
 
-use self::rig::Wires;
+use self::fixture::PerfectNetwork;
 
 const NODE: &str = "node";
 const SLOW: Duration = Duration::from_secs(1);
@@ -131,9 +131,9 @@ impl Producer for Log {
 }
 
 /// Holds each message up on its way to the node.
-struct SlowWires(Env, Arc<Wires>);
+struct SlowNetwork(Env, Arc<PerfectNetwork>);
 
-impl Network for SlowWires {
+impl Network for SlowNetwork {
     fn connect(
         &self,
         address: &str,
@@ -147,7 +147,7 @@ impl Network for SlowWires {
 
 struct World {
     env: Env,
-    wires: Arc<Wires>,
+    network: Arc<PerfectNetwork>,
     client: Client,
     log: Log,
     slow_log: Log,
@@ -157,19 +157,19 @@ struct World {
 impl World {
     async fn new() -> Self {
         let env = Env::seeded(1);
-        let wires = Wires::new(&env, 1);
-        wires
+        let network = PerfectNetwork::new(&env, 1);
+        network
             .start(NODE, &Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone()))))
             .await;
-        let client = Client::on(env.clone(), wires.clone(), Config::new([NODE]));
+        let client = Client::on(env.clone(), network.clone(), Config::new([NODE]));
         let log = Log { env: env.clone(), delay: Duration::ZERO, state: Arc::default(), epoch: 0 };
         let slow_log = Log { delay: SLOW, ..log.clone() };
         let partition = PartitionId::new("job", "store", 0).unwrap();
-        Self { env, wires, client, log, slow_log, partition }
+        Self { env, network, client, log, slow_log, partition }
     }
 
     fn slow_client(&self) -> Client {
-        let network = Arc::new(SlowWires(self.env.clone(), self.wires.clone()));
+        let network = Arc::new(SlowNetwork(self.env.clone(), self.network.clone()));
         Client::on(self.env.clone(), network, Config::new([NODE]))
     }
 

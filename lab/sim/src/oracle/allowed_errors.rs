@@ -17,7 +17,7 @@ pub(crate) fn check(world: &World, partitions: impl IntoIterator<Item = Partitio
         }
         Error::Corrupt(message) => {
             let named = |partition| {
-                world.ledgers.of(partition).corrupt.iter().any(|object| message.contains(object))
+                world.facts.of(partition).corrupt.iter().any(|object| message.contains(object))
             };
             if partitions.any(named) {
                 world.trace.count("corrupt object named");
@@ -35,5 +35,5 @@ pub(crate) fn is_broken_rebuild(world: &World, partition: Partition, error: &Err
     let compacted = world.log.task(partition.task).stores[partition.store].intact_from.0 > 0;
     let named =
         message.contains(&partition.id().to_string()) && message.contains("whole only from");
-    named && compacted && world.ledgers.of(partition).dropped
+    named && compacted && world.facts.of(partition).dropped
 }

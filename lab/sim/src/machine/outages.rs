@@ -4,7 +4,7 @@ use crate::machine::Host;
 
 /// A temporary fault of the network, the bucket or the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Trouble {
+pub(crate) enum Outage {
     /// Nothing gets from the first to the second.
     Cut(Host, Host),
     /// It refuses every request.
@@ -22,25 +22,25 @@ pub(crate) enum Trouble {
     /// Streams break at random.
     Resets,
     /// Some messages, and so all behind them, are delayed for seconds.
-    HeldMessages,
+    DelayedMessages,
 }
 
 /// The faults that are in force. The same one may be there several times.
 #[derive(Default)]
-pub(crate) struct Troubles(Mutex<Vec<Trouble>>);
+pub(crate) struct Outages(Mutex<Vec<Outage>>);
 
-impl Troubles {
-    pub(crate) fn begin(&self, trouble: Trouble) {
-        self.0.lock().push(trouble);
+impl Outages {
+    pub(crate) fn begin(&self, outage: Outage) {
+        self.0.lock().push(outage);
     }
 
-    pub(crate) fn end(&self, trouble: Trouble) {
-        let mut troubles = self.0.lock();
-        let index = troubles.iter().position(|other| *other == trouble).expect("it had begun");
-        troubles.swap_remove(index);
+    pub(crate) fn end(&self, outage: Outage) {
+        let mut outages = self.0.lock();
+        let index = outages.iter().position(|other| *other == outage).expect("it had begun");
+        outages.swap_remove(index);
     }
 
-    pub(crate) fn has(&self, trouble: Trouble) -> bool {
-        self.0.lock().contains(&trouble)
+    pub(crate) fn has(&self, outage: Outage) -> bool {
+        self.0.lock().contains(&outage)
     }
 }

@@ -1,6 +1,6 @@
 //! Nodes that are slow to load files, as the target of a move or as a standby.
 
-mod rig;
+mod fixture;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use tidemark_env::Env;
 use tidemark_protocol::{LogEpoch, Offset, PartitionId, Timestamp};
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 
-use self::rig::{Wires, busy_once, open};
+use self::fixture::{PerfectNetwork, busy_once, open};
 
 const SLOTS: u32 = 12;
 const NODES: [&str; 3] = ["first", "second", "third"];
@@ -70,19 +70,19 @@ async fn work(env: &Env, task: &mut Task, rounds: u8) {
 async fn no_read_finds_the_new_primary_below_its_floor() {
     let env = Env::seeded(1);
     let cloud = Arc::new(Cloud::in_memory(env.clone()));
-    let wires = Wires::new(&env, SLOTS);
+    let network = PerfectNetwork::new(&env, SLOTS);
     for address in &NODES[..2] {
-        wires.start(address, &Storage::new(env.clone(), cloud.clone())).await;
+        network.start(address, &Storage::new(env.clone(), cloud.clone())).await;
     }
     let config = Config { cache_bytes: 0, ..Config::new(NODES[..2].iter().copied()) };
-    let client = &Client::on(env.clone(), wires.clone(), config);
+    let client = &Client::on(env.clone(), network.clone(), config);
     let mut tasks = join_all((0..SLOTS).map(|index| busy_once(client, "job", index))).await;
 
     let slow = SlowFiles { env: env.clone(), delay: Duration::from_millis(800), cloud };
     let slow = Storage::new(env.clone(), Arc::new(slow));
     let join = async {
         env.sleep(Duration::from_secs(20)).await;
-        wires.start(NODES[2], &slow).await;
+        network.start(NODES[2], &slow).await;
     };
     tokio::join!(biased; join_all(tasks.iter_mut().map(|task| work(&env, task, 90))), join);
 
@@ -98,19 +98,19 @@ async fn join_during(
 ) -> BTreeMap<String, u64> {
     let env = &Env::seeded(1);
     let cloud = Arc::new(Cloud::in_memory(env.clone()));
-    let mut wires = Wires::new(env, SLOTS);
-    Arc::get_mut(&mut wires).unwrap().config.flush_age = Duration::from_secs(1);
+    let mut network = PerfectNetwork::new(env, SLOTS);
+    Arc::get_mut(&mut network).unwrap().config.flush_age = Duration::from_secs(1);
     for address in &NODES[..2] {
-        wires.start(address, &Storage::new(env.clone(), cloud.clone())).await;
+        network.start(address, &Storage::new(env.clone(), cloud.clone())).await;
     }
     let config = Config { cache_bytes: 0, ..Config::new(NODES[..2].iter().copied()) };
-    let client = &Client::on(env.clone(), wires.clone(), config);
+    let client = &Client::on(env.clone(), network.clone(), config);
     let mut tasks = join_all((0..SLOTS).map(|index| busy_once(client, "job", index))).await;
 
     let slow = Storage::new(env.clone(), Arc::new(SlowFiles { env: env.clone(), delay, cloud }));
     let join = async {
         env.sleep(Duration::from_secs(20)).await;
-        wires.start(NODES[2], &slow).await;
+        network.start(NODES[2], &slow).await;
     };
     let rounds = async |task: &mut Task| {
         for round in 0..90 {
@@ -166,13 +166,14 @@ async fn a_handover_waits_no_longer_for_a_slow_move_target_than_a_claim_waits_fo
 #[tokio::test(start_paused = true)]
 async fn a_standbys_late_answer_from_before_a_drop_does_not_become_the_floor() {
     let env = &Env::seeded(1);
-    let (cloud, wires) = (Arc::new(Cloud::in_memory(env.clone())), Wires::new(env, SLOTS));
+    let (cloud, network) =
+        (Arc::new(Cloud::in_memory(env.clone())), PerfectNetwork::new(env, SLOTS));
     let slow = SlowFiles { env: env.clone(), delay: Duration::from_millis(800), cloud };
     let slow = Storage::new(env.clone(), Arc::new(slow));
     for address in &NODES[..2] {
-        wires.start(address, &slow).await;
+        network.start(address, &slow).await;
     }
-    let client = &Client::on(env.clone(), wires, Config::new(NODES[..2].iter().copied()));
+    let client = &Client::on(env.clone(), network, Config::new(NODES[..2].iter().copied()));
     let write = async |task: &mut Task, rows: u8| {
         (0..rows).for_each(|row| task.put(Store(0), &[row], &[], Timestamp(1)).unwrap());
         task.commit(0).await.unwrap();

@@ -85,7 +85,7 @@ impl State {
     }
 
     /// Says how `answer` differs from the right one, if it does.
-    pub(crate) fn dispute(&self, query: &Query, answer: &Answer) -> Option<String> {
+    pub(crate) fn mismatch(&self, query: &Query, answer: &Answer) -> Option<String> {
         let right = match query {
             Query::Get(_, key) => Answer::Get(self.rows.get(key).and_then(|row| self.live(row))),
             Query::Range(_, range) => Answer::Range(self.range(range).into()),

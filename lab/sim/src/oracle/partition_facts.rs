@@ -7,29 +7,29 @@ use tidemark_storage::Object;
 use crate::machine::Process;
 use crate::oracle::manifests::Manifest;
 use crate::oracle::restores::Restores;
-use crate::oracle::tap::Visit;
+use crate::oracle::rpc_checker::NodeCalls;
 use crate::plan::{Partition, Plan};
 
 /// What the oracle remembers of one partition.
 #[derive(Default)]
-pub(crate) struct Ledger {
-    /// The one in the bucket.
+pub(crate) struct PartitionFacts {
+    /// The manifest in the bucket.
     pub(crate) manifest: Option<Manifest>,
     /// The node that wrote it.
     pub(crate) primary: Option<Process>,
     /// Every offset that a manifest has had.
     pub(super) durable_offsets: BTreeSet<Offset>,
     /// What each node process has been asked.
-    pub(super) visits: BTreeMap<usize, Visit>,
+    pub(super) node_calls: BTreeMap<usize, NodeCalls>,
     /// The epoch that the store gave to each of the log's owners.
     pub(crate) epochs: BTreeMap<LogEpoch, Epoch>,
-    /// The objects that faults have corrupt.
+    /// The objects that faults have corrupted.
     pub(crate) corrupt: Vec<String>,
     /// The highest epoch that an open has been answered with. No restore takes it back.
     pub(crate) answered_epoch: Epoch,
     /// The highest epoch that a manifest has had.
     pub(super) highest_epoch: Epoch,
-    /// The operator put it there.
+    /// The manifest in the bucket was restored from a backup.
     pub(super) is_restored: bool,
     pub(super) restores: Restores,
     /// The files that nodes have deleted, as a bucket with versions keeps them.
@@ -38,7 +38,7 @@ pub(crate) struct Ledger {
     pub(crate) dropped: bool,
 }
 
-impl Ledger {
+impl PartitionFacts {
     /// The operator has put `saved` back.
     pub(crate) fn restore(&mut self, saved: Manifest) {
         self.restores.note(self.manifest.as_ref(), &saved, self.highest_epoch);
@@ -60,9 +60,9 @@ impl Ledger {
     }
 }
 
-pub(crate) struct Ledgers(Vec<Vec<Mutex<Ledger>>>);
+pub(crate) struct AllFacts(Vec<Vec<Mutex<PartitionFacts>>>);
 
-impl Ledgers {
+impl AllFacts {
     pub(crate) fn new(plan: &Plan) -> Self {
         Self(
             (0..plan.tasks)
@@ -71,7 +71,7 @@ impl Ledgers {
         )
     }
 
-    pub(crate) fn of(&self, partition: Partition) -> MutexGuard<'_, Ledger> {
+    pub(crate) fn of(&self, partition: Partition) -> MutexGuard<'_, PartitionFacts> {
         self.0[partition.task][partition.store].lock()
     }
 }

@@ -9,44 +9,43 @@ use tidemark_client::{Answer, Client, Error, Query, Range, Reader, Store};
 use tidemark_protocol::Offset;
 
 use crate::actors::{workers, workload};
+use crate::constants::READERS;
 use crate::machine::{Host, LogClient, Process};
-use crate::oracle::errors;
+use crate::oracle::allowed_errors;
 use crate::plan::Partition;
 use crate::world::World;
 
-const READERS: usize = 2;
-
 #[derive(Default)]
-pub(crate) struct Office(Mutex<Option<(Process, Client)>>);
+pub(crate) struct Operator(Mutex<Option<(Process, Client)>>);
 
-impl Office {
+impl Operator {
     /// Asks once. Whatever the answer, the store may be dropped, now or later.
     pub(crate) async fn drop_store(&self, world: &World, partition: Partition) {
         world.note(format_args!("the operator drops {}", partition.id()));
-        world.ledgers.of(partition).dropped = true;
+        world.facts.of(partition).dropped = true;
         match self.desk().1.drop_store(&partition.id()).await {
             Ok(()) => world.trace.count("store dropped"),
-            Err(error) => errors::check(world, [partition], &error),
+            Err(error) => allowed_errors::check(world, [partition], &error),
         }
     }
 
     /// Drops a store and fills it from the log, unless an owner takes that over.
     pub(crate) async fn rebuild(&self, world: &Arc<World>, partition: Partition) {
         world.note(format_args!("the operator rebuilds {}", partition.id()));
-        world.ledgers.of(partition).dropped = true;
+        world.facts.of(partition).dropped = true;
         let ((process, client), settings) = (self.desk(), world.plan.stores[partition.store]);
         let log = LogClient::new(world.clone(), process);
         match client.rebuild(&partition.id(), &log, Some(settings), None).await {
             Ok(_) => world.trace.count("store rebuilt"),
-            Err(error) if errors::is_broken_rebuild(world, partition, &error) => {}
-            Err(error) => errors::check(world, [partition], &error),
+            Err(error) if allowed_errors::is_broken_rebuild(world, partition, &error) => {}
+            Err(error) => allowed_errors::check(world, [partition], &error),
         }
     }
 
     /// Drops a store that has fallen behind what its log still has.
     pub(crate) async fn start_over(&self, world: &World, partition: Partition) {
         let intact_from = world.log.task(partition.task).stores[partition.store].intact_from;
-        if world.ledgers.of(partition).durable() < intact_from {
+        if world.facts.of(partition).durable() < intact_from {
             world.trace.count("rebuild started over");
             self.drop_store(world, partition).await;
         }
@@ -65,7 +64,7 @@ impl Office {
                 world.sleep(Duration::from_secs(1)).await;
             }
         };
-        world.nature.env().timeout(limit, insist).await.is_ok()
+        world.simulator.env().timeout(limit, insist).await.is_ok()
     }
 
     pub(crate) fn close(&self) {
@@ -75,35 +74,35 @@ impl Office {
     }
 
     fn desk(&self) -> (Process, Client) {
-        self.0.lock().clone().expect("the office is open")
+        self.0.lock().clone().expect("the operator is running")
     }
 }
 
 pub(super) fn start(world: &Arc<World>) {
-    let process = world.start(Host::Office);
+    let process = world.start(Host::Operator);
     let client = workers::connect(world, &process);
     for _ in 0..READERS {
         process.detach(keep_reading(world.clone(), process.clone(), client.clone()));
     }
-    *world.office.0.lock() = Some((process, client));
+    *world.operator.0.lock() = Some((process, client));
 }
 
-async fn keep_reading(world: Arc<World>, office: Process, client: Client) {
-    let dice = &world.dice;
+async fn keep_reading(world: Arc<World>, operator: Process, client: Client) {
+    let rng = &world.rng;
     loop {
-        world.sleep(dice.up_to(world.plan.pace * 20)).await;
-        let partition = world.plan.any_partition(dice);
+        world.sleep(rng.up_to(world.plan.pace * 20)).await;
+        let partition = world.plan.any_partition(rng);
         let end = world.log.end(partition).0;
-        let at_least = Offset(dice.pick(&[0, dice.within(0..end + 1), end, end, end + 1]));
-        let never_opened = world.ledgers.of(partition).epochs.is_empty();
-        let outcome = if dice.one_in(20) {
-            verify(&world, &office, &client, partition).await
+        let at_least = Offset(rng.pick(&[0, rng.within(0..end + 1), end, end, end + 1]));
+        let never_opened = world.facts.of(partition).epochs.is_empty();
+        let outcome = if rng.one_in(20) {
+            verify(&world, &operator, &client, partition).await
         } else {
             read(&world, &client, partition, at_least).await
         };
         match outcome {
-            Err(Error::Invalid(_)) if never_opened || world.ledgers.of(partition).dropped => {}
-            Err(error) => errors::check(&world, [partition], &error),
+            Err(Error::Invalid(_)) if never_opened || world.facts.of(partition).dropped => {}
+            Err(error) => allowed_errors::check(&world, [partition], &error),
             Ok(()) => {}
         }
     }
@@ -111,12 +110,12 @@ async fn keep_reading(world: Arc<World>, office: Process, client: Client) {
 
 async fn verify(
     world: &Arc<World>,
-    office: &Process,
+    operator: &Process,
     client: &Client,
     partition: Partition,
 ) -> Result<(), Error> {
-    let log = LogClient::new(world.clone(), office.clone());
-    client.verify(&partition.id(), &log, world.dice.pick(&[8 << 10, 1 << 20])).await?;
+    let log = LogClient::new(world.clone(), operator.clone());
+    client.verify(&partition.id(), &log, world.rng.pick(&[8 << 10, 1 << 20])).await?;
     world.trace.count("store verified");
     Ok(())
 }
@@ -127,14 +126,14 @@ async fn read(
     partition: Partition,
     at_least: Offset,
 ) -> Result<(), Error> {
-    let (dice, store) = (&world.dice, Store(partition.store));
-    let reader = client.reader(partition.id(), at_least, dice.millis(0..2_000));
-    let (offset, results) = if dice.one_in(2) {
-        let range = if dice.one_in(3) { Range::all() } else { workload::range(world) };
+    let (rng, store) = (&world.rng, Store(partition.store));
+    let reader = client.reader(partition.id(), at_least, rng.millis(0..2_000));
+    let (offset, results) = if rng.one_in(2) {
+        let range = if rng.one_in(3) { Range::all() } else { workload::range(world) };
         let (offset, answer) = scan(world, &reader, range.clone()).await?;
         (offset, vec![(Query::Range(store, range), answer)])
     } else {
-        let keys: Vec<_> = (0..=dice.below(6)).map(|_| workload::key(world)).collect();
+        let keys: Vec<_> = (0..=rng.below(6)).map(|_| workload::key(world)).collect();
         let values = reader.multi_get(&keys).await?;
         assert_eq!(values.value.len(), keys.len(), "each key has an answer");
         let queries = keys.into_iter().map(|key| Query::Get(store, key));
@@ -146,8 +145,9 @@ async fn read(
         world.violate("external read at a wrong offset", format!("{id}: {offset} for {at_least}"));
     }
     let state = world.log.task(partition.task).stores[store.0].history.state(offset, retention_ms);
-    if let Some(dispute) = results.iter().find_map(|(query, answer)| state.dispute(query, answer)) {
-        world.violate("wrong external read", format!("{id} at {offset}: {dispute}"));
+    if let Some(mismatch) = results.iter().find_map(|(query, answer)| state.mismatch(query, answer))
+    {
+        world.violate("wrong external read", format!("{id} at {offset}: {mismatch}"));
     }
     Ok(())
 }
@@ -157,8 +157,8 @@ async fn scan(world: &World, reader: &Reader, range: Range) -> Result<(Offset, A
     let (mut scan, mut rows) = (reader.scan(range).await?, Vec::new());
     while let Some(row) = scan.value.next().await {
         rows.push(row?);
-        if world.dice.one_in(100) {
-            world.sleep(world.dice.millis(0..3_000)).await;
+        if world.rng.one_in(100) {
+            world.sleep(world.rng.millis(0..3_000)).await;
         }
     }
     Ok((scan.offset, Answer::Range(rows.into())))

@@ -7,7 +7,7 @@ use crate::machine::Process;
 
 /// A step in a worker's or a node's work for one task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Moment {
+pub(crate) enum Failpoint {
     /// The log has told a worker that it is the owner, and the store has not heard of it.
     Opening,
     /// A node has opened a store for a worker, which has replayed nothing yet.
@@ -19,46 +19,46 @@ pub(crate) enum Moment {
     /// A compaction has committed a part of its output, and its node has not had the reply yet.
     Staged,
     /// A node is about to write a manifest by compare-and-swap.
-    Swapping,
+    WritingManifest,
     /// A node is about to delete files.
     Deleting,
 }
 
 /// A process that a failpoint has paused, and the task that it was working for.
-pub(crate) struct Caught {
+pub(crate) struct Paused {
     pub(crate) process: Process,
     pub(crate) task: usize,
 }
 
-struct Ambush {
-    moment: Moment,
+struct ArmedFailpoint {
+    point: Failpoint,
     task: Option<usize>,
-    catch: oneshot::Sender<Caught>,
+    catch: oneshot::Sender<Paused>,
 }
 
 #[derive(Default)]
-pub(crate) struct Ambushes(Mutex<Vec<Ambush>>);
+pub(crate) struct Failpoints(Mutex<Vec<ArmedFailpoint>>);
 
-impl Ambushes {
+impl Failpoints {
     /// Waits for the next process to reach `point`, for `task` if one is named.
-    pub(crate) fn lay(&self, moment: Moment, task: Option<usize>) -> oneshot::Receiver<Caught> {
-        let (catch, caught) = oneshot::channel();
-        self.0.lock().push(Ambush { moment, task, catch });
-        caught
+    pub(crate) fn arm(&self, point: Failpoint, task: Option<usize>) -> oneshot::Receiver<Paused> {
+        let (catch, paused) = oneshot::channel();
+        self.0.lock().push(ArmedFailpoint { point, task, catch });
+        paused
     }
 
     /// Pauses `process` if this failpoint is armed.
-    pub(crate) fn spring(&self, moment: Moment, process: &Process, task: usize) -> bool {
-        let mut ambushes = self.0.lock();
-        ambushes.retain(|ambush| !ambush.catch.is_canceled());
+    pub(crate) fn trigger(&self, point: Failpoint, process: &Process, task: usize) -> bool {
+        let mut failpoints = self.0.lock();
+        failpoints.retain(|armed| !armed.catch.is_canceled());
         let waits =
-            |ambush: &Ambush| ambush.moment == moment && ambush.task.is_none_or(|t| t == task);
-        let Some(index) = ambushes.iter().position(waits) else { return false };
-        ambushes.remove(index).catch.send(Caught::new(process.clone(), task)).is_ok()
+            |armed: &ArmedFailpoint| armed.point == point && armed.task.is_none_or(|t| t == task);
+        let Some(index) = failpoints.iter().position(waits) else { return false };
+        failpoints.remove(index).catch.send(Paused::new(process.clone(), task)).is_ok()
     }
 }
 
-impl Caught {
+impl Paused {
     /// Pauses `process` until this is dropped.
     pub(crate) fn new(process: Process, task: usize) -> Self {
         process.pause();
@@ -66,7 +66,7 @@ impl Caught {
     }
 }
 
-impl Drop for Caught {
+impl Drop for Paused {
     fn drop(&mut self) {
         self.process.resume();
     }

@@ -1,0 +1,61 @@
+//! The simulation's fixed choices. What a seed draws is in `plan`.
+
+use std::time::Duration;
+
+// The workload
+
+/// The machines that nodes may run on.
+pub(crate) const MAX_NODES: usize = 4;
+/// Concurrent external readers.
+pub(crate) const READERS: usize = 2;
+/// How often a worker looks at its assignments.
+pub(crate) const POLL_EVERY: Duration = Duration::from_millis(300);
+/// Between an owner's calls.
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+/// In calls, made with no pause between them.
+pub(crate) const LONGEST_BURST: usize = 400;
+/// How often the workload may fill a request in one run, since that is slow.
+pub(crate) const MAX_HUGE_TRANSACTIONS: u64 = 3;
+/// A few such values are too large for one request.
+pub(crate) const HUGE_VALUE_BYTES: usize = 400 << 10;
+
+// The machine
+
+/// The usual time of a read from a node's disk.
+pub(crate) const DISK_LATENCY: Duration = Duration::from_micros(400);
+/// How long a caller waits for the bucket or the log.
+pub(crate) const REMOTE_CALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// The keep-alive interval of a stream.
+pub(crate) const PING_EVERY: Duration = Duration::from_secs(1);
+/// A caller gives up a stream once its node has missed this many pings in a row.
+pub(crate) const MISSED_PINGS: u32 = 7;
+/// How often a message is retransmitted over a cut link.
+pub(crate) const RESEND_EVERY: Duration = Duration::from_millis(200);
+/// Even a sleep of nothing lets some time pass, as it does on a real machine.
+pub(crate) const SHORTEST_SLEEP: Duration = Duration::from_micros(1);
+/// More polls than this within one virtual second is a livelock.
+pub(crate) const MAX_POLLS_PER_S: u64 = 500_000;
+
+// Faults
+
+/// How long an armed failpoint waits to be reached.
+pub(crate) const FAILPOINT_TIMEOUT: Duration = Duration::from_secs(15);
+/// Longer than a request usually takes to reach the bucket.
+pub(crate) const REQUESTS_LAND: Duration = Duration::from_secs(1);
+/// The same while the bucket has a fault.
+pub(crate) const LATE_REQUESTS_LAND: Duration = Duration::from_secs(45);
+/// For dropping and filling a store in a copy of the bucket.
+pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(40);
+
+// The oracle
+
+/// The most runs that a tree is promised to have.
+pub(crate) const MAX_RUNS: usize = 12;
+/// One manifest in this many is compared with the log, row by row.
+pub(crate) const AUDIT_ONE_IN: u64 = 16;
+/// How long each liveness check may take.
+pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(150);
+/// Orphan scans get rarer as a primary ages, and run only while its tree is written.
+pub(crate) const ORPHAN_SCAN_TIMEOUT: Duration = Duration::from_secs(450);
+/// How long an idle cluster must stay silent.
+pub(crate) const SILENCE: Duration = Duration::from_secs(30);
