@@ -115,5 +115,6 @@ either what was chosen or a target that was missed.
 | [baseline](baseline.md) | What did the first complete version do? | 7,500 payments a core-second on a real disk. Later versions are measured against it. |
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? | Workers send hashes to a model in another process. |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | Turning compression off was the one clear gain. |
+| [shapes](shapes.md) | How is the next cliff found before a user finds it? | By random workloads that are data, checked against a model and run on RocksDB too. |
 | [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB? | By a job whose output depends on its input alone. |
 | [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`, which the benchmarks use. |

@@ -95,7 +95,7 @@ impl<'a> Run<'a> {
         deployment: &'a mut Deployment,
         on_progress: ProgressSink<'a>,
     ) -> Result<Self> {
-        // Not the seed: a cluster that is not ours may hold what is left of a run with the same.
+        // Not from the seed: an existing cluster may still have the job of a run with the same seed.
         let job = format!("payments-{:08x}", fastrand::u32(..));
         let inputs = scenario.workload.inputs(seed);
         let models = tokio::task::spawn_blocking({
@@ -190,7 +190,7 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Does what a job's assignor would that knows where tasks live.
+    /// Puts tasks with the same primary on the same workers, as a locality-aware assignor would.
     async fn colocate(&mut self) -> Result<()> {
         if !self.scenario.workers.by_primary || self.scenario.embedding.is_some() {
             return Ok(());

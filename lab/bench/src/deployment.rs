@@ -56,7 +56,7 @@ pub struct Existing {
     pub logs: Vec<String>,
     /// The S3 stand-ins, if that is the storage.
     pub s3: Vec<SocketAddr>,
-    /// Each of the log's processes has a checker, which calls as the workers do.
+    /// Each of the log's processes has a checker, which connects as the workers do.
     pub checkers: bool,
 }
 
@@ -67,7 +67,7 @@ pub(crate) struct Deployment {
     /// The nodes that someone else has been seen to end.
     pub gone: Vec<String>,
     pub logs: Vec<String>,
-    /// How many checkers are to call.
+    /// How many remote checkers are to connect.
     pub checkers: usize,
     pub storage: Option<Control>,
     pub local: Option<Processes>,

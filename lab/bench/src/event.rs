@@ -30,9 +30,9 @@ pub(crate) enum Action {
         #[serde(rename = "for", with = "humantime_serde")]
         duration: Duration,
     },
-    /// Kills the node that holds the busiest task.
+    /// Kills the busiest task's primary.
     KillNode,
-    /// Freezes the node that holds the busiest task. Its connections stay open.
+    /// Freezes the busiest task's primary. Its connections stay open.
     StopNode {
         #[serde(rename = "for", with = "humantime_serde")]
         duration: Duration,
@@ -43,7 +43,7 @@ pub(crate) enum Action {
     JoinNode,
     /// Starts as many nodes again as are running.
     DoubleNodes,
-    /// Has the node that holds the busiest task hand over all that it holds, and exit.
+    /// Has the busiest task's primary hand over all its partitions, and exit.
     DrainNode,
     /// Drains each node in turn and starts it again, with its disk.
     RestartNodes,
@@ -55,7 +55,7 @@ pub(crate) enum Action {
         #[serde(rename = "for", with = "humantime_serde")]
         duration: Duration,
     },
-    /// Holds compactions to this share of the rate that they had before.
+    /// Throttles compactions to this share of the rate that they had before.
     LimitCompactions {
         share: f64,
         #[serde(rename = "for", with = "humantime_serde")]

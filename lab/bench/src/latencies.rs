@@ -33,7 +33,7 @@ impl Latencies {
         self.0.len()
     }
 
-    /// The time that this share of all stay within, if there are any.
+    /// The quantile in milliseconds, unless the histogram is empty.
     pub fn ms(&self, quantile: f64) -> Option<f64> {
         (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1000.0)
     }

@@ -19,14 +19,14 @@ impl NodeWatcher {
     /// Waits until a node falls silent. Gives it, and when it last answered.
     pub async fn silence(&self) -> (String, Instant) {
         let watch = async |node: &String| {
-            let mut heard = Instant::now();
-            while heard.elapsed() < NODE_SILENCE {
+            let mut answered = Instant::now();
+            while answered.elapsed() < NODE_SILENCE {
                 if self.status(node).await.is_some() {
-                    heard = Instant::now();
+                    answered = Instant::now();
                 }
                 sleep(NODE_PROBE_EVERY).await;
             }
-            (node.clone(), heard)
+            (node.clone(), answered)
         };
         select_all(self.nodes.iter().map(|node| Box::pin(watch(node)))).await.0
     }
@@ -53,7 +53,7 @@ impl NodeWatcher {
         new.into_iter().collect()
     }
 
-    /// Waits until every node has joined as another member than it is now.
+    /// Waits until every node has joined under a new member id.
     pub async fn restarts(&self) {
         let watch = async |node: &String| {
             let before = self.status(node).await.map(|status| status.member);

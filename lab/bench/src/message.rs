@@ -18,7 +18,7 @@ pub(crate) enum Role {
     Checker(u32),
 }
 
-/// What a checker tells. It is sent a run's configuration, and at the end every task's last position.
+/// From a remote checker. It is sent a [`RunConfig`], and at the end every task's last position.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum CheckerMessage {
     Followed { bytes: u64 },

@@ -15,9 +15,9 @@ use crate::timeline::{Metrics, Sample};
 
 pub(crate) struct Sampler {
     client: Client,
-    /// The last that each node said.
+    /// Each node's latest metrics.
     known: Vec<Metrics>,
-    /// The last that was said by processes that have been restarted since.
+    /// The final counters of processes that have been restarted since.
     past: Metrics,
 }
 
@@ -32,7 +32,7 @@ impl Sampler {
         join_all(deployment.nodes.iter().map(|node| ask(node.as_str()))).await
     }
 
-    /// The GETs and PUTs that the nodes have made for `job`, if all of them say.
+    /// The GETs and PUTs that the nodes have made for `job`, if all of them answer.
     pub async fn storage_requests(&self, deployment: &Deployment, job: &Name) -> Option<u64> {
         let ask = async |node: &String| {
             let report = Report { job: job.as_str().into(), ..Report::default() };

@@ -101,7 +101,7 @@ pub(crate) struct Nodes {
     pub memory: ByteSize,
     /// Of all nodes together.
     pub disk_cache: Option<ByteSize>,
-    /// The GET budget of all nodes together, if it is not the default.
+    /// `--storage-get-rate` of all nodes together, if it is not the default.
     pub gets_per_s: Option<u64>,
     pub standby: String,
     #[serde(with = "humantime_serde")]
@@ -144,7 +144,7 @@ impl Scenario {
         let times = |number: u64| ((number as f64 * scale).round() as u64).max(1);
         // Two are the fewest among which anything can move or stand by.
         let count = |count: u32| (times(count.into()) as u32).max(count.min(2));
-        // How large a share one node is, is part of a scenario that loses one.
+        // A scenario that loses a node must lose the same share of its cluster at any scale.
         let loses_nodes = self.events.iter().any(|event| event.action.ends_nodes());
         let least_nodes = if loses_nodes { self.nodes.count } else { 1 };
         // While one worker is frozen, tasks need two more to move between.
@@ -161,7 +161,7 @@ impl Scenario {
         nodes.memory.0 = times(nodes.memory.0);
         nodes.disk_cache = nodes.disk_cache.map(|size| ByteSize(times(size.0)));
         nodes.gets_per_s = nodes.gets_per_s.map(times);
-        // Where the GET budget scales, an unscaled limit on GETs could not be missed.
+        // Where the GET rate scales, an unscaled limit on GETs could not be missed.
         if let Some(Target::AtMost(limit)) = targets.get_mut("peak_gets_per_s")
             && nodes.gets_per_s.is_some()
         {

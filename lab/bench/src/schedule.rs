@@ -27,7 +27,7 @@ impl Arrivals {
     }
 }
 
-/// Moments at a fixed period. One that is missed is not made up for.
+/// A periodic timer that skips the ticks that it has missed.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Ticker {
     period_ns: u64,

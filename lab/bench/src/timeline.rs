@@ -18,7 +18,7 @@ impl Metrics {
         self.0.get(name).copied().unwrap_or(0)
     }
 
-    /// Takes in another process's: the higher of two maxima, and the sum of anything else.
+    /// Adds another process's: the higher of two maxima, and the sum of anything else.
     pub fn add(&mut self, other: &Self) {
         for (name, &value) in &other.0 {
             let total = self.0.entry(name.clone()).or_default();
@@ -58,7 +58,7 @@ pub(crate) struct Work {
 }
 
 impl Work {
-    /// Takes in the counts and the times of `other`, but not how things stood at its end.
+    /// Adds the counters and histograms of `other`, but not its gauges.
     pub fn add(&mut self, other: &Self) {
         self.reads.add(&other.reads);
         self.node_reads.add(&other.node_reads);
@@ -77,14 +77,14 @@ impl Work {
     }
 }
 
-/// How all but the workers stood at one moment. Counters run from each process's start.
+/// The nodes' and the stand-ins' metrics at one moment. Counters run from each process's start.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sample {
-    /// The last that each node said, dead ones too.
+    /// The sum of each node's latest metrics, dead nodes included.
     pub counters: Metrics,
     /// Only from the nodes that answered.
     pub gauges: Metrics,
-    /// What each node said, and nothing for one that did not answer.
+    /// Each node's metrics. Empty for one that did not answer.
     pub each: Vec<Metrics>,
     /// Unknown if the storage is not the stand-in.
     pub storage: Option<Counts>,
@@ -139,7 +139,7 @@ impl Second {
 #[derive(Clone, Debug)]
 pub(crate) struct EventSpan {
     pub began: Duration,
-    /// For one that took time: when all that it had taken away was back.
+    /// For one that took time: when its nodes or storage were back.
     pub ended: Option<Duration>,
     pub action: Action,
     /// What the user was told.

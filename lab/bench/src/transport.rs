@@ -19,7 +19,7 @@ pub(crate) struct Outbox<T>(OwnedWriteHalf, PhantomData<T>);
 
 pub(crate) struct Inbox<T>(BufReader<OwnedReadHalf>, PhantomData<T>);
 
-/// Connects to the coordinator, and says who is calling.
+/// Connects to the coordinator, and sends this process's role.
 pub(crate) async fn call(address: &str, role: Role) -> Result<TcpStream> {
     let began = Instant::now();
     let mut stream = loop {

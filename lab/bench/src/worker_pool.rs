@@ -17,7 +17,7 @@ use crate::timeline::Timeline;
 use crate::transport::{self, Inbox, Outbox};
 
 pub(crate) struct WorkerPool<'a> {
-    members: Vec<WorkerHandle>,
+    handles: Vec<WorkerHandle>,
     tasks: Vec<Assignment>,
     message: mpsc::Receiver<Received>,
     _listeners: JoinSet<()>,
@@ -26,7 +26,7 @@ pub(crate) struct WorkerPool<'a> {
 
 struct WorkerHandle {
     commands: Outbox<Command>,
-    /// From the order to pause until its stale tasks are gone. It gets no task meanwhile.
+    /// From the command to pause until its stale tasks are gone. It gets no task meanwhile.
     paused: bool,
     /// It is frozen until this moment at least.
     frozen_until: Instant,
@@ -50,7 +50,7 @@ struct Received {
 }
 
 impl<'a> WorkerPool<'a> {
-    /// Briefs the workers and deals the tasks out.
+    /// Configures the workers, and assigns the tasks round robin.
     pub async fn start(
         workers: Vec<TcpStream>,
         run_config: RunConfig,
@@ -58,40 +58,40 @@ impl<'a> WorkerPool<'a> {
         on_progress: ProgressSink<'a>,
     ) -> Result<Self> {
         let (sender, message) = mpsc::channel(MESSAGE_QUEUE);
-        let (mut members, mut listeners) = (Vec::new(), JoinSet::new());
+        let (mut handles, mut listeners) = (Vec::new(), JoinSet::new());
         for (worker, stream) in workers.into_iter().enumerate() {
             let (mut commands, inbox) = transport::split(stream)?;
             let run_config = RunConfig { worker: worker as u32, ..run_config.clone() };
             commands.send(&Command::Configure(run_config.into())).await?;
             listeners.spawn(listen(worker, inbox, models.clone(), sender.clone()));
-            members.push(WorkerHandle { commands, paused: false, frozen_until: Instant::now() });
+            handles.push(WorkerHandle { commands, paused: false, frozen_until: Instant::now() });
         }
         let mut tasks = Vec::new();
         for task in 0..run_config.workload.tasks {
-            let worker = task as usize % members.len();
-            members[worker].commands.send(&Command::Take(task)).await?;
+            let worker = task as usize % handles.len();
+            handles[worker].commands.send(&Command::Take(task)).await?;
             tasks.push(Assignment { worker, ..Assignment::default() });
         }
-        Ok(Self { members, tasks, message, _listeners: listeners, on_progress })
+        Ok(Self { handles, tasks, message, _listeners: listeners, on_progress })
     }
 
     pub async fn tell_all(&mut self, order: Command) -> Result<()> {
-        for member in &mut self.members {
-            member.commands.send(&order).await?;
+        for handle in &mut self.handles {
+            handle.commands.send(&order).await?;
         }
         Ok(())
     }
 
-    /// Deals the tasks out again, as many to each worker, so that those of one primary are together.
+    /// Reassigns the tasks, as many to each worker, so that those of one primary are together.
     pub async fn group_by_primary(&mut self, primaries: &[String]) -> Result<()> {
         let mut order: Vec<_> = (0..self.tasks.len()).collect();
         order.sort_by_key(|&task| (&primaries[task], self.tasks[task].worker));
         for (rank, task) in order.into_iter().enumerate() {
-            let (old, new) = (self.tasks[task].worker, rank * self.members.len() / primaries.len());
+            let (old, new) = (self.tasks[task].worker, rank * self.handles.len() / primaries.len());
             if new != old {
                 (self.tasks[task].worker, self.tasks[task].opened_at) = (new, None);
-                self.members[old].commands.send(&Command::Release(task as u32)).await?;
-                self.members[new].commands.send(&Command::Take(task as u32)).await?;
+                self.handles[old].commands.send(&Command::Release(task as u32)).await?;
+                self.handles[new].commands.send(&Command::Take(task as u32)).await?;
             }
         }
         Ok(())
@@ -106,7 +106,7 @@ impl<'a> WorkerPool<'a> {
     }
 
     pub fn any_paused(&self) -> bool {
-        self.members.iter().any(|member| member.paused)
+        self.handles.iter().any(|handle| handle.paused)
     }
 
     /// Each task's last position, once all have finished.
@@ -117,9 +117,9 @@ impl<'a> WorkerPool<'a> {
     /// Leaves out the tasks of workers that are pausing: they move once those have frozen.
     pub async fn move_tasks(&mut self, share: f64) -> Result<()> {
         for task in 0..portion(share, self.tasks.len()) {
-            let member = &mut self.members[self.tasks[task].worker];
-            if !member.paused {
-                member.commands.send(&Command::Release(task as u32)).await?;
+            let handle = &mut self.handles[self.tasks[task].worker];
+            if !handle.paused {
+                handle.commands.send(&Command::Release(task as u32)).await?;
                 self.reassign(task).await?;
             }
         }
@@ -127,10 +127,10 @@ impl<'a> WorkerPool<'a> {
     }
 
     pub async fn pause_workers(&mut self, share: f64, duration: Duration) -> Result<()> {
-        let count = portion(share, self.members.len());
-        for member in self.members.iter_mut().rev().filter(|member| !member.paused).take(count) {
-            (member.paused, member.frozen_until) = (true, Instant::now() + duration);
-            member.commands.send(&Command::Pause(duration)).await?;
+        let count = portion(share, self.handles.len());
+        for handle in self.handles.iter_mut().rev().filter(|handle| !handle.paused).take(count) {
+            (handle.paused, handle.frozen_until) = (true, Instant::now() + duration);
+            handle.commands.send(&Command::Pause(duration)).await?;
         }
         Ok(())
     }
@@ -141,14 +141,14 @@ impl<'a> WorkerPool<'a> {
         deadline: Instant,
         timeline: &mut Timeline,
     ) -> Result<()> {
-        while let Ok(heard) = tokio::time::timeout_at(deadline, self.message.recv()).await {
-            self.receive(heard.context("all workers are gone")?, timeline).await?;
+        while let Ok(received) = tokio::time::timeout_at(deadline, self.message.recv()).await {
+            self.receive(received.context("all workers are gone")?, timeline).await?;
         }
         Ok(())
     }
 
-    async fn receive(&mut self, heard: Received, timeline: &mut Timeline) -> Result<()> {
-        let Received { worker, message, at } = heard;
+    async fn receive(&mut self, received: Received, timeline: &mut Timeline) -> Result<()> {
+        let Received { worker, message, at } = received;
         let owns = |task: u32| self.tasks[task as usize].worker == worker;
         match message {
             WorkerMessage::Ready(task) => self.tasks[task as usize].ready = true,
@@ -169,8 +169,8 @@ impl<'a> WorkerPool<'a> {
             WorkerMessage::Dropped { task, reason } if owns(task) => {
                 tracing::warn!("opening task {task} again: {reason}");
                 timeline.reopens += 1;
-                if !self.members[worker].paused {
-                    self.members[worker].commands.send(&Command::Take(task)).await?;
+                if !self.handles[worker].paused {
+                    self.handles[worker].commands.send(&Command::Take(task)).await?;
                 }
             }
             WorkerMessage::Finished { task, position } if owns(task) => {
@@ -187,12 +187,12 @@ impl<'a> WorkerPool<'a> {
                 }
             }
             WorkerMessage::Woke { refused, applied } => {
-                let member = &mut self.members[worker];
-                member.paused = false;
+                let handle = &mut self.handles[worker];
+                handle.paused = false;
                 // An owner that wakes before its successor has opened the task is not stale.
                 let was_stale = |task: &&u32| {
                     let opened_at = self.tasks[**task as usize].opened_at;
-                    opened_at.is_some_and(|opened_at| opened_at < member.frozen_until)
+                    opened_at.is_some_and(|opened_at| opened_at < handle.frozen_until)
                 };
                 let applied = applied.iter().filter(was_stale).count() as u64;
                 let (tried, all_applied) = timeline.stale.get_or_insert_default();
@@ -215,16 +215,16 @@ impl<'a> WorkerPool<'a> {
 
     /// Gives the task to the awake worker with the fewest, other than the one that has it.
     async fn reassign(&mut self, task: usize) -> Result<()> {
-        let mut counts = vec![0; self.members.len()];
+        let mut counts = vec![0; self.handles.len()];
         self.tasks.iter().for_each(|task| counts[task.worker] += 1);
         let old = self.tasks[task].worker;
         let others = (1..counts.len()).map(|step| (old + step) % counts.len());
-        let new = others.filter(|&other| !self.members[other].paused).min_by_key(|&w| counts[w]);
+        let new = others.filter(|&other| !self.handles[other].paused).min_by_key(|&w| counts[w]);
         let assignment = &mut self.tasks[task];
         assignment.worker = new.context("no other worker is awake to take a task")?;
         assignment.opened_at = None;
         assignment.moving_since.get_or_insert_with(Instant::now);
-        self.members[assignment.worker].commands.send(&Command::Take(task as u32)).await
+        self.handles[assignment.worker].commands.send(&Command::Take(task as u32)).await
     }
 
     fn say(&self, outcome: String) {
@@ -237,7 +237,7 @@ fn portion(share: f64, count: usize) -> usize {
 }
 
 /// Checks a worker's read digests in the order of its messages, so that all of a task's are checked
-/// by the time it is heard to have finished.
+/// by the time it is received to have finished.
 async fn listen(
     worker: usize,
     mut inbox: Inbox<WorkerMessage>,

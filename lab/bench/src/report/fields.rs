@@ -125,7 +125,7 @@ impl Fields {
         self.latencies("commit", &work.commits);
     }
 
-    /// How far the events threw the job and the nodes, and for how long.
+    /// Pauses, recovery times and peak memory around the events.
     fn strain(&mut self, Outcome { scenario, timeline, .. }: &Outcome<'_>, span: &Span<'_>) {
         let windows: Vec<_> = span.seconds.windows(5).map(Work::total).collect();
         let worst = |of: fn(&Work) -> &Latencies| {

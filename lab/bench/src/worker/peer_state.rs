@@ -15,7 +15,7 @@ use crate::stores;
 
 pub(super) struct PeerState {
     pub host: Arc<dyn Host>,
-    /// For each task. Nodes pool their memory, so a peer's goes where the state is as well.
+    /// For each task. Nodes share their memory among tasks, so a peer's is divided by state size.
     memory_bytes: Vec<u64>,
 }
 

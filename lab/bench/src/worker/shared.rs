@@ -14,7 +14,7 @@ use crate::schedule::Ticker;
 use crate::timeline::Work;
 use crate::transport::Outbox;
 
-/// What the tasks of a worker share: the clock, the counts and the line to the coordinator.
+/// What the tasks of a worker share: the clock, the counters and the connection to the coordinator.
 pub(super) struct Shared {
     pub run_config: RunConfig,
     /// Since the last second ended.
@@ -82,7 +82,7 @@ impl Shared {
     pub async fn send(self: &Rc<Self>, message: WorkerMessage) {
         let shared = self.clone();
         let sending = async move { shared.outbox.lock().await.send(&message).await };
-        // If the link is broken, the reader of commands finds out too, and ends the process.
+        // If the connection is broken, the reader of commands finds out too, and ends the process.
         let _ = tokio::task::spawn_local(sending).await;
     }
 

@@ -63,12 +63,11 @@ impl Backlog {
         load.records_per_s.map_or(u64::MAX, |rate| first + (seconds * rate) as u64)
     }
 
-    /// `None` for a record from before the measurement, or if there is no rate.
-    fn measured_due_at(&self, position: u64) -> Option<Instant> {
+    /// `None` if it is `now` still the warm-up, or if there is no rate.
+    fn measured_due_at(&self, position: u64, now: Instant) -> Option<Instant> {
         let (load, first) = self.load.get()?;
         let after = (position.checked_sub(first)? + 1) as f64 / load.records_per_s?;
-        Some(load.start + Duration::from_secs_f64(after))
-            .filter(|at| *at >= load.start + load.warm_up)
+        (now >= load.start + load.warm_up).then(|| load.start + Duration::from_secs_f64(after))
     }
 }
 
@@ -267,7 +266,9 @@ impl<S: Transactional + 'static> TaskLoop<S> {
             for (read, is_warm) in self.timings[timed..*end].iter().zip(labels) {
                 let previous = previous.replace(read.answered);
                 cold_until = if is_warm { cold_until } else { Some(read.answered) };
-                let Some(due) = backlog.measured_due_at(read.position) else { continue };
+                let Some(due) = backlog.measured_due_at(read.position, read.answered) else {
+                    continue;
+                };
                 let from = read.after.unwrap_or(due);
                 let since =
                     |other: Option<Instant>| read.answered - from.max(other.unwrap_or(from));
@@ -286,7 +287,8 @@ impl<S: Transactional + 'static> TaskLoop<S> {
             timed = *end;
         }
         for (positions, at) in &self.confirmed {
-            let dues = positions.clone().filter_map(|position| backlog.measured_due_at(position));
+            let dues =
+                positions.clone().filter_map(|position| backlog.measured_due_at(position, *at));
             dues.for_each(|due| result.commits.record(*at - due));
         }
     }

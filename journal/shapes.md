@@ -1,0 +1,41 @@
+# Random workloads
+
+**Decision.** `tidemark bench shapes` draws workloads that are TOML files, runs their records one by one against a
+model, and compares Tidemark with embedded RocksDB. [docs/benchmark.md](../docs/benchmark.md#shapes) says how to use it.
+
+## The problem
+
+The payments job makes three kinds of read, and the caches were tuned on those. Other realistic jobs were right and slow:
+latest rows up to now, the head of a queue, ranges amid deletes, large values. Scenarios for those four would only move the
+blind spot, so the generator was written from a list of what stream jobs do, without sight of the caches or the read path.
+
+## Choices
+
+| question | chosen | instead of |
+| --- | --- | --- |
+| What does a record see? | All earlier records' writes. A task prefetches for its batch, and reads one by one. | Reading a whole batch first, as the payments job does. Every record of a batch would then take the same head of a queue, and the state would depend on the timing. |
+| How do dependent reads overlap? | A batch goes through one store after another, so all of its dependent reads are prefetched together. | One round trip for each. |
+| When does the model run? | After the load, on the same batches. Only hashes and times are kept until then. | Beside the load, where its CPU and the labelling would be counted or would compete. |
+| What is preloaded? | The live rows that the model's history leaves, oldest first. | Replaying the history, in which one overwritten value can be written millions of times. The price is that trees begin with no tombstones. |
+| What is RocksDB's highest rate? | What it processes of unlimited input in 6 s. | A search by halves, with a preload for each step. It errs high where tombstones pile up: on `long-queue` RocksDB held only 87% of half of it. |
+| How does a working set fit without a disk? | The model counts the distinct rows that records use, and the rate is lowered until a minute's fit. | A formula for each kind of store, which users' own files would not have. |
+
+## What the first runs found
+
+The store is that of `e916ed7`, but for names and fixes. The machine had a load of 45 to 90, so only ratios and collapses
+count. Each figure is from one run. No answer was wrong, here or in 60 draws at a hundredth of the size.
+
+| workload | with a disk: times RocksDB | its rate held | without a disk |
+| --- | --- | --- | --- |
+| `latest-rows` | 0.28 | 59% | 99% of reads reach a node; 0.14 GETs for each warm read |
+| `queue-head` | 0.07 | 9% | holds 45% |
+| `delete-sweep` | 0.10 | 15% | holds 2% |
+| `large-values` | 0.68 | 62% | holds its rate; warm p99 of 115 ms |
+| `across-entities` | 1.41 | 78% | the draw that it came from: every read reaches a node; 0.05 GETs for each warm read |
+| `long-queue` | 0.14 | 10% | two draws like it held 15% and 31% |
+| `large-overwrites` | 0.32 | 43% | not run |
+
+The last three came from draws. Six draws at full size were at 0.07, 0.28, 0.36, 0.47, 0.66 and 0.88 times RocksDB.
+
+Where a job writes fast, the tails outgrow all other memory: in `large-overwrites` the rows in memory were 1.4 times the state.
+Their bound stays as shipped, RocksDB is given as much, and each draw's line says how many times memory its state was.
