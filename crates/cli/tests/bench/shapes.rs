@@ -53,7 +53,7 @@ async fn tiny_draws_are_checked_and_a_printed_file_runs() {
 async fn the_built_in_workloads_run_without_a_disk() {
     let names: Vec<_> = tidemark_shapes::BUILT_IN.iter().map(|(name, _)| *name).collect();
     let workloads = format!("--workload={}", names.join(","));
-    let args = [&[&workloads, "--no-disk", "--scale=0.004", "--rate=50"], &TINY[2..]].concat();
+    let args = [&[&workloads, "--no-disk", "--scale=0.004", "--rate=10"], &TINY[2..]].concat();
     assert_all_right(&shapes(&TempDir::new().unwrap(), &args).await.1, names.len());
 }
 
