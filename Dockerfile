@@ -10,6 +10,10 @@ FROM debian:bookworm-slim
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
     && rm -rf /var/lib/apt/lists/*
 COPY --from=build /tidemark /usr/local/bin/tidemark
+# The disk cache goes in /cache/tidemark. Mount a local disk there, and set TIDEMARK_CACHE_SIZE.
+RUN install -d -o 7400 -g 7400 /cache
+VOLUME /cache
+ENV XDG_CACHE_HOME=/cache
 USER 7400:7400
 # For clients and other nodes; and for the status page, metrics and probes.
 EXPOSE 7400 7480

@@ -27,6 +27,20 @@ nodes, with no cache in the tasks. The table counts changes of primary or standb
 In the last row each bursty task has more load than a node's six others together, so some should move. With a mean
 over 10 s the planner never sees that.
 
+The scenario `defaults` shows it with real processes. A debug build ran it at a twentieth of the scale, on a busy machine:
+
+```
+tidemark bench defaults --scale 0.05 --tasks 60 --node-count 4 --cache-on-tmpfs --seed 2
+```
+
+| seed | before: moves, and needless ones | after |
+| --- | --- | --- |
+| 2 | 195, 177 | 0, 0 |
+| 3 | 181, 98 | 0, 0 |
+
+In one more run before the change, with a second job of six tasks, we logged the nodes' loads. They were within 4% of the mean from
+the first minute until that job began. So at this scale the payments' own load hardly swings, and it is the commits that move tasks.
+
 ## The options
 
 These were reasoned about, and not built.
@@ -45,6 +59,8 @@ A move pays for its warm-up in that it would have helped for two minutes already
 
 - An imbalance that comes with no change of members is evened out after two to three minutes, where it took seconds. So is a
   node that fills up. A new job that is itself uneven causes its few moves then, and not in its first minute.
+- So `defaults` has a second job of four tasks, which is even over four nodes. With six, round robin can give one node three
+  of their standbys and another one, and evening that out would count as needless.
 - The planner now has a memory. It is only a reason to wait: a new planner has none, and acts on what it sees.
 
 ## Wrong guesses

@@ -16,6 +16,7 @@ data:
     listen = "0.0.0.0:7400"
     memory = "12GiB"
     memory_limit = "14GiB"
+    # The volume is the cache's alone, so it may be filled. Without a volume, say cache_dir = "none".
     cache_dir = "/cache/files"
     cache_size = "450GiB"
     # Within terminationGracePeriodSeconds.

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tidemark_tree::FileCache;
 
+use crate::constants::MIN_SHARED_CACHE_BYTES;
 use crate::file_name::Key;
 use crate::folder::{Folder, OpenError};
 use crate::index::{Entry, Index};
@@ -50,6 +51,18 @@ impl DiskCache {
         let folder = Folder::lock(path)?;
         let method = if folder.in_memory { ReadMethod::Inline } else { ReadMethod::FOR_A_DISK };
         Ok(Self::start(folder, path, capacity_bytes, method)?)
+    }
+
+    /// As [`open`](Self::open), on a disk that was not set aside for the cache. It takes the folder
+    /// `name` in `parent`, or a numbered one if another node is using that. It refuses a tmpfs, and
+    /// evicts files as need be to leave a tenth of the disk free, up to 10 GiB.
+    pub fn open_on_shared_disk(parent: &Path, name: &str, capacity_bytes: u64) -> io::Result<Self> {
+        let (folder, path) = Folder::lock_on_shared_disk(parent, name)?;
+        let cache = Self::start(folder, &path, capacity_bytes, ReadMethod::FOR_A_DISK)?;
+        match cache.capacity_bytes() >= capacity_bytes.min(MIN_SHARED_CACHE_BYTES) {
+            true => Ok(cache),
+            false => Err(io::Error::other("the disk is nearly full")),
+        }
     }
 
     fn start(

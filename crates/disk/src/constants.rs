@@ -68,3 +68,14 @@ pub(crate) const READS_PER_RECENCY_UPDATE: u64 = 16;
 pub(crate) const LOCK_ATTEMPTS: u32 = 20;
 /// Delay between those attempts.
 pub(crate) const LOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+// A disk that is shared with other programs
+
+/// The cache leaves one part in this many of the disk free.
+pub(crate) const RESERVE_FRACTION: u64 = 10;
+/// It leaves no more than this free, so that a large disk that is mostly full still has a cache.
+pub(crate) const MAX_RESERVE_BYTES: u64 = 10 << 30;
+/// With less room than this, which is eight files of the default size, a node runs without a cache.
+pub(crate) const MIN_SHARED_CACHE_BYTES: u64 = 256 << 20;
+/// How many folders of one name are tried. Only nodes that run at the same time need several.
+pub(crate) const MAX_FOLDERS_OF_A_NAME: u32 = 256;

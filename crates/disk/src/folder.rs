@@ -1,18 +1,20 @@
 //! The locked folder and the files in it. Everything here may block, unless the folder is in memory.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
-use std::path::Path;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use quick_cache::sync::Cache;
-use rustix::fs::{AtFlags, Mode, OFlags, openat, unlinkat};
+use rustix::fs::{AtFlags, Mode, OFlags, fstatvfs, openat, unlinkat};
 use rustix::process::{Resource, getrlimit};
 
 use crate::aligned_buffer::{Buffer, PAGE_BYTES};
 use crate::constants::{
-    LOCK_ATTEMPTS, LOCK_RETRY_DELAY, MAX_OPEN_FILES, READS_PER_RECENCY_UPDATE, WRITE_BYTES,
+    LOCK_ATTEMPTS, LOCK_RETRY_DELAY, MAX_FOLDERS_OF_A_NAME, MAX_OPEN_FILES, MAX_RESERVE_BYTES,
+    READS_PER_RECENCY_UPDATE, RESERVE_FRACTION, WRITE_BYTES,
 };
 use crate::direct_io::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
 use crate::file_name::Name;
@@ -33,26 +35,69 @@ pub(crate) struct Folder {
     /// Holds the lock. Files are reached through it, so never in a later folder of the same name.
     handle: File,
     pub in_memory: bool,
+    /// How much of the disk the cache must leave free.
+    pub reserve_bytes: u64,
     open_files: Cache<Name, Arc<File>>,
 }
 
 impl Folder {
     pub fn lock(path: &Path) -> Result<Self, OpenError> {
+        Self::try_lock(path, LOCK_ATTEMPTS)
+    }
+
+    /// Locks the first of `parent/name`, `parent/name.1` and so on that no other node is using, and
+    /// gives it a reserve.
+    pub fn lock_on_shared_disk(parent: &Path, name: &str) -> io::Result<(Self, PathBuf)> {
+        DirBuilder::new().recursive(true).mode(0o700).create(parent)?;
+        let handle = File::open(parent)?;
+        if is_in_memory(&handle) {
+            return Err(io::Error::other("it is on a tmpfs, and would use up memory"));
+        }
+        let disk = fstatvfs(&handle)?;
+        let disk_bytes = disk.f_blocks.saturating_mul(disk.f_frsize);
+        let reserve_bytes = (disk_bytes / RESERVE_FRACTION).min(MAX_RESERVE_BYTES);
+        for number in 0..MAX_FOLDERS_OF_A_NAME {
+            // Only the first is waited for, since only it may be this node's from before a restart.
+            let (path, attempts) = match number {
+                0 => (parent.join(name), LOCK_ATTEMPTS),
+                _ => (parent.join(format!("{name}.{number}")), 1),
+            };
+            match Self::try_lock(&path, attempts) {
+                Ok(folder) => return Ok((Self { reserve_bytes, ..folder }, path)),
+                Err(OpenError::InUse) => {}
+                Err(OpenError::Io(error)) => return Err(error),
+            }
+        }
+        Err(io::Error::other("other nodes are using all the folders in it"))
+    }
+
+    fn try_lock(path: &Path, attempts: u32) -> Result<Self, OpenError> {
         fs::create_dir_all(path)?;
         let handle = File::open(path)?;
-        for _ in 0..LOCK_ATTEMPTS {
+        for _ in 0..attempts {
             match handle.try_lock() {
                 Ok(()) => {
                     // The rest of the process's descriptors are left for its sockets.
                     let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4;
                     let open_files = Cache::new(allowed.min(MAX_OPEN_FILES) as usize);
-                    return Ok(Self { in_memory: is_in_memory(&handle), handle, open_files });
+                    let in_memory = is_in_memory(&handle);
+                    return Ok(Self { handle, in_memory, reserve_bytes: 0, open_files });
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
                 Err(TryLockError::Error(error)) => return Err(error.into()),
             }
         }
         Err(OpenError::InUse)
+    }
+
+    /// The most that the folder, which has `used_bytes` now, may hold and still leave its reserve.
+    pub fn max_bytes(&self, used_bytes: u64) -> u64 {
+        if self.reserve_bytes == 0 {
+            return u64::MAX;
+        }
+        let free_bytes =
+            fstatvfs(&self.handle).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize));
+        used_bytes.saturating_add(free_bytes).saturating_sub(self.reserve_bytes)
     }
 
     /// The files that an earlier run finished. Those that it did not are deleted.

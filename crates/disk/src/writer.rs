@@ -33,7 +33,7 @@ struct Offer {
 struct WriterState {
     shared: Arc<Shared>,
     capacity_bytes: u64,
-    /// The capacity, or less while the disk seems to be full.
+    /// The capacity, or less while the disk is full or down to its reserve.
     limit_bytes: AtomicU64,
     queued_bytes: AtomicU64,
     watchdog: Watchdog,
@@ -45,7 +45,7 @@ impl Writer {
         let watchdog = Watchdog::new(WRITE_TIMEOUT);
         let state =
             Arc::new(WriterState { shared, capacity_bytes, limit_bytes, queued_bytes, watchdog });
-        state.shrink_to(capacity_bytes);
+        state.update_limit();
         let (queue, offers) = sync_channel(MAX_QUEUED_WRITES);
         let writer = Self { state: state.clone(), queue };
         start_thread("disk-write", move || state.run(&offers)).map(|()| writer)
@@ -92,7 +92,7 @@ impl WriterState {
             let offer = offers.recv_timeout(DELETE_INTERVAL);
             self.delete_removed();
             if Instant::now() >= full_until {
-                self.limit_bytes.store(self.capacity_bytes, Relaxed);
+                self.update_limit();
             }
             let Offer { key, bytes, done } = match offer {
                 Ok(offer) => offer,
@@ -102,7 +102,8 @@ impl WriterState {
             if let Err(error) = self.write(key, &bytes) {
                 // From here on a new file takes the place of an old one, which a full disk allows.
                 let used_bytes = self.shared.index.read().used_bytes;
-                if self.limit_bytes.swap(used_bytes, Relaxed) == self.capacity_bytes {
+                self.limit_bytes.store(used_bytes, Relaxed);
+                if Instant::now() >= full_until {
                     tracing::warn!(%error, used_bytes, "cannot write to the disk cache");
                     full_until = Instant::now() + DISK_FULL_BACKOFF;
                 }
@@ -122,6 +123,16 @@ impl WriterState {
             self.shared.index.write().add(name);
         }
         Ok(())
+    }
+
+    /// Lowers the limit below the capacity as far as the folder's reserve demands, and evicts to it.
+    fn update_limit(&self) {
+        let used_bytes = self.shared.index.read().used_bytes;
+        let limit_bytes = self.capacity_bytes.min(self.shared.folder.max_bytes(used_bytes));
+        self.limit_bytes.store(limit_bytes, Relaxed);
+        if used_bytes > limit_bytes {
+            self.shrink_to(limit_bytes);
+        }
     }
 
     fn shrink_to(&self, limit_bytes: u64) {

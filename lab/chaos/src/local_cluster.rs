@@ -72,8 +72,8 @@ impl NodeVariant {
 
     fn args(self) -> String {
         let Self { memory_mib, disk_mib, standby } = self;
-        let disk = disk_mib.map(|mib| format!(" --cache-dir {{dir}} --cache-size {mib}MiB"));
-        format!("--memory {memory_mib}MiB --standby {standby}{}", disk.unwrap_or_default())
+        let disk = disk_mib.map_or("none".into(), |mib| format!("{{dir}} --cache-size {mib}MiB"));
+        format!("--memory {memory_mib}MiB --standby {standby} --cache-dir {disk}")
     }
 }
 

@@ -79,14 +79,16 @@ impl ClusterSpec {
         self.secrets.as_ref().map(Secrets::credentials).unwrap_or_default()
     }
 
-    /// A process that logs to the cluster's folder. It is neither a server nor piped.
+    /// A process that logs to the cluster's folder. It is neither a server nor piped. A node has no
+    /// disk cache unless it is given `--cache-dir`, since the default one is outside that folder.
     pub fn process(&self, name: &str, args: impl IntoIterator<Item: AsRef<str>>) -> ProcessSpec {
         let dir = self.dir.join(name).display().to_string();
+        let no_disk_cache = ("TIDEMARK_CACHE_DIR".to_owned(), "none".to_owned());
         ProcessSpec {
             name: name.to_owned(),
             binary: self.binary.clone(),
             args: args.into_iter().map(|arg| arg.as_ref().replace("{dir}", &dir)).collect(),
-            env: self.env.clone(),
+            env: [no_disk_cache].into_iter().chain(self.env.clone()).collect(),
             log: self.dir.join(format!("{name}.log")),
             ..ProcessSpec::default()
         }

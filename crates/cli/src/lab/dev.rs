@@ -35,7 +35,8 @@ pub struct Args {
     secure: bool,
     #[command(flatten)]
     output: Output,
-    /// More arguments for each node. In them, {dir} stands for a folder of the node's own
+    /// More arguments for each node. In them, {dir} stands for a folder of the node's own. The nodes
+    /// have no disk cache unless these include `--cache-dir {dir}`
     #[arg(last = true)]
     node_args: Vec<String>,
 }
@@ -44,9 +45,13 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let mut signals = Signals::new()?;
     let folder = Folder::claim(&args.dir)?;
+    let mut node_args = args.node_args;
+    if !node_args.iter().any(|arg| arg.starts_with("--cache-dir")) {
+        node_args.push("--cache-dir=none".into());
+    }
     let spec = ClusterSpec {
         node_count: args.nodes.get(),
-        node_args: args.node_args,
+        node_args,
         s3_args: args.latency.iter().map(|latency| format!("--latency={latency}")).collect(),
         ..ClusterSpec::new(std::env::current_exe()?, std::path::absolute(&args.dir)?)
     };

@@ -45,11 +45,13 @@ pub struct Args {
     /// container's limit [default: twice --memory, and at least 256MiB above it]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
-    /// A folder for the disk cache [default: no disk cache]
+    /// A folder for the disk cache, or `none` to run without one [default: tidemark/port-PORT in
+    /// $XDG_CACHE_HOME or ~/.cache, with the port of --listen]
     #[arg(long, value_name = "DIR")]
     pub(super) cache_dir: Option<PathBuf>,
-    /// The most that the disk cache may hold
-    #[arg(long, default_value = "10GiB", value_name = "SIZE", requires = "cache_dir")]
+    /// The most that the disk cache may hold. In the default folder it also leaves a tenth of the
+    /// disk free, up to 10GiB
+    #[arg(long, default_value = "10GiB", value_name = "SIZE")]
     pub(super) cache_size: ByteSize,
     /// Flush a partition once this much is unflushed
     #[arg(long, default_value = "16MiB", value_name = "SIZE")]
@@ -162,7 +164,6 @@ impl Args {
         config.cluster.lease = self.lease;
         config.cluster.drain_timeout = self.drain_timeout;
         config.cluster.slots = self.slots;
-        config.disk_bytes = self.cache_dir.as_ref().map(|_| self.cache_size.as_u64());
         config.tree.memory_bytes = self.memory.as_u64();
         config.tree.delete_grace = self.delete_grace;
         config.tree.gets_per_s = self.storage_get_rate;

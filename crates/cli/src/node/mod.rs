@@ -2,6 +2,7 @@
 
 mod auth_flags;
 pub mod config_sources;
+mod disk_cache;
 mod flags;
 mod memory_limit;
 
@@ -10,22 +11,20 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidemark_disk::{DiskCache, OpenError};
 use tidemark_env::Env;
 use tidemark_monitor::HttpServer;
 use tidemark_node::{Config, Node};
 use tidemark_rpc::{Grpc, Server};
 use tidemark_storage::{ProbeError, Storage, Striped};
-use tidemark_tree::FileCache;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
 use self::auth_flags::call_self;
 pub use self::flags::Args;
 use crate::connect::buckets;
-use crate::constants::{DISK_OPEN_TIMEOUT, STARTUP_STORAGE_TIMEOUT};
+use crate::constants::STARTUP_STORAGE_TIMEOUT;
 use crate::exit_code::Exit;
 use crate::signals::Signals;
 
@@ -52,27 +51,6 @@ fn threads(name: &str, count: usize) -> std::io::Result<Runtime> {
     Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()
 }
 
-/// A failed disk only loses a cache, so the node runs without it.
-async fn open_disk_cache(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache>>> {
-    let Some(path) = &args.cache_dir else { return Ok(None) };
-    let (folder, size_bytes) = (path.clone(), args.cache_size.as_u64());
-    let opening = tokio::task::spawn_blocking(move || DiskCache::open(&folder, size_bytes));
-    let opened = match tokio::time::timeout(DISK_OPEN_TIMEOUT, opening).await {
-        Ok(opened) => opened?,
-        Err(elapsed) => Err(OpenError::Io(elapsed.into())),
-    };
-    match opened {
-        Ok(cache) => Ok(Some(Arc::new(cache))),
-        Err(error @ OpenError::InUse) => {
-            bail!("cannot use --cache-dir {}: {error}", path.display())
-        }
-        Err(OpenError::Io(error)) => {
-            tracing::error!("running without a disk cache: {}: {error}", path.display());
-            Ok(None)
-        }
-    }
-}
-
 async fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
@@ -85,7 +63,8 @@ async fn start(
 ) -> anyhow::Result<Node> {
     let env = Env::system();
     let buckets = buckets(&args.storage, &storage_env)?;
-    let disk = open_disk_cache(args).await?;
+    let disk = disk_cache::open(args).await?;
+    let config = Config { disk_bytes: disk.as_ref().map(|disk| disk.capacity_bytes()), ..config };
     let attempt = async || {
         let bucket = Arc::new(Striped::join(&env, buckets.clone()).await?);
         let storage = Storage::new(env.clone(), bucket);

@@ -30,8 +30,8 @@ async fn a_node_needs_only_the_storage_url_wherever_that_is_given() {
     let node =
         |name, args: &[&str]| ProcessSpec { server: true, ..cluster.spec.process(name, args) };
     let by_file = node("by-file", &["node", "--config", file.to_str().unwrap()]);
-    let env = vec![("TIDEMARK_STORAGE".into(), url)];
-    let by_variable = ProcessSpec { env, ..node("by-variable", &["node"]) };
+    let mut by_variable = node("by-variable", &["node"]);
+    by_variable.env.push(("TIDEMARK_STORAGE".into(), url));
     let nodes = futures::try_join!(Process::start(by_file), Process::start(by_variable)).unwrap();
     let log = cluster.logs[0].address().to_string();
     let end = job::write(&nodes.0.address().to_string(), &log, 0..10).await;

@@ -3,6 +3,7 @@
 mod config;
 mod credential_refresh;
 mod credentials;
+mod default_disk_cache;
 mod dev;
 mod harness;
 mod job;

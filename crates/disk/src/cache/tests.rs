@@ -208,3 +208,35 @@ async fn a_small_file_that_was_never_read_goes_before_a_large_one_that_was() {
     }
     assert!(cache.contains("held") && !cache.contains("stood by for"));
 }
+
+#[tokio::test]
+async fn nodes_that_ask_for_the_same_folder_on_a_shared_disk_get_one_each() {
+    let parent = tempfile::tempdir_in("/var/tmp").unwrap();
+    let open = || DiskCache::open_on_shared_disk(parent.path(), "node", 100 * PAGE).unwrap();
+    let first = open();
+    let bytes = insert(&first, "a", PAGE).await;
+    let (second, third) = (open(), open());
+    assert!(!second.contains("a") && !third.contains("a"));
+    assert_eq!(files(&parent).len(), 3);
+    assert_eq!(read(&first, "a", 0..PAGE).await, Some(bytes));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_shared_disk_may_not_be_a_tmpfs() {
+    let parent = tempfile::tempdir_in("/dev/shm").unwrap();
+    let error = DiskCache::open_on_shared_disk(parent.path(), "node", PAGE).err().unwrap();
+    assert!(error.to_string().contains("tmpfs") && files(&parent).is_empty());
+}
+
+#[tokio::test]
+async fn a_cache_gives_its_space_up_to_the_reserve() {
+    let folder = tempdir().unwrap();
+    insert(&open(&folder, 100 * PAGE, ReadMethod::Pool), "a", PAGE).await;
+    let mut locked = Folder::lock(folder.path()).unwrap();
+    // No disk has this much free.
+    locked.reserve_bytes = u64::MAX;
+    let cache = DiskCache::start(locked, folder.path(), 100 * PAGE, ReadMethod::Pool).unwrap();
+    cache.insert("b", contents(PAGE)).await;
+    assert_eq!((cache.capacity_bytes(), cache.free_bytes(), files(&folder)), (0, 0, vec![]));
+}

@@ -109,6 +109,8 @@ impl Trial<'_> {
                 if disk_cache {
                     node.args.push(format!("--cache-dir={}", folders.cache_of(&node).display()));
                     node.args.push(format!("--cache-size={disk_bytes}"));
+                } else {
+                    node.args.push("--cache-dir=none".into());
                 }
                 Process::start(node)
             });

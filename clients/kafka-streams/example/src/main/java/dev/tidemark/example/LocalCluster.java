@@ -83,8 +83,11 @@ final class LocalCluster implements AutoCloseable {
         .send(create, BodyHandlers.discarding());
     for (int i = 0; i < plan.nodeCount; i++) {
       nodeAddresses.add(PortReservations.reserve());
+      // The default disk cache is outside the cluster's folder.
+      String cache = plan.node.contains("--cache-dir") ? "" : "--cache-dir none ";
       String words =
-          "node --storage %s --listen %s %s".formatted(bucket, nodeAddresses.get(i), plan.node);
+          "node --storage %s --listen %s %s"
+              .formatted(bucket, nodeAddresses.get(i), cache + plan.node);
       nodes.add(tidemark("node-" + i, words));
       nodes.get(i).await(LISTENING);
     }
