@@ -58,7 +58,8 @@ A move pays for its warm-up in that it would have helped for two minutes already
 ## What it costs
 
 - An imbalance that comes with no change of members is evened out after two to three minutes, where it took seconds. So is a
-  node that fills up. A new job that is itself uneven causes its few moves then, and not in its first minute.
+  node that fills up. A new job that is itself uneven causes its few moves then, and not in its first minute. In the
+  test of 1,000 nodes the heaviest now stays at 567% of the mean until ten nodes die, 40 s after the job began. It is at 112% 10 s later.
 - So `defaults` has a second job of four tasks, which is even over four nodes. With six, round robin can give one node three
   of their standbys and another one, and evening that out would count as needless.
 - The planner now has a memory. It is only a reason to wait: a new planner has none, and acts on what it sees.

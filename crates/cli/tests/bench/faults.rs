@@ -51,3 +51,16 @@ async fn in_an_outage_full_tails_block_and_wiped_nodes_lose_nothing() {
     assert!(report["blocked_task_s"].as_f64().unwrap() > 0.0);
     assert_eq!(ended.output.matches("over after").count(), 2);
 }
+
+#[tokio::test]
+async fn a_second_job_runs_and_the_moves_after_a_drain_are_counted_but_not_as_needless() {
+    let job = "commit_every = \"1s\", commit_size = \"100kB\" } }";
+    let drain = format!("{job}\n[[events]]\nat = \"6m\"\nsay = \"A drain.\"\ndo = \"drain_node\"");
+    let changes = [
+        ("commit_every = \"30s\", commit_size = \"40MB\" } }", &drain[..]),
+        ("[targets]", "[targets]\nneedless_moves = { at_most = 0 }"),
+    ];
+    let ended = run("defaults", 20, &changes).await;
+    let [moves, needless] = ended.counts(["node_moves", "needless_moves"]);
+    assert!(moves > 0 && needless == 0, "{moves} moves, {needless} needless");
+}
