@@ -237,7 +237,7 @@ wiped: 18 partitions agreed with the log, and 18 had been trimmed.
 
 Someone who wrote none of the code listed the promises of the README and the documents again, and
 compared them with chaos and the audit. Each is in [the guarantees](../docs/guarantees.md) with its guard or its gap. They then read the changes from
-1dd7f20 to bd3a007: above all the trim, the sieve, overlapped flushes, held replies, dormancy and compactions for room.
+1dd7f20 to bd3a007: above all the trim, the sieve, overlapped flushes, held replies, idle tasks and compactions for room.
 
 That found no wrong answer, and nothing that sticks. It found one waste: a read's first round had grown to 256
 lookups, which for the largest values is 2 GB for a reply of one. It is 64 again.

@@ -85,7 +85,7 @@ rules held in both. These differences were brought over, each with a test in `Ov
 | A standby that did not know a new token yet ended the stream thread. | Only the primary's refusal is final. |
 
 The Rust client also limits its hedges of slow reads, since a worker has thousands of reads under way. That was left out:
-a stream thread has one, and prefetches are not hedged. A task that [stayed behind](dormancy.md) needed no change.
+a stream thread has one, and prefetches are not hedged. A task that [stayed behind](idle-tasks.md) needed no change.
 
 ## Wrong guesses
 

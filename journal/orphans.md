@@ -23,7 +23,7 @@ Only the last was built.
 - **A drain empties the queue before it ends.** That does nothing for a crash, and cuts the grace period short.
 - **Write the queue to the bucket.** It costs a PUT for each compaction, and misses uploads that no manifest ever named.
 - **One node lists the whole bucket now and then.** That is polling, and its cost grows with all state.
-- **Check every slot that moves.** A [dormant](dormancy.md) task would cost requests at each move for balance. Such a move
+- **Check every slot that moves.** An [idle](idle-tasks.md) task would cost requests at each move for balance. Such a move
   loses nothing, since the old primary's queue lives on.
 - **Check the slots that were gained, once a member has left (chosen).** A queue is lost only with its member, and that member's
   slots all have new primaries by then. A node's first seat counts as well, for a placement that was made anew.

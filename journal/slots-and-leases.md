@@ -77,7 +77,7 @@ Counting from the send went unnoticed at first, and now has a test of its own.
 - Smoothing and a 15% tolerance were meant to be enough against flapping. But when a job starts, load climbs
   everywhere, and the last node to report looks the heaviest. Slots moved in a cluster that was perfectly
   even. Now a slot moves for balance only once its load has stopped climbing.
-  **Later** that too proved [not enough among 32 nodes](dormancy.md#when-nothing-needs-to-move).
+  **Later** that too proved [not enough among 32 nodes](idle-tasks.md#when-nothing-needs-to-move).
 - That rule then held moves back for 20 s after a job began, since smoothing from zero makes constant
   work look like a climb. A death in that time was not evened out within 15 s. A new slot's load is now
   its mean so far.

@@ -14,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::file_contents::FileContents;
 use crate::movable_stream::MovableStream;
 use crate::reloading::Reloading;
-use crate::token::Digest;
+use crate::token_secret::Digest;
 use crate::{Error, Keyring, Login, ServerTls, Socket};
 
 /// How a node authenticates callers. The default accepts anyone, without TLS.

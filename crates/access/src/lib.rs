@@ -5,31 +5,31 @@
 //! reload their files when those change, so rotation needs no restart. Each port's
 //! [`ConnectionLimiter`] accepts connections and limits their number and buffers.
 
+mod accepted_tokens;
 mod authenticator;
 mod connection_limiter;
 mod constants;
 mod credentials;
 mod file_contents;
 mod grant;
-mod keyring;
 mod login;
 mod movable_stream;
 mod reloading;
 mod tls;
-mod token;
+mod token_secret;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use crate::accepted_tokens::Keyring;
 pub use crate::authenticator::{AuthConfig, Authenticator, Unauthenticated};
 pub use crate::connection_limiter::{
     Buffer, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Principal, Rejected,
 };
 pub use crate::credentials::{Credentials, Dialer};
 pub use crate::grant::{Grant, Jobs, Right};
-pub use crate::keyring::Keyring;
 pub use crate::login::Login;
 pub use crate::tls::{ClientTls, Identity, ServerTls};
-pub use crate::token::Token;
+pub use crate::token_secret::Token;
 
 /// A token, a keyring or a certificate cannot be used. The text never holds a secret.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

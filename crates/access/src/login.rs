@@ -3,7 +3,7 @@
 use tidemark_protocol::Name;
 use tokio::sync::watch;
 
-use crate::token::Digest;
+use crate::token_secret::Digest;
 use crate::{Grant, Keyring, Right};
 
 /// An authenticated caller, and what it may do.

@@ -8,6 +8,7 @@
 mod allocator;
 mod completions;
 mod connect;
+mod console_io;
 mod constants;
 mod exit_code;
 #[cfg(feature = "lab")]
@@ -16,7 +17,6 @@ mod logging;
 mod node;
 mod operate;
 mod signals;
-mod terminal;
 
 use std::process::ExitCode;
 

@@ -12,8 +12,8 @@ use tokio::sync::{Notify, watch};
 use crate::Config;
 use crate::constants::MAX_POLLS_PER_S;
 use crate::lease::MemberId;
+use crate::overlapping_retry::{if_found, retry_until_available};
 use crate::placement::{self, Placement};
-use crate::retry::{if_found, retry_until_available};
 
 const REPAIR: &str = "run `tidemark reset-placement`";
 

@@ -10,8 +10,8 @@ use crate::constants::LEASE_VALID_SHARE;
 use crate::format::encode;
 use crate::lease::{Lease, MemberId, whole_ms};
 use crate::load::LoadTracker;
+use crate::overlapping_retry::retry_until_available;
 use crate::placement::{MemberEntry, Slot};
-use crate::retry::retry_until_available;
 use crate::{Host, Role};
 
 /// Joins, and joins again as a new member after each revocation, until a drain has finished.

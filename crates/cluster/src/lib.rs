@@ -25,11 +25,11 @@ mod lease_renewal;
 mod load;
 mod member;
 mod moving_average;
+mod overlapping_retry;
 mod placement;
 mod placement_reset;
 mod plan;
 mod planner;
-mod retry;
 
 pub use crate::cluster_state::ClusterId;
 pub use crate::host::{Host, NODE_CAPACITY, Role, TaskReport, Term};

@@ -12,8 +12,8 @@ use crate::Config;
 use crate::constants::RESET_VERSION_GAP;
 use crate::format::{UNKNOWN_FORMAT, decode, encode};
 use crate::lease::{self, Lease, MemberId};
+use crate::overlapping_retry::if_found;
 use crate::placement::{self, MemberEntry, Placement, Slot};
-use crate::retry::if_found;
 
 /// What is stored as the placement.
 #[derive(Clone, Debug, PartialEq, Eq)]

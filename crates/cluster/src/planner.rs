@@ -12,10 +12,10 @@ use crate::constants::{MAX_LEASE_READS_IN_FLIGHT, MIN_STEP_TIMEOUT, WATCHERS};
 use crate::failure_detector::{Duty, FailureDetector, Observation};
 use crate::format::encode;
 use crate::lease::{self, Lease, MemberId};
+use crate::overlapping_retry::{if_found, retry_until_available};
 use crate::placement::{self, MemberEntry, Placement};
 use crate::placement_reset::reset_placement;
 use crate::plan::{History, Report, plan};
-use crate::retry::{if_found, retry_until_available};
 
 pub(crate) struct Planner<'a> {
     shared: &'a Shared,

@@ -13,7 +13,7 @@ use crate::constants::{
     DRAIN_FLUSH_TIMEOUT, DRAIN_SCAN_TIMEOUT, EARLY_FLUSH_INTERVAL, EVICTION_INTERVAL,
     MAX_CONCURRENT_PROMOTIONS, MEMORY_PRESSURE_FRACTION, PROMOTION_INTERVAL,
 };
-use crate::lifecycle::{Lifecycle, Phase};
+use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::primary::MemoryPressure;
 use crate::read::ViewQuota;
 use crate::registry::{Claimer, IdleDetector, IfCorrupt, Registry, Replica, UnknownPartitions};

@@ -12,9 +12,9 @@
 mod background;
 mod config;
 mod constants;
-mod corruption;
+mod corruption_log;
 mod counters;
-mod lifecycle;
+mod lifecycle_phase;
 mod membership;
 mod node;
 mod orphan_scan;

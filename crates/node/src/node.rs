@@ -9,7 +9,7 @@ use tidemark_storage::{ProbeError, Storage};
 use tidemark_tree::FileCache;
 
 use crate::Config;
-use crate::lifecycle::Phase;
+use crate::lifecycle_phase::Phase;
 use crate::service::{Handlers, Session};
 use crate::wiring::Wiring;
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use tidemark_env::Env;
 use tidemark_protocol::{Incarnation, Reason, Refusal, wire};
 
-use crate::corruption::CorruptionLog;
+use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
-use crate::primary::{CheckedAppend, CheckedOpen, Ingest, PrimaryPartition, ownership};
+use crate::primary::{CheckedAppend, CheckedOpen, Ingest, PrimaryPartition, open_and_drop};
 use crate::registry::{Claimer, IfCorrupt, Registry};
 
 pub(crate) struct OwnerRequests {
@@ -23,7 +23,7 @@ impl OwnerRequests {
     pub async fn open(&self, request: wire::Open) -> Result<wire::Description, Refusal> {
         let open = CheckedOpen::from_wire(&request)?;
         let primary = self.primary(request.partition.as_ref()).await?;
-        ownership::open(&primary, &self.counters, &open).await
+        open_and_drop::open(&primary, &self.counters, &open).await
     }
 
     pub async fn append(&self, request: wire::Append) -> Result<wire::Progress, Refusal> {
@@ -63,7 +63,7 @@ impl OwnerRequests {
             true => Box::pin(self.claimer.refreshed_primary(&replica)).await?,
             false => self.claimer.primary(&replica, IfCorrupt::Refuse).await?,
         };
-        ownership::describe(&primary)
+        open_and_drop::describe(&primary)
     }
 
     pub async fn drop_store(&self, request: wire::DropStore) -> Result<(), Refusal> {
@@ -73,7 +73,7 @@ impl OwnerRequests {
         let if_corrupt = if unless_owned { IfCorrupt::Refuse } else { IfCorrupt::Drop };
         let primary = self.claimer.primary(&replica, if_corrupt).await?;
         let (incarnation, ceiling) = (Incarnation(incarnation), ceiling.map(Into::into));
-        ownership::drop_store(&primary, incarnation, unless_owned, ceiling).await?;
+        open_and_drop::drop_store(&primary, incarnation, unless_owned, ceiling).await?;
         self.corruption.forget(&replica.id);
         Ok(())
     }

@@ -12,7 +12,7 @@ use tidemark_tree::Forest;
 
 use crate::constants::READ_TIMING_INTERVAL;
 use crate::counters::Counter;
-use crate::lifecycle::{Lifecycle, Phase};
+use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;

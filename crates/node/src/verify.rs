@@ -7,7 +7,7 @@ use tidemark_protocol::{Reason, Refusal, wire};
 use tokio::sync::Semaphore;
 
 use crate::constants::{MAX_CONCURRENT_VERIFIES, VERIFY_TIMEOUT};
-use crate::corruption::CorruptionLog;
+use crate::corruption_log::CorruptionLog;
 use crate::refusals::{refusal, with_storage_timeout};
 use crate::registry::{Claimer, IfCorrupt, Registry, Replica};
 

@@ -10,9 +10,9 @@ use tidemark_tree::{FileCache, Forest};
 
 use crate::Config;
 use crate::background::{drain, early_flush_loop, eviction_loop, promotion_loop};
-use crate::corruption::CorruptionLog;
+use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle_phase::Lifecycle;
 use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;

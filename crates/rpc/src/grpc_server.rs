@@ -23,11 +23,11 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use crate::Service;
+use crate::body_buffer_limit::{Inbound, Outbound};
 use crate::constants::{
     CALL_BYTES, FRAME_BYTES, MAX_CALLS_PER_CONNECTION, MIN_WINDOW_BYTES, SEND_BUFFER_BYTES,
     SERVER_KEEPALIVE, WINDOW_BUDGET_BYTES, WINDOW_BYTES,
 };
-use crate::counted_bodies::{Inbound, Outbound};
 use crate::grpc_services::{HEALTH_PATH, routes};
 use crate::principal::{PrincipalStream, Refusals};
 use crate::quota::Pool;

@@ -9,14 +9,14 @@
 //!   `grpc_client` carries.
 //! - The node's side: `grpc_server` routes a call to one of the `grpc_services`. A `server_stream`
 //!   starts each request, and the `reply_batcher` groups the replies into messages.
-//! - Memory is charged to the stream's `principal`: buffers in `counted_bodies`, and waiting requests
-//!   and replies against its `quota`.
+//! - Memory is charged to the stream's `principal`: buffers by `body_buffer_limit`, and waiting
+//!   requests and replies against its `quota`.
 //! - Connections run on `serving_threads`, where `thread_assignment` puts them.
 
+mod body_buffer_limit;
 mod client_stream;
 mod connection_pool;
 mod constants;
-mod counted_bodies;
 mod grpc_client;
 mod grpc_server;
 mod grpc_services;

@@ -2,10 +2,10 @@
 //!
 //! A [`Bucket`] makes single attempts. [`Storage`] is what the rest of the store uses.
 //!
-//! The buckets are a `cloud`, several of those `striped`, and a wrapper that keeps `metrics`. A
-//! node starts with the `conditional_write_probe`, and the `circuit_breaker` stops most requests
-//! during an outage. `credential_refresh` renews a cloud's keys in the background, which may come
-//! from an `aws_profile`.
+//! The buckets are a `cloud`, a `striped_bucket` of several of those, and a wrapper that keeps
+//! `metrics`. A node starts with the `conditional_write_probe`, and the `circuit_breaker` stops most
+//! requests during an outage. `credential_refresh` renews a cloud's keys in the background, which may
+//! come from an `aws_profile`.
 
 mod aws_profile;
 mod bucket;
@@ -15,7 +15,7 @@ mod conditional_write_probe;
 mod constants;
 mod credential_refresh;
 mod metrics;
-mod striped;
+mod striped_bucket;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ pub use crate::cloud::{Cloud, OpenError};
 pub use crate::conditional_write_probe::ProbeError;
 use crate::constants::{ATTEMPT_TIMEOUT, MAX_ATTEMPTS, SLOWEST_BYTES_PER_S, UNKNOWN_SIZE_BYTES};
 pub use crate::metrics::{MeteredBucket, Requests};
-pub use crate::striped::Striped;
+pub use crate::striped_bucket::Striped;
 
 /// A bucket with a deadline on every request. [`Error::Unavailable`] comes only after a few
 /// attempts; callers that must succeed go on trying.

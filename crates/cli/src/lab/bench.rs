@@ -10,7 +10,7 @@ use clap::value_parser;
 use tidemark_bench::{Existing, Launch, Local, PeerComparison, Scenario};
 use tidemark_peers::Peer;
 
-use super::bench_shapes;
+use super::bench_random_shapes;
 use super::progress::watch;
 use super::report::{ReportFiles, verdict};
 
@@ -63,7 +63,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Run random workloads, or your own, check every answer and list the worst
-    Shapes(bench_shapes::Args),
+    Shapes(bench_random_shapes::Args),
 }
 
 #[derive(clap::Args)]
@@ -146,7 +146,7 @@ pub fn peer_settings(file: Option<PathBuf>, default: &str) -> Result<String> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(Command::Shapes(args)) = args.command {
-        return bench_shapes::run(args);
+        return bench_random_shapes::run(args);
     }
     let mut scenario = Scenario::find(&args.scenario.unwrap_or_default())?.scaled(args.scale)?;
     args.seconds.inspect(|&seconds| scenario.last(Duration::from_secs(seconds)));

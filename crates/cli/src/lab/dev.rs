@@ -13,8 +13,8 @@ use serde_json::{Value, json};
 use tidemark_harness::{Cluster, ClusterSpec, Process, variables};
 use tidemark_s3::Latency;
 
+use crate::console_io::Output;
 use crate::signals::Signals;
-use crate::terminal::Output;
 
 /// How long the nodes have to stop by themselves. Killing them loses nothing.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);

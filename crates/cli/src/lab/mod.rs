@@ -2,8 +2,8 @@
 
 mod bench;
 mod bench_checker;
+mod bench_random_shapes;
 mod bench_restore;
-mod bench_shapes;
 mod bench_worker;
 mod chaos;
 pub mod demo;
@@ -43,7 +43,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::BenchRestore(args) => bench_restore::run(args),
         Command::BenchWorker(args) => bench_worker::run(args),
         Command::BenchChecker(args) => bench_checker::run(args),
-        Command::BenchShapesWorker => bench_shapes::work(),
+        Command::BenchShapesWorker => bench_random_shapes::work(),
         Command::Chaos(args) => chaos::run(args),
         Command::ChaosWorker => chaos::work(),
         Command::S3(args) => s3::run(args),

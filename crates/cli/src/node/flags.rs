@@ -13,7 +13,7 @@ use tidemark_rpc::Limits;
 use tidemark_tree::Warmth;
 
 use super::auth_flags::AuthArgs;
-use super::{cores, memory_limit};
+use super::{cores, rss_limiter};
 
 use crate::constants::FLUSHES_PER_HOT_SET;
 
@@ -144,7 +144,7 @@ impl Args {
     }
 
     pub(super) fn memory_limit(&self) -> ByteSize {
-        self.memory_limit.unwrap_or_else(|| memory_limit::default_limit(self.memory))
+        self.memory_limit.unwrap_or_else(|| rss_limiter::default_limit(self.memory))
     }
 
     pub(super) fn limits(&self) -> Limits {

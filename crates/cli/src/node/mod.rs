@@ -4,7 +4,7 @@ mod auth_flags;
 pub mod config_sources;
 mod disk_cache;
 mod flags;
-mod memory_limit;
+mod rss_limiter;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -122,7 +122,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         () = announce => {}
         () = node.drained() => {}
         () = on_signals => {}
-        never = memory_limit::enforce_loop(args.memory, args.memory_limit(), &env, &node) => match never {},
+        never = rss_limiter::enforce_loop(args.memory, args.memory_limit(), &env, &node) => match never {},
     }
     Ok(())
 }

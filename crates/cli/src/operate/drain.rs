@@ -8,9 +8,9 @@ use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
 use crate::connect::{CredentialArgs, admin};
+use crate::console_io::{Confirmation, Output, progress, some};
 use crate::constants::DRAIN_CALL_TIMEOUT;
 use crate::exit_code::Exit;
-use crate::terminal::{Confirmation, Output, progress, some};
 
 #[derive(clap::Args)]
 pub struct Args {

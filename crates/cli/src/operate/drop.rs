@@ -9,9 +9,9 @@ use tidemark_protocol::{Invalid, Name, PartitionId};
 
 use super::stores;
 use crate::connect::NodeArgs;
+use crate::console_io::{Confirmation, Output, progress, some};
 use crate::constants::MAX_CONCURRENT_DROPS;
 use crate::exit_code::Exit;
-use crate::terminal::{Confirmation, Output, progress, some};
 
 #[derive(clap::Args)]
 pub struct Args {

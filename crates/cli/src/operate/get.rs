@@ -9,8 +9,8 @@ use tidemark_client::{At, Error, Offset, PartitionId, Reader};
 
 use super::key_format::KeyFormat;
 use crate::connect::NodeArgs;
+use crate::console_io::Output;
 use crate::exit_code::Exit;
-use crate::terminal::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

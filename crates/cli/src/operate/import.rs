@@ -17,8 +17,8 @@ use tokio::task::JoinSet;
 
 use super::timestamp_flags::TimestampArgs;
 use crate::connect::{KafkaArgs, NodeArgs};
+use crate::console_io::Output;
 use crate::exit_code::Exit;
-use crate::terminal::Output;
 
 #[derive(clap::Args)]
 #[command(mut_arg("kafka", |kafka| kafka.required(true)))]

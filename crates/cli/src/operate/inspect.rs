@@ -8,8 +8,8 @@ use tidemark_protocol::PartitionId;
 use tidemark_tree::{Config, FileSummary, Forest, ManifestSummary, partition_of};
 
 use crate::connect::BucketArgs;
+use crate::console_io::{Output, size, table};
 use crate::exit_code::Exit;
-use crate::terminal::{Output, size, table};
 
 #[derive(clap::Args)]
 pub struct Args {

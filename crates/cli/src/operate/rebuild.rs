@@ -10,7 +10,7 @@ use tidemark_client::{Client, PartitionId, Prefix, Settings};
 
 use super::timestamp_flags::TimestampArgs;
 use crate::connect::{Log, LogArgs, NodeArgs};
-use crate::terminal::{Output, waiting};
+use crate::console_io::{Output, waiting};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -10,7 +10,7 @@ use tidemark_cluster::{Config, Stored, examine_placement};
 use tidemark_env::Env;
 
 use crate::connect::BucketArgs;
-use crate::terminal::{Confirmation, Output, waiting};
+use crate::console_io::{Confirmation, Output, waiting};
 
 #[derive(clap::Args)]
 pub struct Args {

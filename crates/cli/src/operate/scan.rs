@@ -10,8 +10,8 @@ use tidemark_client::{At, KeyRange, PartitionId, Range, Row};
 
 use super::get::Reading;
 use super::key_format::KeyFormat;
+use crate::console_io::{progress, some};
 use crate::exit_code::stdout_error;
-use crate::terminal::{progress, some};
 
 #[derive(clap::Args)]
 pub struct Args {

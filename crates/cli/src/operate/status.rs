@@ -6,9 +6,9 @@ use tidemark_monitor::{Detail, Figures, JobView, NodeState, NodeView, Overview, 
 use tidemark_protocol::Name;
 
 use crate::connect::NodeArgs;
+use crate::console_io::{Output, size, some, table};
 use crate::constants::STATUS_TIMEOUT;
 use crate::exit_code::Exit;
-use crate::terminal::{Output, size, some, table};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -8,9 +8,9 @@ use tidemark_monitor::StoreView;
 use tidemark_protocol::Name;
 
 use crate::connect::NodeArgs;
+use crate::console_io::{Output, progress, size, table};
 use crate::constants::COMMAND_TIMEOUT;
 use crate::exit_code::Exit;
-use crate::terminal::{Output, progress, size, table};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tidemark_access::{Grant, Jobs, Keyring, Right, Token};
 use tidemark_protocol::Name;
 
-use crate::terminal::Output;
+use crate::console_io::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

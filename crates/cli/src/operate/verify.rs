@@ -10,8 +10,8 @@ use tidemark_client::{Client, PartitionId, Verified};
 use tidemark_protocol::Name;
 
 use crate::connect::{Log, LogArgs, NodeArgs};
+use crate::console_io::{Output, progress};
 use crate::exit_code::Exit;
-use crate::terminal::{Output, progress};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,8 +1,8 @@
 //! What an operator does with a partition and its log.
 
-mod import;
+mod import_changelog;
 mod rebuild;
 mod verify;
 
-pub use self::import::Import;
+pub use self::import_changelog::Import;
 pub use self::verify::Verified;

@@ -1,7 +1,7 @@
 //! Choosing moves for slots that are in use: off draining members, off full ones, and from heavily
 //! loaded ones to lightly loaded ones.
 //! A move costs a warm-up, so one for the sake of balance is made only if it is worth making now,
-//! and would have been at every sample of the `history`.
+//! and would have been at every sample of the `load_history`.
 
 use std::collections::BTreeSet;
 

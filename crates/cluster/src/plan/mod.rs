@@ -3,11 +3,11 @@
 //! Each slot first advances by itself: it fails over from members that have left, and its move goes
 //! to the next phase. Unused slots are placed by `round_robin`. Then `balance` starts new moves for
 //! the slots in use, by their load and by the `capacity` that they need. It judges each by the
-//! members' `totals`, now and at each sample of the `history`.
+//! members' `totals`, now and at each sample of the `load_history`.
 
 mod balance;
 mod capacity;
-mod history;
+mod load_history;
 mod round_robin;
 #[cfg(test)]
 mod tests;
@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_env::Instant;
 
 use self::balance::{Side, Usage, balance};
-pub(crate) use self::history::History;
+pub(crate) use self::load_history::History;
 use self::round_robin::RoundRobin;
 use crate::lease::{Lease, MemberId};
 use crate::placement::{MemberEntry, Move, Phase, Placement, Slot};

@@ -11,10 +11,10 @@ use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, Refusal, wire};
 use tidemark_tree::{PartitionMeta, UnflushedBatch, Writer};
 use tokio::sync::Notify;
 
-use super::floor::Floor;
 use super::flush_schedule::FlushSchedule;
 use super::ingest::Upload;
 use super::offsets::Offsets;
+use super::tail_floor::Floor;
 use crate::Config;
 use crate::constants::MAX_WAIT;
 use crate::membership::Membership;

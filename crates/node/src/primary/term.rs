@@ -13,7 +13,7 @@ use super::handover::hand_over;
 use super::{PrimaryPartition, State};
 use crate::Config;
 use crate::counters::Counters;
-use crate::lifecycle::{Lifecycle, Phase};
+use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
 
 pub(crate) struct TermRunner {

@@ -18,7 +18,7 @@ use crate::constants::{
     FIRST_MULTI_GET_LOOKUPS, MAX_STORES_PER_READ, MAX_WAIT, MIN_PAGE_BYTES, MULTI_GET_GROWTH,
     OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT,
 };
-use crate::corruption::CorruptionLog;
+use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
 use crate::refusals::with_storage_timeout;
 

@@ -9,7 +9,7 @@ use tidemark_tree::Error;
 
 use super::{Registry, Replica};
 use crate::constants::CLAIM_TIMEOUT;
-use crate::corruption::CorruptionLog;
+use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
 use crate::membership::Membership;
 use crate::primary::{PrimaryPartition, TermRunner};

@@ -13,7 +13,7 @@ use tidemark_env::Env;
 
 use super::{Registry, Replica};
 use crate::constants::IDLE_AFTER_FLUSH_AGES;
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle_phase::Lifecycle;
 use crate::membership::Membership;
 
 pub(crate) struct IdleDetector {

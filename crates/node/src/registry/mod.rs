@@ -1,17 +1,17 @@
 //! The node's replicas, as primary or standby.
 //!
 //! `replicas` finds each `replica` by its name, within the `unknown_partition_limit`, and `claim` makes
-//! one a primary. A replica tracks whether it is `idle`, its `cold_reads` and its `health`. `load`
-//! reports them all to the planner.
+//! one a primary. A replica tracks its `health`, whether it is `idle`, and whether its owner has an
+//! `unreachable_primary`. `load` reports them all to the planner.
 
 mod claim;
-mod cold_reads;
 mod health;
 mod idle;
 mod load;
 mod replica;
 mod replicas;
 mod unknown_partition_limit;
+mod unreachable_primary;
 
 pub(crate) use self::claim::{Claimer, IfCorrupt};
 pub(crate) use self::idle::IdleDetector;

@@ -9,8 +9,8 @@ use tidemark_env::{Env, Instant};
 use tidemark_protocol::{PartitionId, wire};
 use tidemark_tree::Tree;
 
-use super::cold_reads::ColdReads;
 use super::health::HealthTracker;
+use super::unreachable_primary::ColdReads;
 use crate::counters::Counter;
 use crate::primary::PrimaryPartition;
 

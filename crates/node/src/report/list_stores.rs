@@ -9,7 +9,7 @@ use tidemark_tree::Forest;
 use tokio::sync::Mutex;
 
 use crate::constants::LIST_TIMEOUT;
-use crate::corruption::CorruptionLog;
+use crate::corruption_log::CorruptionLog;
 use crate::refusals::{refusal, with_storage_timeout};
 
 pub(crate) struct StoreLister {

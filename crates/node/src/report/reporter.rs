@@ -14,7 +14,7 @@ use super::history::Series;
 use super::{History, Metrics};
 use crate::Config;
 use crate::constants::{HISTORY_S, MAX_REPORTED_JOBS, MAX_REPORTED_PARTITIONS, RECENT_S};
-use crate::corruption::CorruptionLog;
+use crate::corruption_log::CorruptionLog;
 use crate::membership::Membership;
 use crate::registry::Registry;
 

@@ -8,7 +8,7 @@ use tidemark_protocol::{
 };
 
 use super::checksum::{encode_with_checksum, verify_checksum};
-use super::lineage::{Claim, Lineage};
+use super::manifest_lineage::{Claim, Lineage};
 use super::partition_meta::PartitionMeta;
 use super::sst_meta::SstMeta;
 use crate::error::Problem;

@@ -11,11 +11,11 @@ mod filter;
 mod hot_set;
 mod index;
 mod index_filter;
-mod lineage;
 mod manifest;
-mod page;
+mod manifest_lineage;
 mod partition_meta;
 mod paths;
+mod result_page;
 mod sst_builder;
 mod sst_meta;
 #[cfg(test)]
@@ -28,15 +28,15 @@ pub(crate) use self::fence::Fence;
 pub(crate) use self::hot_set::{HotSetPart, StoredEntry};
 pub(crate) use self::index::BlockHandle;
 pub(crate) use self::index_filter::IndexFilter;
-pub(crate) use self::lineage::Lineage;
 pub(crate) use self::manifest::{
     FlushId, HotSetInfo, MAX_RUNS, Manifest, RunInfo, StoredManifestUpdate,
 };
-pub(crate) use self::page::PageBuilder;
-pub use self::page::Row;
+pub(crate) use self::manifest_lineage::Lineage;
 pub use self::partition_meta::PartitionMeta;
 pub(crate) use self::paths::{MANIFESTS, Paths};
 pub use self::paths::{job_of, partition_of};
+pub(crate) use self::result_page::PageBuilder;
+pub use self::result_page::Row;
 pub(crate) use self::sst_builder::{BuiltSst, SstBuilder};
 pub(crate) use self::sst_meta::{SstId, SstMeta};
 use crate::error::Problem;

@@ -7,7 +7,7 @@ use tidemark_env::Env;
 use tidemark_limits::{BytePermit, TokenBucket};
 use tokio::sync::{Mutex, watch};
 
-use super::buffer_limits::BufferLimit;
+use super::background_buffer_limits::BufferLimit;
 use super::memory_budget::MemoryBudget;
 use super::metrics::Gauge;
 use crate::config::Config;

@@ -1,19 +1,20 @@
 //! What the trees of a node share: memory, GETs, the disk cache, and counters. It knows no SST and
 //! no tree.
 //!
-//! Lower layers also report to higher ones through here: `obsolete_files` goes to the deletion
-//! queue, `skipped_tombstones` to the compaction scheduler, and `disk_demand` to disk admission.
+//! Lower layers also report to higher ones through here: obsolete files go to the
+//! `deletion_queue_sender`, `skipped_tombstones` to the compaction scheduler, and `disk_demand` to
+//! disk admission.
 
+mod background_buffer_limits;
 mod block_cache_purge;
-mod buffer_limits;
 mod compaction_limiter;
+mod deletion_queue_sender;
 mod disk_demand;
 mod file_cache;
 mod get_scheduler;
 mod hedge_policy;
 mod memory_budget;
 mod metrics;
-mod obsolete_files;
 mod partition_stats;
 mod read_memory;
 mod skipped_tombstones;
@@ -24,10 +25,11 @@ use std::sync::{Arc, OnceLock};
 use tidemark_env::{Env, Spawned};
 use tidemark_storage::Storage;
 
+pub(crate) use self::background_buffer_limits::BufferLimit;
+use self::background_buffer_limits::BufferLimits;
 pub(crate) use self::block_cache_purge::{BlockCachePurge, purge_loop};
-pub(crate) use self::buffer_limits::BufferLimit;
-use self::buffer_limits::BufferLimits;
 use self::compaction_limiter::{CompactionLimiter, fitting_file_bytes};
+pub(crate) use self::deletion_queue_sender::{Deletion, ObsoleteFiles};
 pub(crate) use self::disk_demand::DiskDemand;
 use self::disk_demand::DiskUsage;
 pub use self::file_cache::FileCache;
@@ -38,7 +40,6 @@ pub(crate) use self::memory_budget::{Charge, MemoryBudget, Purpose};
 pub use self::metrics::Hits;
 pub(crate) use self::metrics::{Counter, GaugeGuard};
 use self::metrics::{Gauge, JobCounters};
-pub(crate) use self::obsolete_files::{Deletion, ObsoleteFiles};
 pub(crate) use self::partition_stats::{FillGuard, PartitionStats, WarmUp};
 pub(crate) use self::read_memory::Loan;
 use self::read_memory::ReadPool;

@@ -12,7 +12,7 @@ use tidemark_protocol::{Settings, Timestamp};
 
 use super::cache::RowCache;
 use super::hot_set::load_hot_set;
-use super::super_version::SuperVersion;
+use super::version_with_cache::SuperVersion;
 use crate::constants::{
     CATCH_UP_FILES_AT_ONCE, CHANGES_PER_LOCK, MAX_CATCH_UP_RATIO, SMALL_FLUSH_BYTES,
 };

@@ -14,7 +14,7 @@ use super::cache::RowCache;
 use super::catch_up::read_in_order;
 use super::entry::CacheEntry;
 use super::lru_table::{LruTable, LruTier, Origin};
-use super::super_version::SuperVersion;
+use super::version_with_cache::SuperVersion;
 use crate::constants::{
     HOT_SET_BEHIND_RATIO, HOT_SET_ENTRIES_PER_LOCK, HOT_SET_GROWTH_PART, HOT_SET_NEW_PART,
     MAX_HOT_SET_PARTS,

@@ -13,11 +13,11 @@ mod entry;
 mod eviction;
 mod hot_set;
 mod lru_table;
-mod super_version;
+mod version_with_cache;
 
 pub(crate) use self::cache::RowCache;
 pub(crate) use self::catch_up::{apply_flush, catch_up_loop};
 pub(crate) use self::entry::{CacheEntry, CacheKey};
 pub(crate) use self::eviction::{RowCaches, row_eviction_loop};
 pub(crate) use self::hot_set::{HotSetDraft, note_hot_set_saved};
-pub(crate) use self::super_version::SuperVersion;
+pub(crate) use self::version_with_cache::SuperVersion;

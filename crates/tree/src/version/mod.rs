@@ -1,6 +1,6 @@
 //! A manifest in memory, with handles to its files.
 
-mod hot_set;
+mod hot_set_files;
 mod run;
 mod unflushed;
 
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidemark_protocol::{Generation, Settings};
 
-pub(crate) use self::hot_set::HotSet;
+pub(crate) use self::hot_set_files::HotSet;
 pub(crate) use self::run::{Run, RunShape};
 pub use self::unflushed::UnflushedBatch;
 pub(crate) use self::unflushed::{Contents, MemoryBatch, latest_by_key};

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidemark_env::{Instant, Spawned};
 
 use super::disk_admission::DiskAdmission;
-use super::load::{
+use super::preload_ssts::{
     downgrade, prefetch_compaction_output, warm_files, warm_move_target, warm_new_files,
     warm_standby,
 };

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use tidemark_protocol::Name;
 
-use crate::token::Digest;
+use crate::token_secret::Digest;
 use crate::{Error, Grant, Jobs, Right, Token};
 
 /// Tokens by name, each with its grant. It holds only their digests, so it is no secret. Its text
