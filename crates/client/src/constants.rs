@@ -12,7 +12,7 @@ pub(crate) const MAX_SPAN_BYTES: usize = 16 << 10;
 /// A read brings a span up to this size into the processor's cache at once.
 pub(crate) const WARMED_SPAN_BYTES: usize = 4 << 10;
 /// No row or page may take more than this part of the cache.
-pub(crate) const LARGEST_ENTRY_PART: usize = 8;
+pub(crate) const LARGEST_ENTRY_PART: usize = 2;
 /// The cache is full once less than this part of it is free.
 pub(crate) const FULL_CACHE_PART: usize = 20;
 /// With less than this part free, a span that is appended to drops the rows that no read reaches.
