@@ -42,7 +42,7 @@ final class Demo {
 
     step("Its state is imported while it runs.");
     ChildProcess importer = cluster.operate("import " + JOB + " --follow");
-    importer.await("in step");
+    importer.await("caught up");
     System.out.print("$ tidemark import " + JOB + " --follow\n" + importer.output());
 
     step("It is restarted with Tidemark.configure, and an empty disk.");

@@ -20,7 +20,7 @@ class MigrationTest {
       run.cluster.await(ComparedRun.JOB, 2000);
 
       ChildProcess importer = run.cluster.operate("import " + ComparedRun.JOB + " --follow");
-      importer.await("in step");
+      importer.await("caught up");
       run.assertVerified();
       roll(run, instances, true);
       String imported = importer.result();
