@@ -55,6 +55,7 @@ impl Draw {
             ("cold_read_p99_ms", tasks.cold_reads.ms(0.99)),
             ("commit_p99_ms", tasks.commits.ms(0.99)),
             ("miss_gets_per_read", share(ours.miss_gets, tasks.reads.count())),
+            ("hedges_per_miss_get", share(ours.hedged_gets, ours.miss_gets)),
             ("gets_per_warm_read", share(warm_gets, tasks.warm_reads.count())),
             ("max_runs", Some(ours.max_runs as f64)),
             ("node_rss_to_budget", Some(ours.node_rss_to_budget)),

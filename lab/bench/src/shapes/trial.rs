@@ -77,6 +77,7 @@ pub(super) struct Measured {
     pub tail_bytes: u64,
     pub row_memory_bytes: u64,
     pub miss_gets: u64,
+    pub hedged_gets: u64,
     pub max_runs: u64,
     pub node_rss_to_budget: f64,
 }
@@ -206,6 +207,7 @@ impl Trial<'_> {
             let rise = |name| now.get(name) - first.get(name);
             (measured.node_cpu_s, measured.miss_gets) =
                 (rise("cpu_us") as f64 / 1e6, rise("miss_gets"));
+            measured.hedged_gets = rise("hedged_gets");
             measured.max_runs = measured.max_runs.max(now.get("max_runs"));
             let row_bytes = now.get("cache_bytes") + now.get("unflushed_bytes");
             measured.row_memory_bytes = measured.row_memory_bytes.max(row_bytes);
