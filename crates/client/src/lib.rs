@@ -7,7 +7,7 @@
 //! - `partition`: what both work on: a store's overlay and tail. No I/O.
 //! - `cache`: the ranges of keys that a task knows, and need not ask a node for. No I/O.
 //! - `route`: where tasks live, and which nodes answer.
-//! - `timestamps`: refuses those that are far ahead of the clock, in writes and in the log.
+//! - `future_timestamps`: refuses those that are far ahead of the clock, in writes and in the log.
 //! - `admin`: importing, rebuilding and verifying a partition.
 
 mod admin;
@@ -18,6 +18,7 @@ mod config;
 mod constants;
 mod error;
 mod external_reader;
+mod future_timestamps;
 mod metrics;
 mod owner;
 mod partition;
@@ -26,7 +27,6 @@ mod read;
 mod route;
 mod rows;
 mod task;
-mod timestamps;
 
 pub use tidemark_access::{ClientTls, Credentials, Identity, Token};
 pub use tidemark_protocol::{

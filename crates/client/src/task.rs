@@ -11,10 +11,10 @@ use tidemark_protocol::{Epoch, Invalid, Record, TARGET_MESSAGE_BYTES, Timestamp,
 use tokio::sync::{mpsc, oneshot};
 
 use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
+use crate::future_timestamps::TimeLimit;
 use crate::owner::{Command, Ending, Owner, State};
 use crate::partition::Partition;
 use crate::read::{Read, announce};
-use crate::timestamps::TimeLimit;
 use crate::{Answer, Error, Offsets, Query, Range, Row, Rows, Store};
 
 /// A commit that the log has not confirmed yet. It goes on whether or not it is awaited.

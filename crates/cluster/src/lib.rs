@@ -24,12 +24,12 @@ mod lease;
 mod lease_renewal;
 mod load;
 mod member;
-mod moving_average;
 mod overlapping_retry;
 mod placement;
 mod placement_reset;
 mod plan;
 mod planner;
+mod windowed_mean;
 
 pub use crate::cluster_state::ClusterId;
 pub use crate::host::{Host, NODE_CAPACITY, Role, TaskReport, Term};

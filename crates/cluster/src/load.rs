@@ -11,8 +11,8 @@ use crate::TaskReport;
 use crate::constants::{
     TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR, UNLOADED_GRACE, WARMING_TIMEOUT,
 };
-use crate::moving_average::MovingAverage;
 use crate::placement::{Move, Placement, Slot};
+use crate::windowed_mean::WindowedMean;
 
 #[derive(Default)]
 pub(crate) struct LoadTracker {
@@ -29,7 +29,7 @@ struct SlotLoad {
     term: u64,
     /// [`TASK_LOAD`] for each task, and the rate of `work`. 0 while the slot is unused.
     load: f64,
-    work: MovingAverage,
+    work: WindowedMean,
     size: u64,
     /// Most of `load` is [`TASK_LOAD`], and not work.
     idle: bool,
@@ -121,8 +121,8 @@ impl LoadTracker {
 impl SlotLoad {
     fn new(now: Instant, slot: &Slot) -> Self {
         let work = match slot.load.checked_sub(TASK_LOAD) {
-            Some(per_s) => MovingAverage::starting_at(per_s as f64),
-            None => MovingAverage::default(),
+            Some(per_s) => WindowedMean::starting_at(per_s as f64),
+            None => WindowedMean::default(),
         };
         Self {
             term: slot.since,

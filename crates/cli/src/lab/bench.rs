@@ -12,7 +12,7 @@ use tidemark_peers::Peer;
 
 use super::bench_random_shapes;
 use super::progress::watch;
-use super::report::{ReportFiles, verdict};
+use super::report_files::{ReportFiles, verdict};
 
 /// No time in a scenario may be longer.
 const DAY_S: u64 = 86_400;

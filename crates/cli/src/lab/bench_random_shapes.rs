@@ -11,7 +11,7 @@ use tidemark_shapes::{Workload, draw};
 
 use super::bench::LocalArgs;
 use super::progress::narrated;
-use super::report::write;
+use super::report_files::write;
 
 #[derive(clap::Args)]
 pub struct Args {

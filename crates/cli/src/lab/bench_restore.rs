@@ -9,7 +9,7 @@ use tidemark_bench::Restore;
 use tidemark_peers::RESTORE_SETTINGS;
 
 use super::progress::narrated;
-use super::report::write;
+use super::report_files::write;
 
 /// Each of the three stores keeps one busy with writes, and one with reading the log.
 const THREADS: usize = 6;

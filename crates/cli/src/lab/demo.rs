@@ -6,7 +6,7 @@ use tidemark_bench::Scenario;
 
 use super::bench::LocalArgs;
 use super::progress::watch;
-use super::report::{ReportFiles, verdict};
+use super::report_files::{ReportFiles, verdict};
 
 #[derive(clap::Args)]
 pub struct Args {

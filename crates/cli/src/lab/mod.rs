@@ -10,7 +10,7 @@ pub mod demo;
 pub mod dev;
 mod log;
 mod progress;
-mod report;
+mod report_files;
 mod s3;
 
 use std::process::ExitCode;

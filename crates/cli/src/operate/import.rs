@@ -15,7 +15,7 @@ use tidemark_kafka::{Importer, Outcome, Progress, Source, Wanted};
 use tidemark_protocol::Name;
 use tokio::task::JoinSet;
 
-use super::timestamp_flags::TimestampArgs;
+use super::future_timestamp_flags::TimestampArgs;
 use crate::connect::{KafkaArgs, NodeArgs};
 use crate::console_io::Output;
 use crate::exit_code::Exit;

@@ -2,6 +2,8 @@
 
 mod drain;
 mod drop;
+#[cfg(any(feature = "kafka", feature = "lab"))]
+mod future_timestamp_flags;
 mod get;
 #[cfg(feature = "kafka")]
 mod import;
@@ -13,8 +15,6 @@ mod reset_placement;
 mod scan;
 mod status;
 mod stores;
-#[cfg(any(feature = "kafka", feature = "lab"))]
-mod timestamp_flags;
 mod token;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod verify;

@@ -8,7 +8,7 @@ use humantime::parse_duration;
 use serde_json::json;
 use tidemark_client::{Client, PartitionId, Prefix, Settings};
 
-use super::timestamp_flags::TimestampArgs;
+use super::future_timestamp_flags::TimestampArgs;
 use crate::connect::{Log, LogArgs, NodeArgs};
 use crate::console_io::{Output, waiting};
 

@@ -3,8 +3,8 @@
 use tidemark_protocol::{Ceiling, Offset, PartitionId, Settings, Timestamp};
 
 use super::verify::check_log;
+use crate::future_timestamps::TimeLimit;
 use crate::owner::read_log;
-use crate::timestamps::TimeLimit;
 use crate::{Changelog, Client, Error};
 
 impl Client {

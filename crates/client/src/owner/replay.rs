@@ -5,7 +5,7 @@ use tidemark_protocol::{Ceiling, Offset, PartitionId, Records, Segment, TARGET_M
 use super::Owner;
 use crate::client::Shared;
 use crate::constants::RETRIES;
-use crate::timestamps::TimeLimit;
+use crate::future_timestamps::TimeLimit;
 use crate::{Changelog, Error, Extent};
 
 /// Where a store at `applied` takes up its log, if that skips nothing.

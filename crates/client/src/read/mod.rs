@@ -1,6 +1,6 @@
 //! An owner's read, from its queries to their answers.
 //!
-//! The partition answers what it knows. `fetch` asks for the rest in one request, `hedge` picks the
+//! The partition answers what it knows. `round_trip` asks for the rest in one request, `hedge` picks the
 //! node, and `prefetch` keeps the answers that were asked for ahead of their reads.
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
@@ -8,16 +8,16 @@
 //! and repeating a slow read still gets its answers. So does a large read, which is the likeliest to
 //! be slow, and to name a key twice.
 
-mod fetch;
 mod hedge;
 mod prefetch;
+mod round_trip;
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
-pub(crate) use self::fetch::checked_page;
-use self::fetch::{Fetched, Found, fetch};
 pub(crate) use self::prefetch::{Prefetched, announce};
+pub(crate) use self::round_trip::checked_page;
+use self::round_trip::{Fetched, Found, fetch};
 use crate::cache::{Cause, Miss};
 use crate::constants::{LARGE_READ_QUERIES, PAGE_GROWTH};
 use crate::owner::{Owner, State};

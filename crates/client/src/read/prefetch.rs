@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use tidemark_env::Instant;
 use tidemark_protocol::Offset;
 
-use super::fetch::{Fetched, fetch};
+use super::round_trip::{Fetched, fetch};
 use super::{ReadAhead, learn};
 use crate::cache::Cause;
 use crate::constants::{MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY};

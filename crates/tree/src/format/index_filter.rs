@@ -7,7 +7,7 @@ use tidemark_protocol::KeyRange;
 use super::abbreviated_key;
 use super::block::PackedBlock;
 use super::checksum::{append_checksum, verify_checksum};
-use super::filter::{Filter, StoredFilter};
+use super::fuse_filter::{Filter, StoredFilter};
 use super::index::{BlockHandle, Index};
 use super::sst_meta::SstMeta;
 use crate::error::Problem;

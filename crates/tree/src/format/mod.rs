@@ -7,7 +7,7 @@ pub(crate) mod abbreviated_key;
 mod block;
 mod checksum;
 mod fence;
-mod filter;
+mod fuse_filter;
 mod hot_set;
 mod index;
 mod index_filter;

@@ -3,7 +3,7 @@ use tidemark_protocol::Prefix;
 
 use super::abbreviated_key;
 use super::block::{Block, BlockBuilder, Entry, MAX_TARGET_BYTES};
-use super::filter::StoredFilter;
+use super::fuse_filter::StoredFilter;
 use super::index::IndexBuilder;
 use super::index_filter::{FILE_FORMAT, IndexFilter, StoredIndexFilter};
 use super::sst_meta::{SstId, SstMeta};

@@ -8,12 +8,12 @@ use crate::constants::{LOAD_BUCKET, LOAD_WINDOW, SHORTEST_SPAN};
 
 /// Until the window is full, it is the mean so far.
 #[derive(Default)]
-pub(crate) struct MovingAverage {
+pub(crate) struct WindowedMean {
     /// Oldest first: a span of time, and the amount in it.
     buckets: VecDeque<(Duration, f64)>,
 }
 
-impl MovingAverage {
+impl WindowedMean {
     /// As if the rate had been `per_s` for a whole window.
     pub fn starting_at(per_s: f64) -> Self {
         Self { buckets: [(LOAD_WINDOW, per_s * LOAD_WINDOW.as_secs_f64())].into() }
@@ -51,14 +51,14 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn feed(average: &mut MovingAverage, seconds: u32, per_s: f64) -> f64 {
+    fn feed(average: &mut WindowedMean, seconds: u32, per_s: f64) -> f64 {
         (0..seconds).for_each(|_| average.add(SECOND, per_s));
         average.per_s().round()
     }
 
     #[test]
     fn it_is_right_from_the_first_second_and_forgets_a_burst_after_a_window() {
-        let mut average = MovingAverage::default();
+        let mut average = WindowedMean::default();
         assert_eq!(feed(&mut average, 1, 100.0), 100.0);
         assert_eq!(feed(&mut average, 99, 100.0), 100.0);
         assert_eq!(feed(&mut average, 1, 100.0 + 60e6), 100.0 + 1e6);
@@ -68,7 +68,7 @@ mod tests {
 
     #[test]
     fn a_starting_rate_gives_way_over_one_window() {
-        let mut average = MovingAverage::starting_at(100.0);
+        let mut average = WindowedMean::starting_at(100.0);
         assert_eq!(feed(&mut average, 30, 300.0), 200.0);
         assert_eq!(feed(&mut average, 30, 300.0), 300.0);
     }
