@@ -141,13 +141,14 @@ impl StoreCache {
     pub(crate) fn write(&mut self, row: Record<'_>) {
         match self.budget.fits(row.size_bytes()) {
             true => self.change(|index| index.write(row, self.budget.is_scarce())),
-            false => self.forget(row.key),
+            false => self.forget(&mut [row.key]),
         }
     }
 
-    /// Drops whatever covers `key`.
-    pub(crate) fn forget(&mut self, key: &[u8]) {
-        self.change(|index| index.forget(key));
+    /// Makes `keys` unknown, and whatever lies between two of them in one span.
+    pub(crate) fn forget(&mut self, keys: &mut [&[u8]]) {
+        keys.sort_unstable();
+        self.change(|index| (0..keys.len()).for_each(|first| index.forget(&keys[first..])));
     }
 
     /// Offers the present row of a key that is not known, or its absence.

@@ -244,6 +244,14 @@ impl Span {
         [below, above]
     }
 
+    /// What it has below the ascending `keys`, of which it contains the first, and what it has above
+    /// the last that it contains.
+    pub(super) fn around(&self, keys: &[&[u8]]) -> impl Iterator<Item = Self> + use<> {
+        let last = keys[keys.partition_point(|key| self.ends_above(key)) - 1];
+        let hole = KeyRange::between(keys[0], &[last, &[0]].concat());
+        self.without(&Self::new(&hole, [].iter())).into_iter().flatten()
+    }
+
     /// Whether `upper` starts where it ends.
     pub(super) fn borders_on(&self, upper: &Self) -> bool {
         self.end.as_ref() == Some(&upper.start)

@@ -231,19 +231,21 @@ impl StoreIndex {
         }
     }
 
-    /// Drops each entry that covers `key`.
-    pub(super) fn forget(&mut self, key: &[u8]) {
-        let hash = self.hash(key);
+    /// Makes the first of `keys` unknown. They are ascending, and a span that has the first loses
+    /// all that it has of them, so that it is copied once. Its sides stay: one may be a long stretch
+    /// of deletes at a queue's head, which is costly to learn again.
+    pub(super) fn forget(&mut self, keys: &[&[u8]]) {
+        let (key, hash) = (keys[0], self.hash(keys[0]));
         if let Ok(entry) = self.rows.find_entry(widen(hash), |entry| entry.is_of(hash, key)) {
             self.size_bytes -= entry.remove().0.size_bytes();
         }
         if let Some(bucket) = self.bucket_of(self.prefix.of(key))
             && self.by_prefix.get_bucket(bucket).is_some_and(|span| span.contains(key))
         {
-            self.take_hashed(bucket);
+            self.take_hashed(bucket).around(keys).for_each(|side| self.insert_span(side));
         }
         if let Some(start) = ordered_at(&mut self.ordered, key).map(|span| span.start.clone()) {
-            self.take_ordered(&start);
+            self.take_ordered(&start).around(keys).for_each(|side| self.put_ordered(side));
         }
     }
 

@@ -65,7 +65,7 @@ impl Partition {
 
     /// Discards the open transaction. What its keys were before is not kept, so it is read again.
     pub(crate) fn abort(&mut self) {
-        self.overlay.abort(|key| self.cache.forget(key));
+        self.overlay.abort(|mut keys| self.cache.forget(&mut keys));
     }
 
     /// Takes in the committed records up to `end`, read back from the log.

@@ -180,13 +180,15 @@ impl Overlay {
     }
 
     /// Forgets the open transaction. `undone` sees each key that it wrote.
-    pub(crate) fn abort(&mut self, mut undone: impl FnMut(&[u8])) {
+    pub(crate) fn abort(&mut self, undone: impl FnOnce(Vec<&[u8]>)) {
         self.seal();
         let settled = self.undo.batch.wrapping_sub(self.batches.first) as usize;
-        for record in self.batches.sealed.range(settled..).flat_map(Records::iter) {
-            self.index.remove(record.key, &self.batches);
-            undone(record.key);
+        let records = self.batches.sealed.range(settled..).flat_map(Records::iter);
+        let keys: Vec<_> = records.map(|record| record.key).collect();
+        for key in &keys {
+            self.index.remove(key, &self.batches);
         }
+        undone(keys);
         self.batches.sealed.truncate(settled);
         for slot in self.undo.hidden.drain(..) {
             self.index.insert(self.batches.key(slot), slot, &self.batches);
