@@ -101,7 +101,7 @@ impl World {
     fn client(&self, credentials: &Credentials) -> Client {
         let (seeds, credentials) = (self.cluster.node_addresses(), credentials.clone());
         let seeds = seeds.iter().map(ToString::to_string);
-        Client::new(Config { credentials, timeout: TIMEOUT, ..Config::new(seeds) })
+        Client::new(Config { credentials, timeout: TIMEOUT, cache_bytes: 0, ..Config::new(seeds) })
     }
 
     /// Opens task 0 of `job`, which has the store `rows`.

@@ -173,3 +173,25 @@ async fn dropping_a_store_fences_its_owner_and_the_next_one_replays_the_log() {
     let mut task = world.open(&client, &[StoreSpec::new("store")]).await;
     assert_eq!(task.get(STORE, b"key").await, Ok(Some("value".into())));
 }
+
+#[tokio::test]
+async fn an_owner_that_reads_from_its_cache_after_a_drop_is_fenced_when_it_next_writes() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    let mut task = world.open(&client, &[StoreSpec::new("store")]).await;
+    task.put(STORE, b"key", b"value", NOW).unwrap();
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+    client.drop_store(&partition("store")).await.unwrap();
+    assert_eq!(task.get(STORE, b"key").await, Ok(Some("value".into())));
+    task.put(STORE, b"key", b"later", NOW).unwrap();
+    let saved = async {
+        task.commit(2).await?;
+        task.flush().await
+    };
+    assert!(matches!(saved.await, Err(Error::Fenced(_))));
+    assert!(matches!(task.get(STORE, b"key").await, Err(Error::Fenced(_))));
+    assert_invalid(reader(&client, "store", Offset::ZERO).get(b"key").await);
+    let mut task = world.open(&client, &[StoreSpec::new("store")]).await;
+    assert_eq!(task.get(STORE, b"key").await, Ok(Some("later".into())));
+}

@@ -15,7 +15,8 @@ async fn open(world: &World, config: Config) -> Task {
     let log = LogClient::new([world.cluster.logs[0].address().to_string()]).with_timeout(TIMEOUT);
     let stores =
         [StoreSpec::new("seen").retention(Duration::from_secs(600)), StoreSpec::new("cards")];
-    Client::new(config)
+    // With a cache, a task that opens an empty store never reads from a node.
+    Client::new(Config { cache_bytes: 0, ..config })
         .open(TaskId::new("fraud", 0).unwrap(), Arc::new(log), &stores)
         .await
         .unwrap()
