@@ -150,3 +150,17 @@ The rest of the time went to what followed. `cold-cache --scale 0.1`, on new see
 The last two changes were not measured apart. Single seconds still pass 10 ms, with no fault too. It has not
 run at full scale. **Later** it did, with 2,400 tasks. It kept to its GETs and
 [missed the target on latency](../docs/performance.md#failures).
+
+## Fewer hedges
+
+**Not kept.** Without a disk, two or three of every four GETs for misses are hedges. [A patch](alternatives/earned-hedges.patch) has each first GET pay for
+half a hedge, and keeps the burst for failovers. `tidemark bench shapes --seed 1 --only 0,1,2,3,6,7 --parallel 6 --scale 0.5 --seconds 30 --no-disk` ran with both
+builds on each of two machines, in opposite orders. Only draws 3 and 6 missed often enough to spend the burst.
+
+| draw | hedges for a GET | with the patch | cold p99, ms | with the patch | warm p99, ms | with the patch |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 2.0, 2.0 | 0.9, 1.1 | 191, 205 | 375, 352 | 57, 80 | 162, 148 |
+| 6 | 2.0, 1.7 | 1.1, 0.9 | 877, 1,892 | 1,163, 1,286 | 133, 13 | 178, 224 |
+
+A task's later reads wait for its cold one, so warm reads pay too. Hedges already have at most a quarter of the GET budget. The patch is worth
+trying again once a warm read no longer waits.

@@ -16,7 +16,7 @@ These were reasoned about. Only the chosen one was built.
 | --- | --- | --- |
 | Where is a range found? | Three indexes. A key may be in all three, and a write goes to each that is not empty. | One B-tree, which is simpler, but a get would take several misses of the processor's cache in place of two. |
 | When does a write reach it? | At once. | As it leaves the tail. Then each read has to merge the overlay in, which is the third cliff. |
-| What does an abort do? | It forgets the ranges that it wrote to. | An undo log costs each write a copy of the old row. And a range that was learned during the transaction has no old rows to go back to, so it would need the forgetting too. |
+| What does an abort do? | In each span it forgets from the first key that it wrote to the last. | An undo log costs each write a copy of the old row. And a range that was learned during the transaction has no old rows to go back to, so it would need the forgetting too. |
 | What is evicted? | What has earned the least for its size: a hit earns 1 KiB and the bytes returned, and a pass of the hand costs the size. | Plain CLOCK or LRU, under which one hot key keeps 16 KiB of cold neighbours. |
 | How does a time series stay small? | When memory is scarce, an append that finds its span full drops the lowest rows that no read has reached. | Keeping as many rows as the first read's limit, which is wrong for a window with no limit. |
 
@@ -46,6 +46,29 @@ There are three rules, each for one kind of read.
 **What it costs `peak`,** whose reads the first cache was made for. Both builds ran at once on one machine of 8 cores, with
 `tidemark bench peak --scale 0.05 --cache-on-tmpfs`, and without link-time optimization. On two machines it gave 4% and 3% fewer payments a
 core-second. The workers took 5% more CPU, and 1.67 reads a payment reached a node, against 1.65.
+
+## On the known cliffs
+
+`tidemark bench shapes --workload NAME --scale 0.5 --seconds 15 --parallel 2 --cache-on-tmpfs`, at `1a64c7f` and `3494b14`. Each figure is one run, on
+a machine of 8 cores, in records a core-second.
+
+| workload | before | after | with `--no-disk`, before | after |
+| --- | --- | --- | --- | --- |
+| `queue-head` | 292, and held 25% of its rate | 15,584 | collapsed | steady |
+| `latest-rows` | 9,708 | 22,731 | steady | **warm p99 of 17 ms;** steady in a second run |
+| `delete-sweep` | 1,419 | 19,333 | collapsed | steady |
+| `across-entities` | 13,527 | 26,312 | unsteady | steady |
+| `long-queue` | 154, and held 15% | 10,618, with a p99 of 15 ms at the nodes | collapsed | holds its rate; cold p99 of 614 ms |
+| `large-values` | 5,999 | **4,762** | steady | steady |
+| `large-overwrites` | 404, collapsed | 448, collapsed | not run | not run |
+
+## What the workloads corrected
+
+- **No entry could take over an eighth of the cache,** which shut a third of `large-values`' hot documents out of its workers' 4 MB. The CLOCK already
+  charges by size, so the bound is now a half. In one run of each: 6,018 records a core-second with the first cache, 5,122 with an eighth and 5,767 with a half.
+- **An abort forgot whole spans,** and so the long stretch of deletes before a queue's head. Now it keeps their sides. On a queue that aborts one commit in 50,
+  both builds at once: 33,724 and 39,078 records a core-second; at one in 500, 38,664 and 37,225. It was suspected of a draw's p99 of 594 ms,
+  but that did not come again with either build.
 
 ## What it does not do
 

@@ -21,6 +21,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [read-ahead](read-ahead.patch) | `b49c2e0` | Has the benchmark's job send its next batch's reads before it processes the one at hand. | [A better median, the same p99, and a third more of the worker's CPU](../stalls.md#reading-ahead). |
 | [bounded-line](bounded-line.patch) | `7b6e20f` | Turns large reads away sooner on a cold node. | [It saved no memory](../memory.md#the-line-for-a-turn). |
 | [proven-heir](proven-heir.patch) | `f57151d` | Has the floor wait only for an heir that has just answered quickly. | [No slot moved to a slow node](../move-target.md#the-options). |
+| [earned-hedges](earned-hedges.patch) | `eea3e77` | Has each GET pay for half a hedge, so that most GETs are not hedges. | [Reads that miss took up to twice as long](../cold-cache.md#fewer-hedges). |
 
 ## Programs
 

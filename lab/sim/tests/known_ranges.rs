@@ -211,7 +211,31 @@ fn expand(command: &str, index: u64) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn a_task_answers_what_it_knows_by_itself() {
-    for script in SCRIPTS.split("\ncase ").skip(1) {
+    run_scripts(SCRIPTS).await;
+}
+
+/// Not among the shared scripts, since Kafka Streams closes a task after any abort.
+#[tokio::test(start_paused = true)]
+async fn an_abort_leaves_the_deletes_before_a_queues_head_known() {
+    let script = "
+case abort
+for 0 2000: put {i}
+reopen
+range - -
+for 0 150: range - - limit 10 delete; commit
+waits 1
+range - - limit 10 delete
+abort
+range - 001500
+range 001510 -
+waits 0
+range - - limit 30
+waits 1";
+    run_scripts(script).await;
+}
+
+async fn run_scripts(scripts: &str) {
+    for script in scripts.split("\ncase ").skip(1) {
         let mut lines = script.lines().filter(|line| !line.is_empty());
         let mut case = Case::start(lines.next().unwrap()).await;
         for line in lines {
