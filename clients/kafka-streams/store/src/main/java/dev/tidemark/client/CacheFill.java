@@ -1,114 +1,141 @@
 package dev.tidemark.client;
 
-import static dev.tidemark.client.Constants.FILL_PAGE_ROWS;
+import static dev.tidemark.client.Constants.MAX_QUICK_ROWS;
+import static dev.tidemark.client.Constants.MAX_READ_AHEAD_BYTES;
+import static dev.tidemark.client.Constants.MAX_READ_AHEAD_ROWS;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Wire.Answer;
 import dev.tidemark.client.Wire.StoreRead;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
-/** One request to fill some cached ranges. All but {@link #await} need the partition's lock. */
+/** One request for keys and ranges that are not known. It needs the partition's lock. */
 final class CacheFill {
+  private record Scan(Range range, boolean reverse, int limit, Prefix prefix) {}
 
-  /**
-   * The part of a range to fetch. The cached part starts at {@code upTo}, or is empty if that is
-   * null.
-   */
-  private record Gap(CachedRange span, byte[] from, byte[] upTo) {
-    Range range() {
-      return new Range(from, upTo != null ? upTo : Range.beyond(span.key, span.length));
+  private final Partition owner;
+  private final KnownRanges cache;
+  private final boolean isPrefetch;
+  private final List<byte[]> keys = new ArrayList<>();
+  private final List<Scan> scans = new ArrayList<>();
+
+  /** The answer for the first key, once there is one. It has no value if the key is absent. */
+  Row firstRow;
+
+  /** The answer for the first range, once there is one. */
+  Slice firstPage;
+
+  CacheFill(Partition owner, boolean isPrefetch) {
+    this.owner = owner;
+    this.isPrefetch = isPrefetch;
+    cache = owner.cache;
+  }
+
+  void addKey(byte[] key) {
+    keys.add(key);
+  }
+
+  /** {@code prefix} is null unless it has all of {@code range}. */
+  void addRange(Range range, boolean reverse, int limit, Prefix prefix) {
+    scans.add(new Scan(range, reverse, limit, prefix));
+  }
+
+  /** Asks for the gap that a scan starts in, and a little more, so that the next read is known. */
+  void addGap(Range range, boolean reverse, int limit, Prefix prefix) {
+    var spans = cache.spansFor(prefix);
+    var gap = spans.gap(range, reverse);
+    var lower = spans.endingAt(gap.start());
+    var upper = spans.startingAt(gap.end());
+    int rowsAbove = lower == null ? 0 : lower.rowsAbove;
+    int rowsBelow = upper == null ? 0 : upper.rowsBelow;
+    addRange(gap, reverse, limit + (reverse ? rowsBelow : rowsAbove), prefix);
+    // Where time follows the key, a read's end keeps rising, and beyond it lie only the owner's
+    // next
+    // writes. With no prefix, only an end that has been seen to move is worth a second range.
+    if (gap.endsAt(range.end()) && upper == null && (prefix != null || lower != null)) {
+      var beyond = new Range(range.end(), prefix == null ? null : prefix.end());
+      if (!beyond.isEmpty()) {
+        addRange(beyond, false, rowsAbove + 1, prefix);
+      }
     }
   }
 
-  private final List<CachedRange> keys = new ArrayList<>();
-  private final List<Gap> gaps = new ArrayList<>();
-  private final CompletableFuture<Void> done = new CompletableFuture<>();
-
-  /** Set on a prefetch, once it has been sent. */
-  volatile HedgedRead hedge;
-
-  void add(CachedRange span, byte[] from) {
-    if (span.single) {
-      keys.add(span);
-    } else {
-      gaps.add(new Gap(span, span.isSecondary ? span.key : from, span.knownFrom));
-    }
-  }
-
-  int size() {
-    return keys.size() + gaps.size();
+  Lane lane() {
+    return scans.stream().anyMatch(scan -> scan.limit > MAX_QUICK_ROWS) ? Lane.BULK : Lane.QUICK;
   }
 
   StoreRead.Builder toWire() {
     var read = StoreRead.newBuilder();
-    keys.forEach(span -> read.addKeys(UnsafeByteOperations.unsafeWrap(span.key)));
-    gaps.forEach(gap -> read.addRanges(gap.range().toWire(true, FILL_PAGE_ROWS)));
+    keys.forEach(key -> read.addKeys(UnsafeByteOperations.unsafeWrap(key)));
+    scans.forEach(scan -> read.addRanges(scan.range.toWire(scan.reverse, scan.limit)));
     return read;
   }
 
-  /** Caches an answer that is at or above the floor. It may cover only the first ranges. */
-  void learn(Overlay overlay, Answer answer) {
-    int results = answer.getLookupsCount() + answer.getPagesCount();
+  /** Caches an answer that is at or above the floor. It may cover only the first results. */
+  CacheFill learn(Answer answer) {
     if (answer.getLookupsCount() > keys.size()
-        || answer.getPagesCount() > gaps.size()
-        || results == 0) {
+        || answer.getPagesCount() > scans.size()
+        || answer.getLookupsCount() + answer.getPagesCount() == 0) {
       throw Failure.malformed("it does not answer what was asked");
     }
     for (int at = 0; at < answer.getLookupsCount(); at++) {
-      var lookup = answer.getLookups(at);
-      var span = overlay.span(keys.get(at), false);
-      var rows = new Row[lookup.hasValue() ? 1 : 0];
-      if (lookup.hasValue()) {
-        rows[0] = new Row(span.key, lookup.getValue().toByteArray(), lookup.getWrittenMs(), 0);
-      }
-      overlay.learn(span, CachedRange.EVERYTHING, rows);
+      var row = learn(keys.get(at), answer.getLookups(at));
+      firstRow = at == 0 ? row : firstRow;
     }
     for (int at = 0; at < answer.getPagesCount(); at++) {
-      var gap = gaps.get(at);
-      var span = overlay.span(gap.span, gap.span.isSecondary);
-      var page = answer.getPages(at);
-      if (span.isSecondary) {
-        copy(overlay, span, gap.range(), page);
-      } else if (gap.upTo == null || span.covers(gap.upTo)) {
-        // Otherwise the range was evicted meanwhile, and the page would leave a hole.
-        var rows = gap.range().rows(page, true);
-        overlay.learn(span, page.getMore() ? rows[0].key : gap.from, rows);
+      var page = learn(scans.get(at), answer.getPages(at));
+      firstPage = at == 0 ? page : firstPage;
+    }
+    owner.report();
+    return this;
+  }
+
+  private Row learn(byte[] key, Wire.Lookup lookup) {
+    // The owner may have written the key since it asked.
+    var row = owner.overlay.get(key);
+    if (row == null) {
+      var value = lookup.hasValue() ? lookup.getValue().toByteArray() : null;
+      row = new Row(key, value, lookup.getWrittenMs(), 0);
+    }
+    cache.learn(row, isPrefetch);
+    return row;
+  }
+
+  private Slice learn(Scan scan, Wire.Page page) {
+    var stored = scan.range.slice(page, scan.reverse);
+    var present = owner.overlay.layOver(stored);
+    var kept = shorten(present, owner.client.memory.pageRoomBytes());
+    var spans = cache.learn(kept, scan.prefix, isPrefetch);
+    if (scan.range.rest(kept.range(), scan.reverse) != null) {
+      noteCut(spans, kept, stored.rows());
+    }
+    return present;
+  }
+
+  /** Its first rows, up to the one that exceeds {@code roomBytes}. */
+  private static Slice shorten(Slice page, long roomBytes) {
+    for (int count = 1; count < page.rows().size(); count++) {
+      roomBytes -= page.rows().get(count - 1).sizeBytes();
+      if (roomBytes < 0) {
+        return page.first(count);
       }
     }
+    return page;
   }
 
-  private static void copy(Overlay overlay, CachedRange span, Range range, Wire.Page page) {
-    span.tooLong = page.getMore();
-    if (!span.tooLong) {
-      var rows = overlay.layOver(range, range.rows(page, true));
-      overlay.learn(span, CachedRange.EVERYTHING, rows.toArray(Row[]::new));
+  /** A read that runs off {@code kept} will ask for twice as many more rows as the node sent. */
+  private static void noteCut(SpanIndex spans, Slice kept, List<Row> sent) {
+    long sentBytes = 1 + sent.stream().mapToLong(row -> row.key.length + row.value.length).sum();
+    long fitting = Math.max(1, MAX_READ_AHEAD_BYTES * sent.size() / sentBytes);
+    int rows = (int) Math.min(Math.min(2 * sent.size(), MAX_READ_AHEAD_ROWS), fitting);
+    var range = kept.range();
+    var span = kept.reverse() ? spans.startingAt(range.start()) : spans.endingAt(range.end());
+    if (span != null && kept.reverse()) {
+      span.rowsBelow = rows;
+    } else if (span != null) {
+      span.rowsAbove = rows;
     }
-  }
-
-  /** Lets another prefetch ask for the ranges. This one's answer is still cached if it arrives. */
-  void finish() {
-    if (!done.isDone()) {
-      keys.forEach(span -> span.fetch = null);
-      gaps.forEach(gap -> gap.span.fetch = null);
-      done.complete(null);
-    }
-  }
-
-  /**
-   * Waits for a prefetch, unless its node is silent or slow. Returns whether to abandon it, which
-   * helps only if the node is silent.
-   */
-  boolean await() {
-    var sent = hedge;
-    if (sent == null) {
-      return false;
-    }
-    if (sent.isOverdue()) {
-      return sent.isOnWrongNode();
-    }
-    CallError.await(done, Constants.REFRESH_EVERY_NANOS);
-    return false;
   }
 }

@@ -75,47 +75,59 @@ final class Constants {
   /** The largest of those requests. */
   static final int MAX_PREFETCH_KEYS = 256;
 
-  /**
-   * The rows that one request reads of a cached range. It reads backwards from the newest, so that
-   * a truncated page can still be cached.
-   */
-  static final int FILL_PAGE_ROWS = 1024;
+  /** The first page of a range within a prefix, which is usually read to its end. */
+  static final int PREFIX_PAGE_ROWS = 1024;
 
-  /** A scan's first page is small, since many scans stop early. Later ones grow. */
+  /** Any other scan's first page is small, since many scans stop early. */
   static final int FIRST_SCAN_ROWS = 64;
 
-  /**
-   * Read-ahead starts after this many monotonic misses. Random keys do that once in 181,440 times.
-   */
-  static final int READ_AHEAD_AFTER_MISSES = 8;
+  /** Each further page of a scan is this many times as long. */
+  static final int PAGE_GROWTH = 4;
 
-  /** The first page that is read ahead. */
-  static final int FIRST_READ_AHEAD_ROWS = 256;
+  /** The longest of those pages. */
+  static final int MAX_PAGE_ROWS = 4096;
 
   /** A partition's rows are counted up to this many, and estimated beyond. */
   static final int SAMPLED_ROWS = 4096;
 
-  // Caches
+  // Read-ahead
+
+  /** Misses are sequential after this many steps one way. Random keys do that twice in 13!. */
+  static final int SEQUENTIAL_MISSES = 12;
+
+  /** Read-ahead doubles from this many rows. */
+  static final int FIRST_READ_AHEAD_ROWS = 16;
+
+  /** The most rows that are read ahead. */
+  static final int MAX_READ_AHEAD_ROWS = 2048;
+
+  /** The most keys and values that are read ahead of a page that its limit cut. */
+  static final long MAX_READ_AHEAD_BYTES = 128 << 10;
+
+  // Known ranges
 
   /**
-   * CLOCK eviction advances every partition by 1/512 of its ranges a step, to approximate one
-   * clock.
+   * A span is split above this size. A write may shift all its rows, and they are evicted together.
    */
-  static final int EVICTION_STEPS = 512;
+  static final long MAX_SPAN_BYTES = 16 << 10;
 
-  /** A cached range stops growing backwards at 1/32 of the worker's memory. */
-  static final int RANGE_SHARE = 32;
+  /** Fewer rows than this are searched without abbreviated keys. */
+  static final int MIN_ABBREVIATED_ROWS = 8;
 
-  /** A partition's page cache takes at most 1/8 of the worker's memory. */
-  static final int PAGES_SHARE = 8;
+  /** No page takes more than 1/4 of the worker's memory. */
+  static final int LARGEST_PAGE_SHARE = 4;
 
-  /** The largest page that is read. One that writes have grown to twice this is dropped. */
-  static final int MAX_PAGE_ROWS = 4096;
+  /** A full cache takes no more than this of one page, so that a long scan does not empty it. */
+  static final long MAX_ADMITTED_PAGE_BYTES = 2 * MAX_READ_AHEAD_BYTES;
 
-  /**
-   * Pages kept beyond that share: a scan's page, the one before it, and two that were read ahead.
-   */
-  static final int MIN_PAGES = 4;
+  /** What a round trip saved is worth, in bytes kept for one pass of the CLOCK's hand. */
+  static final int HIT_CREDIT_BYTES = 1 << 10;
+
+  /** An entry that is no longer read stays for at most this many passes. */
+  static final int MAX_CREDIT_PASSES = 8;
+
+  /** Each step moves every partition's hand by 1/512 of a pass, to approximate one clock. */
+  static final int EVICTION_STEPS = 512 * MAX_CREDIT_PASSES;
 
   private Constants() {}
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.EVICTION_STEPS;
+import static dev.tidemark.client.Constants.LARGEST_PAGE_SHARE;
+import static dev.tidemark.client.Constants.MAX_ADMITTED_PAGE_BYTES;
 
 import java.time.Duration;
 import java.util.List;
@@ -9,12 +11,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** One worker's memory budget. Tails may take half of it, and caches have the rest. */
+/**
+ * One worker's memory budget. Caches have what tails and open transactions leave of it, and at
+ * least half.
+ */
 public final class MemoryBudget {
 
   private final long budgetBytes;
   private final List<Partition> partitions = new CopyOnWriteArrayList<>();
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong cacheBytes = new AtomicLong();
   private final AtomicLong tailBytes = new AtomicLong();
   private final ReentrantLock evicting = new ReentrantLock();
 
@@ -64,8 +70,21 @@ public final class MemoryBudget {
     wake();
   }
 
-  void addBytes(long bytes) {
+  /** {@code cached} is the part of {@code bytes} that can be evicted. */
+  void addBytes(long bytes, long cached) {
     usedBytes.addAndGet(bytes);
+    cacheBytes.addAndGet(cached);
+  }
+
+  /** What caches may still take. Negative if they must evict. */
+  private long freeBytes() {
+    return Math.max(budgetBytes - usedBytes.get(), budgetBytes / 2 - cacheBytes.get());
+  }
+
+  /** How much of one page to cache. */
+  long pageRoomBytes() {
+    return Math.min(
+        Math.max(freeBytes(), MAX_ADMITTED_PAGE_BYTES), budgetBytes / LARGEST_PAGE_SHARE);
   }
 
   void addTailBytes(long bytes) {
@@ -90,10 +109,10 @@ public final class MemoryBudget {
           .forEach(Partition::flushUnlessPending);
     }
     wake();
-    if (usedBytes.get() > budgetBytes && evicting.tryLock()) {
+    if (freeBytes() < 0 && evicting.tryLock()) {
       try {
-        // Two turns of the clock, since the first may only clear reference bits.
-        for (int step = 0; step < 2 * EVICTION_STEPS && usedBytes.get() > budgetBytes; step++) {
+        // The first round of steps may only use up credit.
+        for (int step = 0; step < 2 * EVICTION_STEPS && freeBytes() < 0; step++) {
           partitions.forEach(partition -> partition.evict(EVICTION_STEPS));
         }
       } finally {

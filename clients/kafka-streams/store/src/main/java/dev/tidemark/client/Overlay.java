@@ -1,89 +1,73 @@
 package dev.tidemark.client;
 
-import java.util.ArrayDeque;
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 
 /**
- * The rows that an owner has in memory: its own writes above the floor, which are pinned, and its
- * cache, which is evictable. Both are in the same {@link CachedRange}s, so a write that becomes
- * durable stays cached. No I/O.
+ * The newest of the owner's writes above the floor, deletes included. A node may lack them, so they
+ * are laid over each of its answers. No I/O.
  */
 final class Overlay {
-  /** The ranges that one transaction wrote, and the bytes that it pinned. */
-  record Sealed(long transaction, List<CachedRange> spans, long pinnedBytes) {}
+  /** The groups that one transaction wrote, and the bytes that it pinned. */
+  record Sealed(long transaction, List<Group> groups, long pinnedBytes) {}
+
+  /** The writes that share one prefix. In a store without prefixes, one key's. */
+  static final class Group extends Prefix {
+    /** This object, its array, and its entries in the map and in a transaction's list. */
+    private static final int OVERHEAD_BYTES = 144;
+
+    private final SortedRows rows = new SortedRows();
+
+    /** The last transaction that wrote here. */
+    private long transaction;
+
+    /** The transactions up to this one have been removed from it. */
+    private long released;
+
+    private Group(Prefix prefix) {
+      super(prefix);
+    }
+
+    private long sizeBytes() {
+      return rows.count() == 0 ? 0 : OVERHEAD_BYTES + rows.sizeBytes();
+    }
+  }
 
   private final boolean escaped;
   private final long retentionMs;
-  private final Map<Prefix, CachedRange> spans = new HashMap<>();
+  private final Map<Prefix, Group> groups = new HashMap<>();
 
-  /** The ranges that are a {@link CachedRange#isSecondary}. */
-  private final Map<Prefix, CachedRange> secondaries = new HashMap<>();
+  /** The same groups, sorted. Null until a range that crosses prefixes needs it. */
+  private TreeSet<Prefix> sorted;
 
-  /** A bitmap of the prefix lengths that those have had. */
-  private long secondaryLengths;
-
-  /** Every range, in CLOCK order. */
-  private final ArrayDeque<CachedRange> clock = new ArrayDeque<>();
-
-  /** The ranges with writes above the floor, sorted. Null until a scan needs it. */
-  private TreeSet<Prefix> written;
-
-  private List<CachedRange> open = new ArrayList<>();
+  private List<Group> open = new ArrayList<>();
   private long openBytes;
   private long transaction = 1;
-
-  /** Transactions up to this are below the floor. */
-  private long durable;
-
-  final PageCache pages;
-  long time;
   private long sizeBytes;
+  long time;
 
-  Overlay(Wire.Settings settings, long time, PageCache pages) {
+  Overlay(Wire.Settings settings, long time) {
     escaped = settings.getEscapedPrefix();
     retentionMs = settings.getRetentionMs();
     this.time = time;
-    this.pages = pages;
   }
 
   long sizeBytes() {
-    return sizeBytes + pages.sizeBytes;
+    return sizeBytes;
   }
 
   Prefix prefix(byte[] key) {
     return escaped ? Prefix.escaped(key) : new Prefix(key, key.length);
   }
 
+  /** Whether {@code prefix} is a whole key. */
   boolean isSingle(Prefix prefix) {
     return !escaped || !prefix.isClosed();
-  }
-
-  /** The cached range of {@code prefix}, or null. */
-  CachedRange find(Prefix prefix) {
-    return spans.get(prefix);
-  }
-
-  /** The cached range of {@code prefix}, created if absent. It keeps the prefix's array. */
-  CachedRange span(Prefix prefix, boolean isSecondary) {
-    var map = isSecondary ? secondaries : spans;
-    var span = map.get(prefix);
-    if (span == null) {
-      span = new CachedRange(prefix, !isSecondary && isSingle(prefix), isSecondary);
-      map.put(span, span);
-      secondaryLengths |= isSecondary ? 1L << prefix.length : 0;
-      clock.add(span);
-      sizeBytes += span.sizeBytes;
-    }
-    return span;
-  }
-
-  static boolean canCopy(byte[] prefix) {
-    return prefix.length > 0 && prefix.length < Long.SIZE;
   }
 
   /** Rows written up to this stream time are gone. */
@@ -92,46 +76,34 @@ final class Overlay {
     return retentionMs <= 0 ? -1 : time - retentionMs;
   }
 
-  void put(byte[] key, byte[] value, long timestamp) {
-    time = Math.max(time, timestamp);
-    var span = span(prefix(key), false);
-    long before = span.sizeBytes;
-    var row = new Row(span.single ? span.key : key, value, time, transaction);
-    span.put(row);
-    sizeBytes += span.sizeBytes - before;
-    boolean wasDurable = span.transaction <= durable;
-    openBytes +=
-        wasDurable
-            ? CachedRange.OVERHEAD_BYTES + row.sizeBytes()
-            : Math.max(0, span.sizeBytes - before);
-    if (wasDurable && written != null) {
-      written.add(span);
-    }
-    if (span.transaction != transaction) {
-      span.transaction = transaction;
-      open.add(span);
-    }
-    updateSecondaries(row);
-    pages.put(row);
+  /** Null if {@code key} has not been written above the floor. */
+  Row get(byte[] key) {
+    var group = groups.get(prefix(key));
+    return group == null ? null : group.rows.get(key);
   }
 
-  private void updateSecondaries(Row row) {
-    for (long left = secondaryLengths; left != 0; left &= left - 1) {
-      int length = Long.numberOfTrailingZeros(left);
-      var isSecondary =
-          length > row.key.length ? null : secondaries.get(new Prefix(row.key, length));
-      if (isSecondary != null && isSecondary.knownFrom != null) {
-        sizeBytes -= isSecondary.sizeBytes;
-        isSecondary.put(row);
-        sizeBytes += isSecondary.sizeBytes;
+  /** Adds a write to the open transaction, and returns its row. */
+  Row put(byte[] key, byte[] value, long timestamp) {
+    time = Math.max(time, timestamp);
+    var prefix = prefix(key);
+    var group = groups.get(prefix);
+    if (group == null) {
+      group = new Group(prefix);
+      groups.put(group, group);
+      if (sorted != null) {
+        sorted.add(group);
       }
     }
-  }
-
-  void learn(CachedRange span, byte[] from, Row[] stored) {
-    sizeBytes -= span.sizeBytes;
-    span.learn(from, stored);
-    sizeBytes += span.sizeBytes;
+    long before = group.sizeBytes();
+    var row = new Row(isSingle(prefix) ? group.key : key, value, time, transaction);
+    group.rows.put(row);
+    sizeBytes += group.sizeBytes() - before;
+    openBytes += Math.max(0, group.sizeBytes() - before);
+    if (group.transaction != transaction) {
+      group.transaction = transaction;
+      open.add(group);
+    }
+    return row;
   }
 
   /** Ends the open transaction. */
@@ -144,94 +116,86 @@ final class Overlay {
 
   /** The floor has passed {@code sealed}, and all transactions up to {@code last}. */
   void release(Sealed sealed, long last) {
-    durable = last;
-    for (var span : sealed.spans) {
-      if (span.evicted) {
-        continue;
-      }
-      if (span.transaction <= durable && written != null) {
-        written.remove(span);
-      }
-      // A hot range is in many transactions, and is pruned once for all that are released together.
-      if (!span.single && span.pruned < durable) {
-        prune(span);
-      }
-    }
-  }
-
-  private void prune(CachedRange span) {
-    sizeBytes -= span.sizeBytes;
-    span.prune(durable, expired());
-    sizeBytes += span.sizeBytes;
-  }
-
-  /**
-   * CLOCK eviction: visits 1/{@code share} of the ranges, and evicts those not read since the last
-   * visit.
-   */
-  void evict(int share) {
-    pages.evict(share, !open.isEmpty());
-    for (int count = Math.min(clock.size() / share + 1, clock.size()); count > 0; count--) {
-      var span = clock.remove();
-      boolean stays = span.referenced || span.fetch != null;
-      span.referenced = false;
-      if (!stays && span.transaction <= durable) {
-        (span.isSecondary ? secondaries : spans).remove(span);
-        span.evicted = true;
-        sizeBytes -= span.sizeBytes;
-        if (written != null && !span.isSecondary) {
-          written.remove(span);
+    for (var group : sealed.groups) {
+      // A hot group is in many transactions, and is visited once for all that are released
+      // together.
+      if (group.released < last && group.rows.count() > 0) {
+        group.released = last;
+        sizeBytes -= group.sizeBytes();
+        group.rows.removeIf(row -> row.transaction <= last);
+        sizeBytes += group.sizeBytes();
+        if (group.rows.count() == 0) {
+          groups.remove(group);
+          if (sorted != null) {
+            sorted.remove(group);
+          }
         }
-        continue;
       }
-      if (!stays && !span.single && span.knownFrom != null) {
-        shrink(span);
-      }
-      clock.add(span);
-    }
-  }
-
-  /** A range that is written continuously never becomes durable as a whole. */
-  private void shrink(CachedRange span) {
-    span.shrinking = span.erased > durable;
-    if (!span.shrinking) {
-      span.knownFrom = null;
-      prune(span);
     }
   }
 
   /**
-   * Applies the owner's writes to the rows that a node returned for {@code range} at or above the
-   * floor.
+   * Applies the owner's writes to what a node returned at or above the floor. The result has no
+   * deletes. It ends sooner than {@code stored} if the writes alone fill a page.
    */
-  List<Row> layOver(Range range, Row[] stored) {
-    if (written == null) {
-      written = new TreeSet<>();
-      clock.stream().filter(span -> span.transaction > durable).forEach(written::add);
+  Slice layOver(Slice stored) {
+    var own = scan(stored.range(), stored.reverse());
+    if (own.rows().isEmpty()) {
+      return stored;
     }
-    var own = new ArrayList<Row>();
-    for (var prefix : written.tailSet(prefix(range.start()))) {
-      var span = (CachedRange) prefix;
-      var end = range.end();
-      if (end != null
-          && Arrays.compareUnsigned(span.key, 0, span.length, end, 0, end.length) >= 0) {
-        break;
-      }
-      int to = end == null ? span.count : span.position(end);
-      own.addAll(Arrays.asList(span.rows).subList(span.position(range.start()), to));
-    }
-    var rows = new ArrayList<Row>(own.size() + stored.length);
+    int sign = stored.reverse() ? -1 : 1;
+    var writes = own.rows();
+    var rows = new ArrayList<Row>(writes.size() + stored.rows().size());
     int next = 0;
-    for (var row : stored) {
-      while (next < own.size() && Range.compare(own.get(next).key, row.key) < 0) {
-        rows.add(own.get(next++));
+    for (var row : stored.rows()) {
+      while (next < writes.size() && sign * Range.compare(writes.get(next).key, row.key) < 0) {
+        rows.add(writes.get(next++));
       }
-      var span = spans.get(prefix(row.key));
-      if (span == null || !written.contains(span) || !span.knows(row.key)) {
+      boolean isReplaced =
+          next < writes.size() && Range.compare(writes.get(next).key, row.key) == 0;
+      if (!isReplaced && own.range().contains(row.key)) {
         rows.add(row);
       }
     }
-    rows.addAll(own.subList(next, own.size()));
-    return rows;
+    rows.addAll(writes.subList(next, writes.size()));
+    rows.removeIf(row -> row.value == null);
+    return new Slice(own.range(), stored.reverse(), rows);
+  }
+
+  /** The writes in {@code range}, up to a page of puts. */
+  private Slice scan(Range range, boolean reverse) {
+    var writes = new Slice(range, reverse, new ArrayList<>());
+    int puts = 0;
+    for (var prefix : groupsOf(range, reverse)) {
+      var rows = ((Group) prefix).rows;
+      int from = rows.position(range.start());
+      int to = rows.position(range.end());
+      while (from < to) {
+        var row = rows.at(reverse ? --to : from++);
+        writes.rows().add(row);
+        if (row.value != null && ++puts == MAX_PAGE_ROWS) {
+          return writes.first(writes.rows().size());
+        }
+      }
+    }
+    return writes;
+  }
+
+  /** The groups that may have keys of {@code range}, in the order of its scan. */
+  private Iterable<Prefix> groupsOf(Range range, boolean reverse) {
+    var first = prefix(range.start());
+    if (!isSingle(first) && first.contains(range)) {
+      var group = groups.get(first);
+      return group == null ? List.of() : List.of(group);
+    }
+    if (sorted == null) {
+      sorted = new TreeSet<>(groups.keySet());
+    }
+    var end = range.end();
+    var within =
+        end == null
+            ? sorted.tailSet(first, true)
+            : sorted.subSet(first, true, new Prefix(end, end.length), false);
+    return reverse ? within.descendingSet() : within;
   }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.client;
 
-import static dev.tidemark.client.Constants.PAGES_SHARE;
 import static dev.tidemark.client.Constants.SAMPLED_ROWS;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +30,7 @@ public final class Partition implements AutoCloseable {
   final long epoch;
   final long incarnation;
   final Overlay overlay;
+  final KnownRanges cache;
   final PartitionReader reader;
   final List<ScanCursor> cursors = new CopyOnWriteArrayList<>();
 
@@ -43,8 +43,10 @@ public final class Partition implements AutoCloseable {
   private volatile long tailBytes;
   private long packedBytes;
 
-  /** The size last reported to the worker's memory budget. */
+  /** The sizes last reported to the worker's memory budget: of all, and of the cache alone. */
   private long reportedBytes;
+
+  private long reportedCacheBytes;
 
   Partition(Client client, Wire.Partition id, Description opened, PartitionCounters counters) {
     this.client = client;
@@ -55,11 +57,10 @@ public final class Partition implements AutoCloseable {
     incarnation = opened.getIncarnation();
     ceiling = opened.getCeiling();
     time = opened.getStreamTimeMs();
-    overlay =
-        new Overlay(
-            opened.getSettings(), time, new PageCache(client.config.memoryBytes() / PAGES_SHARE));
+    overlay = new Overlay(opened.getSettings(), time);
+    cache = new KnownRanges(opened.getSettings(), counters);
     tail = new Tail(opened.getDurable());
-    reader = new PartitionReader(this, overlay, tail);
+    reader = new PartitionReader(this, tail);
     sender = new SegmentSender(this, tail);
   }
 
@@ -75,17 +76,14 @@ public final class Partition implements AutoCloseable {
     return reader.get(key);
   }
 
-  /** The rows of {@code range}. One that stays within a prefix is cached. */
+  /** The rows of {@code range}. */
   public RowIterator range(Range range, boolean reverse) {
     return reader.range(range, reverse);
   }
 
-  /**
-   * The same, but a range within {@code shared} is cached with all rows of that prefix, if they are
-   * few.
-   */
+  /** The same, for a range within {@code shared}, which is treated as a declared prefix. */
   public RowIterator range(Range range, boolean reverse, byte[] shared) {
-    return reader.range(range, reverse, shared);
+    return reader.range(range, reverse, new Prefix(shared, shared.length));
   }
 
   /**
@@ -126,11 +124,22 @@ public final class Partition implements AutoCloseable {
       cursors.forEach(cursor -> cursor.preserve(key));
     }
     synchronized (this) {
-      overlay.put(key, value, timestamp);
+      cache.write(overlay.put(key, value, timestamp), dead());
       if (overlay.time != time) {
         time = overlay.time;
       }
     }
+  }
+
+  /** Rows written up to this stream time have expired for every open cursor too. Needs the lock. */
+  long dead() {
+    long dead = overlay.expired();
+    if (!cursors.isEmpty()) {
+      for (var cursor : cursors) {
+        dead = Math.min(dead, cursor.expired);
+      }
+    }
+    return dead;
   }
 
   /**
@@ -232,14 +241,16 @@ public final class Partition implements AutoCloseable {
   }
 
   synchronized void report() {
-    long sizeBytes = failure == null ? overlay.sizeBytes() + packedBytes : 0;
-    client.memory.addBytes(sizeBytes - reportedBytes);
+    long cacheBytes = failure == null ? cache.sizeBytes() : 0;
+    long sizeBytes = failure == null ? cacheBytes + overlay.sizeBytes() + packedBytes : 0;
+    client.memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
     reportedBytes = sizeBytes;
+    reportedCacheBytes = cacheBytes;
   }
 
-  /** Advances the eviction clock by 1/{@code share} of a turn. */
+  /** See {@link EvictionClock#advance}. */
   synchronized void evict(int share) {
-    overlay.evict(share);
+    cache.evict(share);
     report();
   }
 
@@ -283,7 +294,7 @@ public final class Partition implements AutoCloseable {
   }
 
   public synchronized long cacheBytes() {
-    return overlay.sizeBytes();
+    return cache.sizeBytes() + overlay.sizeBytes();
   }
 
   public PartitionCounters counters() {

@@ -2,36 +2,42 @@ package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.FIRST_PREFETCH_KEYS;
 import static dev.tidemark.client.Constants.MAX_PREFETCH_KEYS;
-import static dev.tidemark.client.Constants.MAX_QUICK_ROWS;
-import static dev.tidemark.client.Constants.RANGE_SHARE;
+import static dev.tidemark.client.Constants.PREFIX_PAGE_ROWS;
 import static dev.tidemark.client.Constants.READ_ATTEMPT_NANOS;
 
 import dev.tidemark.client.Node.Lane;
-import dev.tidemark.client.PageCache.Slice;
 import dev.tidemark.client.Wire.Answer;
 import dev.tidemark.client.Wire.Read;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.StoreRead;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** The read path of one partition: the overlay and the caches first, and then a node. */
+/** The read path of one partition: what it knows first, then a prefetch, and then a node. */
 final class PartitionReader {
 
   private final Partition owner;
   private final Overlay overlay;
+  private final KnownRanges cache;
   private final Tail tail;
   private final PartitionCounters counters;
-  private final ReadAhead readAhead = new ReadAhead();
+  private final SequenceDetector sequence = new SequenceDetector();
 
-  PartitionReader(Partition owner, Overlay overlay, Tail tail) {
+  /** The prefetches that are under way, by each key that they ask for. */
+  private final Map<Prefix, Prefetch> comingKeys = new HashMap<>();
+
+  /** The same by each prefix, which may have the same bytes as a key. */
+  private final Map<Prefix, Prefetch> comingPrefixes = new HashMap<>();
+
+  PartitionReader(Partition owner, Tail tail) {
     this.owner = owner;
-    this.overlay = overlay;
     this.tail = tail;
+    overlay = owner.overlay;
+    cache = owner.cache;
     counters = owner.counters();
   }
 
@@ -39,192 +45,113 @@ final class PartitionReader {
     if (!RecordPacker.fits(key)) {
       return null;
     }
-    var prefix = overlay.prefix(key);
+    var row = row(key);
     synchronized (owner) {
-      owner.check();
-      var span = overlay.find(prefix);
-      if (span != null && span.knows(key)) {
-        counters.hits.increment();
-        return value(use(span).get(key));
-      }
+      return row.isLive(overlay.expired()) ? row.value : null;
     }
-    var range = new Range(key, Range.after(key));
-    var loaded = load(prefix, false, range);
-    try (var rows = loaded != null ? RowIterator.of(loaded) : new ScanCursor(owner, range, false)) {
-      return rows.hasNext() ? rows.next().value : null;
+  }
+
+  /** The row of {@code key}, which may have expired. It has no value if the key is absent. */
+  Row row(byte[] key) {
+    var prefix = overlay.prefix(key);
+    var row =
+        known(overlay.isSingle(prefix) ? comingKeys : comingPrefixes, prefix, () -> knownRow(key));
+    if (row != null) {
+      return row;
     }
+    if (!overlay.isSingle(prefix)) {
+      // As a range, so that the prefix's later keys become known too.
+      var rows = fetchPage(new Range(key, Range.after(key)), false, 1, prefix, false).rows();
+      return rows.isEmpty() ? Row.ABSENT : rows.get(0);
+    }
+    var fill = new CacheFill(owner, false);
+    fill.addKey(key);
+    synchronized (owner) {
+      sequence.noteMiss(prefix, fill);
+    }
+    owner.settle();
+    while (fill.firstRow == null) {
+      ask(fill.lane(), fill.toWire(), fill::learn);
+    }
+    return fill.firstRow;
+  }
+
+  private Row knownRow(byte[] key) {
+    var row = cache.get(key);
+    if (row == null && (row = overlay.get(key)) != null) {
+      cache.learn(row, false);
+    }
+    return row;
   }
 
   RowIterator range(Range range, boolean reverse) {
     var prefix = overlay.prefix(range.start());
-    return range(range, reverse, overlay.isSingle(prefix) ? null : prefix, false);
+    return range(range, reverse, overlay.isSingle(prefix) ? null : prefix);
   }
 
-  RowIterator range(Range range, boolean reverse, byte[] shared) {
-    return range(
-        range, reverse, Overlay.canCopy(shared) ? new Prefix(shared, shared.length) : null, true);
-  }
-
-  private RowIterator range(Range range, boolean reverse, Prefix prefix, boolean isSecondary) {
+  /** {@code prefix} may be null. */
+  RowIterator range(Range range, boolean reverse, Prefix prefix) {
     if (range.isEmpty()) {
       return RowIterator.of(List.of());
     }
-    var rows = prefix != null && prefix.contains(range) ? load(prefix, isSecondary, range) : null;
-    if (rows == null) {
-      return new ScanCursor(owner, range, reverse);
-    }
-    if (reverse) {
-      Collections.reverse(rows);
-    }
-    return RowIterator.of(rows);
+    boolean isWithin = prefix != null && prefix.contains(range);
+    return new ScanCursor(owner, range, reverse, isWithin ? prefix : null);
   }
 
-  /** Fills the cached range of {@code prefix}, and reads from it. Null if it would be too large. */
-  private List<Row> load(Prefix prefix, boolean isSecondary, Range range) {
+  /** The first part of a scan, or null if that needs a node. */
+  Slice knownPage(Range range, boolean reverse, int limit, Prefix prefix) {
+    return known(comingPrefixes, prefix, () -> cache.read(range, reverse, limit, owner.dead()));
+  }
+
+  /** What {@code lookup} finds, if need be after the prefetch of {@code prefix}. Or else null. */
+  private <T> T known(Map<Prefix, Prefetch> coming, Prefix prefix, Supplier<T> lookup) {
     for (boolean waited = false; ; waited = true) {
-      CacheFill underWay;
-      var fetch = new CacheFill();
+      Prefetch underWay;
       synchronized (owner) {
         owner.check();
-        var paged = paged(range);
-        if (paged != null) {
+        var found = lookup.get();
+        if (found != null) {
           counters.hits.increment();
-          readAhead.noteHit();
-          return paged;
+          return found;
         }
-        var span = use(overlay.span(prefix, isSecondary));
-        if (span.covers(range.start())) {
-          counters.hits.increment();
-          return rows(span, range);
-        }
-        if (span.tooLong || span.sizeBytes > owner.client.config.memoryBytes() / RANGE_SHARE) {
-          return null;
-        }
-        underWay = waited ? null : span.fetch;
-        fetch.add(span, range.start());
+        underWay = waited || prefix == null ? null : coming.get(prefix);
       }
-      if (underWay != null) {
-        await(underWay);
-        continue;
+      if (underWay == null) {
+        return null;
       }
-      var ahead = waited ? null : readAhead(prefix, range);
-      if (ahead != null) {
-        return ahead;
+      long started = System.nanoTime();
+      if (underWay.await()) {
+        abandon(underWay);
       }
-      Function<Answer, List<Row>> learn =
-          answer -> {
-            fetch.learn(overlay, answer);
-            var span = overlay.span(prefix, isSecondary);
-            return span.covers(range.start()) ? rows(span, range) : null;
-          };
-      var rows = ask(Lane.QUICK, fetch.toWire(), learn);
-      owner.settle();
-      if (rows != null) {
-        return rows;
-      }
+      counters.waitNanos.add(System.nanoTime() - started);
     }
   }
 
-  /** The rows of {@code range} if one page has them all, or else null. */
-  private List<Row> paged(Range range) {
-    var slice = overlay.pages.read(range, false, Integer.MAX_VALUE);
-    if (slice == null || range.rest(slice.range(), false) != null) {
-      return null;
-    }
-    slice.rows().removeIf(row -> value(row) == null);
-    return slice.rows();
-  }
-
-  /** The same after reading ahead from {@code prefix}. Null if the misses are not sequential. */
-  private List<Row> readAhead(Prefix prefix, Range range) {
-    int pageRows;
-    boolean reverse;
-    synchronized (owner) {
-      pageRows = readAhead.noteMiss(prefix);
-      reverse = readAhead.isReverse();
-    }
-    if (pageRows == 0) {
-      return null;
-    }
-    var whole = Range.prefix(Arrays.copyOf(prefix.key, prefix.length));
-    var ahead = reverse ? new Range(new byte[0], whole.end()) : new Range(whole.start(), null);
-    return fetchPage(ahead, reverse, pageRows, slice -> paged(range));
-  }
-
-  /** Uses the first page of {@code range} under the lock, from memory if it is there. */
-  <T> T scan(Range range, boolean reverse, int pageRows, Function<Slice, T> use) {
-    synchronized (owner) {
-      owner.check();
-      readAhead.noteScan();
-      var slice = overlay.pages.read(range, reverse, pageRows);
-      if (slice != null) {
-        counters.hits.increment();
-        return use.apply(slice);
-      }
-    }
-    return fetchPage(range, reverse, pageRows, use);
-  }
-
-  private <T> T fetchPage(Range range, boolean reverse, int pageRows, Function<Slice, T> use) {
-    // Evict first, or the new page could be evicted before its rows are used.
+  /**
+   * The first part of a scan, from a node. One that {@code hasAskedNode} before asks for all that
+   * it has left, or many small spans would cost it a round trip each.
+   */
+  Slice fetchPage(Range range, boolean reverse, int limit, Prefix prefix, boolean hasAskedNode) {
+    // Eviction comes first, so that the new page stays until its rows have been used.
     owner.settle();
-    var read = StoreRead.newBuilder().addRanges(range.toWire(reverse, pageRows));
-    var lane = pageRows > MAX_QUICK_ROWS ? Lane.BULK : Lane.QUICK;
-    return ask(lane, read, answer -> use.apply(learnPage(range, reverse, answer)));
-  }
-
-  private Slice learnPage(Range range, boolean reverse, Answer answer) {
-    if (answer.getPagesCount() != 1) {
-      throw Failure.malformed("it does not answer what was asked");
-    }
-    var stored = range.rows(answer.getPages(0), reverse);
-    if (answer.getPages(0).getMore()) {
-      range =
-          reverse
-              ? new Range(stored[0].key, range.end())
-              : new Range(range.start(), Range.after(stored[stored.length - 1].key));
-    }
-    var slice = new Slice(range, overlay.layOver(range, stored));
-    slice.rows().removeIf(row -> row.value == null);
-    overlay.pages.add(slice.first(Constants.MAX_PAGE_ROWS, reverse));
-    owner.report();
-    return slice;
-  }
-
-  private void await(CacheFill prefetch) {
-    long started = System.nanoTime();
-    if (prefetch.await()) {
-      synchronized (owner) {
-        prefetch.finish();
+    var fill = new CacheFill(owner, false);
+    int rows = prefix == null ? limit : Math.max(limit, PREFIX_PAGE_ROWS);
+    synchronized (owner) {
+      // Another thread may have filled the gap meanwhile.
+      var known = cache.read(range, reverse, limit, owner.dead());
+      if (known != null) {
+        return known;
+      } else if (hasAskedNode) {
+        fill.addRange(range, reverse, rows, prefix);
+      } else {
+        fill.addGap(range, reverse, rows, prefix);
+        if (prefix != null) {
+          sequence.noteMiss(prefix, fill);
+        }
       }
     }
-    counters.waitNanos.add(System.nanoTime() - started);
-  }
-
-  private CachedRange use(CachedRange span) {
-    if (span.prefetched) {
-      span.prefetched = false;
-      counters.usedPrefetches.increment();
-    } else {
-      span.referenced = true;
-    }
-    return span;
-  }
-
-  private byte[] value(Row row) {
-    return row == null || row.written <= overlay.expired() ? null : row.value;
-  }
-
-  private List<Row> rows(CachedRange span, Range range) {
-    int from = span.position(range.start());
-    int to = span.position(range.end());
-    var rows = new ArrayList<Row>(to - from);
-    for (int at = from; at < to; at++) {
-      if (value(span.rows[at]) != null) {
-        rows.add(span.rows[at]);
-      }
-    }
-    return rows;
+    var lane = prefix != null && !hasAskedNode ? Lane.QUICK : fill.lane();
+    return ask(lane, fill.toWire(), fill::learn).firstPage;
   }
 
   /** Retries until an answer is at or above the floor, and uses it under the same lock. */
@@ -278,52 +205,89 @@ final class PartitionReader {
     return answer.getOffset() < tail.floor ? null : answer;
   }
 
-  void prefetch(List<byte[]> starts, boolean secondaries) {
+  /** Each of {@code starts} is a key, or if they {@code areShared}, a prefix. */
+  void prefetch(List<byte[]> starts, boolean areShared) {
     for (int next = 0, piece = FIRST_PREFETCH_KEYS; next < starts.size(); ) {
-      var fetch = new CacheFill();
+      var prefetch = new Prefetch(owner);
       synchronized (owner) {
-        for (; next < starts.size() && fetch.size() < piece; next++) {
+        for (; next < starts.size() && prefetch.prefixes.size() < piece; next++) {
           var start = starts.get(next);
-          var prefix = secondaries ? new Prefix(start, start.length) : overlay.prefix(start);
-          boolean fits = secondaries ? Overlay.canCopy(start) : RecordPacker.fits(start);
-          var span = fits ? overlay.span(prefix, secondaries) : null;
-          if (span != null && span.fetch == null && !span.covers(start) && !span.tooLong) {
-            span.fetch = fetch;
-            span.prefetched = true;
-            fetch.add(span, start);
+          var prefix = areShared ? new Prefix(start, start.length) : overlay.prefix(start);
+          boolean isKey = !areShared && overlay.isSingle(prefix);
+          var coming = isKey ? comingKeys : comingPrefixes;
+          boolean isNew = RecordPacker.fits(start) && !coming.containsKey(prefix);
+          if (isNew && (isKey ? addKey(prefetch, start) : addPrefix(prefetch, start, prefix))) {
+            coming.put(prefix, prefetch);
+            prefetch.prefixes.add(prefix);
           }
         }
       }
-      if (fetch.size() > 0) {
-        counters.prefetches.add(fetch.size());
-        send(fetch);
+      if (!prefetch.prefixes.isEmpty()) {
+        counters.prefetches.add(prefetch.prefixes.size());
+        send(prefetch);
       }
       piece = Math.min(2 * piece, MAX_PREFETCH_KEYS);
     }
   }
 
+  /** Returns false if there is nothing to ask for. */
+  private boolean addKey(Prefetch prefetch, byte[] key) {
+    if (cache.knows(key) || overlay.get(key) != null) {
+      return false;
+    }
+    prefetch.fill.addKey(key);
+    return true;
+  }
+
+  /** The same for the last gap from {@code start} to the end of its prefix, newest rows first. */
+  private boolean addPrefix(Prefetch prefetch, byte[] start, Prefix prefix) {
+    var end = prefix.end();
+    var unknown = end == null ? null : cache.skipKnown(new Range(start, end), true);
+    if (unknown == null) {
+      return false;
+    }
+    // What did not fit the last page is left to the reads that need it.
+    var upper = cache.spansFor(prefix).startingAt(unknown.end());
+    if (upper != null && upper.rowsBelow > 0) {
+      return false;
+    }
+    prefetch.fill.addRange(unknown, true, PREFIX_PAGE_ROWS, prefix);
+    return true;
+  }
+
   /** A prefetch is tried once. If it fails, the reads ask for themselves. */
-  private void send(CacheFill fetch) {
+  private void send(Prefetch prefetch) {
     try {
-      fetch.hedge = hedge(Lane.QUICK, fetch.toWire(), READ_ATTEMPT_NANOS);
-      fetch.hedge.reply.whenComplete((reply, thrown) -> finish(fetch, reply));
+      prefetch.hedge = hedge(Lane.QUICK, prefetch.fill.toWire(), READ_ATTEMPT_NANOS);
+      prefetch.hedge.reply.whenComplete((reply, thrown) -> finish(prefetch, reply));
     } catch (CallError | Failure e) {
-      finish(fetch, null);
+      finish(prefetch, null);
     }
   }
 
-  private void finish(CacheFill fetch, Reply reply) {
+  private void finish(Prefetch prefetch, Reply reply) {
     synchronized (owner) {
       try {
         var answer = reply == null ? null : current(reply);
         if (answer != null) {
-          fetch.learn(overlay, answer);
+          prefetch.fill.learn(answer);
         }
       } catch (Failure failure) {
         owner.fail(failure);
       } finally {
-        fetch.finish();
+        abandon(prefetch);
       }
+    }
+  }
+
+  /** No read waits for it any more. Its answer is still cached if it arrives. */
+  private void abandon(Prefetch prefetch) {
+    synchronized (owner) {
+      for (var prefix : prefetch.prefixes) {
+        comingKeys.remove(prefix, prefetch);
+        comingPrefixes.remove(prefix, prefetch);
+      }
+      prefetch.done.complete(null);
     }
   }
 }

@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** The first bytes of a key, by which rows are cached together. */
+/** The first bytes of a key, or all of them, as the key of a hash table. */
 class Prefix implements Comparable<Prefix> {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -53,10 +53,15 @@ class Prefix implements Comparable<Prefix> {
     return length >= 2 && key[length - 2] == 0 && key[length - 1] == 1;
   }
 
+  /** The first key beyond all that have this prefix, or null. */
+  final byte[] end() {
+    return Range.beyond(key, length);
+  }
+
   /** Whether all keys of {@code range} have this prefix. */
   final boolean contains(Range range) {
     var start = range.start();
-    var beyond = Range.beyond(key, length);
+    var beyond = end();
     return Arrays.equals(key, 0, length, start, 0, Math.min(length, start.length))
         && beyond != null
         && range.end() != null

@@ -41,6 +41,29 @@ public record Range(byte[] start, byte[] end) {
     return compare(key, start) >= 0 && (end == null || compare(key, end) < 0);
   }
 
+  /** Whether it goes on at least up to {@code bound}, which is null for no end. */
+  boolean reaches(byte[] bound) {
+    return end == null || (bound != null && compare(bound, end) <= 0);
+  }
+
+  /** Whether it has an end, and that is {@code bound}. */
+  boolean endsAt(byte[] bound) {
+    return end != null && Arrays.equals(end, bound);
+  }
+
+  /** What a scan has covered once it has returned {@code key}. */
+  Range through(byte[] key, boolean reverse) {
+    return reverse ? new Range(key, end) : new Range(start, after(key));
+  }
+
+  /** What a scan has covered when it has {@code rest} left, which is null for nothing. */
+  Range before(Range rest, boolean reverse) {
+    if (rest == null) {
+      return this;
+    }
+    return reverse ? new Range(rest.end, end) : new Range(start, rest.start);
+  }
+
   Range intersection(Range other) {
     boolean endsFirst = other.end == null || (end != null && compare(end, other.end) < 0);
     return new Range(
@@ -64,25 +87,21 @@ public record Range(byte[] start, byte[] end) {
     return range.setReverse(reverse).setLimit(limit).build();
   }
 
-  /**
-   * The rows of {@code page} in ascending order. Throws unless it is a valid first page of this
-   * range.
-   */
-  Row[] rows(Wire.Page page, boolean reverse) {
-    var given = RecordPacker.unpack(page.getPacked());
-    page.getRowsList().forEach(row -> given.add(new Row(row)));
-    var rows = new Row[given.size()];
-    for (int at = 0; at < rows.length; at++) {
-      rows[at] = given.get(reverse ? rows.length - 1 - at : at);
-      if (at > 0 && compare(rows[at - 1].key, rows[at].key) >= 0) {
+  /** What {@code page} covers. Throws unless it is a valid first page of this range. */
+  Slice slice(Wire.Page page, boolean reverse) {
+    var rows = RecordPacker.unpack(page.getPacked());
+    page.getRowsList().forEach(row -> rows.add(new Row(row)));
+    for (int at = 1; at < rows.size(); at++) {
+      if ((reverse ? -1 : 1) * compare(rows.get(at - 1).key, rows.get(at).key) >= 0) {
         throw Failure.malformed("a page is out of order");
       }
     }
-    if (rows.length == 0
+    if (rows.isEmpty()
         ? page.getMore()
-        : !contains(rows[0].key) || !contains(rows[rows.length - 1].key)) {
+        : !contains(rows.get(0).key) || !contains(rows.get(rows.size() - 1).key)) {
       throw Failure.malformed("a page does not fit its range");
     }
-    return rows;
+    var all = new Slice(this, reverse, rows);
+    return page.getMore() ? all.first(rows.size()) : all;
   }
 }

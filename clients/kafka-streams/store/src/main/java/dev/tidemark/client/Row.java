@@ -2,8 +2,11 @@ package dev.tidemark.client;
 
 /** One version of one key. Its arrays are shared, and must not be changed. */
 public final class Row {
-  /** The object headers of the row and its arrays, and the reference to it. */
-  private static final int OVERHEAD_BYTES = 80;
+  /** The object headers of the row and its arrays, the reference to it, and its abbreviated key. */
+  private static final int OVERHEAD_BYTES = 88;
+
+  /** Stands for any key that is known to have no row. */
+  static final Row ABSENT = new Row(new byte[0], null, 0, 0);
 
   public final byte[] key;
 
@@ -25,6 +28,11 @@ public final class Row {
 
   Row(Wire.Row row) {
     this(row.getKey().toByteArray(), row.getValue().toByteArray(), row.getWrittenMs(), 0);
+  }
+
+  /** Whether a read shows it, when rows written up to {@code expired} are gone. */
+  boolean isLive(long expired) {
+    return value != null && written > expired;
   }
 
   int sizeBytes() {

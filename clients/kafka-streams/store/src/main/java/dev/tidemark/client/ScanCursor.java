@@ -1,10 +1,11 @@
 package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.FIRST_SCAN_ROWS;
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+import static dev.tidemark.client.Constants.PAGE_GROWTH;
 
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.TreeMap;
 
 /**
@@ -17,34 +18,45 @@ final class ScanCursor implements RowIterator {
   private final Partition owner;
   private final boolean reverse;
   private final Thread thread = Thread.currentThread();
-  private final long expired;
 
-  /** The old values of keys in {@link #unread} that were written since the cursor was opened. */
+  /** The prefix that has all of the range, or null. */
+  private final Prefix prefix;
+
+  /** Rows written up to this stream time were gone when it was opened. */
+  final long expired;
+
+  /** The old rows of keys in {@link #unread} that were written since the cursor was opened. */
   private final TreeMap<byte[], Row> before = new TreeMap<>(Range::compare);
 
   /** Null at the end. */
   private volatile Range unread;
 
-  private Iterator<Row> page = Collections.emptyIterator();
+  private Iterator<Row> page;
   private int pageRows = FIRST_SCAN_ROWS;
+  private boolean hasAskedNode;
 
-  ScanCursor(Partition owner, Range range, boolean reverse) {
+  /** Reads the first page. Most ranges end there, and then no write needs to know of the cursor. */
+  ScanCursor(Partition owner, Range range, boolean reverse, Prefix prefix) {
     this.owner = owner;
     this.reverse = reverse;
+    this.prefix = prefix;
     unread = range;
     synchronized (owner) {
       expired = owner.overlay.expired();
     }
-    owner.cursors.add(this);
+    readPage();
+    if (unread != null) {
+      owner.cursors.add(this);
+    }
   }
 
-  /** Saves the old value of {@code key}, which is about to be written. */
+  /** Saves the old row of {@code key}, which is about to be written. */
   void preserve(byte[] key) {
     var range = unread;
     if (thread == Thread.currentThread() && range != null && range.contains(key)) {
-      var row = new Row(key, owner.get(key), Long.MAX_VALUE, 0);
+      var old = owner.reader.row(key);
       synchronized (owner) {
-        before.putIfAbsent(key, row);
+        before.putIfAbsent(key, new Row(key, old.value, old.written, 0));
       }
     }
   }
@@ -52,11 +64,11 @@ final class ScanCursor implements RowIterator {
   @Override
   public boolean hasNext() {
     while (!page.hasNext() && unread != null) {
-      page = owner.reader.scan(unread, reverse, pageRows, this::takePage).iterator();
-      pageRows = Math.min(4 * pageRows, Constants.MAX_PAGE_ROWS);
-    }
-    if (unread == null) {
-      owner.cursors.remove(this);
+      pageRows = Math.min(PAGE_GROWTH * pageRows, MAX_PAGE_ROWS);
+      readPage();
+      if (unread == null) {
+        close();
+      }
     }
     return page.hasNext();
   }
@@ -69,27 +81,34 @@ final class ScanCursor implements RowIterator {
 
   @Override
   public void close() {
-    owner.cursors.remove(this);
+    if (!owner.cursors.isEmpty()) {
+      owner.cursors.remove(this);
+    }
   }
 
-  private List<Row> takePage(PageCache.Slice slice) {
+  private void readPage() {
+    var slice = owner.reader.knownPage(unread, reverse, pageRows, prefix);
+    if (slice == null) {
+      slice = owner.reader.fetchPage(unread, reverse, pageRows, prefix, hasAskedNode);
+      hasAskedNode = true;
+    }
     var range = slice.range();
     var rows = slice.rows();
-    unread = unread.rest(range, reverse);
-    var changed =
-        range.end() == null
-            ? before.tailMap(range.start())
-            : before.subMap(range.start(), range.end());
-    if (!changed.isEmpty()) {
-      rows.removeIf(row -> before.containsKey(row.key));
-      rows.addAll(changed.values());
-      rows.sort((left, right) -> Range.compare(left.key, right.key));
-      changed.clear();
+    synchronized (owner) {
+      unread = unread.rest(range, reverse);
+      if (!before.isEmpty()) {
+        var changed =
+            range.end() == null
+                ? before.tailMap(range.start())
+                : before.subMap(range.start(), range.end());
+        rows = new ArrayList<>(rows);
+        rows.removeIf(row -> before.containsKey(row.key));
+        rows.addAll(changed.values());
+        rows.sort((left, right) -> (reverse ? -1 : 1) * Range.compare(left.key, right.key));
+        changed.clear();
+      }
     }
-    rows.removeIf(row -> row.value == null || row.written <= expired);
-    if (reverse) {
-      Collections.reverse(rows);
-    }
-    return rows;
+    rows.removeIf(row -> !row.isLive(expired));
+    page = rows.iterator();
   }
 }

@@ -8,14 +8,15 @@
  * <ul>
  *   <li>A segment: {@code RecordPacker} packs it, {@code Tail} keeps it, and {@code SegmentSender}
  *       sends it.
- *   <li>A read: {@code PartitionReader} looks among the {@code Overlay}'s {@code CachedRange}s. A
- *       {@code CacheFill} fills those, and a {@code ScanCursor} scans page by page, through the
- *       {@code PageCache} and {@code ReadAhead}. {@code HedgedRead} picks the node.
+ *   <li>A read: {@code PartitionReader} looks in the {@code KnownRanges}, which are single keys and
+ *       {@code Span}s, and a {@code ScanCursor} does so page by page. A {@code CacheFill} asks for
+ *       a gap, and lays the {@code Overlay} over the answer. {@code HedgedRead} picks the node.
  *   <li>Nodes: a {@code Router} follows one task among the {@code NodeDirectory}. Each {@code Node}
  *       has two {@code Connection}s.
  *   <li>{@code MemoryBudget} is shared by all partitions.
  * </ul>
  *
- * <p>A partition's monitor guards its tail and its overlay, and is never held during a call.
+ * <p>A partition's monitor guards its tail, its overlay and its cache, and is never held during a
+ * call.
  */
 package dev.tidemark.client;

@@ -94,7 +94,7 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
   }
 
   /**
-   * A range whose ends both start with the key of the record in hand is cached with that prefix.
+   * A range whose ends both start with the key of the record in hand is prefetched by that prefix.
    */
   private KeyValueIterator<Bytes, byte[]> entries(Range range, boolean reverse) {
     var bound = ownership();

@@ -66,6 +66,10 @@ abstract class RemoteTimedStore extends RemoteStore implements WithRetentionPeri
 
   /** The same for a range of keys, whose ends may be null. It reads all times of those keys. */
   final RowIterator rows(Bytes keyFrom, Bytes keyTo, long from, long to, boolean reverse) {
+    // Sliding windows name their one key twice.
+    if (keyFrom != null && keyFrom.equals(keyTo)) {
+      return rows(keyFrom, from, to, reverse);
+    }
     checkOrder(keyFrom, keyTo);
     long start = Math.max(0, from);
     if (to < start) {

@@ -35,8 +35,12 @@ final class TestOwner implements AutoCloseable {
   }
 
   TestOwner put(String key, String value) {
-    partition.put(bytes(key), bytes(value), 0);
-    records.add(bytes(key), bytes(value), 0);
+    return put(key, value, 0);
+  }
+
+  TestOwner put(String key, String value, long timestamp) {
+    partition.put(bytes(key), bytes(value), timestamp);
+    records.add(bytes(key), bytes(value), timestamp);
     end++;
     return this;
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Instant.ofEpochMilli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -201,6 +202,19 @@ class ScanTest {
     }
     assertFewWaits();
     assertEquals(List.of(), list(store.all()));
+  }
+
+  /** As sliding windows read. */
+  @Test
+  void aRangeFromAKeyToItselfIsReadAsThatKey() {
+    var supplier = TidemarkStores.persistentWindowStore("s", ofMillis(1000), ofMillis(10), false);
+    var builder = Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String());
+    var store = filled(builder, 64 << 20, (it, at) -> it.put(key(at), VALUE, 10));
+    for (int at = 0; at < ROWS; at++) {
+      var windows = store.backwardFetch(key(at), key(at), ofEpochMilli(0), ofEpochMilli(100));
+      assertEquals(1, list(windows).size());
+    }
+    assertFewWaits();
   }
 
   @Test
