@@ -59,6 +59,10 @@ public final class Partition implements AutoCloseable {
     time = opened.getStreamTimeMs();
     overlay = new Overlay(opened.getSettings(), time);
     cache = new KnownRanges(opened.getSettings(), counters);
+    if (opened.getDurable() == 0) {
+      // An empty store is wholly known, until something is evicted.
+      cache.learn(new Slice(Range.ALL, false, List.of()), null, false);
+    }
     tail = new Tail(opened.getDurable());
     reader = new PartitionReader(this, tail);
     sender = new SegmentSender(this, tail);

@@ -100,6 +100,7 @@ class OverloadTest {
                 ? late.thenCompose(none -> ScriptedNode.serve(request))
                 : ScriptedNode.serve(request);
     try (var owner = owner(Duration.ofMillis(10))) {
+      DevCluster.flushAndEvict(owner.partition);
       owner.get("a route");
       owner.partition.prefetch(List.of(bytes("a"), bytes("b"), bytes("c")));
       assertEquals("a", owner.get("a"));
@@ -122,6 +123,7 @@ class OverloadTest {
                   ? ScriptedNode.refuse(Reason.BUSY)
                   : ScriptedNode.serve(request);
       try (var owner = owner(DevCluster.LIMIT)) {
+        DevCluster.flushAndEvict(owner.partition);
         assertEquals("k", owner.get("k"));
       }
     }

@@ -132,6 +132,7 @@ class PartitionTest {
       first.put("k", "zombie").commit();
       DevCluster.await("the refusal", () -> first.partition.failure() != null);
       assertEquals(Failure.Kind.FENCED, first.partition.failure().kind());
+      DevCluster.flushAndEvict(second.partition);
       assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, () -> second.get("k")).kind());
       assertNull(third.get("k"));
     }

@@ -144,6 +144,7 @@ class FailureModesTest {
 
   @Test
   void aTransactionInWhichAReadFailedCannotCommit() {
+    DevCluster.flushAndEvict(thread.partition());
     another().start(newStore());
     thread.threadContext.makeCurrent();
     assertThrows(TaskMigratedException.class, () -> store.get("k"));

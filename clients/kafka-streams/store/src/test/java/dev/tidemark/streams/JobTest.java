@@ -73,6 +73,14 @@ class JobTest {
                 .anyMatch(record -> record.key().equals(key) && record.value().equals("" + count)));
   }
 
+  /** Runs the job over one record, since a store that is empty at open needs no node for reads. */
+  private void storeOneRow(Topology topology, String key, String value) {
+    send(key, value);
+    try (var instance = new Instance(topology, Instance.onTidemark(job, Map.of()))) {
+      instance.await("the primary", () -> instance.total("applied-offset") > 0);
+    }
+  }
+
   @Test
   void aMovedTaskReplaysNothingThatTheStoreHasKeepsNoFilesAndAnswersQueries() throws Exception {
     IntStream.range(0, 100).forEach(at -> send("k" + at % 10, "v"));
@@ -123,6 +131,7 @@ class JobTest {
 
   @Test
   void aCommitThatFailsWhileStreamsClosesLeavesNothingInTheStore() {
+    storeOneRow(counts(), "k0", "v");
     Map<String, Object> settings =
         Map.of("default.client.supplier", Failing.class, "commit.interval.ms", 170_000);
     try (var first = new Instance(counts(), Instance.onTidemark(job, settings))) {
@@ -217,11 +226,6 @@ class JobTest {
   @ValueSource(booleans = {false, true})
   void aKeyInsideTheValueIsLearntAndAnyOtherCanBeNamed(boolean named) {
     int records = 2000;
-    IntStream.range(0, records)
-        .forEach(
-            at ->
-                send("card", "{\"sum\":%d,\"payment\":\"p%d\"}".formatted(at * at % 977, at * 31)));
-    Broker.PRODUCER.flush();
     var supplier = TidemarkStores.persistentKeyValueStore("seen");
     var topology =
         new Topology()
@@ -230,6 +234,12 @@ class JobTest {
             .addSink("out", out, "once");
     topology.addStateStore(
         Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "once");
+    storeOneRow(topology, "card", "{\"sum\":0,\"payment\":\"p0\"}");
+    IntStream.range(1, records)
+        .forEach(
+            at ->
+                send("card", "{\"sum\":%d,\"payment\":\"p%d\"}".formatted(at * at % 977, at * 31)));
+    Broker.PRODUCER.flush();
     // A prefetch that a slow machine is late with must not count as a miss.
     var props = Instance.onTidemark(job, Map.of(TidemarkConfig.HEDGE_AFTER_MS, 60_000));
     if (named) {
@@ -238,14 +248,13 @@ class JobTest {
     try (var instance = new Instance(topology, props)) {
       instance.await("the output", () -> Broker.committed(out).size() == records);
       assertTrue(instance.total("cache-miss-total") < 40, "" + instance.total("cache-miss-total"));
+      assertTrue(instance.total("prefetch-used-total") > 0);
     }
   }
 
   @Test
   void rangesWithinTheRecordsKeyAreCachedAndPrefetched() {
     int records = 2000;
-    IntStream.range(0, records).forEach(at -> send("card" + at % 500, "v"));
-    Broker.PRODUCER.flush();
     var supplier = TidemarkStores.persistentKeyValueStore("history");
     var topology =
         new Topology()
@@ -254,6 +263,9 @@ class JobTest {
             .addSink("out", out, "history");
     topology.addStateStore(
         Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "history");
+    storeOneRow(topology, "card0", "v");
+    IntStream.range(1, records).forEach(at -> send("card" + at % 500, "v"));
+    Broker.PRODUCER.flush();
     var props = Instance.onTidemark(job, Map.of(TidemarkConfig.HEDGE_AFTER_MS, 60_000));
     try (var instance = new Instance(topology, props)) {
       instance.await("the output", () -> Broker.committed(out).size() == records);
@@ -261,6 +273,7 @@ class JobTest {
           .skip(1500)
           .forEach(record -> assertEquals("3", record.value()));
       assertTrue(instance.total("cache-miss-total") < 40, "" + instance.total("cache-miss-total"));
+      assertTrue(instance.total("prefetch-used-total") > 0);
     }
   }
 
