@@ -44,6 +44,8 @@ finds records too. [Marks have replaced it](forgotten-deletes.md).
 
 ## The cache
 
+**Later:** replaced by [known ranges](known-ranges.md#in-java), with an overlay apart from them.
+
 The Rust client keeps an overlay and a cache apart, for the sake of aborts. Streams closes a task after any
 abort, so here they are one map of spans, and a write that becomes durable is cached without a copy.
 Within what a span knows, a delete just removes the row. Sessions delete once for each write, and

@@ -70,6 +70,35 @@ a machine of 8 cores, in records a core-second.
   both builds at once: 33,724 and 39,078 records a core-second; at one in 500, 38,664 and 37,225. It was suspected of a draw's p99 of 594 ms,
   but that did not come again with either build.
 
+## In Java
+
+The Kafka Streams client has the same design. It replaced three mechanisms: a span for each prefix, copies of undeclared prefixes, and
+[a cache of scanned pages](scanned-pages.md). `KnownRangesTest` runs the same scripts, with the same bounds, against a real node.
+
+| what differs | why |
+| --- | --- |
+| An abort is a reopen. | Streams closes a task after any abort. |
+| There is no doorkeeper. | A prefetched answer waits in the cache for its read, so it must be admitted. |
+| Tails share the budget, and caches keep at least half. | There is one setting. A punctuator's open transaction must not evict the page that it deletes from. |
+| Sequences are followed downwards too. | Jobs collect the keys of a `reverseRange`, and then delete them. |
+| A span drops an expired row only once it has expired for every open iterator. | An iterator must not show that a later write moved stream time. |
+| An append drops no unread rows. | Spans split at 16 KiB, and the CLOCK evicts the halves that no read reaches. |
+
+`RandomHistoryTest` compares every kind of read with a map, from 32 KiB of memory up, with iterators left open and a second thread
+querying. The earlier cache failed its three cases with a retention: an open iterator left out rows.
+
+**What failed.** At first all spans were in one `TreeMap`, and a search compared whole keys. The example job then ran at 0.84 of its earlier rate, and the
+profile showed the searches. Now each declared prefix has its own index, and a span keeps 8 bytes of each key in an array.
+
+**What it costs the example job,** whose reads the earlier cache was made for. Three builds ran `scripts/kafka-example throughput --only tidemark` at once, on a busy
+machine and with nodes of the `dev` profile. These are medians of three runs, which differed by up to a quarter.
+
+| | events a second | CPU for each event, in the instance | in the nodes |
+| --- | --- | --- | --- |
+| before | 38,476 | 78.9 µs | 10.7 µs |
+| known ranges | 34,242 | 83.5 µs | 5.8 µs |
+| the same if an empty store is not wholly known, as after a task has moved | 34,391 | 108.8 µs | 13.2 µs |
+
 ## What it does not do
 
 - The bound of a scan that moves on by more than one key at a time is followed only by the third rule, so only upwards.

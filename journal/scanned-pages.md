@@ -1,5 +1,7 @@
 # Deleting what a scan has found
 
+**Later:** replaced by [known ranges](known-ranges.md#in-java). `ScanTest` and its bounds stay.
+
 **The decision.** The Java client caches the pages that scans read, with their bounds, and applies its own writes to
 them. Gets and later scans use them. Keys that miss in order are read ahead by the page.
 
