@@ -110,7 +110,7 @@ class RandomHistoryTest {
       }
       case 4 -> keys.forEach(key -> put(key, null));
       case 5, 6 -> keys.limit(40).forEach(this::get);
-      case 7 -> owner.partition.prefetch(keys.limit(50).map(TestOwner::bytes).toList());
+      case 7 -> prefetch(keys.limit(50).toList());
       case 8 -> owner.partition.prefetchShared(List.of(bytes(prefix(first).substring(0, 3))));
       case 9 -> commit();
       case 10 -> owner.partition.evict(2 + random.nextInt(30));
@@ -131,6 +131,15 @@ class RandomHistoryTest {
   private void put(String key, String value) {
     owner.put(key, value, time);
     model.compute(key, (same, old) -> value == null ? null : new Stored(value, time));
+  }
+
+  /** Some keys are written while their answers are under way. The first get waits for those. */
+  private void prefetch(List<String> keys) {
+    owner.partition.prefetch(keys.stream().map(TestOwner::bytes).toList());
+    if (random.nextBoolean()) {
+      keys.stream().skip(1).forEach(key -> put(key, random.nextBoolean() ? null : "p" + serial++));
+      keys.forEach(this::get);
+    }
   }
 
   private void commit() {
