@@ -74,7 +74,7 @@ tidemark chaos --seconds 100 --seed 42 --rate 40000 --faults node_drain_and_join
 cut_node_storage_one_way,cut_node_peers,planner_stop,planner_kill,storage_slow,store_drop
 ```
 
-Sweeps now go on for 45 s after a claim. With that fix and the load of that time, the first command
+Orphan scans now go on for 45 s after a claim. With that fix and the load of that time, the first command
 passed 4 times of 4 and the second 3 of 3. The orphans were gone within 10 s of the log being durable.
 The fault had shown in only 2 runs of 18, so that is weak evidence by itself. The tree's model test,
 which once had a publish added to get past the same gap, is the surer guard.

@@ -1,12 +1,12 @@
 # Files that outlive their node
 
 **The decision.** When a member leaves, each node checks the partitions of the slots that it has gained, and asks
-the primary to sweep those that have files which their manifest does not name. Deletes that fail are retried apart from
+the primary to scan those that have files which their manifest does not name. Deletes that fail are retried apart from
 the queue, and reported.
 
 ## The problem
 
-The queue of files to delete is in a node's memory. A primary sweeps a partition after it claims it, and we took that
+The queue of files to delete is in a node's memory. A primary scans a partition after it claims it, and we took that
 to cover every restart. But a claim needs a request, and nobody asks for a store that was dropped. A test from
 outside dropped one and restarted the node within `--delete-grace`: the files stayed for ever. The same held after a crash,
 and for the files that a compaction had just replaced in a partition that was not used again.
@@ -33,11 +33,11 @@ uploads have landed. Each time it lists the manifests once. A partition of those
 a listing, and a GET if it has files. A cluster that nobody leaves makes no such request.
 
 **The check deletes nothing.** A file that no manifest names may be an upload of a primary that is only paused, and a claim is
-what fences that primary. So the check has the partition claimed and swept in the usual way. A manifest that is corrupt or missing
+what fences that primary. So the check has the partition claimed and scanned in the usual way. A manifest that is corrupt or missing
 cannot be claimed, and all files of its partition stay. The price is that a partition with orphans is loaded, as if it had been read.
 
 **Slots move on before they are checked.** After a restart of all nodes the first takes every slot, and gives most away as
-the others join. They have seen nobody leave. So the first keeps the duty, and sends `Sweep` to whoever holds the partition by then.
+the others join. They have seen nobody leave. So the first keeps the duty, and sends `ScanForOrphans` to whoever holds the partition by then.
 
 ## Deletes that fail
 

@@ -44,7 +44,7 @@ fences the old owner anyway (rule 3), and the new one may send its open again. T
 To raise the incarnation would have told a drop that is sent again that it was done. So incarnations now follow from the epoch, and a
 restore leaves them alone. And a tombstone refuses its own log epoch, which would have locked out an owner whose first open was cut short.
 
-A claim does not wait for the fence. Its generation is written with its first swap or sweep, so a takeover makes no burst of PUTs.
+A claim does not wait for the fence. Its generation is written with its first swap or orphan scan, so a takeover makes no burst of PUTs.
 If that swap publishes a file, the fence goes first. Side by side, a crash could leave the manifest written and the fence not, and after a
 restore the generation came again. 12,000 seeds never met that; a directed test does.
 
@@ -62,7 +62,7 @@ task read the manifest earlier, and the offsets and epochs of a primary that cla
 ## What is left
 
 The simulation restores manifests under all its other faults. In its first 400 seeds it found what no design of ours can prevent: a restored
-manifest has its old ETag again, so a paused primary's swap from that time can land on it, and name a file that has been swept since. A delete that
+manifest has its old ETag again, so a paused primary's swap from that time can land on it, and name a file that has been deleted since. A delete that
 is on its way is as blind. Both end in a missing file, which `verify` names, and never in a wrong answer. A command that writes the manifest with
 a new nonce would end the first.
 

@@ -66,7 +66,7 @@ They all passed, which made us doubt the oracle until the mutants had run.
 | seed | violation | cause | fix |
 | --- | --- | --- | --- |
 | 4241 | an orphan stays | A woken primary abandoned an upload, and its DELETE overtook its PUT. | The file is kept for 5 s first. |
-| 5206 | an orphan stays | A woken primary abandoned its swap, and never learnt that it had lost. The new primary was idle, so did not sweep. | It reads the manifest back in the background. |
+| 5206 | an orphan stays | A woken primary abandoned its swap, and never learnt that it had lost. The new primary was idle, so did not scan for orphans. | It reads the manifest back in the background. |
 | 28 | false alarm | `verify` described a store just before its first open, and took it for another log's. | It says that there is no such store. |
 | 494, 699, 1979 | false alarm | The log was compacted or trimmed while `verify` read it. A first fix missed compaction up to exactly the offset compared (699). | If the log forgot anything meanwhile, the rows count as not compared. |
 | 103 | false alarm | An old owner woke in its replay, after the log had dropped what its successor made durable. It said "corrupt". | It asks the log first, and says "fenced". |

@@ -21,7 +21,7 @@ machine, on 8 cores set apart for the run.
 
 The index hashes a key's prefix, and keeps only that prefix's keys in order. A store without a prefix
 hashes whole keys. A range across prefixes, or an insert that would move over 2,048 slots, turns it
-into an ordered map until a flush passes without one. A trim sweeps the table once and hashes nothing.
+into an ordered map until a flush passes without one. A trim goes through the table once and hashes nothing.
 
 In `peak` at scale 0.03 the workers took 0.55 cores for 15,152 payments a second. Of their samples,
 the overlay, its index and the record codec had 13%, the cache 6%, the allocator 6%, reference counts
@@ -79,9 +79,9 @@ outlive it, and answers are let go only when a read completes.
 
 `deep` held its rate with a read p99 of 63 ms, and each slow second was one in which the floor rose. A flush of
 16 MB took the task about 100 ms to trim. It did that in 32 steps of 3 ms with pauses of 2, and each step
-swept the whole index. A task that needs a third of its thread cannot also give two thirds away.
+went through the whole index. A task that needs a third of its thread cannot also give two thirds away.
 
-Now one sweep goes through the index's buckets, 1,024 records at a time, so each prefix is handled once. It
+Now one pass goes through the index's buckets, 1,024 records at a time, so each prefix is handled once. It
 runs beside the sending, which used to wait for it. A trim takes 128 steps at most, and 8 once the next is
 due, so that a replay's memory stays bounded. With a tenth of `deep`'s state at its full rate, one run each:
 p99 63.2 ms before and 7.65 after, and 12% less CPU in the worker.

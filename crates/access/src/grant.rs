@@ -83,7 +83,7 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Unpin(_) => Need::Nothing,
         Body::Status(_) => Need::Cluster(Monitor),
         Body::Drain(_) | Body::LimitCompactions(_) => Need::Cluster(Admin),
-        Body::Follow(_) | Body::Sweep(_) => Need::Cluster(Node),
+        Body::Follow(_) | Body::ScanForOrphans(_) => Need::Cluster(Node),
     }
 }
 

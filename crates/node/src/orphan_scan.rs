@@ -85,11 +85,12 @@ impl OrphanScanner {
         if is_scanned_by_its_claim || !self.forest.has_orphans(id.clone()).await.map_err(refusal)? {
             return Ok(());
         }
-        let request = wire::Sweep { partition: Some(id.to_wire()) };
+        let request = wire::ScanForOrphans { partition: Some(id.to_wire()) };
         if matches!(self.member.role(&id.task), Role::Primary(_)) {
             return self.delete_orphans(request).await;
         }
-        let (primary, body) = (self.member.route(&id.task).primary, request::Body::Sweep(request));
+        let (primary, body) =
+            (self.member.route(&id.task).primary, request::Body::ScanForOrphans(request));
         match self.member.call(&primary, Lane::Bulk, body, 2 * ORPHAN_SCAN_TIMEOUT).await {
             Ok(_) => Ok(()),
             Err(CallError::Refused(refusal)) => Err(*refusal),
@@ -98,7 +99,7 @@ impl OrphanScanner {
     }
 
     /// Claims the partition, and queues its orphans for deletion.
-    pub async fn delete_orphans(&self, request: wire::Sweep) -> Result<(), Refusal> {
+    pub async fn delete_orphans(&self, request: wire::ScanForOrphans) -> Result<(), Refusal> {
         let replica = self.registry.named(request.partition.as_ref())?;
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
         let queue = async { primary.writer.scan_for_orphans().await.map_err(refusal) };

@@ -115,7 +115,7 @@ impl tidemark_rpc::Session for Session {
             Request::Follow(it) => reply(Reply::Followed, async move {
                 follow(&node.env, &node.forest, &node.registry, it).await
             }),
-            Request::Sweep(it) => {
+            Request::ScanForOrphans(it) => {
                 reply(|()| DONE, async move { node.orphans.delete_orphans(it).await })
             }
             Request::List(it) => reply(Reply::Listing, async move { node.lister.list(it).await }),

@@ -64,7 +64,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (drop_store(true), WRITERS),
         (drop_store(false), ADMINS),
         (Follow(wire::Follow { partition: partition(), ..none() }), "node-all"),
-        (Sweep(wire::Sweep { partition: partition() }), "node-all"),
+        (ScanForOrphans(wire::ScanForOrphans { partition: partition() }), "node-all"),
     ]
 }
 

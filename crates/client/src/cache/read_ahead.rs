@@ -77,7 +77,7 @@ pub(super) fn rows_ahead(page_rows: usize, sample: &[Record<'_>]) -> u16 {
     (2 * page_rows).min(by_bytes.unwrap_or(usize::MAX)).min(MAX_READ_AHEAD_ROWS) as u16
 }
 
-/// Notices that a store's misses come in ascending order: keys that rise with time, or a sweep. Then
+/// Notices that a store's misses come in ascending order: keys that rise with time, or a scan. Then
 /// it reads ahead. Beyond the store's last key there is nothing, so rising keys need no read again.
 #[derive(Default)]
 pub(crate) struct SequenceDetector {

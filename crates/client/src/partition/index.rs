@@ -27,7 +27,7 @@ pub(crate) struct Index {
 /// How far the removal of the oldest batches has come. It is only a hint: what it passes over is
 /// left for [`Index::remove_before`].
 #[derive(Default)]
-pub(crate) struct Sweep {
+pub(crate) struct TrimCursor {
     bucket: usize,
     key: Key,
     /// The most groups that it has seen.
@@ -201,14 +201,14 @@ impl Index {
     }
 
     /// Removes about `count` more of the slots of the batches before `batch`, and says whether the
-    /// sweep goes on. A trim takes most of a tail, so a sweep beats a lookup for each.
-    pub(crate) fn sweep(&mut self, sweep: &mut Sweep, batch: u32, count: usize) -> bool {
+    /// trim goes on. A trim takes most of a tail, so one pass beats a lookup for each.
+    pub(crate) fn trim_step(&mut self, cursor: &mut TrimCursor, batch: u32, count: usize) -> bool {
         let mut removed = 0;
         match &mut self.shape {
             Shape::Hashed(groups) => {
-                sweep.groups = sweep.groups.max(groups.len());
-                while removed < count && sweep.bucket < groups.num_buckets() {
-                    if let Ok(mut entry) = groups.get_bucket_entry(sweep.bucket) {
+                cursor.groups = cursor.groups.max(groups.len());
+                while removed < count && cursor.bucket < groups.num_buckets() {
+                    if let Ok(mut entry) = groups.get_bucket_entry(cursor.bucket) {
                         let len_before = entry.get().slots.len();
                         let has_slots = entry.get_mut().remove_before(batch);
                         removed += len_before - entry.get().slots.len();
@@ -216,24 +216,24 @@ impl Index {
                             entry.remove();
                         }
                     }
-                    sweep.bucket += 1;
+                    cursor.bucket += 1;
                 }
             }
             Shape::Ordered { slots, .. } => {
-                let old = slots.extract_if(sweep.key.clone().., |_, slot| slot.is_before(batch));
+                let old = slots.extract_if(cursor.key.clone().., |_, slot| slot.is_before(batch));
                 for (key, _) in old.take(count) {
-                    (sweep.key, removed) = (key, removed + 1);
+                    (cursor.key, removed) = (key, removed + 1);
                 }
             }
         }
         removed >= count
     }
 
-    /// Ends `sweep`, by removing all slots that are left of the batches before `batch`.
-    pub(crate) fn remove_before(&mut self, sweep: &Sweep, batch: u32, batches: &Batches) {
+    /// Ends the trim at `cursor`, by removing all slots that are left of the batches before `batch`.
+    pub(crate) fn remove_before(&mut self, cursor: &TrimCursor, batch: u32, batches: &Batches) {
         match &mut self.shape {
             Shape::Hashed(groups) => {
-                let len_before = groups.len().max(sweep.groups);
+                let len_before = groups.len().max(cursor.groups);
                 groups.retain(|group| group.remove_before(batch));
                 // A busy store will fill the same room again; an idle one gives it all back.
                 let room = if groups.is_empty() { 0 } else { len_before };

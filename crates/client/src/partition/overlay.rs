@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use tidemark_protocol::{Invalid, Record, Records, RecordsBuilder, Settings, Timestamp};
 
-use super::index::{Index, Sweep};
+use super::index::{Index, TrimCursor};
 use crate::Range;
 use crate::constants::{MAX_TRIM_STEPS, WARMED_RECORD_BYTES};
 use crate::rows::USUAL_ROWS;
@@ -95,7 +95,7 @@ pub(crate) struct Overlay {
 struct Trim {
     count: usize,
     records: usize,
-    sweep: Sweep,
+    cursor: TrimCursor,
 }
 
 struct Undo {
@@ -222,15 +222,15 @@ impl Overlay {
         let mut trim = self.trim.take().unwrap_or_else(|| {
             let count = std::mem::take(&mut self.due);
             let records = self.batches.sealed.range(..count).map(Records::len).sum();
-            Trim { count, records, sweep: Sweep::default() }
+            Trim { count, records, cursor: TrimCursor::default() }
         });
         let cut = self.batches.first.wrapping_add(trim.count as u32);
         let step = records.max(trim.records / MAX_TRIM_STEPS[usize::from(self.due > 0)]);
-        if step < trim.records && self.index.sweep(&mut trim.sweep, cut, step) {
+        if step < trim.records && self.index.trim_step(&mut trim.cursor, cut, step) {
             self.trim = Some(trim);
             return true;
         }
-        self.index.remove_before(&trim.sweep, cut, &self.batches);
+        self.index.remove_before(&trim.cursor, cut, &self.batches);
         self.undo.hidden.retain(|slot| !slot.is_before(cut));
         self.batches.sealed.drain(..trim.count);
         self.batches.first = cut;

@@ -18,7 +18,7 @@ use crate::{Query, Rows};
 pub(crate) struct Prefetched {
     entries: HashMap<Query, Entry, FixedState>,
     size_bytes: usize,
-    next_sweep: Instant,
+    next_expiry: Instant,
 }
 
 struct Entry {
@@ -38,7 +38,7 @@ impl Entry {
 impl Prefetched {
     pub(crate) fn new(seed: u64) -> Self {
         let entries = HashMap::with_hasher(FixedState::with_seed(seed));
-        Self { entries, size_bytes: 0, next_sweep: Instant::default() }
+        Self { entries, size_bytes: 0, next_expiry: Instant::default() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -62,11 +62,11 @@ impl Prefetched {
         has_room
     }
 
-    fn sweep(&mut self, now: Instant) {
-        if now < self.next_sweep {
+    fn expire(&mut self, now: Instant) {
+        if now < self.next_expiry {
             return;
         }
-        self.next_sweep = now + PREFETCH_EXPIRY;
+        self.next_expiry = now + PREFETCH_EXPIRY;
         let unclaimed = self.entries.extract_if(|_, entry| {
             entry.fetched.is_some() && now - entry.last_wanted >= PREFETCH_EXPIRY
         });
@@ -133,7 +133,7 @@ pub(super) fn start<'a>(
     reads: usize,
 ) {
     let now = owner.client.env.now();
-    state.prefetched.sweep(now);
+    state.prefetched.expire(now);
     let missing = queries.filter(|query| {
         let floor = state.partitions[query.store().0].tail.offsets().floor;
         state.prefetched.want(query, reads, floor, now)

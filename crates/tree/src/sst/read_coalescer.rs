@@ -18,7 +18,7 @@ pub struct ReadCoalescer {
     /// By the block's number.
     blocks: BTreeMap<u32, Miss>,
     is_queued: bool,
-    /// GETs sweep the SST from this block on, like an elevator, so that no block starves.
+    /// GETs move up the SST from this block on, like an elevator, so that no block starves.
     next: u32,
 }
 
