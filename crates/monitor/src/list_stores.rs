@@ -12,7 +12,7 @@ use crate::constants::{MAX_CONCURRENT_PEEKS, STORAGE_CALL_TIMEOUT};
 
 /// One store, as its manifests have it.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct StoreView {
+pub struct StoreSummary {
     /// Its job.
     pub job: String,
     /// Its name.
@@ -31,7 +31,7 @@ pub struct StoreView {
     pub retention_ms: u64,
 }
 
-impl StoreView {
+impl StoreSummary {
     /// Its partitions.
     pub fn partitions(&self) -> Result<Vec<PartitionId>, Invalid> {
         self.tasks.iter().map(|&task| PartitionId::new(&self.job, &self.store, task)).collect()
@@ -68,7 +68,7 @@ impl AdminClient {
         job: Option<&Name>,
         store: Option<&Name>,
         progress: impl Fn(usize, usize),
-    ) -> Result<Vec<StoreView>, CallError> {
+    ) -> Result<Vec<StoreSummary>, CallError> {
         let job = job.map_or("", Name::as_str);
         let (node, list) = (self.any_node(job).await?, wire::List { job: job.into() });
         let reply = self.call(0, node, request::Body::List(list), STORAGE_CALL_TIMEOUT).await?;
@@ -76,10 +76,10 @@ impl AdminClient {
             return Err(not_a_node(node));
         };
         listed.retain(|listed| store.is_none_or(|store| store.as_str() == listed.store));
-        let empty = |listed: &wire::ListedStore| StoreView {
+        let empty = |listed: &wire::ListedStore| StoreSummary {
             job: listed.job.clone(),
             store: listed.store.clone(),
-            ..StoreView::default()
+            ..StoreSummary::default()
         };
         let mut views: Vec<_> = listed.iter().map(empty).collect();
         let tasks = |index: usize| listed[index].tasks.iter().map(move |&task| (index, task));

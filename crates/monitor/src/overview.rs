@@ -31,11 +31,11 @@ pub struct Overview {
     /// Of all that it covers.
     pub total: Figures,
     /// By address.
-    pub nodes: Vec<NodeView>,
+    pub nodes: Vec<NodeSummary>,
     /// By name. A job none of whose partitions any node has loaded is not among them.
-    pub jobs: Vec<JobView>,
+    pub jobs: Vec<JobSummary>,
     /// By job, task and store.
-    pub partitions: Vec<PartitionView>,
+    pub partitions: Vec<PartitionSummary>,
     /// Oldest first. It is what the nodes that answered remember, so it lacks the activity of dead
     /// nodes.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -55,7 +55,7 @@ pub struct Figures {
 
 /// One node.
 #[derive(Clone, Debug, Serialize)]
-pub struct NodeView {
+pub struct NodeSummary {
     /// Where clients reach it.
     pub address: String,
     /// Its state. Nothing else is known of one that is silent.
@@ -79,7 +79,7 @@ pub struct NodeView {
 
 /// One job.
 #[derive(Clone, Debug, Serialize)]
-pub struct JobView {
+pub struct JobSummary {
     /// Its name.
     pub job: String,
     /// Of its partitions.
@@ -89,7 +89,7 @@ pub struct JobView {
 
 /// One partition.
 #[derive(Clone, Debug, Serialize)]
-pub struct PartitionView {
+pub struct PartitionSummary {
     /// Its job.
     pub job: String,
     /// Its store.
@@ -126,13 +126,13 @@ impl Detail {
 impl Overview {
     pub(crate) fn new(collected: &ClusterReports, detail: &Detail) -> Self {
         let reports = || collected.reports.values();
-        let silent = collected.silent.iter().map(|address| NodeView {
+        let silent = collected.silent.iter().map(|address| NodeSummary {
             state: NodeState::Silent,
             ..node(&NodeReport { address: address.clone(), ..NodeReport::default() })
         });
         let mut nodes: Vec<_> = reports().map(node).chain(silent).collect();
         nodes.sort_by(|a, b| a.address.cmp(&b.address));
-        let jobs = collected.by_job().into_iter().map(|(job, parts)| JobView {
+        let jobs = collected.by_job().into_iter().map(|(job, parts)| JobSummary {
             job: job.into(),
             figures: Figures {
                 health: parts.iter().filter_map(|(_, job)| job.health.as_ref()).sum(),
@@ -161,9 +161,9 @@ impl Overview {
     }
 }
 
-fn node(report: &NodeReport) -> NodeView {
+fn node(report: &NodeReport) -> NodeSummary {
     let status = report.status.as_ref();
-    NodeView {
+    NodeSummary {
         address: report.address.clone(),
         state: NodeState::of(report),
         planner: status.is_some_and(|status| status.planner),
@@ -179,13 +179,13 @@ fn node(report: &NodeReport) -> NodeView {
     }
 }
 
-fn partitions(collected: &ClusterReports, limit: usize) -> Vec<PartitionView> {
+fn partitions(collected: &ClusterReports, limit: usize) -> Vec<PartitionSummary> {
     let view = |(node, report): (&NodeReport, &wire::PartitionReport)| {
         let (wire::Partition { job, store, task }, health) =
             (report.partition.clone()?, report.health?);
         let (primary, standby) = (node.address.clone(), report.standby.clone());
         let (epoch, trouble) = (report.epoch, trouble(&health, collected.clock_ms));
-        Some(PartitionView { job, store, task, primary, standby, epoch, trouble, health })
+        Some(PartitionSummary { job, store, task, primary, standby, epoch, trouble, health })
     };
     let reports = collected.reports.values();
     let all = reports.flat_map(|node| node.partitions.iter().map(move |report| (node, report)));

@@ -13,7 +13,7 @@ use tidemark_protocol::{Reason, Refusal};
 use crate::constants::{DECODED_ENTRY_BYTES, DECODED_REQUEST_BYTES, WAITING_REQUEST_BYTES};
 use crate::quota::{Charge, Share};
 
-pub(crate) type Answer = Result<reply::Body, Refusal>;
+pub(crate) type ReplyResult = Result<reply::Body, Refusal>;
 
 #[derive(Default)]
 pub(crate) struct Refusals {
@@ -77,7 +77,7 @@ impl PrincipalStream {
 
     /// Counts an answer until the stream takes it. Over the quota its rows are dropped, since they
     /// can be read again.
-    pub fn charge_answer(&self, answer: &mut Answer) -> Charge {
+    pub fn charge_reply(&self, answer: &mut ReplyResult) -> Charge {
         if matches!(answer, Ok(reply::Body::Answers(_)))
             && let Err(refusal) = self.check_quota()
         {

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 
 use crate::Session;
 use crate::constants::MAX_UNANSWERED;
-use crate::principal::{Answer, PrincipalStream};
+use crate::principal::{PrincipalStream, ReplyResult};
 use crate::quota::Charge;
 use crate::reply_batcher::ReplyBatcher;
 
@@ -121,7 +121,7 @@ impl Exchange {
             caller.as_ref().map(|it| (self.charge_message(it), it.charge_request(entries)));
         self.env.detach(answer.map(move |mut answer| {
             drop(charges);
-            let charge = caller.map(|caller| caller.charge_answer(&mut answer));
+            let charge = caller.map(|caller| caller.charge_reply(&mut answer));
             drop(finish.send((reply(id, answer), charge)));
         }));
         None
@@ -162,7 +162,7 @@ pub(crate) fn answer(
     session: Arc<dyn Session>,
     caller: Option<&PrincipalStream>,
     request: Request,
-) -> BoxFuture<'static, Answer> {
+) -> BoxFuture<'static, ReplyResult> {
     let admit = |body| {
         session.check_cluster(request.cluster)?;
         caller.map_or(Ok(()), |caller| caller.admit(body))
@@ -182,6 +182,6 @@ pub(crate) fn answer(
     }
 }
 
-pub(crate) fn reply(id: u64, answer: Answer) -> Reply {
+pub(crate) fn reply(id: u64, answer: ReplyResult) -> Reply {
     Reply { id, body: Some(answer.unwrap_or_else(reply::Body::Refusal)) }
 }

@@ -84,7 +84,7 @@ impl Tree {
     }
 
     /// Whether the node is at its limit of GETs a second at this moment.
-    pub fn gets_are_queued(&self) -> bool {
+    pub fn storage_gets_are_queued(&self) -> bool {
         self.0.versions.io.resources.gets.has_queue()
     }
 

@@ -44,7 +44,7 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let mut signals = Signals::new()?;
-    let folder = Folder::claim(&args.dir)?;
+    let folder = Folder::lock(&args.dir)?;
     let mut node_args = args.node_args;
     if !node_args.iter().any(|arg| arg.starts_with("--cache-dir")) {
         node_args.push("--cache-dir=none".into());
@@ -122,7 +122,7 @@ struct Folder {
 }
 
 impl Folder {
-    fn claim(dir: &Path) -> Result<Self> {
+    fn lock(dir: &Path) -> Result<Self> {
         let lock = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("lock")));
         let lock = lock.with_context(|| format!("cannot use {}", dir.display()))?;
         lock.try_lock()

@@ -2,7 +2,9 @@
 
 use std::process::ExitCode;
 
-use tidemark_monitor::{Detail, Figures, JobView, NodeState, NodeView, Overview, PartitionView};
+use tidemark_monitor::{
+    Detail, Figures, JobSummary, NodeState, NodeSummary, Overview, PartitionSummary,
+};
 use tidemark_protocol::Name;
 
 use crate::connect::NodeArgs;
@@ -58,10 +60,10 @@ fn text(overview: &Overview) -> String {
     parts.join("\n\n")
 }
 
-fn nodes(nodes: &[NodeView]) -> String {
+fn nodes(nodes: &[NodeSummary]) -> String {
     let heads =
         ["node", "state", "page", "up", "resident", "partitions", "reads/s", "updates/s", "p99"];
-    let row = |node: &NodeView| {
+    let row = |node: &NodeSummary| {
         let Figures { health, rates } = &node.figures;
         let mut row = [
             node.address.clone(),
@@ -82,13 +84,13 @@ fn nodes(nodes: &[NodeView]) -> String {
     table(heads, 3, nodes.iter().map(row))
 }
 
-fn jobs(jobs: &[JobView]) -> String {
+fn jobs(jobs: &[JobSummary]) -> String {
     let heads = [
         "job", "stored", "applied", "durable", "lag", "runs", "memory", "disk", "missed", "warm",
         "a month",
     ];
     let share = |share: Option<f64>| or_dash(share.map(|share| format!("{:.1}%", share * 100.0)));
-    let row = |JobView { job, figures: figures @ Figures { health, rates } }: &JobView| {
+    let row = |JobSummary { job, figures: figures @ Figures { health, rates } }: &JobSummary| {
         [
             job.clone(),
             size(health.stored_bytes),
@@ -106,7 +108,7 @@ fn jobs(jobs: &[JobView]) -> String {
     table(heads, 1, jobs.iter().map(row))
 }
 
-fn partitions(partitions: &[PartitionView]) -> String {
+fn partitions(partitions: &[PartitionSummary]) -> String {
     let heads = [
         "partition",
         "primary",
@@ -119,7 +121,7 @@ fn partitions(partitions: &[PartitionView]) -> String {
         "lag",
         "runs",
     ];
-    let row = |it: &PartitionView| {
+    let row = |it: &PartitionSummary| {
         [
             format!("{}/{}/{}", it.job, it.store, it.task),
             it.primary.clone(),

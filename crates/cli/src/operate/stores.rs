@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use humantime::format_duration;
-use tidemark_monitor::StoreView;
+use tidemark_monitor::StoreSummary;
 use tidemark_protocol::Name;
 
 use crate::connect::NodeArgs;
@@ -36,7 +36,7 @@ pub async fn list(
     nodes: &NodeArgs,
     job: Option<&Name>,
     store: Option<&Name>,
-) -> anyhow::Result<Vec<StoreView>> {
+) -> anyhow::Result<Vec<StoreSummary>> {
     let bar = progress("reading manifests", Some(0));
     let step = |done: usize, all: usize| {
         bar.set_length(all as u64);
@@ -45,8 +45,8 @@ pub async fn list(
     Ok(nodes.admin(COMMAND_TIMEOUT)?.stores(job, store, step).await?)
 }
 
-pub fn text(stores: &[StoreView]) -> String {
-    let row = |it: &StoreView| {
+pub fn text(stores: &[StoreSummary]) -> String {
+    let row = |it: &StoreSummary| {
         let retention = format_duration(Duration::from_millis(it.retention_ms));
         [
             format!("{}/{}", it.job, it.store),
@@ -58,7 +58,7 @@ pub fn text(stores: &[StoreView]) -> String {
         ]
     };
     let heads = ["store", "retention", "partitions", "stored", "durable", "runs"];
-    let corrupt = stores.iter().flat_map(|StoreView { job, store, corrupt, .. }| {
+    let corrupt = stores.iter().flat_map(|StoreSummary { job, store, corrupt, .. }| {
         corrupt.iter().map(move |task| format!("\nthe manifest of {job}/{store}/{task} is corrupt"))
     });
     table(heads, 2, stores.iter().map(row)) + &corrupt.collect::<String>()

@@ -14,7 +14,7 @@ use hashbrown::HashTable;
 use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::{Direction, KeyRange, Prefix};
 
-use super::overlay::{Batches, Slot};
+use super::overlay::{Batches, RecordHandle};
 use crate::cache::{Key, widen};
 use crate::constants::MAX_SHIFTED_SLOTS;
 
@@ -37,7 +37,7 @@ pub(crate) struct TrimCursor {
 enum Shape {
     Hashed(HashTable<Group>),
     Ordered {
-        slots: BTreeMap<Key, Slot>,
+        handles: BTreeMap<Key, RecordHandle>,
         /// Whether anything has needed the order since the last trim.
         needed: bool,
     },
@@ -46,7 +46,7 @@ enum Shape {
 /// The keys of one prefix, ascending. Never empty.
 struct Group {
     hash: u32,
-    slots: SmallVec<[Slot; 1]>,
+    handles: SmallVec<[RecordHandle; 1]>,
 }
 
 /// A prefix that is being looked for.
@@ -59,7 +59,7 @@ struct Probe<'a> {
 
 impl Probe<'_> {
     fn matches(self, group: &Group, batches: &Batches) -> bool {
-        let last = group.slots[group.slots.len() - 1];
+        let last = group.handles[group.handles.len() - 1];
         group.hash == self.hash && prefix_of(batches.key(last), self.rule) == self.prefix
     }
 }
@@ -69,28 +69,28 @@ fn prefix_of(key: &[u8], prefix: Prefix) -> &[u8] {
 }
 
 impl Group {
-    /// Keys mostly arrive in order, so the last slot is tried first.
+    /// Keys mostly arrive in order, so the last handle is tried first.
     fn search(&self, key: &[u8], batches: &Batches) -> Result<usize, usize> {
-        let last = self.slots.len() - 1;
-        match batches.key(self.slots[last]).cmp(key) {
+        let last = self.handles.len() - 1;
+        match batches.key(self.handles[last]).cmp(key) {
             std::cmp::Ordering::Less => Err(last + 1),
             std::cmp::Ordering::Equal => Ok(last),
             std::cmp::Ordering::Greater => {
-                self.slots[..last].binary_search_by(|&slot| batches.key(slot).cmp(key))
+                self.handles[..last].binary_search_by(|&handle| batches.key(handle).cmp(key))
             }
         }
     }
 
-    /// Says whether any slot is left.
+    /// Says whether any handle is left.
     fn remove_before(&mut self, batch: u32) -> bool {
-        self.slots.retain(|slot| !slot.is_before(batch));
-        !self.slots.is_empty()
+        self.handles.retain(|handle| !handle.is_before(batch));
+        !self.handles.is_empty()
     }
 
-    fn within(&self, keys: &KeyRange, prefix: &[u8], batches: &Batches) -> &[Slot] {
+    fn within(&self, keys: &KeyRange, prefix: &[u8], batches: &Batches) -> &[RecordHandle] {
         let bound = |key| self.search(key, batches).unwrap_or_else(|index| index);
         let start = if keys.start == prefix { 0 } else { bound(&keys.start) };
-        &self.slots[start..keys.end.as_deref().map_or(self.slots.len(), bound)]
+        &self.handles[start..keys.end.as_deref().map_or(self.handles.len(), bound)]
     }
 }
 
@@ -104,37 +104,42 @@ impl Index {
         Probe { hash: self.hasher.hash_one(prefix) as u32, prefix, rule: self.prefix }
     }
 
-    pub(crate) fn get(&self, key: &[u8], batches: &Batches) -> Option<Slot> {
+    pub(crate) fn get(&self, key: &[u8], batches: &Batches) -> Option<RecordHandle> {
         match &self.shape {
             Shape::Hashed(groups) => {
                 let probe = self.probe(key);
                 let group =
                     groups.find(widen(probe.hash), |group| probe.matches(group, batches))?;
-                Some(group.slots[group.search(key, batches).ok()?])
+                Some(group.handles[group.search(key, batches).ok()?])
             }
-            Shape::Ordered { slots, .. } => slots.get(key).copied(),
+            Shape::Ordered { handles, .. } => handles.get(key).copied(),
         }
     }
 
-    /// Makes `slot` the newest record of `key`, and gives the one that was.
-    pub(crate) fn insert(&mut self, key: &[u8], slot: Slot, batches: &Batches) -> Option<Slot> {
+    /// Makes `handle` the newest record of `key`, and gives the one that was.
+    pub(crate) fn insert(
+        &mut self,
+        key: &[u8],
+        handle: RecordHandle,
+        batches: &Batches,
+    ) -> Option<RecordHandle> {
         let probe = self.probe(key);
         let groups = match &mut self.shape {
             Shape::Hashed(groups) => groups,
-            Shape::Ordered { slots, .. } => return slots.insert(key.into(), slot),
+            Shape::Ordered { handles, .. } => return handles.insert(key.into(), handle),
         };
         let Some(group) = groups.find_mut(widen(probe.hash), |group| probe.matches(group, batches))
         else {
-            let group = Group { hash: probe.hash, slots: smallvec![slot] };
+            let group = Group { hash: probe.hash, handles: smallvec![handle] };
             groups.insert_unique(widen(probe.hash), group, |group| widen(group.hash));
             return None;
         };
         let index = match group.search(key, batches) {
-            Ok(index) => return Some(std::mem::replace(&mut group.slots[index], slot)),
+            Ok(index) => return Some(std::mem::replace(&mut group.handles[index], handle)),
             Err(index) => index,
         };
-        group.slots.insert(index, slot);
-        if group.slots.len() - index > MAX_SHIFTED_SLOTS {
+        group.handles.insert(index, handle);
+        if group.handles.len() - index > MAX_SHIFTED_SLOTS {
             self.order(batches);
         }
         None
@@ -149,58 +154,58 @@ impl Index {
                 if let Ok(mut entry) = found
                     && let Ok(index) = entry.get().search(key, batches)
                 {
-                    entry.get_mut().slots.remove(index);
-                    if entry.get().slots.is_empty() {
+                    entry.get_mut().handles.remove(index);
+                    if entry.get().handles.is_empty() {
                         entry.remove();
                     }
                 }
             }
-            Shape::Ordered { slots, .. } => drop(slots.remove(key)),
+            Shape::Ordered { handles, .. } => drop(handles.remove(key)),
         }
     }
 
-    /// The slots of `keys`, which is not empty, in `direction`.
+    /// The handles of `keys`, which is not empty, in `direction`.
     pub(crate) fn range<'a>(
         &'a mut self,
         keys: &KeyRange,
         direction: Direction,
         batches: &Batches,
-    ) -> impl Iterator<Item = Slot> + Clone + use<'a> {
+    ) -> impl Iterator<Item = RecordHandle> + Clone + use<'a> {
         let probe = self.prefix.of_range(keys).map(|prefix| self.probe(prefix));
         if probe.is_none() {
             self.order(batches);
         }
-        let mut slots = match &self.shape {
+        let mut handles = match &self.shape {
             Shape::Hashed(groups) => {
                 let probe = probe.expect("a range across prefixes has ordered the index");
                 let group = groups.find(widen(probe.hash), |group| probe.matches(group, batches));
-                let slots = group.map(|group| group.within(keys, probe.prefix, batches));
-                Either::Left(direction.arrange(slots.unwrap_or_default().iter()))
+                let handles = group.map(|group| group.within(keys, probe.prefix, batches));
+                Either::Left(direction.arrange(handles.unwrap_or_default().iter()))
             }
-            Shape::Ordered { slots, .. } => {
+            Shape::Ordered { handles, .. } => {
                 let end = keys.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-                let slots = slots.range::<[u8], _>((Bound::Included(&keys.start[..]), end));
-                Either::Right(direction.arrange(slots.map(|(_, slot)| slot)))
+                let handles = handles.range::<[u8], _>((Bound::Included(&keys.start[..]), end));
+                Either::Right(direction.arrange(handles.map(|(_, handle)| handle)))
             }
         };
-        std::iter::from_fn(move || match &mut slots {
-            Either::Left(slots) => slots.next().copied(),
-            Either::Right(slots) => slots.next().copied(),
+        std::iter::from_fn(move || match &mut handles {
+            Either::Left(handles) => handles.next().copied(),
+            Either::Right(handles) => handles.next().copied(),
         })
     }
 
     fn order(&mut self, batches: &Batches) {
         match &mut self.shape {
             Shape::Hashed(groups) => {
-                let slots = groups.iter().flat_map(|group| &group.slots);
-                let slots = slots.map(|&slot| (batches.key(slot).into(), slot)).collect();
-                self.shape = Shape::Ordered { slots, needed: true };
+                let handles = groups.iter().flat_map(|group| &group.handles);
+                let handles = handles.map(|&handle| (batches.key(handle).into(), handle)).collect();
+                self.shape = Shape::Ordered { handles, needed: true };
             }
             Shape::Ordered { needed, .. } => *needed = true,
         }
     }
 
-    /// Removes about `count` more of the slots of the batches before `batch`, and says whether the
+    /// Removes about `count` more of the handles of the batches before `batch`, and says whether the
     /// trim goes on. A trim takes most of a tail, so one pass beats a lookup for each.
     pub(crate) fn trim_step(&mut self, cursor: &mut TrimCursor, batch: u32, count: usize) -> bool {
         let mut removed = 0;
@@ -209,18 +214,19 @@ impl Index {
                 cursor.groups = cursor.groups.max(groups.len());
                 while removed < count && cursor.bucket < groups.num_buckets() {
                     if let Ok(mut entry) = groups.get_bucket_entry(cursor.bucket) {
-                        let len_before = entry.get().slots.len();
-                        let has_slots = entry.get_mut().remove_before(batch);
-                        removed += len_before - entry.get().slots.len();
-                        if !has_slots {
+                        let len_before = entry.get().handles.len();
+                        let has_handles = entry.get_mut().remove_before(batch);
+                        removed += len_before - entry.get().handles.len();
+                        if !has_handles {
                             entry.remove();
                         }
                     }
                     cursor.bucket += 1;
                 }
             }
-            Shape::Ordered { slots, .. } => {
-                let old = slots.extract_if(cursor.key.clone().., |_, slot| slot.is_before(batch));
+            Shape::Ordered { handles, .. } => {
+                let old =
+                    handles.extract_if(cursor.key.clone().., |_, handle| handle.is_before(batch));
                 for (key, _) in old.take(count) {
                     (cursor.key, removed) = (key, removed + 1);
                 }
@@ -229,7 +235,7 @@ impl Index {
         removed >= count
     }
 
-    /// Ends the trim at `cursor`, by removing all slots that are left of the batches before `batch`.
+    /// Ends the trim at `cursor`, by removing all handles that are left of the batches before `batch`.
     pub(crate) fn remove_before(&mut self, cursor: &TrimCursor, batch: u32, batches: &Batches) {
         match &mut self.shape {
             Shape::Hashed(groups) => {
@@ -239,13 +245,13 @@ impl Index {
                 let room = if groups.is_empty() { 0 } else { len_before };
                 groups.shrink_to(room, |group| widen(group.hash));
             }
-            Shape::Ordered { slots, needed } => {
-                slots.retain(|_, slot| !slot.is_before(batch));
+            Shape::Ordered { handles, needed } => {
+                handles.retain(|_, handle| !handle.is_before(batch));
                 if !std::mem::take(needed) {
-                    let slots = std::mem::take(slots);
+                    let handles = std::mem::take(handles);
                     self.shape = Shape::Hashed(HashTable::new());
-                    for (key, slot) in slots {
-                        self.insert(&key, slot, batches);
+                    for (key, handle) in handles {
+                        self.insert(&key, handle, batches);
                     }
                 }
             }

@@ -14,14 +14,14 @@ const CACHE_LINE_BYTES: usize = 64;
 
 /// Where a record lies, and when it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Slot {
+pub(crate) struct RecordHandle {
     /// Batches are numbered in order, and the numbers wrap around.
     batch: u32,
     position: u32,
     written: Timestamp,
 }
 
-impl Slot {
+impl RecordHandle {
     fn new(batch: u32, position: usize, written: Timestamp) -> Self {
         let position = position.try_into().expect("a batch is a few megabytes at most");
         Self { batch, position, written }
@@ -46,27 +46,29 @@ impl Batches {
     }
 
     /// The record's bytes, and those behind it in its batch.
-    fn packed(&self, slot: Slot) -> &[u8] {
-        let batch = if slot.batch == self.growing_number() {
+    fn packed(&self, handle: RecordHandle) -> &[u8] {
+        let batch = if handle.batch == self.growing_number() {
             self.growing.bytes()
         } else {
-            self.sealed[slot.batch.wrapping_sub(self.first) as usize].bytes()
+            self.sealed[handle.batch.wrapping_sub(self.first) as usize].bytes()
         };
-        &batch[slot.position as usize..]
+        &batch[handle.position as usize..]
     }
 
     /// The record, with the stream time at which it was written for its timestamp.
-    pub(crate) fn row(&self, slot: Slot) -> Record<'_> {
-        Record { timestamp: slot.written, ..Record::first(self.packed(slot)) }
+    pub(crate) fn row(&self, handle: RecordHandle) -> Record<'_> {
+        Record { timestamp: handle.written, ..Record::first(self.packed(handle)) }
     }
 
-    /// Brings the first `len` bytes at each of `slots` into the processor's cache.
-    pub(crate) fn warm(&self, slots: impl Iterator<Item = Slot>, len: usize) {
-        slots.map(|slot| self.packed(slot)).for_each(|bytes| warm(&bytes[..len.min(bytes.len())]));
+    /// Brings the first `len` bytes at each of `handles` into the processor's cache.
+    pub(crate) fn warm(&self, handles: impl Iterator<Item = RecordHandle>, len: usize) {
+        handles
+            .map(|handle| self.packed(handle))
+            .for_each(|bytes| warm(&bytes[..len.min(bytes.len())]));
     }
 
-    pub(crate) fn key(&self, slot: Slot) -> &[u8] {
-        self.row(slot).key
+    pub(crate) fn key(&self, handle: RecordHandle) -> &[u8] {
+        self.row(handle).key
     }
 }
 
@@ -103,7 +105,7 @@ struct Undo {
     batch: u32,
     time: Timestamp,
     /// The earlier records that the open transaction hides.
-    hidden: Vec<Slot>,
+    hidden: Vec<RecordHandle>,
 }
 
 impl Overlay {
@@ -155,9 +157,9 @@ impl Overlay {
 
     fn note(&mut self, record: Record<'_>, batch: u32, position: usize) {
         self.time = self.time.max(record.timestamp);
-        let slot = Slot::new(batch, position, self.time);
-        let hidden = self.index.insert(record.key, slot, &self.batches);
-        self.undo.hidden.extend(hidden.filter(|slot| slot.is_before(self.undo.batch)));
+        let handle = RecordHandle::new(batch, position, self.time);
+        let hidden = self.index.insert(record.key, handle, &self.batches);
+        self.undo.hidden.extend(hidden.filter(|handle| handle.is_before(self.undo.batch)));
     }
 
     /// Closes the batch that is growing, if there is one, so that it can go to the log.
@@ -190,8 +192,8 @@ impl Overlay {
         }
         undone(keys);
         self.batches.sealed.truncate(settled);
-        for slot in self.undo.hidden.drain(..) {
-            self.index.insert(self.batches.key(slot), slot, &self.batches);
+        for handle in self.undo.hidden.drain(..) {
+            self.index.insert(self.batches.key(handle), handle, &self.batches);
         }
         self.time = self.undo.time;
     }
@@ -207,9 +209,9 @@ impl Overlay {
         range: &Range,
     ) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let batches = &self.batches;
-        let slots = self.index.range(&range.keys, range.direction, batches);
-        batches.warm(slots.clone().take(range.limit.min(USUAL_ROWS)), WARMED_RECORD_BYTES);
-        slots.map(|slot| batches.row(slot))
+        let handles = self.index.range(&range.keys, range.direction, batches);
+        batches.warm(handles.clone().take(range.limit.min(USUAL_ROWS)), WARMED_RECORD_BYTES);
+        handles.map(|handle| batches.row(handle))
     }
 
     /// The next `count` batches are below the floor.
@@ -231,7 +233,7 @@ impl Overlay {
             return true;
         }
         self.index.remove_before(&trim.cursor, cut, &self.batches);
-        self.undo.hidden.retain(|slot| !slot.is_before(cut));
+        self.undo.hidden.retain(|handle| !handle.is_before(cut));
         self.batches.sealed.drain(..trim.count);
         self.batches.first = cut;
         self.due > 0

@@ -47,7 +47,8 @@ impl StandbyGate {
             return Ok(());
         }
         // While GETs queue, retries prove nothing: the primary is probably waiting for GETs too.
-        let is_cut_off = replica.cold_reads.lock().note(self.env.now()) && !tree.gets_are_queued();
+        let is_cut_off =
+            replica.cold_reads.lock().note(self.env.now()) && !tree.storage_gets_are_queued();
         self.waker.note_cold_read();
         let role = self.member.role(task);
         if is_cut_off || matches!(role, Role::Primary(_)) {

@@ -54,7 +54,7 @@ impl Host for LoadReporter {
                         task: replica.id.task.clone(),
                         work,
                         size: needs[0].max(needs[1]),
-                        storage_gets_queued: replica.tree.gets_are_queued(),
+                        storage_gets_queued: replica.tree.storage_gets_are_queued(),
                         warm_on: ready,
                     });
                 }
