@@ -1,11 +1,7 @@
 //! Which card a payment uses.
 
+use crate::constants::{BAND_PARTS, CLASSES};
 use crate::random::{below, draw};
-
-/// Ranks are dealt into this many classes, and one class moves to other cards in each era.
-const CLASSES: u64 = 100;
-/// Ranks that differ by less than one part in this many are equally likely.
-const BAND_PARTS: u64 = 64;
 
 /// Zipf's law over ranks, from a table of a few hundred bands whatever the number of cards.
 #[derive(Debug)]

@@ -6,6 +6,7 @@
 
 mod card_popularity;
 mod compacted_log;
+mod constants;
 mod input;
 mod job;
 mod log_checker;
@@ -18,12 +19,13 @@ mod state;
 mod workload;
 
 pub use crate::compacted_log::{Logged, compacted_log};
+pub use crate::constants::HISTORY_ROWS;
 pub use crate::input::{Input, Payment};
 pub use crate::job::Job;
 pub use crate::log_checker::{Audit, Findings, LogChecker};
 pub use crate::model::{Model, Verdict};
 pub use crate::preload::Preload;
 pub use crate::read_digest::ReadDigest;
-pub use crate::rows::{CARD_KEY_BYTES, HISTORY_ROWS, Table};
+pub use crate::rows::{CARD_KEY_BYTES, Table};
 pub use crate::state::{Answers, State};
 pub use crate::workload::{WorkingSet, Workload};

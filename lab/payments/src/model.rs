@@ -1,12 +1,9 @@
 use std::collections::VecDeque;
 
+use crate::constants::{HISTORY_ROWS, MAX_DIGEST_LAG_S};
 use crate::read_digest::SequenceHash;
-use crate::rows::{self, HISTORY_ROWS, Profile};
+use crate::rows::{self, Profile};
 use crate::{Input, ReadDigest, Table};
-
-/// A read digest can be checked until others are this much stream time ahead of it. A paused owner's
-/// come late.
-const MAX_DIGEST_LAG_S: u64 = 90;
 
 /// Knows what any read of one task must find, at any recent position, from the input alone.
 ///

@@ -1,11 +1,9 @@
 use std::time::Duration;
 
+use crate::constants::TRANSACTION_ROWS;
 use crate::job::record;
 use crate::rows::Profile;
 use crate::{Input, State, Table};
-
-/// The most payments, or new cards, in one transaction.
-const TRANSACTION_ROWS: usize = 2048;
 
 /// Brings empty stores to where the job would be after a full retention window, without reading.
 pub struct Preload<'a, S> {

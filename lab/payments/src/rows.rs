@@ -8,8 +8,6 @@ use crate::random::draw;
 
 /// A card's key is this long, and begins the keys of all its events.
 pub const CARD_KEY_BYTES: usize = 8;
-/// A payment reads this many of its card's newest events.
-pub const HISTORY_ROWS: usize = 10;
 
 const SEEN_VALUE_BYTES: usize = 50 - 16;
 const PROFILE_VALUE_BYTES: usize = 350 - CARD_KEY_BYTES;

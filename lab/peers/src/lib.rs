@@ -6,6 +6,7 @@
 //! built only with the feature `engines`.
 
 mod answers;
+mod constants;
 mod database;
 mod embedded;
 mod peer;

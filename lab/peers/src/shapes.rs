@@ -10,8 +10,7 @@ use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
 use tidemark_shapes::{Answer, Key, Read, Scan, State, Transactional, Value, Workload};
 use tokio::sync::Mutex;
 
-/// The most that goes to the log in one piece.
-const SEND_BYTES: usize = 1 << 20;
+use crate::constants::SEND_BYTES;
 
 /// One task's stores in an engine. It has no log of its own.
 pub trait Stores {

@@ -7,19 +7,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::constants::{
+    ACTIVE_BYTES, ACTIVE_ENTITIES, BYTES_PER_S, MAX_RECORDS_PER_S, RANGE_BYTES, STATE_BYTES,
+};
 use crate::input::random;
 use crate::{Action, Bound, Entity, KeyPart, Step, StoreShape, Workload};
-
-/// The first store's keys and values.
-const STATE_BYTES: f64 = (1u64 << 30) as f64;
-/// A job's own rate is at most this, and writes or reads about so many bytes a second.
-const MAX_RECORDS_PER_S: f64 = 16_000.0;
-const BYTES_PER_S: f64 = 12e6;
-/// A range without a limit is bounded so that it gives about this much at most.
-const RANGE_BYTES: f64 = 256e3;
-/// With a small working set, a store's active entities are at most this many, and this large.
-const ACTIVE_ENTITIES: f64 = 8000.0;
-const ACTIVE_BYTES: f64 = 8e6;
 
 type Operator = fn(&mut Generator) -> StoreShape;
 

@@ -3,13 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::constants::DRIFT_PARTS;
 use crate::workload::MAX_TIMES;
 use crate::{Action, Bound, Entity, Key, KeyPart, Step, StoreShape, Value, Workload};
 
 /// A prime. Multiplying by it scatters the ranks of entities in key order.
 const SCATTER: u128 = (1 << 61) - 1;
-/// A drift moves the ranking by one such part of its length.
-const DRIFT_PARTS: u64 = 100;
 
 /// One task's input.
 #[derive(Clone, Debug)]

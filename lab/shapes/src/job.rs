@@ -6,13 +6,9 @@ use std::time::Instant;
 use anyhow::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::constants::{TIMED_BYTES, TIMED_ROWS};
 use crate::input::{Operation, random};
 use crate::{Input, Key, Read, Value};
-
-/// A range is timed until it has given this many rows,
-pub const TIMED_ROWS: u64 = 100;
-/// or this many bytes.
-pub const TIMED_BYTES: u64 = 64 << 10;
 
 /// One task's stores, each known by its index in the workload.
 #[expect(async_fn_in_trait, reason = "a worker has one thread")]

@@ -5,6 +5,7 @@
 //! against any [`State`], and hashes what they read. The [`Model`] is a `State` too, so the same
 //! batches on it give the hashes that are right. It also labels each read warm or cold.
 
+mod constants;
 mod generator;
 mod input;
 mod job;
@@ -13,12 +14,11 @@ mod model;
 mod values;
 mod workload;
 
+pub use crate::constants::{TIMED_BYTES, TIMED_ROWS, WARM_FOR};
 pub use crate::generator::draw;
 pub use crate::input::{Input, Read, Scan};
-pub use crate::job::{
-    Answer, Batch, ReadTiming, State, TIMED_BYTES, TIMED_ROWS, Transactional, process,
-};
+pub use crate::job::{Answer, Batch, ReadTiming, State, Transactional, process};
 pub use crate::key::Key;
-pub use crate::model::{Model, WARM_FOR};
+pub use crate::model::Model;
 pub use crate::values::Value;
 pub use crate::workload::{Action, BUILT_IN, Bound, Entity, KeyPart, Step, StoreShape, Workload};

@@ -3,20 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
-use std::time::Duration;
 
 use anyhow::Result;
 use foldhash::HashMap;
 use futures::FutureExt;
 
+use crate::constants::{BATCH_RECORDS, TIMED_BYTES, TIMED_ROWS, WARM_FOR};
 use crate::input::Operation;
-use crate::job::{TIMED_BYTES, TIMED_ROWS};
 use crate::{Answer, Batch, Input, Key, Read, Scan, State, Value, process};
-
-/// A read is warm if the task has read or written its keys within this time.
-pub const WARM_FOR: Duration = Duration::from_secs(60);
-/// The model runs this many records at a time where no worker has chosen the batches.
-const BATCH_RECORDS: usize = 16;
 
 /// One task's state.
 pub struct Model {

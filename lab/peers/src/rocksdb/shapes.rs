@@ -16,8 +16,7 @@ use tidemark_shapes::{Action, Answer, Key, Scan, StoreShape, Workload};
 
 use super::host::amend;
 use crate::Stores;
-
-const LARGE_VALUE_BYTES: u32 = 32 << 10;
+use crate::constants::LARGE_VALUE_BYTES;
 
 /// The form of `settings/rocksdb-shapes.toml`, which explains each field.
 #[derive(Deserialize)]

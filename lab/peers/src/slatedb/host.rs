@@ -29,11 +29,9 @@ use super::Slate;
 use super::direct_io::DirectIo;
 use super::keys::{FilterPrefix, TablePrefix};
 use super::retention::Retention;
+use crate::constants::SLATEDB_GC_GRACE;
 use crate::read_pool::{ReadPool, Reads};
 use crate::{Database, Host, Setup};
-
-/// Replaced files are kept this long, in place of 15 minutes, so that a run fits on the disk.
-const GRACE: Duration = Duration::from_secs(20);
 
 /// The form of `settings/slatedb.toml`, which explains each field.
 #[derive(Deserialize)]
@@ -102,8 +100,8 @@ impl Settings {
     fn database(&self, memory_bytes: u64) -> slatedb::Settings {
         let memtable_bytes = (memory_bytes as f64 * self.memtable) as usize;
         let garbage = Some(GarbageCollectorDirectoryOptions {
-            interval: Some(GRACE),
-            min_age: GRACE,
+            interval: Some(SLATEDB_GC_GRACE),
+            min_age: SLATEDB_GC_GRACE,
             dry_run: false,
         });
         slatedb::Settings {
@@ -136,7 +134,7 @@ impl Settings {
         CompactorOptions {
             poll_interval: poll,
             commit_compacted_interval: poll,
-            checkpoint_lifetime: GRACE,
+            checkpoint_lifetime: SLATEDB_GC_GRACE,
             scheduler_options: scheduler.into(),
             worker: Some(CompactionWorkerOptions {
                 compactions_poll_interval: poll,
