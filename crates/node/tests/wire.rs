@@ -110,8 +110,8 @@ impl Rig {
     }
 
     async fn open(&self, log_epoch: u64, log_end: u64) -> wire::Description {
-        let claim = Some(wire::open::Claim::LogEpoch(log_epoch));
-        let open = wire::Open { partition: partition(), claim, log_end, ..Default::default() };
+        let proof = Some(wire::open::Proof::LogEpoch(log_epoch));
+        let open = wire::Open { partition: partition(), proof, log_end, ..Default::default() };
         self.description(request::Body::Open(open)).await.unwrap()
     }
 
@@ -219,8 +219,8 @@ async fn a_partition_that_fills_the_memory_is_refused_while_its_neighbour_is_not
     let rig = Rig::new().await;
     rig.open(1, 0).await;
     let neighbour = Some(PartitionId::new("job", "other", 0).unwrap().to_wire());
-    let claim = Some(wire::open::Claim::LogEpoch(1));
-    let open = wire::Open { partition: neighbour.clone(), claim, ..Default::default() };
+    let proof = Some(wire::open::Proof::LogEpoch(1));
+    let open = wire::Open { partition: neighbour.clone(), proof, ..Default::default() };
     rig.description(request::Body::Open(open)).await.unwrap();
     // It never yields, so no flush brings relief.
     let fill = async {

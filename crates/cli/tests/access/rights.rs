@@ -48,7 +48,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
             ..none()
         })
     };
-    let claim = Some(wire::open::Claim::LogEpoch(u64::MAX));
+    let proof = Some(wire::open::Proof::LogEpoch(u64::MAX));
     vec![
         (read(&[0]), READERS),
         (read(&[0, 1]), WRITERS),
@@ -57,7 +57,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (Peek(wire::Peek { partition: partition() }), ANYONE),
         (List(wire::List { job: job.into() }), ANYONE),
         (Report(wire::Report { job: job.into(), ..none() }), ANYONE),
-        (Open(wire::Open { partition: partition(), claim, ..none() }), WRITERS),
+        (Open(wire::Open { partition: partition(), proof, ..none() }), WRITERS),
         (Append(wire::Append { partition: partition(), ..none() }), WRITERS),
         (Watch(wire::Watch { partition: partition(), ..none() }), WRITERS),
         (Verify(wire::Verify { partition: partition(), cache_only: false }), ADMINS),

@@ -6,7 +6,7 @@ use serde_json::json;
 use tidemark_client::{Changelog, Error, Offset, PartitionId, Prefix, Settings};
 use tidemark_harness::Process;
 use tidemark_kafka::{Importer, Progress};
-use tidemark_protocol::wire::{self, open::Claim, request};
+use tidemark_protocol::wire::{self, open::Proof, request};
 use tidemark_rpc::{Grpc, Lane, Peers};
 
 use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually, now_ms};
@@ -180,7 +180,7 @@ pub async fn it_follows_through_the_death_of_the_broker_and_yields_to_the_first_
     let open = wire::Open {
         partition: Some(cards.to_wire()),
         changelog_id: extent.id.bytes().clone(),
-        claim: Some(Claim::AfterEpoch(0)),
+        proof: Some(Proof::AfterEpoch(0)),
         ..Default::default()
     };
     call(world, request::Body::Open(open)).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_env::Spawned;
-use tidemark_protocol::wire::{self, open::Claim};
+use tidemark_protocol::wire::{self, open::Proof};
 use tidemark_protocol::{
     Ceiling, ChangelogId, Epoch, Incarnation, Offset, PartitionId, Settings, Timestamp,
 };
@@ -30,7 +30,7 @@ impl Client {
     ) -> Result<Import, Error> {
         let ceiling = ceiling.map(|max| Ceiling { max, end: extent.end });
         let target = Target { id: partition.clone(), settings, extent: extent.clone(), ceiling };
-        let store = target.open(&self.0, Claim::Import(wire::Done {})).await?;
+        let store = target.open(&self.0, Proof::Import(wire::Done {})).await?;
         let router = self.0.router(&partition.task);
         let mut owner = Owner::new(self.0.clone(), router, vec![store], None);
         owner.is_import = true;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tidemark_protocol::wire::open::Claim;
+use tidemark_protocol::wire::open::Proof;
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{
     Ceiling, Epoch, Incarnation, Name, Offset, PartitionId, Settings, TaskId, Timestamp,
@@ -51,8 +51,8 @@ pub(crate) async fn open(
     let targets: Vec<_> = names.into_iter().zip(specs).zip(extents).map(target).collect();
     let stores = match epoch {
         Some(epoch) => {
-            let claim = Claim::LogEpoch(epoch.0);
-            try_join_all(targets.iter().map(|target| target.open(client, claim))).await?
+            let proof = Proof::LogEpoch(epoch.0);
+            try_join_all(targets.iter().map(|target| target.open(client, proof))).await?
         }
         None => open_without_log_epoch(client, &targets, &mut *producer).await?,
     };
@@ -100,7 +100,7 @@ async fn open_without_log_epoch(
         let described = try_join_all(described).await?;
         producer.confirm().await?;
         let opens = closed.iter().zip(described).map(async |(&store, description)| {
-            match targets[store].open(client, Claim::AfterEpoch(description.epoch)).await {
+            match targets[store].open(client, Proof::AfterEpoch(description.epoch)).await {
                 // It may be a zombie's open or our own, with its reply lost. The log will tell.
                 Err(Error::Fenced(_)) => Ok((store, None)),
                 opened => Ok((store, Some(opened?))),
@@ -124,19 +124,19 @@ impl Target {
     pub(crate) async fn open(
         &self,
         client: &Shared,
-        claim: Claim,
+        proof: Proof,
     ) -> Result<(Opened, Partition), Error> {
         let open = wire::Open {
             partition: Some(self.id.to_wire()),
             settings: Some(self.settings.into()),
             changelog_id: self.extent.id.bytes().clone(),
             log_end: self.extent.end.0,
-            claim: Some(claim),
+            proof: Some(proof),
             ceiling: self.ceiling.map(Ceiling::into),
         };
         let description = client.description(&self.id.task, request::Body::Open(open)).await?;
         // Imports share an epoch, so only they can find a store moving under their open.
-        if matches!(claim, Claim::Import(_)) && description.applied > description.durable {
+        if matches!(proof, Proof::Import(_)) && description.applied > description.durable {
             return Err(Error::Fenced(format!("another import is filling {}", self.id)));
         }
         if description.applied != description.durable || description.incarnation == 0 {
@@ -152,7 +152,7 @@ impl Target {
         };
         let (durable, time) = (Offset(description.durable), Timestamp(description.stream_time_ms));
         // An import reads nothing, so it has no use for a cache.
-        let is_import = matches!(claim, Claim::Import(_));
+        let is_import = matches!(proof, Proof::Import(_));
         let cache = if is_import { Arc::new(Budget::new(0)) } else { client.cache.clone() };
         let seed = client.env.random();
         Ok((opened, Partition::new(self.settings, durable, time, cache, seed)))

@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_env::Env;
-use tidemark_protocol::wire::open::Claim;
+use tidemark_protocol::wire::open::Proof;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, Records, Refusal};
 use tidemark_rpc::{Broken, Network, Session, exchange};
@@ -106,7 +106,7 @@ impl State {
             _ if node != self.route().primary => Err(Refusal::new(Reason::NotPrimary, "")),
             request::Body::Describe(_) => Ok(self.description()),
             request::Body::Open(open) => {
-                if matches!(open.claim, Some(Claim::AfterEpoch(epoch)) if epoch != self.epoch) {
+                if matches!(open.proof, Some(Proof::AfterEpoch(epoch)) if epoch != self.epoch) {
                     return Err(Refusal::new(Reason::Fenced, ""));
                 }
                 (self.epoch, self.durable) = (self.epoch + 1, self.applied.clone());

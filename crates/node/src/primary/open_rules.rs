@@ -12,12 +12,12 @@ pub(crate) struct CheckedOpen {
     settings: Settings,
     changelog: ChangelogId,
     pub log_end: Offset,
-    claim: Claim,
+    proof: Proof,
     ceiling: Option<Ceiling>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Claim {
+enum Proof {
     Log(LogEpoch),
     After(Epoch),
     Import,
@@ -25,17 +25,17 @@ enum Claim {
 
 impl CheckedOpen {
     pub fn from_wire(open: &wire::Open) -> Result<Self, Invalid> {
-        let claim =
-            match open.claim.as_ref().ok_or_else(|| Invalid::new("the open makes no claim"))? {
-                wire::open::Claim::LogEpoch(epoch) => Claim::Log(LogEpoch(*epoch)),
-                wire::open::Claim::AfterEpoch(epoch) => Claim::After(Epoch(*epoch)),
-                wire::open::Claim::Import(_) => Claim::Import,
+        let proof =
+            match open.proof.as_ref().ok_or_else(|| Invalid::new("the open carries no proof"))? {
+                wire::open::Proof::LogEpoch(epoch) => Proof::Log(LogEpoch(*epoch)),
+                wire::open::Proof::AfterEpoch(epoch) => Proof::After(Epoch(*epoch)),
+                wire::open::Proof::Import(_) => Proof::Import,
             };
         Ok(Self {
             settings: open.settings.unwrap_or_default().into(),
             changelog: ChangelogId::new(&open.changelog_id)?,
             log_end: Offset(open.log_end),
-            claim,
+            proof,
             ceiling: open.ceiling.map(Ceiling::from),
         })
     }
@@ -48,21 +48,21 @@ impl CheckedOpen {
             self.create(before)
         };
         let fenced = |why: String| Err(Refusal::new(Reason::Fenced, why));
-        match (self.claim, meta.log_epoch) {
+        match (self.proof, meta.log_epoch) {
             // The same owner again, after a lost reply.
-            (Claim::Log(epoch), Some(last)) if epoch == last && meta.owned => {}
-            (Claim::Log(epoch), Some(last)) if epoch <= last => {
+            (Proof::Log(epoch), Some(last)) if epoch == last && meta.owned => {}
+            (Proof::Log(epoch), Some(last)) if epoch <= last => {
                 return fenced(format!("log epoch {epoch} is not above {last}, which has opened"));
             }
-            (Claim::After(epoch), _) if epoch != meta.epoch => {
+            (Proof::After(epoch), _) if epoch != meta.epoch => {
                 return fenced(format!("the epoch is now {}, not {epoch}", meta.epoch));
             }
-            (Claim::Import, _) if meta.owned => {
+            (Proof::Import, _) if meta.owned => {
                 return fenced("an owner has opened the partition".into());
             }
-            (Claim::Import, _) => {}
-            (Claim::Log(epoch), _) => take_over(&mut meta, Some(epoch)),
-            (Claim::After(_), _) => take_over(&mut meta, None),
+            (Proof::Import, _) => {}
+            (Proof::Log(epoch), _) => take_over(&mut meta, Some(epoch)),
+            (Proof::After(_), _) => take_over(&mut meta, None),
         }
         // Until a replay from empty reaches the log's end, log compaction may make it show a state
         // that never existed.
@@ -73,12 +73,12 @@ impl CheckedOpen {
     }
 
     fn check_compatible<'a>(&self, meta: &'a PartitionMeta) -> Result<&'a PartitionMeta, Refusal> {
-        let by_log = matches!(self.claim, Claim::Log(_));
+        let by_log = matches!(self.proof, Proof::Log(_));
         let problem = if meta.changelog != self.changelog {
             format!("it was built from changelog {}, not {}", meta.changelog, self.changelog)
         } else if meta.settings != self.settings {
             format!("it was made with {:?}, not {:?}", meta.settings, self.settings)
-        } else if meta.owned && self.claim != Claim::Import && by_log != meta.log_epoch.is_some() {
+        } else if meta.owned && self.proof != Proof::Import && by_log != meta.log_epoch.is_some() {
             // Log epochs and store epochs cannot be compared, so neither could fence the other.
             "its owners disagree on whether the log issues epochs".to_owned()
         } else {
@@ -130,14 +130,14 @@ mod tests {
 
     use super::*;
 
-    fn open(claim: Claim) -> CheckedOpen {
+    fn open(proof: Proof) -> CheckedOpen {
         let changelog = ChangelogId::new(b"log").unwrap();
         let (settings, log_end) = (Settings::default(), Offset(7));
-        CheckedOpen { settings, changelog, log_end, claim, ceiling: None }
+        CheckedOpen { settings, changelog, log_end, proof, ceiling: None }
     }
 
     fn log(epoch: u64) -> CheckedOpen {
-        open(Claim::Log(LogEpoch(epoch)))
+        open(Proof::Log(LogEpoch(epoch)))
     }
 
     fn reason(open: CheckedOpen, meta: &PartitionMeta) -> Reason {
@@ -154,23 +154,23 @@ mod tests {
 
     #[test]
     fn of_two_that_read_the_same_epoch_only_the_first_opens() {
-        let meta = open(Claim::After(Epoch(0))).decide(&PartitionMeta::default()).unwrap();
-        assert_eq!(reason(open(Claim::After(Epoch(0))), &meta), Reason::Fenced);
+        let meta = open(Proof::After(Epoch(0))).decide(&PartitionMeta::default()).unwrap();
+        assert_eq!(reason(open(Proof::After(Epoch(0))), &meta), Reason::Fenced);
     }
 
     #[test]
     fn an_import_yields_to_the_first_owner() {
-        let imported = open(Claim::Import).decide(&PartitionMeta::default()).unwrap();
+        let imported = open(Proof::Import).decide(&PartitionMeta::default()).unwrap();
         assert_eq!((imported.epoch, imported.ready_at), (Epoch(0), Offset(7)));
         let owned = log(1).decide(&imported).unwrap();
-        assert_eq!(reason(open(Claim::Import), &owned), Reason::Fenced);
+        assert_eq!(reason(open(Proof::Import), &owned), Reason::Fenced);
     }
 
     #[test]
     fn no_owner_from_before_a_drop_opens_again_even_after_an_import() {
         let owned = log(5).decide(&PartitionMeta::default()).unwrap();
         let dropped = tombstone(&owned);
-        let imported = open(Claim::Import).decide(&dropped).unwrap();
+        let imported = open(Proof::Import).decide(&dropped).unwrap();
         for meta in [dropped, imported] {
             assert_eq!(reason(log(5), &meta), Reason::Fenced);
             let anew = log(6).decide(&meta).unwrap();
@@ -189,7 +189,7 @@ mod tests {
     #[test]
     fn a_ceiling_outlives_opens_and_drops_but_not_its_log() {
         let ending = |end| Some(Ceiling { max: Timestamp(100), end: Offset(end) });
-        let import = CheckedOpen { ceiling: ending(7), ..open(Claim::Import) };
+        let import = CheckedOpen { ceiling: ending(7), ..open(Proof::Import) };
         let imported = import.decide(&PartitionMeta::default()).unwrap();
         let owned = CheckedOpen { ceiling: ending(1), ..log(1) }.decide(&imported).unwrap();
         assert_eq!(owned.ceiling, ending(7));
@@ -201,10 +201,10 @@ mod tests {
     }
 
     #[test]
-    fn other_settings_or_another_kind_of_claim_are_refused() {
+    fn other_settings_or_another_kind_of_proof_are_refused() {
         let meta = log(5).decide(&PartitionMeta::default()).unwrap();
         let settings = Settings { retention_ms: 1, prefix: Prefix::NONE };
         assert_eq!(reason(CheckedOpen { settings, ..log(6) }, &meta), Reason::Mismatch);
-        assert_eq!(reason(open(Claim::After(meta.epoch)), &meta), Reason::Mismatch);
+        assert_eq!(reason(open(Proof::After(meta.epoch)), &meta), Reason::Mismatch);
     }
 }

@@ -3,7 +3,7 @@
 
 use anyhow::{Result, ensure};
 use tidemark_checker::{Forgery, NodeCall, Reply};
-use tidemark_protocol::wire::{self, open::Claim, request};
+use tidemark_protocol::wire::{self, open::Proof, request};
 use tidemark_protocol::{Record, RecordsBuilder, Timestamp};
 
 use super::Injection;
@@ -67,19 +67,19 @@ pub(super) fn request(
     partition: wire::Partition,
     now: &wire::Description,
 ) -> request::Body {
-    let open = |claim| {
+    let open = |proof| {
         request::Body::Open(wire::Open {
             partition: Some(partition.clone()),
             settings: now.settings,
             changelog_id: now.changelog_id.clone(),
             log_end: now.applied,
-            claim: Some(claim),
+            proof: Some(proof),
             ceiling: None,
         })
     };
     let (epoch, start) = match forgery {
-        Forgery::LateOpen => return open(Claim::AfterEpoch(now.epoch - 1)),
-        Forgery::LateImport => return open(Claim::Import(wire::Done {})),
+        Forgery::LateOpen => return open(Proof::AfterEpoch(now.epoch - 1)),
+        Forgery::LateImport => return open(Proof::Import(wire::Done {})),
         Forgery::OldEpoch => (now.epoch - 1, now.applied),
         Forgery::FutureEpoch => (now.epoch + 1000, now.applied),
         Forgery::Overlap => (now.epoch, now.durable - 1),

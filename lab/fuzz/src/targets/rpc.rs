@@ -177,7 +177,7 @@ fn open(store: &str, state: &wire::Description) -> Body {
         settings: state.settings.filter(|_| state.exists).or(Some(fresh)),
         changelog_id: if state.exists { state.changelog_id.clone() } else { "log".into() },
         log_end: state.applied,
-        claim: Some(wire::open::Claim::AfterEpoch(state.epoch)),
+        proof: Some(wire::open::Proof::AfterEpoch(state.epoch)),
     })
 }
 
