@@ -134,6 +134,7 @@ class PartitionTest {
       assertEquals(Failure.Kind.FENCED, first.partition.failure().kind());
       DevCluster.flushAndEvict(second.partition);
       assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, () -> second.get("k")).kind());
+      DevCluster.flushAndEvict(third.partition);
       assertNull(third.get("k"));
     }
   }

@@ -315,7 +315,9 @@ class FailureModesTest {
     log.compact();
     log.ageCheckpoint(TWO_DAYS_MS);
     log.keepsDeletesMs *= retentionIsRaised ? 10 : 1;
-    var next = another().start(newStore());
+    var owner = another();
+    var next = owner.start(newStore());
+    DevCluster.flushAndEvict(owner.partition());
     assertNull(next.get("deleted"));
     assertEquals("2", next.get("kept"));
     // Two opens and one drop leave a tombstone of epoch 3, and the next incarnation is one above.
@@ -383,7 +385,10 @@ class FailureModesTest {
     logElsewhere("deleted", null, true);
     log.compact();
     log.checkpoint = log.extent(null).checkpoint(1, log.writtenEnd(null));
-    assertNull(another().start(newStore()).get("deleted"));
+    var owner = another();
+    var next = owner.start(newStore());
+    DevCluster.flushAndEvict(owner.partition());
+    assertNull(next.get("deleted"));
   }
 
   @ParameterizedTest

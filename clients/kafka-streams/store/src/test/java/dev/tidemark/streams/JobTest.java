@@ -397,6 +397,11 @@ class JobTest {
       try (var instance = new Instance(counts(), props)) {
         send("first", "v");
         awaitCount(instance, "first", 1);
+        instance.await("the primary", () -> instance.total("applied-offset") > 0);
+      }
+      // The store is not empty at this open, so reads need the node.
+      try (var instance = new Instance(counts(), props)) {
+        instance.await("the start", () -> instance.streams.state() == State.RUNNING);
         dev.signalStorage("STOP");
         IntStream.range(0, records).forEach(at -> send("k" + at, "v"));
         instance.await("the tails to fill", () -> instance.total("blocked-ms-total") > 0);
