@@ -27,6 +27,8 @@ Two chains of about equal length lead to the last step. One is OpenSSL and then 
 before it. The other is aws-lc, rustls, `object_store` and our own crates. In both runs with thin LTO, librdkafka was
 done over 10 s before the last step could begin.
 
+On an idle machine of 32 cores, `cargo build --release` from empty then took 77 s at `ce2f080`.
+
 ## Wrong guesses
 
 The vendored OpenSSL looked like the culprit. Building it unoptimized saved no CPU that could be measured, and it is not

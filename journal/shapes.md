@@ -39,3 +39,24 @@ The last three came from draws. Six draws at full size were at 0.07, 0.28, 0.36,
 
 Where a job writes fast, the tails outgrow all other memory: in `large-overwrites` the rows in memory were 1.4 times the state.
 Their bound stays as shipped, RocksDB is given as much, and each draw's line says how many times memory its state was.
+
+## A hundred draws
+
+With [known ranges](known-ranges.md), at `2e2d878`: `tidemark bench shapes --draws 100 --seed 20270105 --against rocksdb`, shared out with `--only` among six
+machines of 8 cores and 32 GB. No answer was wrong. The median is 0.81 times RocksDB, 12 draws are at 2 or more, and the best is 6.0.
+Of the 100, 49 were steady. RocksDB's own read p99 passed 10 ms in 80.
+
+| share of reads that reached a node | draws | median, times RocksDB | steady |
+| --- | --- | --- | --- |
+| under a tenth | 18 | 1.39 | 4 |
+| up to a half | 45 | 0.88 | 25 |
+| more | 36 | 0.69 | 20 |
+
+Three things are left, and a better cache in the client mends none of them.
+
+- **A read that reaches a node costs too much.** Draws 10 and 15 have little reuse. Their nodes' profiles are flat: three quarters is on the serving threads, half of that in
+  the kernel, and no function of ours has over 3%.
+- **Fast writers fall behind.** 23 draws missed their rate or did not finish, and in 18 of them the tails grew until state was at most 2.2 times memory. The four that
+  we looked at (0, 5, 8 and 16) offer from about 50 to 260 MB a second to nodes of about 50 MB. We suspect that flushes are bound by that memory and storage's latency, and have not
+  proved it. `large-overwrites` is the scenario.
+- **An open transaction has no bound.** Draw 89 writes about 90 MB a second and commits every 30 s. The kernel killed a worker at 4.7 GB.
