@@ -13,7 +13,6 @@ use super::view::View;
 use crate::error::Error;
 use crate::format::{Entry, Row, abbreviated_key};
 use crate::resources::{Allowance, Priority, ReadMemory};
-use crate::row_cache::{CacheEntry, CacheKey};
 use crate::sst::{LoadedIndex, Sst};
 use crate::version::UnflushedBatch;
 
@@ -140,21 +139,22 @@ impl Get<'_> {
         {
             return Ok(found);
         }
-        let (rows, cache_key) = (&version.rows, CacheKey::row(hash));
-        let cached = |found: CacheEntry| {
-            let (entry, bytes) = found.is_of(key).then(|| found.row())?;
-            Some(row(entry, bytes))
+        let copy = |entry: Entry<'_>| {
+            let value = entry.value.filter(|_| !settings.expired(entry.written, now))?;
+            let value = Bytes::copy_from_slice(value);
+            Some(Row { key: key.clone(), value, written: entry.written })
         };
+        let cached = || version.cached_row(key, hash, |entry| entry.and_then(copy));
         // An absent key is not kept, since the filters answer for it.
         let keep = |entry: Entry<'_>, bytes: &Bytes| {
             // An expired row may not be the youngest: files that have expired are passed over.
             if !settings.expired(entry.written, now) {
-                rows.admit(cache_key, version.flush_id, || CacheEntry::of_row(entry));
+                version.offer_row(hash, entry);
             }
             row(entry, bytes)
         };
         let read =
             pin!(view.search(&[], runs, (key, hash), allowance, keep).map_ok(Option::flatten));
-        view.cached_or(cache_key, cached, read).await
+        view.cached_or(cached, read).await
     }
 }

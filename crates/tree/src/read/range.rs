@@ -13,14 +13,11 @@ use super::view::View;
 use crate::error::Error;
 use crate::format::abbreviated_key;
 use crate::resources::{Allowance, ReadMemory};
-use crate::row_cache::{CacheEntry, CacheKey};
 
 /// A range read whose filters have been probed.
 pub struct RangeRead<'a> {
     view: &'a View,
     range: &'a KeyRange,
-    /// Of the prefix that the whole range shares, if it does.
-    prefix_hash: Option<u64>,
     runs: RunSet,
 }
 
@@ -61,7 +58,7 @@ impl View {
         let mut sets = sets.into_iter();
         ranges.into_iter().map(move |(range, prefix_hash)| {
             let runs = prefix_hash.and_then(|_| sets.next()).unwrap_or(RunSet::ALL);
-            RangeRead { view: self, range, prefix_hash, runs }
+            RangeRead { view: self, range, runs }
         })
     }
 }
@@ -80,24 +77,16 @@ impl RangeRead<'_> {
         if has_none || range.is_empty() || max_rows == 0 {
             return Ok(Page::default());
         }
-        let (settings, version) = (view.meta().settings, &*view.version);
-        let cache_key = self.prefix_hash.filter(|_| view.is_durable());
-        let cache_key = cache_key.map(|hash| CacheKey::page(hash, direction));
+        let (version, is_durable) = (&*view.version, view.is_durable());
         let read = pin!(async {
             let page = self.scan(direction, max_rows, max_bytes, allowance).await?;
-            if let Some(cache_key) = cache_key {
-                let entry = || CacheEntry::of_page(range, direction, max_rows, &page);
-                version.rows.admit(cache_key, version.flush_id, entry);
+            if is_durable {
+                version.offer_page(range, direction, max_rows, &page);
             }
             Ok(page)
         });
-        let cached = |entry: CacheEntry| {
-            entry.page((range, direction), (max_rows, max_bytes), (settings, view.now))
-        };
-        let page = match cache_key {
-            Some(cache_key) => view.cached_or(cache_key, cached, read).await?,
-            None => read.await?,
-        };
+        let cached = || version.cached_page(range, direction, max_rows, max_bytes);
+        let page = if is_durable { view.cached_or(cached, read).await? } else { read.await? };
         allowance.keep(allowance.borrow(page.rows.bytes().len() as u64).await?);
         Ok(page)
     }

@@ -14,7 +14,7 @@ use crate::constants::FILES_VERIFIED_AT_ONCE;
 use crate::error::Error;
 use crate::format::PartitionMeta;
 use crate::resources::Counter;
-use crate::row_cache::{CacheEntry, CacheKey, SuperVersion};
+use crate::row_cache::SuperVersion;
 use crate::sst::Sst;
 use crate::version::{UnflushedBatch, Version};
 
@@ -150,15 +150,14 @@ impl View {
         self.batches().is_empty() && self.now == self.meta().stream_time
     }
 
-    /// What `cached` makes of the cache's entry, or else the result of `read`.
+    /// What `look` finds in the row cache, or else the result of `read`.
     pub(super) async fn cached_or<T>(
         &self,
-        cache_key: CacheKey,
-        cached: impl Fn(CacheEntry) -> Option<T>,
+        look: impl Fn() -> Option<T>,
         read: Pin<&mut impl Future<Output = Result<T, Error>>>,
     ) -> Result<T, Error> {
-        let SuperVersion { version: Version { io, flush_id, .. }, rows } = &*self.version;
-        let look = || rows.find(cache_key, *flush_id).and_then(&cached);
+        let SuperVersion { version: Version { io, .. }, rows } = &*self.version;
+        let look = || if rows.is_empty() { None } else { look() };
         if let Some(found) = look() {
             io.stats.count(Counter::RowHits, 1);
             return Ok(found);

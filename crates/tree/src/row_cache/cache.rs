@@ -18,6 +18,7 @@ pub struct RowCache {
     pub(super) all: Arc<RowCaches>,
     serial: u64,
     table: Mutex<LruTable>,
+    is_empty: AtomicBool,
     /// Held by whoever advances the table to another flush. It names the hot set that this replica
     /// has loaded, saved or given up on.
     pub(super) catch_up_lock: tokio::sync::Mutex<Option<SstId>>,
@@ -38,6 +39,7 @@ impl RowCache {
             all: all.clone(),
             serial,
             table: Mutex::default(),
+            is_empty: true.into(),
             catch_up_lock: tokio::sync::Mutex::default(),
             warm_up: Arc::default(),
             has_gets: AtomicBool::default(),
@@ -63,6 +65,11 @@ impl RowCache {
     /// Whether anybody has read this replica.
     pub fn is_read(&self) -> bool {
         self.has_gets.load(Relaxed) || self.has_pages.load(Relaxed)
+    }
+
+    /// Whether it knows nothing, so that no lookup is worth making.
+    pub fn is_empty(&self) -> bool {
+        self.is_empty.load(Relaxed)
     }
 
     /// An entry that is valid for `flush_id`.
@@ -128,6 +135,7 @@ impl RowCache {
         let result = work(&mut table);
         if table.tier_bytes != before {
             self.all.resized(before, table.tier_bytes);
+            self.is_empty.store(table.size_bytes() == 0, Relaxed);
         }
         if table.newly_protected_bytes > protected_before {
             self.changed.notify_one();

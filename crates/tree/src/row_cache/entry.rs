@@ -106,10 +106,10 @@ impl CacheEntry {
         self.shape.is_none() && self.records.at(0).key == key
     }
 
-    /// For one that [`CacheEntry::is_of`] a key: its row or tombstone, and what that is a slice of.
-    pub fn row(&self) -> (Entry<'_>, &Bytes) {
+    /// For one that [`CacheEntry::is_of`] a key: its row or tombstone.
+    pub fn row(&self) -> Entry<'_> {
         let Record { key, value, timestamp } = self.records.at(0);
-        (Entry { key, value, written: timestamp }, self.records.bytes())
+        Entry { key, value, written: timestamp }
     }
 
     /// The page that the tree would give at stream time `now`, if all of it is known.

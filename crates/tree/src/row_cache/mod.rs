@@ -17,6 +17,7 @@ mod version_with_cache;
 
 pub(crate) use self::cache::RowCache;
 pub(crate) use self::catch_up::{apply_flush, catch_up_loop};
+#[cfg(test)]
 pub(crate) use self::entry::{CacheEntry, CacheKey};
 pub(crate) use self::eviction::{RowCaches, row_eviction_loop};
 pub(crate) use self::hot_set::{HotSetDraft, note_hot_set_saved};
