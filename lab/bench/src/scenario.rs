@@ -15,6 +15,7 @@ use crate::event::{Action, Event};
 
 const BUILT_IN: &[(&str, &str)] = &[
     ("peak", include_str!("../scenarios/peak.toml")),
+    ("spread", include_str!("../scenarios/spread.toml")),
     ("rebalance", include_str!("../scenarios/rebalance.toml")),
     ("failover", include_str!("../scenarios/failover.toml")),
     ("rolling-restart", include_str!("../scenarios/rolling-restart.toml")),
@@ -97,6 +98,9 @@ pub(crate) struct Workers {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Nodes {
     pub count: u32,
+    /// A lower scale makes the nodes smaller, and not fewer.
+    #[serde(default)]
+    pub keep_count: bool,
     /// Of all nodes together.
     pub memory: ByteSize,
     /// Of all nodes together.
@@ -146,7 +150,7 @@ impl Scenario {
         let count = |count: u32| (times(count.into()) as u32).max(count.min(2));
         // A scenario that loses a node must lose the same share of its cluster at any scale.
         let loses_nodes = self.events.iter().any(|event| event.action.ends_nodes());
-        let least_nodes = if loses_nodes { self.nodes.count } else { 1 };
+        let least_nodes = if loses_nodes || self.nodes.keep_count { self.nodes.count } else { 1 };
         // While one worker is frozen, tasks need two more to move between.
         let pauses = self.events.iter().any(|it| matches!(it.action, Action::PauseWorkers { .. }));
         let least_workers = if pauses { self.workers.count.min(3) } else { 1 };
@@ -275,6 +279,18 @@ mod tests {
             |name| Scenario::find(name).unwrap().scaled(0.5).unwrap().targets["peak_gets_per_s"];
         assert_eq!(limit("cold-cache"), Target::AtMost(2500.0));
         assert_eq!(limit("failover"), Target::AtMost(2000.0));
+    }
+
+    #[test]
+    fn spread_is_the_peak_on_twelve_nodes_at_a_lower_scale_too() {
+        let [peak, spread] =
+            ["peak", "spread"].map(|name| Scenario::find(name).unwrap().scaled(0.25).unwrap());
+        assert_eq!((spread.nodes.count, spread.workers.by_primary), (12, false));
+        let load = |it: &Scenario| {
+            let workers = Workers { by_primary: false, ..it.workers.clone() };
+            format!("{:?}", (it.load, &it.workload, workers, it.nodes.flush_age, &it.storage))
+        };
+        assert_eq!(load(&spread), load(&peak));
     }
 
     #[test]
