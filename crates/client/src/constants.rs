@@ -126,6 +126,11 @@ pub(crate) const RETRIES: Backoff =
 /// Beyond this many routes, those that nobody is using are forgotten.
 pub(crate) const MAX_ROUTES: usize = 1 << 16;
 
+// ---- Assigning tasks to workers ----
+
+/// A worker may have this many percent more than the mean load, to spare a move or a second node.
+pub(crate) const ASSIGNMENT_SLACK_PERCENT: u128 = 10;
+
 // ---- External reads and operators' commands ----
 
 pub(crate) const UNPIN_TIMEOUT: Duration = Duration::from_secs(5);

@@ -1,0 +1,155 @@
+use proptest::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::*;
+
+struct Job {
+    tasks: Vec<TaskLoad>,
+    workers: usize,
+}
+
+impl Job {
+    /// The tasks are hashed to nodes, and dealt to the workers in turn.
+    fn new(weights: impl IntoIterator<Item = u64>, nodes: u64, workers: usize) -> Self {
+        let task = |(index, weight): (usize, u64)| TaskLoad {
+            primary: format!("node{}", xxh3_64(&index.to_le_bytes()) % nodes),
+            weight,
+            worker: Some(index % workers),
+        };
+        Self { tasks: weights.into_iter().enumerate().map(task).collect(), workers }
+    }
+
+    /// 600 tasks on 150 workers, by a power law. The busiest has about 10 times the mean.
+    fn skewed(nodes: u64) -> Self {
+        Self::new((1..=600).map(|rank| (1e4 * f64::from(rank).powf(-0.45)) as u64), nodes, 150)
+    }
+
+    /// Gives how many tasks moved.
+    fn assign(&mut self) -> usize {
+        let workers = assign_by_primary(&self.tasks, NonZero::new(self.workers).unwrap());
+        assert!(workers.len() == self.tasks.len() && workers.iter().all(|&it| it < self.workers));
+        let moved =
+            |(task, worker): (&mut TaskLoad, _)| task.worker.replace(worker) != Some(worker);
+        self.tasks.iter_mut().zip(workers).map(moved).filter(|&moved| moved).count()
+    }
+
+    /// How many messages all workers send, if each task reads once.
+    fn messages(&self) -> usize {
+        BTreeSet::from_iter(self.tasks.iter().map(|task| (task.worker, &task.primary))).len()
+    }
+
+    /// The weights of each worker's tasks.
+    fn weights(&self) -> Vec<Vec<u64>> {
+        let mut weights = vec![Vec::new(); self.workers];
+        self.tasks.iter().for_each(|task| weights[task.worker.unwrap()].push(task.weight));
+        weights
+    }
+
+    /// The highest load of a worker that has several tasks, over the mean of all workers.
+    fn imbalance(&self) -> f64 {
+        let shared = self.weights().into_iter().filter(|weights| weights.len() > 1);
+        let most = shared.map(|weights| weights.iter().sum::<u64>()).max().unwrap();
+        let total: u64 = self.tasks.iter().map(|task| task.weight).sum();
+        most as f64 * self.workers as f64 / total as f64
+    }
+}
+
+#[test]
+fn nearly_every_worker_gets_one_primary_and_an_even_load() {
+    for nodes in [1, 2, 4, 12, 32] {
+        let mut job = Job::skewed(nodes);
+        assert!(job.imbalance() > 2.0);
+        job.assign();
+        assert!(job.messages() <= 150 + nodes as usize, "{} on {nodes}", job.messages());
+        assert!(job.imbalance() <= 1.1, "{} on {nodes}", job.imbalance());
+        assert!(job.weights().iter().all(|weights| !weights.is_empty()));
+    }
+}
+
+#[test]
+fn with_more_nodes_than_workers_few_primaries_are_split() {
+    let mut job = Job::new([100; 240], 24, 4);
+    assert!(job.messages() > 80);
+    job.assign();
+    assert!(job.messages() <= 24 + 3 && job.imbalance() <= 1.1, "{}", job.messages());
+    assert_eq!(job.assign(), 0);
+}
+
+#[test]
+fn a_task_that_outweighs_the_mean_has_a_worker_to_itself_and_the_rest_are_even() {
+    let mut job = Job::new([1000].into_iter().chain([10; 12]), 1, 4);
+    job.assign();
+    let mut weights = job.weights();
+    weights.sort();
+    assert_eq!(weights, [vec![10; 4], vec![10; 4], vec![10; 4], vec![1000]]);
+}
+
+#[test]
+fn idle_tasks_are_spread_too() {
+    let mut job = Job::new([0; 12], 1, 3);
+    job.tasks.iter_mut().for_each(|task| task.worker = None);
+    job.assign();
+    assert_eq!(job.weights(), vec![vec![0; 4]; 3]);
+}
+
+#[test]
+fn nothing_moves_while_nothing_changes_and_little_when_loads_drift() {
+    let mut job = Job::skewed(4);
+    job.assign();
+    assert_eq!(job.assign(), 0);
+    for (task, percent) in job.tasks.iter_mut().zip([97, 103, 100].into_iter().cycle()) {
+        task.weight = task.weight * percent / 100;
+    }
+    let moved = job.assign();
+    assert!(moved <= 30 && job.imbalance() <= 1.1, "{moved}");
+}
+
+#[test]
+fn tasks_follow_their_new_primaries_and_displace_few_others() {
+    let mut job = Job::skewed(4);
+    job.assign();
+    let messages = job.messages();
+    for task in &mut job.tasks[300..304] {
+        task.primary = if task.primary == "node0" { "node1" } else { "node0" }.into();
+    }
+    assert!(job.messages() >= messages + 3);
+    let moved = job.assign();
+    assert!(job.messages() <= messages && moved <= 20, "{moved}");
+}
+
+#[test]
+fn workers_that_leave_and_join_move_little_more_than_their_share() {
+    let mut job = Job::skewed(4);
+    job.assign();
+    job.workers = 135;
+    let moved = job.assign();
+    assert!(moved <= 2 * 60 && job.imbalance() <= 1.1, "{moved}");
+    job.workers = 270;
+    let moved = job.assign();
+    assert!(moved <= 400 && job.weights().iter().all(|weights| !weights.is_empty()), "{moved}");
+}
+
+#[test]
+fn no_tasks_and_extreme_weights_are_no_error() {
+    assert_eq!(Job::new([], 1, 3).assign(), 0);
+    let mut job = Job::new([u64::MAX, u64::MAX, 0], 2, 5);
+    job.assign();
+    assert!(job.weights().iter().all(|weights| weights.len() <= 1));
+}
+
+proptest! {
+    #[test]
+    fn no_worker_is_over_the_mean_by_more_than_the_slack_or_one_task(
+        weights in prop::collection::vec(1..1000u64, 1..80),
+        nodes in 1..20u64,
+        workers in 1..20usize,
+    ) {
+        let mean = weights.iter().sum::<u64>().div_ceil(workers as u64);
+        let heaviest = *weights.iter().max().unwrap();
+        let mut job = Job::new(weights, nodes, workers);
+        job.assign();
+        for weights in job.weights() {
+            prop_assert!(weights.iter().sum::<u64>() <= mean * 11 / 10 + heaviest);
+        }
+    }
+}
