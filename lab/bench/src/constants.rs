@@ -89,6 +89,13 @@ pub(crate) const DIGESTS_EVERY: Duration = Duration::from_millis(200);
 /// With this many unsent, tasks wait for the checker rather than leave reads unchecked.
 pub(crate) const MAX_DIGESTS: usize = 1 << 16;
 
+// The control.
+
+/// One worker in this many pings. At full scale that gives 1,500 samples a second.
+pub(crate) const WORKERS_PER_PINGER: u32 = 25;
+/// An echo process that is silent for this long has lost its machine.
+pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
+
 // The checker.
 
 /// How often a task's log is read and trimmed.

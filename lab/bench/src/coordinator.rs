@@ -121,6 +121,7 @@ impl<'a> Run<'a> {
             flush_age: scenario.nodes.flush_age,
             nodes: deployment.nodes.clone(),
             logs: deployment.logs.clone(),
+            echoes: deployment.echoes.clone(),
             peer: deployment.peer(scenario),
         };
         let tasks = (0..scenario.workload.tasks).map(|index| run_config.task_id(index));
@@ -190,7 +191,7 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Puts tasks with the same primary on the same workers, as a locality-aware assignor would.
+    /// Puts tasks with the same primary on the same workers, as any job can.
     async fn colocate(&mut self) -> Result<()> {
         if !self.scenario.workers.by_primary || self.scenario.embedding.is_some() {
             return Ok(());
@@ -199,7 +200,7 @@ impl<'a> Run<'a> {
         for task in &self.tasks {
             primaries.push(self.client.locate(task).await?.primary);
         }
-        self.pool.group_by_primary(&primaries).await?;
+        self.pool.assign_by_primary(primaries).await?;
         while !self.pool.all_are_open() {
             self.handle_messages(Instant::now() + POLL).await?;
             ensure!(began.elapsed() < STUCK, "tasks cannot be opened on their new workers");

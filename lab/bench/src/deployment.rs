@@ -13,10 +13,10 @@ use tidemark_peers::Setup;
 use tidemark_s3::{Control, Faults, Outage};
 use tokio::net::TcpListener;
 
-use crate::Scenario;
 use crate::constants::PAYMENTS_PER_S_PER_STAND_IN;
 use crate::event::{Action, Event};
 use crate::scenario::Storage;
+use crate::{Scenario, control};
 
 const TMPFS: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -56,6 +56,8 @@ pub struct Existing {
     pub logs: Vec<String>,
     /// The S3 stand-ins, if that is the storage.
     pub s3: Vec<SocketAddr>,
+    /// The control's processes, one on each node's machine.
+    pub echoes: Vec<String>,
     /// Each of the log's processes has a checker, which connects as the workers do.
     pub checkers: bool,
 }
@@ -67,6 +69,7 @@ pub(crate) struct Deployment {
     /// The nodes that someone else has been seen to end.
     pub gone: Vec<String>,
     pub logs: Vec<String>,
+    pub echoes: Vec<String>,
     /// How many remote checkers are to connect.
     pub checkers: usize,
     pub storage: Option<Control>,
@@ -77,6 +80,7 @@ pub(crate) struct Deployment {
 pub(crate) struct Processes {
     pub cluster: Cluster,
     workers: Vec<Process>,
+    echo: Process,
     /// The nodes that an event has ended, or may be ending.
     pub down: Vec<SocketAddr>,
     // Last, so that nothing is still writing when they go.
@@ -103,12 +107,13 @@ impl Deployment {
                     credentials: cluster.spec.credentials(),
                     gone: Vec::new(),
                     logs: text(cluster.log_addresses()),
+                    echoes: text(vec![processes.echo.address()]),
                     checkers: 0,
                     storage: Some(cluster.control()),
                     local: Some(processes),
                 })
             }
-            Launch::Existing(Existing { listen, nodes, logs, s3, checkers }) => {
+            Launch::Existing(Existing { listen, nodes, logs, s3, echoes, checkers }) => {
                 let stops = |event: &Event| matches!(event.action, Action::StopStorage { .. });
                 let stops = scenario.events.iter().any(stops);
                 ensure!(!stops || !s3.is_empty(), "only the S3 stand-ins can be told to stop");
@@ -119,6 +124,7 @@ impl Deployment {
                     credentials: Credentials::from_env()?,
                     gone: Vec::new(),
                     logs: logs.clone(),
+                    echoes: echoes.clone(),
                     checkers: if *checkers { logs.len() } else { 0 },
                     storage: (!s3.is_empty()).then(|| Control::new(s3.iter().copied())),
                     local: None,
@@ -149,9 +155,11 @@ impl Deployment {
 
     /// Fails if a process has ended that nobody killed.
     pub fn check_alive(&self) -> Result<()> {
-        let Some(Processes { cluster, workers, down, .. }) = &self.local else { return Ok(()) };
+        let Some(Processes { cluster, workers, echo, down, .. }) = &self.local else {
+            return Ok(());
+        };
         let spared = cluster.nodes.iter().filter(|node| !down.contains(&node.address()));
-        for process in spared.chain(&cluster.logs).chain(&cluster.s3).chain(workers) {
+        for process in spared.chain(&cluster.logs).chain(&cluster.s3).chain(workers).chain([echo]) {
             if let Some(status) = process.exit_status() {
                 bail!("{} ended ({status}). Its log:\n{}", process.spec().name, process.log_end());
             }
@@ -180,7 +188,8 @@ impl Processes {
             Process::start(cluster.spec.process(&format!("worker-{index}"), args))
         });
         let workers = try_join_all(workers).await?;
-        Ok(Self { cluster, workers, down: Vec::new(), folders })
+        let echo = control::start_echo(&cluster).await?;
+        Ok(Self { cluster, workers, echo, down: Vec::new(), folders })
     }
 
     /// The nodes that no event has ended.
@@ -190,7 +199,7 @@ impl Processes {
     }
 
     pub fn stand_in_cpu_s(&self) -> f64 {
-        let stand_ins = self.cluster.s3.iter().chain(&self.cluster.logs);
+        let stand_ins = self.cluster.s3.iter().chain(&self.cluster.logs).chain([&self.echo]);
         stand_ins.map(|process| process.usage().cpu_seconds).sum()
     }
 }

@@ -3,11 +3,12 @@
 //! A [`Scenario`] says what happens. [`run`] is the coordinator: it sets up a deployment, gives
 //! commands to a pool of workers, checks what they read and wrote, and turns its timeline into a
 //! [`Report`]. [`work`] is a worker, and [`check`] takes a share of the checking. They talk over
-//! TCP, so they may be on different machines.
+//! TCP, so they may be on different machines. [`echo`] is the control, which runs beside the nodes.
 
 mod checker;
 mod connections;
 mod constants;
+mod control;
 mod coordinator;
 mod deployment;
 mod event;
@@ -32,6 +33,7 @@ mod transport;
 mod worker;
 mod worker_pool;
 
+pub use crate::control::echo;
 pub use crate::coordinator::run;
 pub use crate::deployment::{Existing, Launch, Local, node_args};
 pub use crate::peer_comparison::PeerComparison;

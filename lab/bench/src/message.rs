@@ -1,8 +1,10 @@
 //! What the coordinator and a worker tell each other. No message names a moment by either's clock.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_client::{TaskLoad, assign_by_primary};
 use tidemark_payments::{Findings, ReadDigest, Workload};
 use tidemark_peers::Setup;
 use tidemark_protocol::{Invalid, TaskId};
@@ -38,6 +40,8 @@ pub(crate) struct RunConfig {
     pub flush_age: Duration,
     pub nodes: Vec<String>,
     pub logs: Vec<String>,
+    /// The control's processes.
+    pub echoes: Vec<String>,
     /// If the state is in a peer, and not in the nodes.
     pub peer: Option<Setup>,
 }
@@ -45,6 +49,27 @@ pub(crate) struct RunConfig {
 impl RunConfig {
     pub fn is_idle(&self, task: u32) -> bool {
         task >= self.workload.busy_tasks()
+    }
+
+    /// Each task's first worker. They are dealt in turn, but where Tidemark's tasks are later
+    /// assigned by primary and load, a peer's are assigned by load from the start.
+    pub fn first_workers(&self) -> Vec<usize> {
+        let (tasks, workers) = (self.workload.tasks as usize, self.workers.count as usize);
+        match self.peer.is_some() && self.workers.by_primary {
+            true => self.assign(vec![(String::new(), None); tasks]),
+            false => (0..tasks).map(|task| task % workers).collect(),
+        }
+    }
+
+    /// Each task's worker by the client's assignor, given its primary and its present worker.
+    pub fn assign(&self, tasks: Vec<(String, Option<usize>)>) -> Vec<usize> {
+        let inputs = (0..).zip(self.workload.inputs(self.seed));
+        let rates =
+            inputs.map(|(task, it)| if self.is_idle(task) { 0 } else { it.payments_per_s() });
+        let load = |((primary, worker), weight)| TaskLoad { primary, weight, worker };
+        let loads: Vec<_> = tasks.into_iter().zip(rates).map(load).collect();
+        let workers = NonZero::new(self.workers.count as usize).expect("a scenario has workers");
+        assign_by_primary(&loads, workers)
     }
 
     /// The idle tasks are a job of their own, so that the nodes count their requests apart.

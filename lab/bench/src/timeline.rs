@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_s3::Counts;
 
+use crate::control::Pings;
 use crate::event::Action;
 use crate::latencies::Latencies;
 
@@ -47,7 +48,8 @@ pub(crate) struct Work {
     /// Committed.
     pub updates: u64,
     pub aborts: u64,
-    /// All that the processes used.
+    pub control: Pings,
+    /// All that the processes used, but for the control.
     pub cpu: Duration,
     /// The part of it that went into making input and read digests.
     pub rig_cpu: Duration,
@@ -66,6 +68,7 @@ impl Work {
         self.commits.add(&other.commits);
         self.updates += other.updates;
         self.aborts += other.aborts;
+        self.control.add(&other.control);
         self.cpu += other.cpu;
         self.rig_cpu += other.rig_cpu;
     }

@@ -17,6 +17,7 @@ use crate::timeline::Timeline;
 use crate::transport::{self, Inbox, Outbox};
 
 pub(crate) struct WorkerPool<'a> {
+    run_config: RunConfig,
     handles: Vec<WorkerHandle>,
     tasks: Vec<Assignment>,
     message: mpsc::Receiver<Received>,
@@ -50,7 +51,7 @@ struct Received {
 }
 
 impl<'a> WorkerPool<'a> {
-    /// Configures the workers, and assigns the tasks round robin.
+    /// Configures the workers, and gives each its first tasks.
     pub async fn start(
         workers: Vec<TcpStream>,
         run_config: RunConfig,
@@ -67,12 +68,11 @@ impl<'a> WorkerPool<'a> {
             handles.push(WorkerHandle { commands, paused: false, frozen_until: Instant::now() });
         }
         let mut tasks = Vec::new();
-        for task in 0..run_config.workload.tasks {
-            let worker = task as usize % handles.len();
+        for (task, worker) in (0..).zip(run_config.first_workers()) {
             handles[worker].commands.send(&Command::Take(task)).await?;
             tasks.push(Assignment { worker, ..Assignment::default() });
         }
-        Ok(Self { handles, tasks, message, _listeners: listeners, on_progress })
+        Ok(Self { run_config, handles, tasks, message, _listeners: listeners, on_progress })
     }
 
     pub async fn tell_all(&mut self, order: Command) -> Result<()> {
@@ -82,12 +82,12 @@ impl<'a> WorkerPool<'a> {
         Ok(())
     }
 
-    /// Reassigns the tasks, as many to each worker, so that those of one primary are together.
-    pub async fn group_by_primary(&mut self, primaries: &[String]) -> Result<()> {
-        let mut order: Vec<_> = (0..self.tasks.len()).collect();
-        order.sort_by_key(|&task| (&primaries[task], self.tasks[task].worker));
-        for (rank, task) in order.into_iter().enumerate() {
-            let (old, new) = (self.tasks[task].worker, rank * self.handles.len() / primaries.len());
+    /// Moves the tasks to where the client's assignor puts them, given each one's primary.
+    pub async fn assign_by_primary(&mut self, primaries: Vec<String>) -> Result<()> {
+        let present = self.tasks.iter().map(|task| Some(task.worker));
+        let workers = self.run_config.assign(primaries.into_iter().zip(present).collect());
+        for (task, new) in workers.into_iter().enumerate() {
+            let old = self.tasks[task].worker;
             if new != old {
                 (self.tasks[task].worker, self.tasks[task].opened_at) = (new, None);
                 self.handles[old].commands.send(&Command::Release(task as u32)).await?;

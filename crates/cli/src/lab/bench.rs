@@ -110,6 +110,9 @@ struct ExistingArgs {
     /// The S3 stand-ins, to slow them down and count their requests
     #[arg(long, value_delimiter = ',', value_name = "ADDR,...")]
     s3: Vec<SocketAddr>,
+    /// The control: a `tidemark bench-echo` on each node's machine
+    #[arg(long, value_delimiter = ',', value_name = "ADDR,...")]
+    echoes: Vec<String>,
     /// Leave the log and the final state to one `tidemark bench-checker` for each of --logs
     #[arg(long)]
     checkers: bool,
@@ -158,9 +161,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("{}", tidemark_bench::node_args(&scenario, &cache_dir).join(" "));
         return Ok(ExitCode::SUCCESS);
     }
-    let ExistingArgs { listen, nodes, logs, s3, checkers } = args.existing;
+    let ExistingArgs { listen, nodes, logs, s3, echoes, checkers } = args.existing;
     let launch = match listen {
-        Some(listen) => Launch::Existing(Existing { listen, nodes, logs, s3, checkers }),
+        Some(listen) => Launch::Existing(Existing { listen, nodes, logs, s3, echoes, checkers }),
         None => args.local.launch()?,
     };
     args.files.clear()?;

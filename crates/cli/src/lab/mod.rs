@@ -2,6 +2,7 @@
 
 mod bench;
 mod bench_checker;
+mod bench_echo;
 mod bench_random_shapes;
 mod bench_restore;
 mod bench_worker;
@@ -25,6 +26,8 @@ pub enum Command {
     BenchWorker(bench_worker::Args),
     /// Run one checker of a benchmark that is spread over several machines
     BenchChecker(bench_checker::Args),
+    /// Run the control of a benchmark that is spread over several machines, beside each node
+    BenchEcho(bench_echo::Args),
     #[command(hide = true)]
     BenchShapesWorker,
     /// Run a cluster under load and faults, and check each promise
@@ -43,6 +46,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::BenchRestore(args) => bench_restore::run(args),
         Command::BenchWorker(args) => bench_worker::run(args),
         Command::BenchChecker(args) => bench_checker::run(args),
+        Command::BenchEcho(args) => bench_echo::run(args),
         Command::BenchShapesWorker => bench_random_shapes::work(),
         Command::Chaos(args) => chaos::run(args),
         Command::ChaosWorker => chaos::work(),

@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use tempfile::TempDir;
-use tidemark_harness::{Cluster, ClusterSpec, Process};
+use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
 
 use crate::{BINARY, Bench, TINY};
 
@@ -24,7 +24,10 @@ async fn checkers_share_the_log_and_the_run_sees_what_others_do_to_the_nodes() {
     let mut cluster = Cluster::start(spec).await.unwrap();
     let nodes = format!("--nodes={},{}", cluster.nodes[0].address(), cluster.nodes[1].address());
     let logs = format!("--logs={},{}", cluster.logs[0].address(), cluster.logs[1].address());
-    let args = ["--listen=127.0.0.1:0", "--checkers", &nodes, &logs];
+    let echo = ProcessSpec { server: true, ..cluster.spec.process("echo", ["bench-echo"]) };
+    let echo = Process::start(echo).await.unwrap();
+    let echoes = format!("--echoes={}", echo.address());
+    let args = ["--listen=127.0.0.1:0", "--checkers", &nodes, &logs, &echoes];
     let mut bench = Bench::start(&(TINY.to_owned() + events), &args);
     let address = bench.says("Waiting for 2 workers at ").await;
     let address = address.trim_end_matches('.');
@@ -44,6 +47,7 @@ async fn checkers_share_the_log_and_the_run_sees_what_others_do_to_the_nodes() {
     let ended = bench.end().await;
     let gone = format!("the node at {} is gone", cluster.nodes[0].address());
     assert!(ended.success && ended.output.contains(&gone));
+    assert!(ended.number("control_p99_ms").is_some());
     let [nodes, rows] = ended.counts(["nodes", "rows_checked"]);
     assert!(nodes == 4 && (2000 + 3300..2000 + 3600).contains(&rows), "{nodes} and {rows}");
 }

@@ -80,6 +80,10 @@ impl Ended {
         std::fs::read_to_string(self.dir.path().join(name)).unwrap()
     }
 
+    fn number(&self, field: &str) -> Option<f64> {
+        serde_json::from_str::<Value>(&self.file("report.json")).unwrap()[field].as_f64()
+    }
+
     fn counts<const N: usize>(&self, fields: [&str; N]) -> [u64; N] {
         let report: Value = serde_json::from_str(&self.file("report.json")).unwrap();
         fields.map(|field| report[field].as_u64().unwrap_or_else(|| panic!("no {field}")))
@@ -96,6 +100,7 @@ async fn a_run_checks_everything_and_a_missed_target_is_no_error() {
     assert!(reads > 0 && (1..=12).contains(&runs));
     // Every card, and two rows for each of the 1,800 payments within retention that is no repeat.
     assert!((2000 + 3300..2000 + 3600).contains(&rows), "{rows}");
+    assert!(ended.number("control_p99_ms").is_some() && ended.number("control_cores") > Some(0.0));
     assert_eq!(ended.file("report.html").matches("<g ").count(), 7);
 }
 
@@ -153,6 +158,15 @@ async fn idle_tasks_keep_their_state_and_make_no_request() {
 }
 
 #[tokio::test]
+async fn tasks_that_are_assigned_by_primary_lose_nothing_on_the_way() {
+    let scenario =
+        TINY.replace("tasks = 4", "tasks = 12").replace("[nodes]", "by_primary = true\n[nodes]");
+    let ended = Bench::start(&scenario, &[]).end().await;
+    assert!(ended.success);
+    assert_eq!(ended.counts(["wrong_answers", "lost_updates", "reopens"]), [0; 3]);
+}
+
+#[tokio::test]
 async fn cold_nodes_take_over_from_saved_hot_sets() {
     let ended = Bench::start(include_str!("cold.toml"), &[]).end().await;
     assert!(ended.success);
@@ -184,7 +198,7 @@ async fn an_interrupted_run_leaves_no_process_and_no_file() {
     bench.says("Running").await;
     let pid = bench.child.id().unwrap();
     let children = children(pid);
-    assert_eq!(children.len(), 6);
+    assert_eq!(children.len(), 7);
     let folder = |child: &PathBuf| std::fs::read_link(child.join("fd/2")).unwrap();
     let log = folder(&children[0]);
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::INT).unwrap();

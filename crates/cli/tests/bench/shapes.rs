@@ -27,7 +27,9 @@ async fn shapes(dir: &TempDir, args: &[&str]) -> (String, Value) {
 fn assert_all_right(report: &Value, draws: usize) {
     assert_eq!((&report["draws"], &report["wrong_answers"]), (&draws.into(), &0.into()));
     for draw in report["results"].as_array().unwrap() {
-        for field in ["worker_cores", "node_cores", "reads_checked", "rows_checked"] {
+        for field in
+            ["worker_cores", "node_cores", "control_p99_ms", "reads_checked", "rows_checked"]
+        {
             assert!(draw[field].as_f64() > Some(0.0), "no {field} in {draw:#}");
         }
     }
@@ -39,6 +41,7 @@ async fn tiny_draws_are_checked_and_a_printed_file_runs() {
     let (printed, report) =
         shapes(&dir, &[&["--seed=1", "--only=3,5,7,14"], &TINY[..]].concat()).await;
     assert_all_right(&report, 4);
+    assert!(report["control_p99_ms"].is_f64());
     assert!(printed.lines().last().unwrap().starts_with("4 draws, "));
 
     let file = report["results"][0]["workload"].as_str().unwrap();

@@ -123,6 +123,7 @@ impl Fields {
         self.latencies("read", &work.reads);
         self.latencies("node_read", &work.node_reads);
         self.latencies("commit", &work.commits);
+        self.latencies("control", &work.control.latencies);
     }
 
     /// Pauses, recovery times and peak memory around the events.
@@ -174,6 +175,7 @@ impl Fields {
         self.set("node_cores", nodes_s / len_s);
         self.set("worker_cores", workers_s / len_s);
         self.set("rig_cores", rig_s / len_s);
+        self.set("control_cores", work.control.cpu.as_secs_f64() / len_s);
         self.set("checker_cores", (end.coordinator_cpu_s - start.coordinator_cpu_s) / len_s);
         let stand_ins = start.stand_in_cpu_s.zip(end.stand_in_cpu_s);
         self.set("stand_in_cores", stand_ins.map(|(start, end)| (end - start) / len_s));

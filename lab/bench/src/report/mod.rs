@@ -131,6 +131,9 @@ fn notes(outcome: &Outcome<'_>, fields: &Fields) -> Vec<String> {
         notes
             .push("The run did not start the cluster, so it cannot vouch for its settings.".into());
     }
+    if deployment.echoes.is_empty() {
+        notes.push("No control ran: start `tidemark bench-echo` beside each node.".into());
+    }
     if let Some(ratio) = fields.number("state_to_memory").filter(|&ratio| ratio < 8.0) {
         notes.push(format!("State was only {ratio:.1} times the memory that held rows, not 8."));
     }

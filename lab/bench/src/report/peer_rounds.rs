@@ -9,13 +9,14 @@ use super::Report;
 use super::summary::show;
 
 /// What both sides measure in the same way.
-const COMPARED: [&str; 14] = [
+const COMPARED: [&str; 15] = [
     "payments_per_core_s",
     "net_payments_per_core_s",
     "payments_per_s",
     "read_p50_ms",
     "read_p99_ms",
     "read_p999_ms",
+    "control_p99_ms",
     "commit_p99_ms",
     "row_memory_bytes",
     "peak_rss_bytes",

@@ -31,7 +31,11 @@ const BRIEF: [Line; 6] = [
     ),
 ];
 
-const DETAIL: [Line; 9] = [
+const DETAIL: &[Line] = &[
+    (
+        "control",
+        "a bare echo took p50 {control_p50_ms} ms, p99 {control_p99_ms} ms, p99.9 {control_p999_ms} ms",
+    ),
     ("commits", "p50 {commit_p50_ms} ms, p99 {commit_p99_ms} ms from when due; {aborts} aborts"),
     (
         "per core",
@@ -88,7 +92,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}\n{}{}", self.title(), self.brief(), self.lines(&DETAIL))?;
+        write!(f, "{}\n{}{}", self.title(), self.brief(), self.lines(DETAIL))?;
         f.write_str(&self.rounds)?;
         if !self.judgements.is_empty() {
             writeln!(f, "targets")?;

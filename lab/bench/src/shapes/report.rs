@@ -11,6 +11,7 @@ use crate::constants::{
     LEAST_RATE_HELD, STEADY_COLD_READ_P99_MS, STEADY_COMMIT_P99_MS, STEADY_GETS_PER_READ,
     STEADY_MAX_RUNS, STEADY_READ_P99_MS, WORST_SHOWN,
 };
+use crate::latencies::Latencies;
 
 /// One workload's results.
 pub(super) struct Draw {
@@ -50,6 +51,8 @@ impl Draw {
             ("warm_read_share", share(tasks.warm_reads.count(), tasks.reads.count())),
             ("read_p50_ms", tasks.reads.ms(0.5)),
             ("read_p99_ms", tasks.reads.ms(0.99)),
+            ("read_p999_ms", tasks.reads.ms(0.999)),
+            ("control_p99_ms", ours.control.ms(0.99)),
             ("node_read_p99_ms", tasks.node_reads.ms(0.99)),
             ("warm_read_p99_ms", tasks.warm_reads.ms(0.99)),
             ("cold_read_p99_ms", tasks.cold_reads.ms(0.99)),
@@ -67,6 +70,7 @@ impl Draw {
             ("peer_rate_held", peer.and_then(|it| share(it.tasks.records, it.tasks.due_records))),
             ("peer_records_per_core_s", peer.map(Measured::records_per_core_s)),
             ("peer_read_p99_ms", peer.and_then(|it| it.tasks.reads.ms(0.99))),
+            ("peer_control_p99_ms", peer.and_then(|it| it.control.ms(0.99))),
             ("peer_ratio", peer.map(|it| ours.records_per_core_s() / it.records_per_core_s())),
         ];
         let figures = figures.into_iter().filter_map(|(name, value)| Some((name, value?)));
@@ -127,6 +131,7 @@ impl Draw {
             ("node_cores", "of nodes ", ""),
             ("node_read_share", "", " of reads reached a node"),
             ("state_to_memory", "state ", " times memory"),
+            ("control_p99_ms", "the control's p99 ", " ms"),
         ];
         let parts = parts.into_iter().filter_map(|(name, before, after)| {
             Some(format!("{before}{}{after}", short(self.figure(name)?)))
@@ -202,6 +207,7 @@ impl ShapesReport {
             "median_peer_ratio": self.median("peer_ratio"),
             "worst_peer_ratio": self.sorted("peer_ratio").first(),
             "median_records_per_core_s": self.median("records_per_core_s"),
+            "control_p99_ms": self.control_p99_ms(),
             "reads_checked": ours().map(|tasks| tasks.reads_checked).sum::<u64>(),
             "rows_checked": ours().map(|tasks| tasks.rows_checked).sum::<u64>(),
             "wrong_answers": self.wrong_answers(),
@@ -209,6 +215,13 @@ impl ShapesReport {
         });
         report.as_object_mut().into_iter().for_each(|it| it.retain(|_, value| !value.is_null()));
         format!("{report:#}\n")
+    }
+
+    /// Over the pings of all draws.
+    fn control_p99_ms(&self) -> Option<f64> {
+        let mut all = Latencies::default();
+        self.draws.iter().flat_map(|draw| &draw.ours).for_each(|ours| all.add(&ours.control));
+        all.ms(0.99)
     }
 
     fn wrong_answers(&self) -> usize {
@@ -248,6 +261,9 @@ impl fmt::Display for ShapesReport {
         write!(f, "\n{draws} draws, {unsteady} unsteady, {wrong} wrong answers")?;
         if let Some(median) = self.median("records_per_core_s") {
             write!(f, "; median {median:.0} records a core-second")?;
+        }
+        if let Some(ms) = self.control_p99_ms() {
+            write!(f, "; the control's p99 {} ms", short(ms))?;
         }
         if let Some(median) = self.median("peer_ratio") {
             let worst = self.sorted("peer_ratio")[0];

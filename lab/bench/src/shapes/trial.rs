@@ -22,8 +22,9 @@ use crate::constants::{
     STORAGE_BYTES_PER_S, STORAGE_LATENCY,
 };
 use crate::deployment::Folders;
+use crate::latencies::Latencies;
 use crate::timeline::Metrics;
-use crate::{Local, transport};
+use crate::{Local, control, transport};
 
 const JOBS: [&str; 2] = ["shapes", "neighbour"];
 
@@ -71,6 +72,7 @@ pub(super) struct Trial<'a> {
 #[derive(Debug, Default)]
 pub(super) struct Measured {
     pub tasks: TaskResult,
+    pub control: Latencies,
     pub seconds: f64,
     pub worker_cpu_s: f64,
     pub node_cpu_s: f64,
@@ -117,7 +119,8 @@ impl Trial<'_> {
             });
             cluster.nodes = try_join_all(nodes).await?;
         }
-        let configs = self.worker_configs(&cluster, folders.caches());
+        let echo = control::start_echo(&cluster).await?;
+        let configs = self.worker_configs(&cluster, &echo, folders.caches());
         let workers = try_join_all(configs.iter().map(|config| {
             let name = format!("{}-{}", config.job, config.worker);
             let spec = cluster.spec.process(&name, ["bench-shapes-worker"]);
@@ -125,7 +128,8 @@ impl Trial<'_> {
         }));
         let workers = workers.await?;
         let pipes = workers.iter().filter_map(Process::take_pipes).collect();
-        let exits = cluster.processes().chain(&workers).map(|it| Box::pin(ended(it)));
+        let exits =
+            cluster.processes().chain(&workers).chain([&echo]).map(|it| Box::pin(ended(it)));
         tokio::select! {
             measured = self.drive(&cluster, pipes, &configs) => measured,
             (error, ..) = select_all(exits) => error,
@@ -134,28 +138,33 @@ impl Trial<'_> {
     }
 
     /// A neighbour's worker gets as much memory as each of the others.
-    fn worker_configs(&self, cluster: &Cluster, dir: &Path) -> Vec<WorkerConfig> {
+    fn worker_configs(&self, cluster: &Cluster, echo: &Process, dir: &Path) -> Vec<WorkerConfig> {
         let text = |all: Vec<std::net::SocketAddr>| all.iter().map(ToString::to_string).collect();
         let workers: u32 = self.workload.jobs().map(|job| job.workers).sum();
         let (memory_bytes, rocksdb_dir) = match self.side {
             Side::Tidemark { memory, .. } => (memory.caches_bytes, None),
             Side::RocksDb { memory_bytes } => (memory_bytes, Some(dir.to_path_buf())),
         };
-        let mut configs = Vec::new();
+        let (echoes, mut configs): (Vec<_>, _) = (text(vec![echo.address()]), Vec::new());
         for (name, job) in JOBS.into_iter().zip(self.workload.jobs()) {
             let is_main = name == JOBS[0];
-            configs.extend((0..job.workers).map(|worker| WorkerConfig {
-                job: name.into(),
-                workload: job.to_toml(),
-                worker,
-                records_per_s: if is_main { self.rate } else { Some(job.records_per_s) },
-                rehearse: self.rehearse && is_main,
-                warm_up: self.warm_up,
-                duration: self.duration,
-                memory_bytes: memory_bytes / u64::from(workers),
-                nodes: text(cluster.node_addresses()),
-                logs: text(cluster.log_addresses()),
-                rocksdb_dir: rocksdb_dir.clone(),
+            configs.extend((0..job.workers).map(|worker| {
+                WorkerConfig {
+                    job: name.into(),
+                    workload: job.to_toml(),
+                    worker,
+                    records_per_s: if is_main { self.rate } else { Some(job.records_per_s) },
+                    rehearse: self.rehearse && is_main,
+                    warm_up: self.warm_up,
+                    duration: self.duration,
+                    memory_bytes: memory_bytes / u64::from(workers),
+                    nodes: text(cluster.node_addresses()),
+                    logs: text(cluster.log_addresses()),
+                    echo: control::echo_of(worker, job.workers, &echoes)
+                        .filter(|_| is_main)
+                        .map(Into::into),
+                    rocksdb_dir: rocksdb_dir.clone(),
+                }
             }));
         }
         configs
@@ -186,6 +195,7 @@ impl Trial<'_> {
         for (result, config) in results.context("in the check")?.iter().zip(configs) {
             let add = if config.job == JOBS[0] { TaskResult::add } else { TaskResult::add_checks };
             add(&mut measured.tasks, &result.tasks);
+            measured.control.add(&result.control.latencies);
             measured.worker_cpu_s += result.cpu.as_secs_f64();
             measured.tail_bytes += result.tail_bytes;
             measured.row_memory_bytes += result.tail_bytes + result.cache_bytes;

@@ -19,7 +19,9 @@ use tokio::time::{sleep_until, timeout, timeout_at};
 
 use super::task_loop::{Backlog, Load, TaskLoop, TaskResult};
 use super::tidemark_state::TidemarkState;
-use crate::constants::{FINISH_LIMIT, SCAN_LIMIT};
+use crate::constants::{FINISH_LIMIT, SCAN_LIMIT, TICK};
+use crate::control::{EchoConnection, Pings};
+use crate::schedule::Ticker;
 use crate::timeline::Metrics;
 use crate::{sampler, transport};
 
@@ -40,6 +42,8 @@ pub(super) struct WorkerConfig {
     pub memory_bytes: u64,
     pub nodes: Vec<String>,
     pub logs: Vec<String>,
+    /// The control's process, if this worker pings it.
+    pub echo: Option<String>,
     /// If the state is in RocksDB.
     pub rocksdb_dir: Option<PathBuf>,
 }
@@ -48,6 +52,8 @@ pub(super) struct WorkerConfig {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct WorkerResult {
     pub tasks: TaskResult,
+    pub control: Pings,
+    /// Without the control's.
     pub cpu: Duration,
     /// The most that the tails held, and the cache.
     pub tail_bytes: u64,
@@ -139,6 +145,7 @@ impl Worker {
         if let Some(rate) = records_per_s.filter(|_| config.rehearse) {
             try_join_all(tasks.iter_mut().map(|task| task.rehearse(rate))).await?;
         }
+        let echo = config.echo.as_deref().map(EchoConnection::open).transpose()?;
         reply(&()).await?;
 
         transport::receive::<()>(&mut self.commands).await?;
@@ -150,7 +157,7 @@ impl Worker {
             task.note(ended.ok().context("it collapsed, and was dropped").flatten());
         };
         let (_, mut result) =
-            tokio::join!(join_all(tasks.iter_mut().map(run)), sample(load, metrics));
+            tokio::join!(join_all(tasks.iter_mut().map(run)), sample(load, echo, metrics));
         reply(&()).await?;
 
         transport::receive::<()>(&mut self.commands).await?;
@@ -169,10 +176,16 @@ impl Worker {
     }
 }
 
-/// The CPU and the most memory, from the warm-up's end to the load's.
-async fn sample(load: Load, metrics: impl Fn() -> Metrics) -> WorkerResult {
+/// The CPU, the control and the most memory, from the warm-up's end to the load's.
+async fn sample(
+    load: Load,
+    echo: Option<EchoConnection>,
+    metrics: impl Fn() -> Metrics,
+) -> WorkerResult {
     let (mut result, mut at) = (WorkerResult::default(), load.warm_up);
     sleep_until((load.start + at).into()).await;
+    let ticks = Ticker::staggered(TICK, load.worker.0, load.worker.1);
+    let pinger = echo.map(|echo| echo.start_pinging(load.start, ticks)).unwrap_or_default();
     let cpu_before = sampler::process_cpu();
     while at < load.end {
         at = load.end.min(at + Duration::from_secs(1));
@@ -181,5 +194,7 @@ async fn sample(load: Load, metrics: impl Fn() -> Metrics) -> WorkerResult {
         result.tail_bytes = result.tail_bytes.max(metrics.get("tail_bytes"));
         result.cache_bytes = result.cache_bytes.max(metrics.get("cache_bytes"));
     }
-    WorkerResult { cpu: sampler::process_cpu() - cpu_before, ..result }
+    let control = pinger.take();
+    let cpu = (sampler::process_cpu() - cpu_before).saturating_sub(control.cpu);
+    WorkerResult { control, cpu, ..result }
 }

@@ -1,4 +1,4 @@
-//! A worker: one process with one thread, which runs the tasks that it is told to.
+//! A worker: one process, which runs the tasks that it is told to on one thread.
 
 mod pause;
 mod peer_state;
@@ -25,6 +25,7 @@ use self::shared::Shared;
 use self::task_loop::TaskLoop;
 use self::tidemark_state::TidemarkState;
 use crate::constants::{FENCED_TASK_LINGER, IDLE_FLUSHES};
+use crate::control::{self, EchoConnection};
 use crate::message::{Command, Role, WorkerMessage};
 use crate::timeline::Metrics;
 use crate::transport::{self, Inbox};
@@ -46,6 +47,8 @@ pub async fn work(address: &str) -> Result<()> {
         credentials: Credentials::from_env()?,
         ..Config::new(&run_config.nodes)
     };
+    let echo = control::echo_of(run_config.worker, run_config.workers.count, &run_config.echoes);
+    let echo = echo.map(EchoConnection::open).transpose()?;
     let barrier = Arc::new(CommitBarrier::default());
     let inputs = run_config.workload.inputs(run_config.seed);
     let peer = run_config.peer.as_ref().map(|setup| PeerState::start(setup, &run_config, &inputs));
@@ -62,7 +65,7 @@ pub async fn work(address: &str) -> Result<()> {
         shared: Rc::new(Shared::new(*run_config, outbox)),
     });
     let tasks = LocalSet::new();
-    tasks.spawn_local(worker.clone().report_seconds());
+    tasks.spawn_local(worker.clone().report_seconds(echo));
     tasks.spawn_local(worker.shared.clone().forward_digests());
     tasks.run_until(worker.run_commands(inbox)).await.context("lost the coordinator")
 }
@@ -172,14 +175,19 @@ impl Worker {
         self.shared.send(WorkerMessage::Woke { refused, applied }).await;
     }
 
-    async fn report_seconds(self: Rc<Self>) {
+    async fn report_seconds(self: Rc<Self>, echo: Option<EchoConnection>) {
         self.shared.started().await;
+        let ticks = self.shared.ticker(self.shared.run_config.workers.tick);
+        let pinger = echo.map(|echo| echo.start_pinging(self.shared.origin().into(), ticks));
+        let pinger = pinger.unwrap_or_default();
         let mut cpu_before = sampler::process_cpu();
         for index in 0.. {
             self.shared.sleep_until(Duration::from_secs(index as u64 + 1)).await;
             let mut work = Box::new(self.shared.work.take());
+            work.control = pinger.take();
             let cpu = sampler::process_cpu();
-            work.cpu = cpu - std::mem::replace(&mut cpu_before, cpu);
+            let used = cpu - std::mem::replace(&mut cpu_before, cpu);
+            work.cpu = used.saturating_sub(work.control.cpu);
             work.rss_bytes = Usage::of_this_process().rss_bytes;
             work.client = self.metrics();
             self.shared.send(WorkerMessage::Second { index, work }).await;

@@ -25,8 +25,9 @@ impl PeerState {
         let per_byte = setup.memory_bytes as f64 / inputs.iter().map(state_bytes).sum::<f64>();
         let memory_bytes: Vec<_> =
             inputs.iter().map(|input| (state_bytes(input) * per_byte) as u64).collect();
-        let (first, step) = (run_config.worker as usize, run_config.workers.count as usize);
-        let own_bytes = memory_bytes.iter().skip(first).step_by(step).sum();
+        let tasks = run_config.first_workers().into_iter().zip(&memory_bytes);
+        let own = tasks.filter(|(worker, _)| *worker == run_config.worker as usize);
+        let own_bytes = own.map(|(_, bytes)| bytes).sum();
         let host = Setup { memory_bytes: own_bytes, ..setup.clone() }.start()?;
         Ok(Self { host, memory_bytes })
     }

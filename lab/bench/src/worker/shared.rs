@@ -45,6 +45,10 @@ impl Shared {
         self.origin.wait().await;
     }
 
+    pub fn origin(&self) -> Instant {
+        *self.origin.get().expect("the load has started")
+    }
+
     /// The time since the load started.
     pub fn now(&self) -> Duration {
         self.origin().elapsed()
@@ -84,9 +88,5 @@ impl Shared {
         let sending = async move { shared.outbox.lock().await.send(&message).await };
         // If the connection is broken, the reader of commands finds out too, and ends the process.
         let _ = tokio::task::spawn_local(sending).await;
-    }
-
-    fn origin(&self) -> Instant {
-        *self.origin.get().expect("the load has started")
     }
 }
