@@ -22,6 +22,11 @@ pub(crate) const LEAST_RATE_HELD: f64 = 0.99;
 pub(crate) const RECOVERY_RATE_HELD: f64 = 0.95;
 /// A steady second ends a recovery only if the next two windows of this length are steady.
 pub(crate) const RECOVERY_WINDOW_S: usize = 5;
+/// The figures for the worst seconds are of this many in a row.
+pub(crate) const WORST_WINDOW_S: usize = 5;
+/// The load is even while no node applies more than this many times the mean. The planner leaves
+/// up to 1.15, and it weighs reads too.
+pub(crate) const EVEN_LOAD: f64 = 1.2;
 /// Compactions come in bursts, so debt is compared between windows of this length.
 pub(crate) const DEBT_WINDOW_S: usize = 30;
 /// For this long after an event, moves between nodes are not needless.

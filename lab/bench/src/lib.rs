@@ -39,7 +39,7 @@ pub use crate::deployment::{Existing, Launch, Local, node_args};
 pub use crate::peer_comparison::PeerComparison;
 pub use crate::progress::Progress;
 pub use crate::remote_checker::check;
-pub use crate::report::Report;
+pub use crate::report::{Baseline, Report};
 pub use crate::rocksdb_restore::{Restore, Restored};
 pub use crate::scenario::Scenario;
 pub use crate::shapes::{Shapes, ShapesReport, work_on_shapes};

@@ -26,6 +26,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("cold-cache", include_str!("../scenarios/cold-cache.toml")),
     ("many", include_str!("../scenarios/many.toml")),
     ("scale-out", include_str!("../scenarios/scale-out.toml")),
+    ("overload", include_str!("../scenarios/overload.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
 

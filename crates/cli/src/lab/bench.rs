@@ -1,13 +1,13 @@
 //! `tidemark bench`.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::value_parser;
-use tidemark_bench::{Existing, Launch, Local, PeerComparison, Scenario};
+use tidemark_bench::{Baseline, Existing, Launch, Local, PeerComparison, Scenario};
 use tidemark_peers::Peer;
 
 use super::bench_random_shapes;
@@ -47,6 +47,9 @@ pub struct Args {
     /// Offer this many payments a second instead, on the same state
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
+    /// Report ratios to the earlier run that wrote this JSON report
+    #[arg(long, value_name = "FILE")]
+    baseline: Option<PathBuf>,
     #[command(flatten)]
     files: ReportFiles,
     /// Run nothing, but print the scenario's arguments for a node with its disk cache here
@@ -147,6 +150,11 @@ pub fn peer_settings(file: Option<PathBuf>, default: &str) -> Result<String> {
     std::fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))
 }
 
+fn read_baseline(file: &Path) -> Result<Baseline> {
+    let read = || Baseline::parse(&std::fs::read_to_string(file)?);
+    read().with_context(|| format!("cannot use {} as the baseline", file.display()))
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(Command::Shapes(args)) = args.command {
         return bench_random_shapes::run(args);
@@ -166,8 +174,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(listen) => Launch::Existing(Existing { listen, nodes, logs, s3, echoes, checkers }),
         None => args.local.launch()?,
     };
+    let baseline = args.baseline.as_deref().map(read_baseline).transpose()?;
     args.files.clear()?;
-    let report = watch(&scenario, args.comparison.comparison()?, args.seed, &launch)?;
+    let mut report = watch(&scenario, args.comparison.comparison()?, args.seed, &launch)?;
+    baseline.inspect(|baseline| report.compare_with(baseline));
     print!("\n{report}");
     args.files.write(&report)?;
     verdict(&report)

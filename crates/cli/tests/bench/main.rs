@@ -104,6 +104,26 @@ async fn a_run_checks_everything_and_a_missed_target_is_no_error() {
     assert_eq!(ended.file("report.html").matches("<g ").count(), 7);
 }
 
+#[tokio::test]
+async fn cpu_is_compared_with_a_baseline_only_at_the_same_rate() {
+    let run = async |offered: u64| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let baseline = serde_json::json!({
+            "payments_per_core_s": 0.5,
+            "offered_payments_per_s": offered,
+            "applied_per_node_per_s": 0.25,
+        });
+        std::fs::write(&file, baseline.to_string()).unwrap();
+        let arg = format!("--baseline={}", file.path().display());
+        Bench::start(TINY, &[&arg, "--cache-on-tmpfs"]).end().await
+    };
+    let (same, other) = tokio::join!(run(600), run(300));
+    let ratio = |ended: &Ended, name, of| Some((ended.number(name)? / ended.number(of)?).round());
+    assert_eq!(ratio(&same, "baseline_ratio", "payments_per_core_s"), Some(2.0));
+    assert_eq!(ratio(&other, "applied_per_node_ratio", "applied_per_node_per_s"), Some(4.0));
+    assert_eq!(other.number("baseline_ratio"), None);
+}
+
 #[cfg(not(feature = "peers"))]
 #[tokio::test]
 async fn a_build_without_the_peers_says_how_to_get_them() {

@@ -5,7 +5,7 @@ use tidemark_s3::Counts;
 
 use super::{Outcome, recovery};
 use crate::checker::Checked;
-use crate::constants::{DEBT_WINDOW_S, SETTLING_S};
+use crate::constants::{DEBT_WINDOW_S, SETTLING_S, WORST_WINDOW_S};
 use crate::latencies::Latencies;
 use crate::timeline::{Sample, Second, Timeline, Work};
 
@@ -51,6 +51,7 @@ impl Fields {
         let mut fields = Self::default();
         fields.set_up(outcome);
         fields.speed(outcome, &span);
+        fields.worst_seconds(seconds);
         fields.cpu(&span);
         fields.checks(&outcome.checked);
         fields.trees(&outcome.checked, &span);
@@ -109,7 +110,7 @@ impl Fields {
         }
     }
 
-    fn speed(&mut self, Outcome { scenario, seed, .. }: &Outcome<'_>, span: &Span<'_>) {
+    fn speed(&mut self, Outcome { scenario, seed, deployment, .. }: &Outcome<'_>, span: &Span<'_>) {
         let inputs = scenario.workload.inputs(*seed);
         let busy = &inputs[..scenario.workload.busy_tasks() as usize];
         let nominal: u64 = busy.iter().map(|input| input.payments_per_s()).sum();
@@ -119,6 +120,10 @@ impl Fields {
         self.set("payments_per_s", committed);
         self.set("rate_held", committed / offered);
         self.set("updates_per_s", work.updates as f64 / span.len_s);
+        let applied =
+            (!deployment.nodes.is_empty()).then(|| span.rise("applied_records") / span.len_s);
+        self.set("applied_per_s", applied);
+        self.set("applied_per_node_per_s", applied.map(|all| all / deployment.nodes.len() as f64));
         self.set("aborts", work.aborts);
         self.latencies("read", &work.reads);
         self.latencies("node_read", &work.node_reads);
@@ -126,20 +131,44 @@ impl Fields {
         self.latencies("control", &work.control.latencies);
     }
 
+    /// Each figure for the 5 seconds in a row in which it was worst.
+    fn worst_seconds(&mut self, seconds: &[Second]) {
+        let windows = seconds.windows(WORST_WINDOW_S);
+        let works: Vec<_> = windows.clone().map(Work::total).collect();
+        let p99 = |of: fn(&Work) -> &Latencies| {
+            works.iter().filter_map(|work| of(work).ms(0.99)).reduce(f64::max)
+        };
+        self.set("worst_5s_read_p99_ms", p99(|work| &work.reads));
+        self.set("worst_5s_node_read_p99_ms", p99(|work| &work.node_reads));
+        self.set("worst_5s_issued_read_p99_ms", p99(|work| &work.issued_reads));
+        self.set("worst_5s_commit_p99_ms", p99(|work| &work.commits));
+        self.set("worst_5s_control_p99_ms", p99(|work| &work.control.latencies));
+        let offered = self.number("offered_payments_per_s").map(|it| it * WORST_WINDOW_S as f64);
+        let fewest = works.iter().map(|work| work.commits.count()).min();
+        self.set(
+            "worst_5s_rate_held",
+            fewest.zip(offered).map(|(fewest, all)| fewest as f64 / all),
+        );
+        let gets_per_read = |(window, work): (&[Second], &Work)| {
+            let gets: u64 = window.iter().map(|second| second.rise("miss_gets")).sum();
+            gets as f64 / (work.reads.count().max(1) as f64 * READS_PER_PAYMENT)
+        };
+        let most = windows.zip(&works).map(gets_per_read).reduce(f64::max);
+        self.set("worst_5s_miss_gets_per_read", most);
+    }
+
     /// Pauses, recovery times and peak memory around the events.
     fn strain(&mut self, Outcome { scenario, timeline, .. }: &Outcome<'_>, span: &Span<'_>) {
-        let windows: Vec<_> = span.seconds.windows(5).map(Work::total).collect();
-        let worst = |of: fn(&Work) -> &Latencies| {
-            windows.iter().filter_map(|window| of(window).ms(0.99)).reduce(f64::max)
-        };
-        self.set("worst_5s_read_p99_ms", worst(|work| &work.reads));
-        self.set("worst_5s_issued_read_p99_ms", worst(|work| &work.issued_reads));
         self.set("longest_pause_s", span.work.reads.ms(1.0).map(|ms| ms / 1000.0));
         let offered = self.number("offered_payments_per_s").unwrap_or_default();
         let steady = recovery::times_s(timeline, |stretch| recovery::is_steady(stretch, offered));
         let quick = recovery::times_s(timeline, recovery::reads_are_quick);
         self.set("recovery_s", recovery::longest(&steady));
         self.set("read_recovery_s", recovery::longest(&quick));
+        self.set(
+            "even_again_s",
+            recovery::longest(&recovery::times_s(timeline, recovery::is_even)),
+        );
         self.set("backlog_gone_s", recovery::backlog_gone_s(timeline));
         if !steady.is_empty() {
             let unfinished = |times: &[Option<f64>]| times.iter().filter(|it| it.is_none()).count();
@@ -195,9 +224,14 @@ impl Fields {
         self.set("state_bytes", state_bytes);
         self.set("row_memory_bytes", row_memory);
         self.set("state_to_memory", row_memory.map(|bytes| state_bytes as f64 / bytes as f64));
-        self.set("peak_rss_bytes", span.peak(Second::rss_bytes));
+        let rss = span.peak(Second::rss_bytes);
+        self.set("peak_rss_bytes", rss);
+        self.set("state_to_rss", rss.map(|bytes| state_bytes as f64 / bytes as f64));
         let gauge = |name| span.end.gauges.get(name) as f64;
-        self.set("index_filter_bytes_per_row", gauge("index_filter_bytes") / gauge("rows"));
+        // The second is its former name, which readers of older reports know.
+        for name in ["index_filter_bytes_per_row", "metadata_bytes_per_row"] {
+            self.set(name, gauge("index_filter_bytes") / gauge("rows"));
+        }
         self.set("max_runs", span.peak(|second| second.end.gauges.get("max_runs")));
         let flushed = span.rise("flushed_bytes");
         self.set("write_amplification", (flushed + span.rise("compacted_bytes")) / flushed);
@@ -263,4 +297,27 @@ impl Fields {
 
 pub(super) fn gets(counts: &Counts) -> u64 {
     counts.get.requests + counts.ranged_get.requests
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_short_stall_shows_in_the_worst_seconds() {
+        let second = |(commits, ms)| {
+            let mut second = Second::default();
+            second.work.commits.record_many(Duration::from_millis(ms), commits);
+            second
+        };
+        let mut seconds = vec![(100, 100); 300];
+        (seconds[150], seconds[151]) = ((0, 0), (200, 1000));
+        let mut fields = Fields::default();
+        fields.set("offered_payments_per_s", 100);
+        fields.worst_seconds(&seconds.into_iter().map(second).collect::<Vec<_>>());
+        assert_eq!(fields.number("worst_5s_rate_held"), Some(0.8));
+        assert!(fields.number("worst_5s_commit_p99_ms") >= Some(1000.0));
+    }
 }

@@ -1,5 +1,6 @@
 //! What a run measured, for people and for programs.
 
+mod baseline;
 mod fields;
 mod html;
 mod peer_rounds;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+pub use self::baseline::Baseline;
 use self::fields::Fields;
 pub(crate) use self::peer_rounds::Round;
 use self::time_series::Point;

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use super::fields::READS_PER_PAYMENT;
 use crate::constants::{
-    RECOVERY_RATE_HELD, RECOVERY_WINDOW_S, STEADY_COMMIT_P99_MS, STEADY_GETS_PER_READ,
+    EVEN_LOAD, RECOVERY_RATE_HELD, RECOVERY_WINDOW_S, STEADY_COMMIT_P99_MS, STEADY_GETS_PER_READ,
     STEADY_MAX_RUNS, STEADY_READ_P99_MS,
 };
 use crate::event::Action;
 use crate::latencies::Latencies;
-use crate::timeline::{EventSpan, Second, Timeline, Work};
+use crate::timeline::{EventSpan, Metrics, Second, Timeline, Work};
 
 /// For each moment at which something broke or came back, the seconds until the job was `good`
 /// again. `None` if it was not before the next such moment.
@@ -65,6 +65,18 @@ pub(super) fn is_steady(stretch: &[Second], offered_payments_per_s: f64) -> bool
         && miss_gets as f64 <= STEADY_GETS_PER_READ * READS_PER_PAYMENT * work.reads.count() as f64
 }
 
+/// Whether the nodes that answered applied about as many records each.
+pub(super) fn is_even(stretch: &[Second]) -> bool {
+    let (start, end) = (&stretch[0].start.each, &stretch[stretch.len() - 1].end.each);
+    let records = |node: &Metrics| node.get("applied_records");
+    let live = end.iter().enumerate().filter(|(_, node)| !node.0.is_empty());
+    let applied =
+        live.map(|(at, node)| records(node).saturating_sub(start.get(at).map_or(0, records)));
+    let applied: Vec<_> = applied.collect();
+    let mean = applied.iter().sum::<u64>() as f64 / applied.len() as f64;
+    mean > 0.0 && applied.iter().all(|&records| records as f64 <= EVEN_LOAD * mean)
+}
+
 /// The seconds from the release of compactions until debt and runs are no higher than before the limit.
 pub(super) fn backlog_gone_s(timeline: &Timeline) -> Option<f64> {
     let is_limit = |event: &&EventSpan| matches!(event.action, Action::LimitCompactions { .. });
@@ -114,6 +126,22 @@ mod tests {
         assert_eq!(recoveries("..................", &kill), [Some(0.0)]);
         assert_eq!(recoveries("..xx.....x..........x", &kill), [Some(8.0)]);
         assert_eq!(recoveries("..xxxxxxxx", &kill), [None]);
+    }
+
+    #[test]
+    fn a_node_that_has_joined_counts_for_an_even_load_and_a_dead_one_does_not() {
+        let even = |start: &[Option<u64>], end: &[Option<u64>]| {
+            let node = |records: &Option<u64>| {
+                records.map(|it| ("applied_records", it)).into_iter().collect()
+            };
+            let mut second = Second::default();
+            second.start.each = start.iter().map(node).collect();
+            second.end.each = end.iter().map(node).collect();
+            is_even(&[second])
+        };
+        assert!(even(&[Some(500), Some(0), Some(9)], &[Some(600), Some(110), None]));
+        assert!(!even(&[Some(500), Some(0)], &[Some(600), Some(110), Some(0)]));
+        assert!(!even(&[Some(5), Some(5)], &[Some(5), Some(5)]));
     }
 
     #[test]

@@ -33,6 +33,10 @@ const BRIEF: [Line; 6] = [
 
 const DETAIL: &[Line] = &[
     (
+        "worst 5 s",
+        "{worst_5s_rate_held} of the rate; read p99 {worst_5s_read_p99_ms} ms, commit p99 {worst_5s_commit_p99_ms} ms",
+    ),
+    (
         "control",
         "a bare echo took p50 {control_p50_ms} ms, p99 {control_p99_ms} ms, p99.9 {control_p999_ms} ms",
     ),
@@ -42,10 +46,14 @@ const DETAIL: &[Line] = &[
         "{payments_per_core_s} payments a core-second; {net_payments_per_core_s} without input and read digests",
     ),
     ("cores", "nodes {node_cores}, workers {worker_cores} (input and read digests {rig_cores})"),
+    ("applied", "{applied_per_s} updates/s, {applied_per_node_per_s} for each node"),
     ("idle", "{idle_tasks} tasks, for which {idle_requests} requests were made"),
     ("placement", "{node_moves} moves between nodes, {needless_moves} of them needless"),
     ("apart", "checker {checker_cores} cores, stand-ins {stand_in_cores}"),
-    ("sizes", "state {state_bytes}, rows in memory {row_memory_bytes}, resident {peak_rss_bytes}"),
+    (
+        "sizes",
+        "state {state_bytes}, rows in memory {row_memory_bytes}, resident {peak_rss_bytes} (state is {state_to_rss} times that)",
+    ),
     (
         "trees",
         "at most {max_runs} runs, write amplification {write_amplification}, metadata {index_filter_bytes_per_row} bytes a row",
@@ -115,7 +123,7 @@ impl fmt::Display for Judgement {
             Target::AtMost(limit) => format!("at most {}", show(&self.field, limit)),
         };
         let measured = self.measured.map_or("not measured".into(), |one| show(&self.field, one));
-        write!(f, "{verdict:<10} {:<20} {measured:>12}   {target}", self.field)
+        write!(f, "{verdict:<10} {:<28} {measured:>12}   {target}", self.field)
     }
 }
 
