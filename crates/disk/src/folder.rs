@@ -142,9 +142,9 @@ impl Folder {
 
     /// Nothing is synced: readers verify checksums.
     pub fn write(&self, name: Name, bytes: &[u8]) -> io::Result<()> {
-        let mut file = self.open_with(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = self.open_with(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
         let written =
-            if self.in_memory { file.write_all(bytes) } else { write_aligned(file, bytes) };
+            if self.in_memory { write_in_slices(file, bytes) } else { write_aligned(file, bytes) };
         written.inspect_err(|_| self.delete(name))
     }
 
@@ -164,6 +164,17 @@ impl Folder {
         }
         Ok(file)
     }
+}
+
+/// A write to memory never blocks, so it offers its core to other threads now and then.
+fn write_in_slices(mut file: File, bytes: &[u8]) -> io::Result<()> {
+    for (index, part) in bytes.chunks(WRITE_BYTES).enumerate() {
+        if index > 0 {
+            std::thread::yield_now();
+        }
+        file.write_all(part)?;
+    }
+    Ok(())
 }
 
 fn write_aligned(mut file: File, bytes: &[u8]) -> io::Result<()> {

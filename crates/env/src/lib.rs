@@ -42,6 +42,8 @@ pub trait Platform: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Runs `task` to its end.
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
+    /// Lets any thread that waits for this core have it.
+    fn yield_core(&self) {}
     /// Random bits, not fit for secrets.
     fn random(&self) -> u64;
     /// What the process has used of the machine, each name ending in its unit.
@@ -127,6 +129,12 @@ impl Env {
     /// Starts a task that runs to its end whatever happens to the caller.
     pub fn detach(&self, future: impl Future<Output = ()> + Send + 'static) {
         self.0.spawn(Pool::Serve, Box::pin(future));
+    }
+
+    /// Lets any thread that waits for this core have it. Even at a low priority, a thread may
+    /// otherwise keep a woken one waiting for the rest of its time slice, which is about 3 ms.
+    pub fn yield_core(&self) {
+        self.0.yield_core();
     }
 
     /// Random bits, not fit for secrets.

@@ -61,6 +61,10 @@ impl Platform for System {
         };
     }
 
+    fn yield_core(&self) {
+        std::thread::yield_now();
+    }
+
     fn random(&self) -> u64 {
         // The standard library seeds its hashers from the operating system.
         std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())

@@ -5,14 +5,17 @@
 //! | a rate | [`TokenBucket`] |
 //! | the memory of work in progress | [`ByteSemaphore`] |
 //! | one user's part of a pool | [`FairShare`] |
+//! | one user's part of a queue | [`FairQueue`] |
 //! | duplicate requests | [`SingleFlight`] |
 
 mod byte_semaphore;
+mod fair_queue;
 mod fair_share;
 mod single_flight;
 mod token_bucket;
 
 pub use crate::byte_semaphore::{BytePermit, ByteSemaphore};
+pub use crate::fair_queue::{FairQueue, Front};
 pub use crate::fair_share::FairShare;
 pub use crate::single_flight::SingleFlight;
 pub use crate::token_bucket::TokenBucket;

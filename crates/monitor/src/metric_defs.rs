@@ -122,6 +122,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("loaded_partitions", "Partitions with a replica on this node, as primary or standby."),
     ("max_runs", "The most sorted runs of any replica."),
     ("compaction_debt_bytes", "The input of the compactions that are waiting or running."),
+    ("compaction_pace_bytes_per_s", "The rate at which compactions may write now."),
     ("index_filter_bytes", "Memory in indexes and filters."),
     ("open_connections", "Authenticated connections."),
     ("overhead_bytes", "Memory taken from the caches to keep the process within --memory-limit."),

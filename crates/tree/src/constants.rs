@@ -277,14 +277,30 @@ pub const RECLAIM_MAX_DEBT_PART: u64 = 64;
 
 /// Each size class takes compactions this many times as large as the one before.
 pub const COMPACTION_SIZE_CLASS_RATIO: u64 = 8;
-/// The burst of the token bucket that limits compactions. It makes up for timers that fire late.
+/// Compactions may write this many times the node's recent flushes, whatever their backlog. Most
+/// trees need about 2, so a lone compaction is not kept waiting, and only waves are cut.
+pub const COMPACTED_PER_FLUSHED_BYTE: f64 = 3.0;
+/// Those flushes are a mean over about this long.
+pub const FLUSH_RATE_WINDOW: Duration = Duration::from_secs(5);
+/// They may always write this much, which takes about a twentieth of a core.
+pub const MIN_COMPACTION_BYTES_PER_S: u64 = 16 << 20;
+/// A compaction has as long as its tree's next flushes take to fill the free run slots. Those count
+/// as at least and at most this far apart, and as the least until two have been seen.
+pub const FLUSH_GAPS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(10)];
+/// With no free run slot, or when the disk is filling up, it has this share of one gap.
+pub const URGENT_GAP_SHARE: f64 = 0.25;
+/// The burst of the token bucket that paces compactions. It makes up for timers that fire late.
 pub const COMPACTION_BURST: Duration = Duration::from_millis(20);
+/// A paced compaction looks at the rate again after this long.
+pub const MAX_PACING_PAUSE: Duration = Duration::from_millis(250);
 /// Each stage of a long compaction is a commit, so there are no more than this.
 pub const MAX_COMPACTION_STAGES: u64 = 32;
 /// A compaction reads an SST in at most this many chunks.
 pub const MAX_CHUNKS_PER_SST: u64 = 64;
 /// The smallest chunk from the disk cache.
 pub const MIN_CHUNK_BYTES: u64 = 32 << 10;
+/// The largest. Reads queue behind it in the device.
+pub const MAX_DISK_CHUNK_BYTES: u64 = 1 << 20;
 /// The smallest chunk from object storage, since GETs are scarce.
 pub const MIN_CHUNK_GET_BYTES: u64 = 512 << 10;
 /// How many chunks are read ahead from the disk cache.
@@ -295,6 +311,9 @@ pub const STORAGE_CHUNKS_AHEAD: usize = 5;
 pub const UPLOADS_AT_ONCE: usize = 3;
 /// A flush or a compaction lets other work run after this many bytes of rows.
 pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
+/// A compaction then offers its core to other threads too, about every 0.3 ms. A flush does so only
+/// after this many slices, since Linux charges for a whole time slice each time and writers wait.
+pub const FLUSH_SLICES_PER_CORE_YIELD: u32 = 4;
 /// A tree that nobody reads adds new blocks to the cache only while that takes less than this part
 /// of the budget.
 pub const UNREAD_BLOCKS_PART: u64 = 8;

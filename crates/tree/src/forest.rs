@@ -128,7 +128,7 @@ impl Forest {
 
     /// Holds compactions, but not flushes, to this rate. `None` lifts the limit.
     pub fn limit_compactions(&self, bytes_per_s: Option<u64>) {
-        self.resources.compactions.limit(bytes_per_s);
+        self.resources.pacer.limit(bytes_per_s);
     }
 
     /// For how long there have been dead files that object storage has failed to delete.
@@ -153,6 +153,7 @@ impl Forest {
             ("rows", runs().map(|run| run.shape.rows).sum()),
             ("stored_bytes", runs().map(|run| run.shape.bytes).sum()),
             ("compaction_debt_bytes", resources.compactions.debt_bytes.value()),
+            ("compaction_pace_bytes_per_s", resources.pacer.bytes_per_s()),
             ("running_compactions", resources.compactions.running.value()),
             ("index_filter_bytes", resources.memory.used_bytes(Purpose::IndexFilter)),
             (

@@ -3,7 +3,9 @@ use std::sync::Arc;
 
 use tidemark_env::{Pool, Spawned};
 
-use crate::constants::{DISK_CHUNKS_AHEAD, MIN_CHUNK_GET_BYTES, STORAGE_CHUNKS_AHEAD};
+use crate::constants::{
+    DISK_CHUNKS_AHEAD, MAX_DISK_CHUNK_BYTES, MIN_CHUNK_GET_BYTES, STORAGE_CHUNKS_AHEAD,
+};
 use crate::error::Error;
 use crate::format::{Block, BlockHandle, PackedBlock, abbreviated_key};
 use crate::resources::Priority;
@@ -109,8 +111,11 @@ impl Input {
             if is_near && self.reads.len() > DISK_CHUNKS_AHEAD {
                 break;
             }
-            let least_bytes = if is_near { 0 } else { MIN_CHUNK_GET_BYTES };
-            let limit = u64::from(next.start) + self.chunk_bytes.max(least_bytes);
+            let chunk_bytes = match is_near {
+                true => self.chunk_bytes.min(MAX_DISK_CHUNK_BYTES),
+                false => self.chunk_bytes.max(MIN_CHUNK_GET_BYTES),
+            };
+            let limit = u64::from(next.start) + chunk_bytes;
             let count = self.unread.partition_point(|handle| u64::from(handle.start) < limit);
             let (position, handles) = (self.opened - 1, Vec::from_iter(self.unread.drain(..count)));
             let file = self.files[position].clone();

@@ -7,7 +7,8 @@ use tidemark_env::{Pool, Spawned, yield_now};
 use tidemark_protocol::{Settings, Timestamp};
 
 use crate::constants::{
-    BUFFERED_FILES, OUTPUT_BYTES_PER_YIELD, UNREAD_BLOCKS_PART, UPLOADS_AT_ONCE,
+    BUFFERED_FILES, FLUSH_SLICES_PER_CORE_YIELD, OUTPUT_BYTES_PER_YIELD, UNREAD_BLOCKS_PART,
+    UPLOADS_AT_ONCE,
 };
 use crate::error::Error;
 use crate::format::{BuiltSst, Entry, PartitionMeta, SstBuilder, SstId, abbreviated_key};
@@ -67,7 +68,8 @@ pub struct Output<'a> {
     caches_hot_blocks: bool,
     builder: Option<SstBuilder>,
     step_bytes: usize,
-    /// How much of the current SST has been paid for in the compaction rate limit.
+    slices: u32,
+    /// How much of the current SST has been paid for to the pacer.
     paced_bytes: usize,
     uploads: VecDeque<Spawned<Result<Arc<Sst>, Error>>>,
     files: Vec<Arc<Sst>>,
@@ -98,6 +100,7 @@ impl<'a> Output<'a> {
             caches_hot_blocks: caches_hot_blocks(manifest),
             builder: None,
             step_bytes: 0,
+            slices: 0,
             paced_bytes: 0,
             uploads: VecDeque::new(),
             files: Vec::new(),
@@ -136,6 +139,12 @@ impl<'a> Output<'a> {
         self.pace(self.builder.as_ref().map_or(0, SstBuilder::size_bytes)).await;
         if let Some(builder) = self.builder.take_if(|builder| builder.is_full()) {
             self.upload(builder).await?;
+        }
+        self.slices += 1;
+        if self.cause.pool() == Pool::Compaction
+            || self.slices.is_multiple_of(FLUSH_SLICES_PER_CORE_YIELD)
+        {
+            self.manifest.io.resources.env.yield_core();
         }
         yield_now().await;
         Ok(())
@@ -197,12 +206,8 @@ impl<'a> Output<'a> {
 
     async fn pace(&mut self, size_bytes: usize) {
         if let Cause::Compaction(_) = self.cause {
-            self.manifest
-                .io
-                .resources
-                .compactions
-                .pace((size_bytes - self.paced_bytes) as u64)
-                .await;
+            let (io, bytes) = (&self.manifest.io, (size_bytes - self.paced_bytes) as u64);
+            io.resources.pacer.pace(&io.paths.partition.task.job, bytes).await;
         }
         self.paced_bytes = size_bytes;
     }

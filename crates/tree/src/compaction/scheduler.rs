@@ -13,7 +13,7 @@ use super::job::{compact, input_bytes};
 use super::output::{Cause, DropRules, Output};
 use super::picker;
 use super::stats::CompactionStats;
-use crate::constants::{CORRUPT_RUN_QUARANTINE, READ_TRIGGER_INTERVAL};
+use crate::constants::{CORRUPT_RUN_QUARANTINE, READ_TRIGGER_INTERVAL, TARGET_RUNS};
 use crate::error::Error;
 use crate::format::{FlushId, MAX_RUNS, SstId};
 use crate::manifest::{ManifestWriter, Upcoming};
@@ -47,6 +47,10 @@ struct Compaction {
     inputs: Vec<Arc<Run>>,
     /// The input that a stage is replacing.
     staged: Option<Arc<Run>>,
+    /// It frees space on a disk that is filling up.
+    is_urgent: bool,
+    /// What it asks of the pacer.
+    demand: Option<GaugeGuard>,
     _upcoming: Upcoming,
     _debt: GaugeGuard,
     _task: Spawned<()>,
@@ -93,7 +97,11 @@ impl CompactionScheduler {
     }
 
     pub fn note_flush(&self, size_bytes: u64) {
-        self.state.lock().stats.note_flush(size_bytes);
+        let resources = &self.manifest.io.resources;
+        resources.pacer.note_flush(size_bytes);
+        let stats = &mut self.state.lock().stats;
+        stats.note_flush(size_bytes);
+        stats.note_flush_time(resources.env.now());
     }
 
     /// Reserves `run` for the current flush, unless a compaction has it.
@@ -117,7 +125,7 @@ impl CompactionScheduler {
         self.state.lock().reserved.clear();
     }
 
-    /// Starts the compactions that are due.
+    /// Starts the compactions that are due, and tells the pacer how long they may take.
     pub fn schedule(self: &Arc<Self>) {
         let (io, env) = (&self.manifest.io, &self.manifest.io.resources.env);
         let mut state = self.state.lock();
@@ -142,7 +150,9 @@ impl CompactionScheduler {
                 Some(choice)
             };
             let choose = || picker::choose(&shapes, busy, settings, now, stats);
-            let Some(choice) = reclaim().or_else(choose) else { return };
+            let reclaimed = reclaim();
+            let is_urgent = reclaimed.is_some();
+            let Some(choice) = reclaimed.or_else(choose) else { break };
             let rules = DropRules::new(meta, Some(&version.runs[..choice.start]));
             let inputs = version.runs[choice].to_vec();
             state.started += 1;
@@ -155,10 +165,18 @@ impl CompactionScheduler {
                 number,
                 inputs,
                 staged: None,
+                is_urgent,
+                demand: None,
                 _upcoming,
                 _debt,
                 _task,
             });
+        }
+        let State { running, stats, .. } = &mut *state;
+        for Compaction { inputs, is_urgent, demand, .. } in running {
+            let free_run_slots = if *is_urgent { 0 } else { MAX_RUNS - version.runs.len() };
+            let within = stats.time_to_compact(free_run_slots.min(MAX_RUNS - TARGET_RUNS - 1));
+            *demand = Some(io.resources.pacer.demand(input_bytes(inputs), within));
         }
     }
 
@@ -201,7 +219,10 @@ impl CompactionScheduler {
             resources.gets.wait_for_background_queue().await;
         }
         let buffer_bytes = Output::buffer_bytes(resources, cause, input_bytes);
-        let permit = resources.compactions.acquire(input_bytes, buffer_bytes).await;
+        let permit = resources
+            .compactions
+            .acquire(&io.paths.partition.task.job, input_bytes, buffer_bytes)
+            .await;
         let began = resources.env.now();
         let _running = resources.compactions.running.add(1);
         let files = inputs.iter().flat_map(|run| &run.files);

@@ -1,8 +1,13 @@
 //! A primary's statistics of its tree's flushes, compactions and ranges. The picker uses them, and
 //! does well enough without them after a takeover.
 
+use std::time::Duration;
+
+use tidemark_env::Instant;
+
 use crate::constants::{
-    COMPACTION_STATS_SAMPLES, FIRST_PURGE_PART, MIN_PURGE_ROWS, SKIPS_PER_COMPACTED_ROW,
+    COMPACTION_STATS_SAMPLES, FIRST_PURGE_PART, FLUSH_GAPS, MIN_PURGE_ROWS,
+    SKIPS_PER_COMPACTED_ROW, URGENT_GAP_SHARE,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +21,9 @@ pub struct CompactionStats {
     pub purged_rows: Option<u64>,
     per_flush: Ratio,
     intake: Ratio,
+    last_flush: Option<Instant>,
+    /// Between the last two flushes.
+    flush_gap: Duration,
 }
 
 /// The ratio of two exponentially decaying sums.
@@ -37,6 +45,16 @@ impl CompactionStats {
     pub fn note_flush(&mut self, size_bytes: u64) {
         self.flushed_bytes += size_bytes;
         self.per_flush.add(size_bytes, 1);
+    }
+
+    pub fn note_flush_time(&mut self, now: Instant) {
+        self.flush_gap = self.last_flush.replace(now).map_or(Duration::ZERO, |last| now - last);
+    }
+
+    /// How long a compaction may take, if its tree has `free_run_slots`.
+    pub fn time_to_compact(&self, free_run_slots: usize) -> Duration {
+        let gap = self.flush_gap.clamp(FLUSH_GAPS[0], FLUSH_GAPS[1]);
+        gap.mul_f64((free_run_slots as f64).max(URGENT_GAP_SHARE))
     }
 
     /// Notes the end of a compaction that was chosen at `flushed_bytes`.

@@ -8,6 +8,7 @@
 mod background_buffer_limits;
 mod block_cache_purge;
 mod compaction_limiter;
+mod compaction_pacer;
 mod deletion_queue_sender;
 mod disk_demand;
 mod file_cache;
@@ -29,6 +30,7 @@ pub(crate) use self::background_buffer_limits::BufferLimit;
 use self::background_buffer_limits::BufferLimits;
 pub(crate) use self::block_cache_purge::{BlockCachePurge, purge_loop};
 use self::compaction_limiter::{CompactionLimiter, fitting_file_bytes};
+use self::compaction_pacer::CompactionPacer;
 pub(crate) use self::deletion_queue_sender::{Deletion, ObsoleteFiles};
 pub(crate) use self::disk_demand::DiskDemand;
 use self::disk_demand::DiskUsage;
@@ -63,6 +65,7 @@ pub struct Resources {
     pub span_bytes: Gauge,
     pub reads: Arc<ReadPool>,
     pub compactions: CompactionLimiter,
+    pub pacer: CompactionPacer,
     pub buffers: BufferLimits,
     pub block_cache_purge: BlockCachePurge,
     pub obsolete_files: ObsoleteFiles,
@@ -88,7 +91,8 @@ impl Resources {
             hedges: HedgePolicy::new(config.gets_per_s),
             span_bytes: Gauge::default(),
             reads: ReadPool::new(&memory),
-            compactions: CompactionLimiter::new(env.clone(), &config, &memory),
+            compactions: CompactionLimiter::new(&config, &memory),
+            pacer: CompactionPacer::new(env.clone()),
             buffers: BufferLimits::new(&memory),
 
             counters: JobCounters::default(),
