@@ -107,6 +107,8 @@ impl Reader {
         let (task, store) = (&self.router.task, self.store.as_str().into());
         request::Body::Read(wire::Read {
             packed: true,
+            queries: Bytes::new(),
+            skip_cold: false,
             job: task.job.as_str().into(),
             task: task.index,
             stores: vec![wire::StoreRead { store, at_least: self.at_least.0, pin: true, ..read }],

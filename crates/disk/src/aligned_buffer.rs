@@ -2,12 +2,11 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-
 /// Suits every device.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
 /// Memory for the aligned range of a file that covers a wanted range.
+#[derive(Default)]
 pub(crate) struct Buffer {
     memory: Vec<u8>,
     /// Where the aligned range starts in the file.
@@ -21,10 +20,17 @@ pub(crate) struct Buffer {
 
 impl Buffer {
     pub fn covering(range: Range<u64>, alignment: usize) -> Self {
+        Self::reusing(Vec::new(), range, alignment)
+    }
+
+    /// As [`Buffer::covering`], in `memory` if that is long enough.
+    pub fn reusing(mut memory: Vec<u8>, range: Range<u64>, alignment: usize) -> Self {
         let offset = range.start - range.start % alignment as u64;
         let wanted = (range.start - offset) as usize..(range.end - offset) as usize;
         let length = wanted.end.next_multiple_of(alignment);
-        let memory = vec![0; length + alignment - 1];
+        if memory.len() < length + alignment - 1 {
+            memory = vec![0; length + alignment - 1];
+        }
         let skip = memory.as_ptr().align_offset(alignment);
         Self { memory, offset, aligned: skip..skip + length, wanted, alignment }
     }
@@ -33,9 +39,10 @@ impl Buffer {
         &mut self.memory[self.aligned.clone()]
     }
 
-    /// The wanted range, if it lies within the first `filled` bytes of the aligned one.
-    pub fn into_wanted(self, filled: usize) -> Option<Bytes> {
+    /// Its memory, and where the wanted range is in that, if it lies within the first `filled` bytes
+    /// of the aligned one.
+    pub fn into_wanted(self, filled: usize) -> (Vec<u8>, Option<Range<usize>>) {
         let (skip, Range { start, end }) = (self.aligned.start, self.wanted);
-        (filled >= end).then(|| Bytes::from(self.memory).slice(skip + start..skip + end))
+        (self.memory, (filled >= end).then_some(skip + start..skip + end))
     }
 }

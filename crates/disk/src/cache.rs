@@ -8,14 +8,15 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::RwLock;
-use tidemark_tree::FileCache;
+use tidemark_tree::{FileCache, FileRead};
 
 use crate::constants::MIN_SHARED_CACHE_BYTES;
 use crate::file_name::Key;
 use crate::folder::{Folder, OpenError};
 use crate::index::{Entry, Index};
-use crate::reader::{ReadMethod, Reader};
+use crate::reader::{Read, ReadMethod, Reader};
 use crate::writer::Writer;
 
 /// A [`FileCache`] in a local folder. Whatever happens to the disk, callers only see misses. They
@@ -82,18 +83,60 @@ impl DiskCache {
         let writer = Writer::start(shared.clone(), capacity_bytes)?;
         Ok(Self { shared, reader, writer })
     }
+
+    /// The file's entry: by its hint, unless that copy has been removed.
+    fn entry(&self, read: &FileRead<'_>) -> Option<Arc<Entry>> {
+        let mut hint = read.hint.0.lock();
+        let hinted = hint.clone().and_then(|hint| hint.downcast::<Entry>().ok());
+        hinted.filter(|entry| !entry.removed.load(Relaxed)).or_else(|| {
+            let entry = self.shared.index.read().get(Key::of(read.path))?.clone();
+            *hint = Some(entry.clone());
+            Some(entry)
+        })
+    }
+}
+
+/// Counts a read of `entry`. `None` if it is beyond the file.
+fn read_of(entry: Arc<Entry>, range: Range<u64>) -> Option<Read> {
+    if range.start > range.end || range.end > entry.name.size_bytes {
+        return None;
+    }
+    entry.reads.fetch_add(1, Relaxed);
+    Some(Read { entry, range, memory: Vec::new(), found: None })
 }
 
 #[async_trait]
 impl FileCache for DiskCache {
     async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
-        let key = Key::of(path);
-        let entry = self.shared.index.read().get(key)?.clone();
-        if range.start > range.end || range.end > entry.name.size_bytes {
-            return None;
+        let entry = self.shared.index.read().get(Key::of(path))?.clone();
+        let read = self.reader.read(read_of(entry, range)?).await?;
+        Some(Bytes::from(read.memory).slice(read.found?))
+    }
+
+    fn read_batch<'a>(&'a self, mut wanted: Vec<FileRead<'a>>) -> BoxFuture<'a, Vec<FileRead<'a>>> {
+        let begin = |wanted: &mut FileRead<'_>| {
+            let read = read_of(self.entry(wanted)?, wanted.range.clone())?;
+            Some(Read { memory: std::mem::take(&mut wanted.buffer), ..read })
+        };
+        if self.reader.is_inline() {
+            for wanted in &mut wanted {
+                if let Some(mut read) = begin(wanted) {
+                    self.reader.read_inline(&mut read);
+                    (wanted.buffer, wanted.found) = (read.memory, read.found);
+                }
+            }
+            return Box::pin(std::future::ready(wanted));
         }
-        entry.reads.fetch_add(1, Relaxed);
-        self.reader.read(entry, range).await
+        let begun = wanted.iter_mut().enumerate().filter_map(|(at, it)| Some((at, begin(it)?)));
+        let (positions, reads): (Vec<_>, Vec<_>) = begun.unzip();
+        Box::pin(async move {
+            for (at, read) in positions.into_iter().zip(self.reader.read_all(reads).await) {
+                if let Some(read) = read {
+                    (wanted[at].buffer, wanted[at].found) = (read.memory, read.found);
+                }
+            }
+            wanted
+        })
     }
 
     async fn insert(&self, path: &str, bytes: Bytes) {

@@ -1,6 +1,7 @@
 //! Reads from cached files: inline on tmpfs, otherwise through io_uring or a thread pool, so that
 //! the caller's thread never blocks on a disk.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -9,7 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
-use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::{Semaphore, oneshot};
@@ -43,10 +44,19 @@ pub(crate) struct Reader {
     rings: Option<crate::uring::Rings>,
 }
 
-pub(crate) struct Request {
+/// One read, on its way to the disk and back.
+pub(crate) struct Read {
     pub entry: Arc<Entry>,
     pub range: Range<u64>,
-    pub answer: oneshot::Sender<Option<Bytes>>,
+    pub memory: Vec<u8>,
+    /// Where in `memory` the range is, once it has been read.
+    pub found: Option<Range<usize>>,
+}
+
+/// Reads that are answered together.
+pub(crate) struct Request {
+    pub reads: Vec<Read>,
+    pub answer: oneshot::Sender<Vec<Read>>,
 }
 
 /// The steps of a read before and after the system call, for all three methods.
@@ -82,30 +92,75 @@ impl Reader {
         self.permits.available_permits() == 0
     }
 
-    pub async fn read(&self, entry: Arc<Entry>, range: Range<u64>) -> Option<Bytes> {
-        let Some(pool) = &self.pool else { return self.source.read(&entry, range) };
-        if self.source.watchdog.is_hung() {
-            return None;
+    /// Whether [`Reader::read_inline`] is the way to read.
+    pub fn is_inline(&self) -> bool {
+        self.pool.is_none()
+    }
+
+    pub fn read_inline(&self, read: &mut Read) {
+        self.source.read(read);
+    }
+
+    /// Gives each of `reads` back in order, or `None` for one that the disk did not finish in time.
+    /// They share one trip through the ring if they can, and otherwise go one by one.
+    pub async fn read_all(&self, reads: Vec<Read>) -> Vec<Option<Read>> {
+        let count = reads.len();
+        let files = self.ring_files(&reads).filter(|_| count <= MAX_CONCURRENT_READS);
+        if files.is_none() {
+            return join_all(reads.into_iter().map(|read| self.read(read))).await;
         }
-        let size_bytes = range.end - range.start;
+        match self.submit(reads, files).await {
+            Some(reads) => reads.into_iter().map(Some).collect(),
+            None => (0..count).map(|_| None).collect(),
+        }
+    }
+
+    pub async fn read(&self, mut read: Read) -> Option<Read> {
+        if self.is_inline() {
+            self.read_inline(&mut read);
+            return Some(read);
+        }
+        let files = self.ring_files(std::slice::from_ref(&read));
+        self.submit(vec![read], files).await?.pop()
+    }
+
+    /// To the ring if their `files` are given, and otherwise to the pool.
+    async fn submit(&self, reads: Vec<Read>, files: Option<Vec<Arc<File>>>) -> Option<Vec<Read>> {
+        let pool = self.pool.as_ref().filter(|_| !self.source.watchdog.is_hung())?;
+        let size_bytes = reads.iter().map(|read| read.range.end - read.range.start).sum();
         let read = async {
-            let (_permit, (answer, answered)) = (self.permits.acquire().await, oneshot::channel());
-            self.try_ring(Request { entry, range, answer })
+            let _permits = self.permits.acquire_many(reads.len() as u32).await;
+            let (answer, answered) = oneshot::channel();
+            self.try_ring(Request { reads, answer }, files)
                 .or_else(|request| pool.try_send(request))
                 .ok()?;
-            answered.await.ok()?
+            answered.await.ok()
         };
         self.source.watchdog.wait(size_bytes, read).await?
     }
 
-    /// Opening a file may block, and a long read is slow to submit. Both are left to the pool.
-    fn try_ring(&self, request: Request) -> Result<(), Request> {
+    /// The open file of each read, if all are for the ring. Opening a file may block, and a long read
+    /// is slow to submit. Both are left to the pool.
+    #[cfg(target_os = "linux")]
+    fn ring_files(&self, reads: &[Read]) -> Option<Vec<Arc<File>>> {
+        self.rings.as_ref().filter(|rings| !rings.is_refused())?;
+        let file = |Read { entry, range, .. }: &Read| {
+            let is_short = range.end - range.start <= crate::constants::MAX_RING_BYTES;
+            is_short.then(|| self.source.shared.folder.opened(entry))?
+        };
+        reads.iter().map(file).collect()
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn ring_files(&self, _: &[Read]) -> Option<Vec<Arc<File>>> {
+        None
+    }
+
+    #[allow(unused_variables, reason = "only Linux has rings")]
+    fn try_ring(&self, request: Request, files: Option<Vec<Arc<File>>>) -> Result<(), Request> {
         #[cfg(target_os = "linux")]
-        if let Some(rings) = &self.rings
-            && request.range.end - request.range.start <= crate::constants::MAX_RING_BYTES
-            && let Some(file) = self.source.shared.folder.opened(&request.entry)
-        {
-            return rings.offer(&self.source, request, file);
+        if let Some((rings, files)) = self.rings.as_ref().zip(files) {
+            return rings.offer(&self.source, request, files);
         }
         Err(request)
     }
@@ -118,10 +173,12 @@ fn start_pool(source: &Arc<Source>) -> io::Result<SyncSender<Request>> {
         let (source, requests) = (source.clone(), requests.clone());
         start_thread("disk-read", move || {
             let wanted = std::iter::from_fn(|| requests.lock().recv().ok());
-            for request in wanted.filter(|request| !request.answer.is_closed()) {
-                let bytes = source.read(&request.entry, request.range);
-                source.watchdog.note_progress();
-                let _ = request.answer.send(bytes);
+            for Request { mut reads, answer } in wanted.filter(|it| !it.answer.is_closed()) {
+                for read in &mut reads {
+                    source.read(read);
+                    source.watchdog.note_progress();
+                }
+                let _ = answer.send(reads);
             }
         })
     })?;
@@ -129,35 +186,35 @@ fn start_pool(source: &Arc<Source>) -> io::Result<SyncSender<Request>> {
 }
 
 impl Source {
-    fn read(&self, entry: &Entry, range: Range<u64>) -> Option<Bytes> {
-        let file = self.shared.folder.open(entry).map_err(|error| self.fail(entry, &error)).ok()?;
-        let mut buffer = self.buffer(range);
-        let offset = buffer.offset;
-        let filled = file.read_at(buffer.aligned(), offset);
-        self.finish(entry, buffer, filled)
+    fn read(&self, read: &mut Read) {
+        match self.shared.folder.open(&read.entry) {
+            Ok(file) => {
+                let mut buffer = self.buffer(read);
+                let offset = buffer.offset;
+                let filled = file.read_at(buffer.aligned(), offset);
+                self.finish(read, buffer, filled);
+            }
+            Err(error) => self.fail(&read.entry, &error),
+        }
     }
 
-    pub fn buffer(&self, range: Range<u64>) -> Buffer {
-        Buffer::covering(range, self.alignment.load(Relaxed))
+    /// Takes the read's memory, until [`Source::finish`].
+    pub fn buffer(&self, read: &mut Read) -> Buffer {
+        let memory = std::mem::take(&mut read.memory);
+        Buffer::reusing(memory, read.range.clone(), self.alignment.load(Relaxed))
     }
 
-    pub fn finish(
-        &self,
-        entry: &Entry,
-        buffer: Buffer,
-        filled: io::Result<usize>,
-    ) -> Option<Bytes> {
+    pub fn finish(&self, read: &mut Read, buffer: Buffer, filled: io::Result<usize>) {
         let may_be_misaligned = buffer.alignment < PAGE_BYTES;
-        match filled.and_then(|filled| {
-            buffer.into_wanted(filled).ok_or(io::ErrorKind::UnexpectedEof.into())
-        }) {
-            Ok(bytes) => return Some(bytes),
+        let (memory, found) = buffer.into_wanted(*filled.as_ref().unwrap_or(&0));
+        read.memory = memory;
+        match filled.and_then(|_| found.ok_or(io::ErrorKind::UnexpectedEof.into())) {
+            Ok(found) => read.found = Some(found),
             Err(error) if error.kind() == io::ErrorKind::InvalidInput && may_be_misaligned => {
                 self.alignment.store(PAGE_BYTES, Relaxed);
             }
-            Err(error) => self.fail(entry, &error),
+            Err(error) => self.fail(&read.entry, &error),
         }
-        None
     }
 
     /// Forgets the file, unless the error is transient, such as a lack of descriptors.

@@ -21,24 +21,31 @@ use crate::aligned_buffer::Buffer;
 use crate::constants::{MAX_QUEUED_READS, RESUBMIT_AFTER, RING_ENTRIES};
 use crate::reader::{Request, Source};
 
-type Queue = Sender<(Request, Arc<File>)>;
+type Queue = Sender<Queued>;
+/// With the open file of each read.
+type Queued = (Request, Vec<Arc<File>>);
 
 /// The queue of each thread's ring, or `None` where the kernel has refused one.
 #[derive(Default)]
 pub(crate) struct Rings(RwLock<HashMap<ThreadId, Option<Queue>, RandomState>>);
 
 impl Rings {
+    /// Whether the kernel has refused this thread a ring.
+    pub fn is_refused(&self) -> bool {
+        matches!(self.0.read().get(&std::thread::current().id()), Some(None))
+    }
+
     /// Gives the request back if this thread's ring cannot take it.
     pub fn offer(
         &self,
         source: &Arc<Source>,
         request: Request,
-        file: Arc<File>,
+        files: Vec<Arc<File>>,
     ) -> Result<(), Request> {
         let thread = std::thread::current().id();
         match self.0.read().get(&thread) {
             Some(Some(queue)) => {
-                return queue.try_send((request, file)).map_err(|full| full.into_inner().0);
+                return queue.try_send((request, files)).map_err(|full| full.into_inner().0);
             }
             Some(None) => return Err(request),
             None => {}
@@ -51,7 +58,7 @@ impl Rings {
         let refused =
             |error| tracing::warn!(%error, "no io_uring, so reads of the disk cache cost more CPU");
         self.0.write().insert(thread, queue.map_err(refused).ok());
-        self.offer(source, request, file)
+        self.offer(source, request, files)
     }
 }
 
@@ -62,12 +69,16 @@ struct Ring {
     /// By the number that the kernel hands back. Not even a panic frees what it may be writing to.
     flights: Vec<Option<ManuallyDrop<InFlight>>>,
     vacant: Vec<usize>,
+    /// Of all flights.
+    unfinished_reads: usize,
 }
 
+/// A request, some of whose reads the kernel has.
 struct InFlight {
     request: Request,
-    buffer: Buffer,
-    _file: Arc<File>,
+    buffers: Vec<Buffer>,
+    unfinished_reads: usize,
+    _files: Vec<Arc<File>>,
 }
 
 impl Ring {
@@ -82,25 +93,32 @@ impl Ring {
             ring,
             flights,
             vacant: (0..RING_ENTRIES).collect(),
+            unfinished_reads: 0,
         })
     }
 
     /// Goes on until the cache is dropped. It is polled once the thread's other tasks have had their
     /// turn, so all the reads that they want share one system call.
-    async fn run(mut self, mut requests: Receiver<(Request, Arc<File>)>) {
-        let mut taken = Vec::new();
+    async fn run(mut self, mut requests: Receiver<Queued>) {
+        let mut next = None;
         loop {
-            let (room, is_unsent) =
-                (self.vacant.len(), !self.ring.get_mut().submission().is_empty());
-            tokio::select! {
-                biased;
-                1.. = requests.recv_many(&mut taken, room), if room > 0 => {}
-                Ok(mut ready) = self.ring.readable(), if room < RING_ENTRIES => ready.clear_ready(),
-                () = async { tokio::time::sleep(RESUBMIT_AFTER).await }, if is_unsent => {}
-                else => return,
+            let is_unsent = !self.ring.get_mut().submission().is_empty();
+            if !next.as_ref().is_some_and(|next| self.has_room_for(next)) {
+                tokio::select! {
+                    biased;
+                    Some(queued) = requests.recv(), if next.is_none() => next = Some(queued),
+                    Ok(mut ready) = self.ring.readable(), if self.unfinished_reads > 0 => {
+                        ready.clear_ready();
+                    }
+                    () = async { tokio::time::sleep(RESUBMIT_AFTER).await }, if is_unsent => {}
+                    else => return,
+                }
             }
             let Some(source) = self.source.upgrade() else { return };
-            taken.drain(..).for_each(|(request, file)| self.push(&source, request, file));
+            while let Some((request, files)) = next.take_if(|next| self.has_room_for(next)) {
+                self.push(&source, request, files);
+                next = requests.try_recv().ok();
+            }
             if !self.ring.get_mut().submission().is_empty() {
                 // What the kernel does not take stays in the ring, for the next turn.
                 let _ = self.ring.get_ref().submit();
@@ -109,34 +127,50 @@ impl Ring {
         }
     }
 
-    fn push(&mut self, source: &Source, request: Request, file: Arc<File>) {
+    fn has_room_for(&self, (request, _): &Queued) -> bool {
+        self.unfinished_reads + request.reads.len() <= RING_ENTRIES
+    }
+
+    fn push(&mut self, source: &Source, mut request: Request, _files: Vec<Arc<File>>) {
         // A disk that has fallen behind has no time for reads that nobody waits for any more.
-        if request.answer.is_closed() {
-            return;
+        if request.answer.is_closed() || request.reads.is_empty() {
+            return drop(request.answer.send(request.reads));
         }
-        let mut buffer = source.buffer(request.range.clone());
+        let buffers: Vec<_> = request.reads.iter_mut().map(|read| source.buffer(read)).collect();
         let number = self.vacant.pop().expect("a request is taken only when there is room");
-        let (offset, aligned) = (buffer.offset, buffer.aligned());
-        let length = u32::try_from(aligned.len()).unwrap_or(u32::MAX);
-        let read = opcode::Read::new(Fd(file.as_raw_fd()), aligned.as_mut_ptr(), length);
-        let read = read.offset(offset).build().user_data(number as u64);
-        self.flights[number] = Some(ManuallyDrop::new(InFlight { request, buffer, _file: file }));
-        // SAFETY: the flight owns the file and the buffer, whose memory is on the heap and does not
-        // move. It is neither touched nor dropped until `reap` has seen this read complete.
-        unsafe { self.ring.get_mut().submission().push(&read) }
-            .expect("the ring has room for every flight");
+        let unfinished_reads = buffers.len();
+        self.unfinished_reads += unfinished_reads;
+        let flight = ManuallyDrop::new(InFlight { request, buffers, unfinished_reads, _files });
+        let InFlight { buffers, _files: files, .. } = &mut **self.flights[number].insert(flight);
+        let mut submission = self.ring.get_mut().submission();
+        for (index, (buffer, file)) in buffers.iter_mut().zip(files).enumerate() {
+            let (offset, aligned) = (buffer.offset, buffer.aligned());
+            let length = u32::try_from(aligned.len()).unwrap_or(u32::MAX);
+            let read = opcode::Read::new(Fd(file.as_raw_fd()), aligned.as_mut_ptr(), length);
+            let read =
+                read.offset(offset).build().user_data((number * RING_ENTRIES + index) as u64);
+            // SAFETY: the flight owns the file and the buffer, whose memory is on the heap and does
+            // not move. Neither is touched or dropped until `reap` has seen this read complete.
+            unsafe { submission.push(&read) }.expect("the ring has room for every read");
+        }
     }
 
     fn reap(&mut self, source: &Source) {
         for completion in self.ring.get_mut().completion() {
-            let number = completion.user_data() as usize;
-            let flight = self.flights[number].take().expect("a read completes once");
-            self.vacant.push(number);
-            let InFlight { request, buffer, .. } = ManuallyDrop::into_inner(flight);
-            let result = completion.result();
+            let (user_data, result) = (completion.user_data() as usize, completion.result());
+            let (number, index) = (user_data / RING_ENTRIES, user_data % RING_ENTRIES);
+            let flight = self.flights[number].as_mut().expect("a read completes once");
             let filled = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
+            let buffer = std::mem::take(&mut flight.buffers[index]);
             source.watchdog.note_progress();
-            let _ = request.answer.send(source.finish(&request.entry, buffer, filled));
+            source.finish(&mut flight.request.reads[index], buffer, filled);
+            self.unfinished_reads -= 1;
+            flight.unfinished_reads -= 1;
+            if let Some(flight) = self.flights[number].take_if(|it| it.unfinished_reads == 0) {
+                let Request { reads, answer } = ManuallyDrop::into_inner(flight).request;
+                self.vacant.push(number);
+                let _ = answer.send(reads);
+            }
         }
     }
 }

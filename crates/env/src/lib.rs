@@ -6,6 +6,7 @@
 
 mod backoff;
 mod instant;
+mod prefetch;
 mod system;
 mod task;
 
@@ -19,6 +20,7 @@ use futures::future::BoxFuture;
 
 pub use crate::backoff::Backoff;
 pub use crate::instant::Instant;
+pub use crate::prefetch::prefetch;
 pub use crate::task::{Spawned, yield_now};
 
 /// Which threads a task runs on.

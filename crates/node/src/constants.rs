@@ -85,17 +85,10 @@ pub(crate) const MAX_STORES_PER_READ: usize = 256;
 pub(crate) const MIN_PAGE_BYTES: usize = 32 << 10;
 /// The rows in one page, whatever limit the range names.
 pub(crate) const MAX_PAGE_ROWS: usize = 16_384;
-/// The lookups in a read's first multi-get, before anything is known of their sizes.
-pub(crate) const FIRST_MULTI_GET_LOOKUPS: usize = 64;
-/// Each further multi-get is at most this many times as large as the one before.
-pub(crate) const MULTI_GET_GROWTH: usize = 4;
-/// A multi-get of this many lookups is worth waking other threads for.
-pub(crate) const MIN_FAN_OUT_LOOKUPS: usize = 128;
-/// The lookups in each task of such a fan-out.
-pub(crate) const FAN_OUT_CHUNK_LOOKUPS: usize = 24;
-/// The lookups that are fanned out at once. Those threads also renew the lease, so reads must not
-/// queue there.
-pub(crate) const MAX_FAN_OUT_LOOKUPS: usize = 1024;
+/// The lookups in a read's first wave, before anything is known of their sizes.
+pub(crate) const FIRST_WAVE_LOOKUPS: usize = 64;
+/// Each further wave is at most this many times as large as the one before.
+pub(crate) const WAVE_GROWTH: usize = 4;
 
 // The miss limiter
 
@@ -108,9 +101,9 @@ pub(crate) const MAX_MISS_GRACES: u32 = 40;
 pub(crate) const WAITING_LOOKUP_BYTES: u64 = 4 << 10;
 /// Waiting lookups may take 1/n of the node's memory.
 pub(crate) const MISS_MEMORY_DIVISOR: u64 = 4;
-/// A multi-get of this many lookups needs start permits, or nothing would bound those that are still
+/// A wave of this many lookups needs start permits, or nothing would bound those that are still
 /// in their grace period.
-pub(crate) const LARGE_MULTI_GET_LOOKUPS: usize = 48;
+pub(crate) const LARGE_WAVE_LOOKUPS: usize = 48;
 /// Start permits for each lookup: normally, and once misses fill half of the limit.
 pub(crate) const START_PERMITS_PER_LOOKUP: [u64; 2] = [2, 8];
 

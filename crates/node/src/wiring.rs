@@ -17,7 +17,7 @@ use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;
 use crate::primary::{Ingest, MemoryPressure, TermRunner};
-use crate::read::{MissLimiter, MultiGet, Reader, Sources, StandbyGate, ViewQuota};
+use crate::read::{MissLimiter, Reader, Sources, StandbyGate, ViewQuota};
 use crate::registry::{Claimer, IdleDetector, LoadReporter, Registry};
 use crate::report::{History, Metrics, Reporter, Sampler, StoreLister};
 use crate::service::Handlers;
@@ -155,7 +155,6 @@ impl Wiring {
             env: self.env.clone(),
             forest: self.forest.clone(),
             sources,
-            multi_get: MultiGet::new(env.clone(), self.forest.clone()),
             miss_limiter: MissLimiter::new(config.tree.memory_bytes),
             view_quota: self.view_quota.clone(),
             corruption: self.corruption.clone(),

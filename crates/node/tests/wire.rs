@@ -138,7 +138,8 @@ impl Rig {
     ) -> Result<wire::Answer, Refusal> {
         let ranges = vec![wire::Range { start: start.into(), ..Default::default() }];
         let stores = vec![wire::StoreRead { store: "store".into(), ranges, ..how }];
-        let read = wire::Read { job: "job".into(), task: 0, stores, wait_ms: 1000, packed: false };
+        let read =
+            wire::Read { job: "job".into(), task: 0, stores, wait_ms: 1000, ..Default::default() };
         let reply::Body::Answers(mut answers) = self.call(request::Body::Read(read)).await? else {
             panic!("no answers")
         };

@@ -1,6 +1,6 @@
 //! A store's prefix extractor, as RocksDB calls it.
 
-use crate::KeyRange;
+use crate::KeyRangeRef;
 
 /// Ends an escaped prefix.
 const TERMINATOR: [u8; 2] = [0x00, 0x01];
@@ -50,8 +50,9 @@ impl Prefix {
 
     /// The prefix that every key in `range` has, if there is one.
     #[inline]
-    pub fn of_range(self, range: &KeyRange) -> Option<&[u8]> {
-        range.shared_prefix(self.of(&range.start)?.len())
+    pub fn of_range<'a>(self, range: impl Into<KeyRangeRef<'a>>) -> Option<&'a [u8]> {
+        let range = range.into();
+        range.shared_prefix(self.of(range.start)?.len())
     }
 }
 
@@ -66,6 +67,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::KeyRange;
 
     fn key() -> impl Strategy<Value = Vec<u8>> {
         prop::collection::vec(prop::sample::select(vec![0, 0, 1, 1, 2, 255]), 0..5)

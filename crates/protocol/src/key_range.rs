@@ -4,6 +4,21 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 
+/// Byte order. Most keys differ within 16 bytes, which takes no call to `memcmp`.
+#[inline]
+pub fn compare_keys(mut left: &[u8], mut right: &[u8]) -> Ordering {
+    for _ in 0..2 {
+        let (Some(a), Some(b)) = (left.split_first_chunk(), right.split_first_chunk()) else {
+            break;
+        };
+        if a.0 != b.0 {
+            return u64::from_be_bytes(*a.0).cmp(&u64::from_be_bytes(*b.0));
+        }
+        (left, right) = (a.1, b.1);
+    }
+    if left.is_empty() || right.is_empty() { left.len().cmp(&right.len()) } else { left.cmp(right) }
+}
+
 /// The order in which a range is read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Direction {
@@ -19,8 +34,8 @@ impl Direction {
     #[inline]
     pub fn order(self, left: &[u8], right: &[u8]) -> Ordering {
         match self {
-            Self::Forward => left.cmp(right),
-            Self::Reverse => right.cmp(left),
+            Self::Forward => compare_keys(left, right),
+            Self::Reverse => compare_keys(right, left),
         }
     }
 
@@ -69,23 +84,12 @@ impl KeyRange {
 
     /// Whether no key is in the range.
     pub fn is_empty(&self) -> bool {
-        self.end.as_ref().is_some_and(|end| *end <= self.start)
+        KeyRangeRef::from(self).is_empty()
     }
 
     /// Whether `key` is in the range.
     pub fn contains(&self, key: &[u8]) -> bool {
-        *key >= *self.start && self.end.as_ref().is_none_or(|end| *key < **end)
-    }
-
-    /// The first `len` bytes that every key in the range starts with, if there are such.
-    pub(crate) fn shared_prefix(&self, len: usize) -> Option<&[u8]> {
-        let prefix = self.start.get(..len).filter(|prefix| !prefix.is_empty())?;
-        let Some(last) = prefix.iter().rposition(|&byte| byte != u8::MAX) else {
-            return Some(prefix);
-        };
-        let end = self.end.as_ref()?;
-        let beyond_prefix = prefix[..last].iter().copied().chain([prefix[last] + 1]);
-        end.iter().copied().le(beyond_prefix).then_some(prefix)
+        KeyRangeRef::from(self).contains(key)
     }
 
     /// What is left of the range once it has been read in `direction` as far as `key`.
@@ -102,6 +106,54 @@ impl KeyRange {
     }
 }
 
+/// A [`KeyRange`] that borrows its bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyRangeRef<'a> {
+    /// The lowest key.
+    pub start: &'a [u8],
+    /// The first key beyond the range, if it has an end.
+    pub end: Option<&'a [u8]>,
+}
+
+impl<'a> KeyRangeRef<'a> {
+    /// Whether no key is in the range.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.end.is_some_and(|end| compare_keys(end, self.start).is_le())
+    }
+
+    /// Whether `key` is in the range.
+    #[inline]
+    pub fn contains(self, key: &[u8]) -> bool {
+        compare_keys(key, self.start).is_ge()
+            && self.end.is_none_or(|end| compare_keys(key, end).is_lt())
+    }
+
+    /// The first `len` bytes that every key in the range starts with, if there are such.
+    #[inline]
+    pub(crate) fn shared_prefix(self, len: usize) -> Option<&'a [u8]> {
+        let prefix = self.start.get(..len).filter(|prefix| !prefix.is_empty())?;
+        let Some(last) = prefix.iter().rposition(|&byte| byte != u8::MAX) else {
+            return Some(prefix);
+        };
+        let beyond_prefix = prefix[..last].iter().copied().chain([prefix[last] + 1]);
+        self.end?.iter().copied().le(beyond_prefix).then_some(prefix)
+    }
+}
+
+impl<'a> From<&'a KeyRange> for KeyRangeRef<'a> {
+    #[inline]
+    fn from(keys: &'a KeyRange) -> Self {
+        Self { start: &keys.start, end: keys.end.as_deref() }
+    }
+}
+
+impl From<KeyRangeRef<'_>> for KeyRange {
+    fn from(KeyRangeRef { start, end }: KeyRangeRef<'_>) -> Self {
+        Self { start: Bytes::copy_from_slice(start), end: end.map(Bytes::copy_from_slice) }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -114,16 +166,22 @@ mod tests {
 
     proptest! {
         #[test]
+        fn keys_compare_as_their_bytes_do(shared in 0..20usize, left in key(), right in key()) {
+            let [left, right] = [left, right].map(|key| [vec![9; shared], key].concat());
+            prop_assert_eq!(compare_keys(&left, &right), left.cmp(&right));
+        }
+
+        #[test]
         fn a_prefix_range_holds_exactly_the_keys_with_that_prefix(prefix in key(), key in key()) {
             let range = KeyRange::prefix(&prefix);
             prop_assert_eq!(range.contains(&key), key.starts_with(&prefix));
-            prop_assert_eq!(range.shared_prefix(prefix.len()).is_some(), !prefix.is_empty());
+            prop_assert_eq!(KeyRangeRef::from(&range).shared_prefix(prefix.len()).is_some(), !prefix.is_empty());
         }
 
         #[test]
         fn every_key_in_a_range_has_its_shared_prefix(start in key(), end in key(), key in key(), len in 0..3usize) {
             let range = KeyRange::between(&start, &end);
-            if let Some(prefix) = range.shared_prefix(len) {
+            if let Some(prefix) = KeyRangeRef::from(&range).shared_prefix(len) {
                 prop_assert!(!range.contains(&key) || key.starts_with(prefix));
             }
         }

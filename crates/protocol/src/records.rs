@@ -26,9 +26,19 @@ impl<'a> Record<'a> {
         Self::HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
     }
 
+    /// Appends its packed form to `bytes`.
+    #[inline]
+    pub fn pack(&self, bytes: &mut Vec<u8>) {
+        put_varint(self.key.len() as u64, bytes);
+        put_varint(self.value.map_or(0, |value| value.len() as u64 + 1), bytes);
+        put_varint(self.timestamp.0, bytes);
+        bytes.extend_from_slice(self.key);
+        bytes.extend_from_slice(self.value.unwrap_or_default());
+    }
+
     /// Takes one record off the front of `bytes`.
     #[inline]
-    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+    pub(crate) fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         let (key_len, value_len) = (take_varint(bytes)?, take_varint(bytes)?.checked_sub(1));
         let timestamp = Timestamp(take_varint(bytes)?);
         let mut field = |len: u64| bytes.split_off(..len.try_into().ok()?);
@@ -212,14 +222,9 @@ impl RecordsBuilder {
 
     /// Adds a record and returns its position. An oversized one changes nothing.
     pub fn push(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
-        let value = record.value.unwrap_or_default();
-        check_lengths(record.key, value)?;
+        check_lengths(record.key, record.value.unwrap_or_default())?;
         let position = self.bytes.len();
-        put_varint(record.key.len() as u64, &mut self.bytes);
-        put_varint(record.value.map_or(0, |value| value.len() as u64 + 1), &mut self.bytes);
-        put_varint(record.timestamp.0, &mut self.bytes);
-        self.bytes.extend_from_slice(record.key);
-        self.bytes.extend_from_slice(value);
+        record.pack(&mut self.bytes);
         self.count += 1;
         self.latest = self.latest.max(record.timestamp);
         Ok(position)

@@ -179,6 +179,20 @@ pub const MOVE_HOT_SET_TIMEOUT: Duration = Duration::from_secs(5);
 
 // Reads
 
+/// This many lookups go through the filters together. The cache lines of more would push each
+/// other out of the processor's first cache.
+pub const STAGED_LOOKUPS: usize = 32;
+/// A request prefetches a table's youngest files. Every lookup meets those, and few meet any one of
+/// a large run's.
+pub const MAX_PREFETCHED_TABLE_FILES: usize = 12;
+/// A request has at most this many blocks on their way from the disk cache.
+pub const DISK_BATCH_READS: usize = 48;
+/// Each thread keeps this many buffers for reuse: enough for such a batch.
+pub const SPARE_BUFFERS: usize = 64;
+/// A larger one is freed.
+pub const MAX_SPARE_BUFFER_BYTES: usize = SMALL_READ_BYTES as usize;
+/// The first room for a request's results.
+pub const USUAL_RESULTS_BYTES: usize = 4 << 10;
 /// A range's first blocks in a run enter the block cache. After them it is a scan, which must not.
 pub const RANGE_CACHED_BLOCKS: u32 = 2;
 /// A scan reads ahead this many times as many blocks as it has passed.
@@ -189,7 +203,7 @@ pub const MAX_READ_AHEAD_BYTES: u32 = 1 << 20;
 pub const LONG_PAGE_ROWS: usize = 256;
 /// It fetches this many times as much, since keys are not spread quite evenly.
 pub const LONG_PAGE_MARGIN: f64 = 1.25;
-/// A long page lets other reads run after this many rows, live or dead.
+/// A request lets other reads run after its ranges have passed this many rows, live or dead.
 pub const ROWS_PER_YIELD: usize = 1024;
 /// A stretch of this many dead rows counts toward a read-triggered compaction.
 pub const REPORTED_DEAD_ROWS: u64 = 256;

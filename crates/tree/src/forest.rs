@@ -96,7 +96,7 @@ impl Forest {
     }
 
     /// For the lookups of one request.
-    pub fn read_memory(&self) -> ReadMemory {
+    pub fn read_memory(&self) -> ReadMemory<'_> {
         ReadMemory::new(&self.resources.reads)
     }
 

@@ -83,7 +83,14 @@ fn request<'a>(owner: &Owner, queries: impl Iterator<Item = &'a Query> + Clone) 
         }
     }
     let task = &owner.router.task;
-    wire::Read { job: task.job.as_str().into(), task: task.index, stores, wait_ms: 0, packed: true }
+    wire::Read {
+        job: task.job.as_str().into(),
+        task: task.index,
+        stores,
+        wait_ms: 0,
+        packed: true,
+        ..Default::default()
+    }
 }
 
 /// Matches a reply with the queries of its request.

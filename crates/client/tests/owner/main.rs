@@ -473,9 +473,10 @@ async fn a_malformed_reply_is_an_error() {
         page(&["a"], false),
         page(&["b", "c", "d"], false),
     ] {
-        world
-            .nodes
-            .script(once(is_read, Cue::Reply(reply::Body::Answers(wire::Answers { stores }))));
+        world.nodes.script(once(
+            is_read,
+            Cue::Reply(reply::Body::Answers(wire::Answers { stores, ..Default::default() })),
+        ));
         let rows = task.range(STORE, Range::between(b"b", b"z").limit(2)).await;
         assert!(matches!(rows, Err(Error::Corrupt(_))), "{rows:?}");
     }

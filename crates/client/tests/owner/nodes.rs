@@ -140,7 +140,7 @@ impl State {
             lookups,
             ..Default::default()
         };
-        reply::Body::Answers(wire::Answers { stores: vec![answer] })
+        reply::Body::Answers(wire::Answers { stores: vec![answer], ..Default::default() })
     }
 
     fn append(&mut self, append: wire::Append) -> Result<reply::Body, Refusal> {

@@ -11,14 +11,14 @@ use tidemark_env::Env;
 use tidemark_limits::{BytePermit, ByteSemaphore};
 
 use crate::constants::{
-    LARGE_MULTI_GET_LOOKUPS, MAX_MISS_GRACES, MISS_GRACE, MISS_MEMORY_DIVISOR,
-    START_PERMITS_PER_LOOKUP, WAITING_LOOKUP_BYTES,
+    LARGE_WAVE_LOOKUPS, MAX_MISS_GRACES, MISS_GRACE, MISS_MEMORY_DIVISOR, START_PERMITS_PER_LOOKUP,
+    WAITING_LOOKUP_BYTES,
 };
 
 pub(crate) struct MissLimiter {
     /// The memory of lookups that wait beyond their grace period.
     misses: ByteSemaphore,
-    /// Taken by a large multi-get until it ends or gets its miss permits.
+    /// Taken by a large wave until it ends or gets its miss permits.
     starts: ByteSemaphore,
 }
 
@@ -37,7 +37,7 @@ impl MissLimiter {
         lookups: F,
     ) -> Option<F::Output> {
         let (mut lookups, bytes) = (pin!(lookups), count as u64 * WAITING_LOOKUP_BYTES);
-        let is_large = count >= LARGE_MULTI_GET_LOOKUPS;
+        let is_large = count >= LARGE_WAVE_LOOKUPS;
         let start = if is_large { Some(self.start_permits(bytes).await) } else { None };
         if let Some(found) = lookups.as_mut().now_or_never() {
             return Some(found);

@@ -1,18 +1,16 @@
-//! A read's way through a node: the `reader` finds each store's `source`, and runs one `multi_get`
-//! after another until the reply is full.
+//! A read's way through a node: the `reader` finds each store's `source`, and gives the
+//! lookups to the tree's read engine, one wave after another, until the reply is full.
 //!
 //! `miss_limiter` bounds the lookups that wait for object storage, `pinned_views` keeps the source of
 //! a long scan, and `standby_gate` decides when a standby answers for its primary.
 
 mod miss_limiter;
-mod multi_get;
 mod pinned_views;
 mod reader;
 mod source;
 mod standby_gate;
 
 pub(crate) use self::miss_limiter::MissLimiter;
-pub(crate) use self::multi_get::MultiGet;
 pub(crate) use self::pinned_views::{StreamViews, ViewQuota};
 pub(crate) use self::reader::Reader;
 pub(crate) use self::source::Sources;

@@ -1,36 +1,49 @@
 //! Answers a read request, as far as one reply has room.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
-use tidemark_env::Env;
+use smallvec::SmallVec;
+use tidemark_env::{Env, Instant, yield_now};
 use tidemark_protocol::{
-    Invalid, MAX_READS_PER_REQUEST, Page, PartitionId, Reason, Refusal, TARGET_MESSAGE_BYTES,
-    check_key, wire,
+    Invalid, MAX_READS_PER_REQUEST, Page, PartitionId, QueryRef, Reason, Refusal,
+    TARGET_MESSAGE_BYTES, check_key, wire,
 };
-use tidemark_tree::{Error, Forest};
+use tidemark_tree::{Error, Forest, ReadLimits, ReadOutput, View, multi_read};
 
-use super::multi_get::{Found, Limits, Query};
 use super::source::Source;
-use super::{MissLimiter, MultiGet, Sources, StreamViews, ViewQuota};
+use super::{MissLimiter, Sources, StreamViews, ViewQuota};
 use crate::constants::{
-    FIRST_MULTI_GET_LOOKUPS, MAX_STORES_PER_READ, MAX_WAIT, MIN_PAGE_BYTES, MULTI_GET_GROWTH,
-    OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT,
+    FIRST_WAVE_LOOKUPS, MAX_PAGE_ROWS, MAX_STORES_PER_READ, MAX_WAIT, MIN_PAGE_BYTES,
+    OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT, WAVE_GROWTH,
 };
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
 use crate::refusals::with_storage_timeout;
 
+type PerStore<T> = SmallVec<[T; 4]>;
+
 pub(crate) struct Reader {
     pub env: Env,
     pub forest: Forest,
     pub sources: Sources,
-    pub multi_get: MultiGet,
     pub miss_limiter: MissLimiter,
     pub view_quota: Arc<ViewQuota>,
     pub corruption: Arc<CorruptionLog>,
     pub counters: Arc<Counters>,
+}
+
+/// A read's queries, packed and checked.
+struct Queries {
+    packed: Bytes,
+    /// They came in the stores' lists, and their results go back in such.
+    are_listed: bool,
+    of_store: PerStore<usize>,
+    ranges: usize,
 }
 
 impl Reader {
@@ -39,16 +52,25 @@ impl Reader {
         views: &Arc<StreamViews>,
         read: &wire::Read,
     ) -> Result<wire::Answers, Refusal> {
-        let count = check(read)?;
-        self.counters.reads.add(count);
+        let (began, queries) = (self.env.now(), Queries::of(read)?);
+        self.counters.reads.add(queries.len());
         let wait = Duration::from_millis(read.wait_ms.into()).min(MAX_WAIT);
         let attempts = async {
             loop {
-                let sources =
-                    read.stores.iter().map(|store| self.sources.find(views, read, store, wait));
-                let sources = try_join_all(sources).await?;
-                match self.answer(read, &sources).await {
-                    Ok(answers) => return self.pin(views, read, sources, answers),
+                let sources = match self.sources.all_at_hand(read, &queries.of_store) {
+                    Some(sources) => sources,
+                    None => self.find_sources(views, read, &queries, wait).boxed().await?,
+                };
+                match self.run(read, &queries, &sources, began).await {
+                    Ok(output) if queries.are_listed => {
+                        let mut answers = self.answers(&sources, output, began);
+                        read.list_results(
+                            &std::mem::take(&mut answers.results),
+                            &mut answers.stores,
+                        );
+                        return self.pin(views, read, sources, answers);
+                    }
+                    Ok(output) => return Ok(self.answers(&sources, output, began)),
                     Err(Error::Outdated) if read.stores.iter().any(|store| store.view != 0) => {
                         return Err(Refusal::new(
                             Reason::ViewLost,
@@ -61,64 +83,77 @@ impl Reader {
                 }
             }
         };
-        with_storage_timeout(&self.env, wait + READ_TIMEOUT, attempts).await
+        with_storage_timeout(&self.env, wait + READ_TIMEOUT, pin!(attempts)).await
     }
 
-    /// Runs multi-gets until all is read or the reply is full. Each is sized from the results so far.
-    async fn answer(
+    async fn find_sources(
         &self,
-        wire::Read { stores, packed, .. }: &wire::Read,
+        views: &StreamViews,
+        read: &wire::Read,
+        queries: &Queries,
+        wait: Duration,
+    ) -> Result<PerStore<Source>, Refusal> {
+        let stores = read.stores.iter().zip(&queries.of_store);
+        let sources =
+            stores.map(|(store, &count)| self.sources.find(views, read, store, count, wait));
+        Ok(try_join_all(sources).await?.into())
+    }
+
+    /// Runs waves of lookups until all is read or the reply is full. Each is sized from the results so
+    /// far.
+    async fn run(
+        &self,
+        read: &wire::Read,
+        queries: &Queries,
         sources: &[Source],
-    ) -> Result<Vec<wire::Answer>, Error> {
-        let empty = |source: &Source| wire::Answer {
+        began: Instant,
+    ) -> Result<ReadOutput, Error> {
+        let page_bytes = (TARGET_MESSAGE_BYTES / queries.ranges.max(1)).max(MIN_PAGE_BYTES);
+        let (memory, skip_cold) =
+            (&self.forest.read_memory(), read.skip_cold && !queries.are_listed);
+        let limits = ReadLimits { page_rows: MAX_PAGE_ROWS, page_bytes, memory, skip_cold };
+        let (mut output, mut rest) = (ReadOutput::new(TARGET_MESSAGE_BYTES), &queries.packed[..]);
+        let (mut done, mut wave_len) = (0, FIRST_WAVE_LOOKUPS);
+        loop {
+            let count = wave_len.min(queries.len() - done);
+            let outcome = {
+                let wave = std::iter::from_fn(|| QueryRef::take(&mut rest)).take(count);
+                let wave = pin!(multi_read(sources.iter().map(view_of), wave, limits, &mut output));
+                self.miss_limiter.run(&self.env, count, || self.forest.disk_is_busy(), wave).await
+            };
+            let Some(outcome) = outcome else {
+                self.counters.rejected_reads.add(1);
+                let rejected =
+                    Error::Unavailable("too many reads are waiting for object storage".into());
+                return if done == 0 { Err(rejected) } else { Ok(output) };
+            };
+            outcome?;
+            done += count;
+            if done == queries.len()
+                || output.is_full()
+                || self.env.now() - began >= PARTIAL_ANSWER_AFTER
+            {
+                return Ok(output);
+            }
+            let room_bytes = TARGET_MESSAGE_BYTES - output.len_bytes();
+            wave_len = (room_bytes * done / output.len_bytes()).clamp(1, wave_len * WAVE_GROWTH);
+            yield_now().await;
+        }
+    }
+
+    fn answers(&self, sources: &[Source], output: ReadOutput, began: Instant) -> wire::Answers {
+        let answer = |source: &Source| wire::Answer {
             offset: source.offset.0,
             epoch: source.epoch.0,
             ..Default::default()
         };
-        let mut answers: Vec<_> = sources.iter().map(empty).collect();
-        let count = stores.iter().map(|store| store.keys.len() + store.ranges.len()).sum();
-        let mut queries = Vec::with_capacity(count);
-        for (index, store) in stores.iter().enumerate() {
-            queries.extend(store.keys.iter().map(|key| (index, Query::Key(key))));
-            queries.extend(store.ranges.iter().map(|range| (index, Query::Range(range))));
-        }
-        let ranges = stores.iter().map(|store| store.ranges.len()).sum::<usize>();
-        let page_bytes = (TARGET_MESSAGE_BYTES / ranges.max(1)).max(MIN_PAGE_BYTES);
-        let (started, mut done, mut reply_bytes, mut batch_len) =
-            (self.env.now(), 0, 0, FIRST_MULTI_GET_LOOKUPS);
-        let memory = Arc::new(self.forest.read_memory());
-        loop {
-            let batch = &queries[done..queries.len().min(done + batch_len)];
-            let limits = Limits { page_bytes, memory: &memory, has_first: done == 0 };
-            let results = self.multi_get.run(sources, batch, limits);
-            let disk_is_busy = || self.forest.disk_is_busy();
-            let results = self.miss_limiter.run(&self.env, batch.len(), disk_is_busy, results);
-            let Some(results) = results.await else {
-                self.counters.rejected_reads.add(1);
-                let rejected =
-                    Error::Unavailable("too many reads are waiting for object storage".into());
-                return if done == 0 { Err(rejected) } else { Ok(answers) };
-            };
-            for (&(index, _), result) in batch.iter().zip(results) {
-                let found = match result {
-                    Err(Error::NoRoom) => return Ok(answers),
-                    other => other?,
-                };
-                reply_bytes += found.size_bytes();
-                match found {
-                    Found::Lookup(lookup) => answers[index].lookups.push(lookup),
-                    Found::Page(page) => answers[index].pages.push(page.into_wire(*packed)),
-                }
-                if reply_bytes >= TARGET_MESSAGE_BYTES {
-                    return Ok(answers);
-                }
-            }
-            done += batch.len();
-            if done == queries.len() || self.env.now() - started >= PARTIAL_ANSWER_AFTER {
-                return Ok(answers);
-            }
-            batch_len = ((TARGET_MESSAGE_BYTES - reply_bytes) * done / reply_bytes)
-                .clamp(1, batch_len * MULTI_GET_GROWTH);
+        let micros = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
+        wire::Answers {
+            stores: sources.iter().map(answer).collect(),
+            node_us: micros(self.env.now() - began),
+            disk_us: micros(output.disk_wait),
+            storage_us: micros(output.storage_wait),
+            results: output.finish().into(),
         }
     }
 
@@ -127,30 +162,54 @@ impl Reader {
         &self,
         views: &Arc<StreamViews>,
         read: &wire::Read,
-        sources: Vec<Source>,
-        mut answers: Vec<wire::Answer>,
+        sources: PerStore<Source>,
+        mut answers: wire::Answers,
     ) -> Result<wire::Answers, Refusal> {
-        for ((store, source), answer) in read.stores.iter().zip(sources).zip(&mut answers) {
+        for ((store, source), answer) in read.stores.iter().zip(sources).zip(&mut answers.stores) {
             answer.view = store.view;
             if store.pin && store.view == 0 && !is_complete(store, answer) {
                 let partition = PartitionId::new(&read.job, &store.store, read.task)?;
                 answer.view = views.pin(&self.view_quota, partition, source)?;
             }
         }
-        Ok(wire::Answers { stores: answers })
+        Ok(answers)
     }
 }
 
-/// Returns how many keys and ranges the read has.
-fn check(read: &wire::Read) -> Result<usize, Invalid> {
-    let count = read.stores.iter().map(|store| store.keys.len() + store.ranges.len()).sum();
-    if count > MAX_READS_PER_REQUEST || read.stores.len() > MAX_STORES_PER_READ {
-        let limits =
-            format!("{MAX_READS_PER_REQUEST} keys and ranges, of {MAX_STORES_PER_READ} stores");
-        return Err(Invalid::new(format!("a read may have at most {limits}")));
+impl Queries {
+    fn of(read: &wire::Read) -> Result<Self, Invalid> {
+        let listed = read.stores.iter().map(|it| it.keys.len() + it.ranges.len()).sum::<usize>();
+        if listed > MAX_READS_PER_REQUEST || read.stores.len() > MAX_STORES_PER_READ {
+            let limits =
+                format!("{MAX_READS_PER_REQUEST} keys and ranges, of {MAX_STORES_PER_READ} stores");
+            return Err(Invalid::new(format!("a read may have at most {limits}")));
+        }
+        let are_listed = read.queries.is_empty();
+        let packed = if are_listed {
+            read.stores.iter().flat_map(|store| &store.keys).try_for_each(|key| check_key(key))?;
+            let mut packed = Vec::new();
+            read.listed().for_each(|query| query.pack(&mut packed));
+            packed.into()
+        } else if listed > 0 || read.stores.iter().any(|store| store.pin || store.view != 0) {
+            return Err(Invalid::new("packed queries go with no listed ones, and with no view"));
+        } else {
+            read.queries.clone()
+        };
+        let (mut of_store, mut ranges) = (PerStore::from_elem(0, read.stores.len()), 0);
+        QueryRef::check_all(&packed, read.stores.len(), |query| {
+            of_store[query.store()] += 1;
+            ranges += usize::from(matches!(query, QueryRef::Range(..)));
+        })?;
+        Ok(Self { packed, are_listed, of_store, ranges })
     }
-    read.stores.iter().flat_map(|store| &store.keys).try_for_each(|key| check_key(key))?;
-    Ok(count)
+
+    fn len(&self) -> usize {
+        self.of_store.iter().sum()
+    }
+}
+
+fn view_of(source: &Source) -> &View {
+    &source.view
 }
 
 fn is_complete(store: &wire::StoreRead, answer: &wire::Answer) -> bool {

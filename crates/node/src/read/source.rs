@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tidemark_env::Env;
 use tidemark_protocol::{Epoch, Incarnation, Offset, Reason, Refusal, wire};
 use tidemark_tree::View;
@@ -32,6 +33,26 @@ pub(crate) struct Sources {
 }
 
 impl Sources {
+    /// The usual case of [`Sources::find`], which needs no future: an owner reads from replicas that
+    /// are awake, and at or above its floors. `counts` has the queries of each store.
+    pub(super) fn all_at_hand(
+        &self,
+        read: &wire::Read,
+        counts: &[usize],
+    ) -> Option<SmallVec<[Source; 4]>> {
+        self.registry.with_task(&read.job, read.task, |replicas| {
+            let at_hand = |(store, &count): (&wire::StoreRead, &usize)| {
+                let replica = replicas.iter().find(|it| it.id.store.as_str() == store.store)?;
+                let is_usual = store.view == 0 && store.incarnation != 0 && replica.tree.is_awake();
+                let (incarnation, floor) = (Incarnation(store.incarnation), Offset(store.at_least));
+                let source = check_view(is_usual.then(|| replica.tree.view())?, incarnation, floor);
+                replica.note_use();
+                source.ok().inspect(|_| _ = replica.work.add(count))
+            };
+            read.stores.iter().zip(counts).map(at_hand).collect()
+        })?
+    }
+
     /// The pinned view that the read names; or durable state for the owner, who alone names an
     /// incarnation; or applied state for an external reader.
     pub(super) async fn find(
@@ -39,10 +60,11 @@ impl Sources {
         views: &StreamViews,
         read: &wire::Read,
         store: &wire::StoreRead,
+        queries: usize,
         wait: Duration,
     ) -> Result<Source, Refusal> {
         let replica = self.registry.find(&read.job, &store.store, read.task)?;
-        replica.work.add(store.keys.len() + store.ranges.len());
+        replica.work.add(queries);
         let at_least = Offset(store.at_least);
         if store.view != 0 {
             let source = views.get(store.view, &replica.id, self.env.now())?;

@@ -39,7 +39,7 @@ impl Replica {
         Self { id, tree, work, health, cold_reads, used, last_used, idle, primary, claiming }
     }
 
-    pub(super) fn note_use(&self) {
+    pub fn note_use(&self) {
         self.used.store(true, Relaxed);
     }
 

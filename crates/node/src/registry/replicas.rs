@@ -48,6 +48,16 @@ impl Registry {
         Ok(replica)
     }
 
+    /// Applies `work` to the replicas that the node has of a task, with the map locked.
+    pub fn with_task<T>(
+        &self,
+        job: &str,
+        task: u32,
+        work: impl FnOnce(&[Arc<Replica>]) -> T,
+    ) -> Option<T> {
+        Some(work(self.jobs.read().get(job)?.get(&task)?))
+    }
+
     /// As [`Registry::find`], for the partition that a request names.
     pub fn named(&self, partition: Option<&wire::Partition>) -> Result<Arc<Replica>, Refusal> {
         let partition = partition.ok_or_else(|| Invalid::new("the request names no partition"))?;

@@ -9,9 +9,11 @@
 //! Keys are whole, so rows are searched, read backwards and handed out without copying. What they
 //! have in common is left to lz4.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use lz4::block::{compress_bound, compress_to_buffer, decompress_to_buffer};
-use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp};
+use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp, compare_keys};
 
 use super::checksum::{append_checksum, verify_checksum};
 use super::index::BlockHandle;
@@ -33,21 +35,26 @@ pub struct Entry<'a> {
     pub written: Timestamp,
 }
 
-/// A well-formed block with at least one row. Cloning shares the bytes.
+/// A well-formed block with at least one row, in a buffer of type `B`.
 #[derive(Clone)]
-pub struct Block {
-    bytes: Bytes,
+pub struct Block<B = Bytes> {
+    bytes: B,
     /// Where the rows end and the table of their starts begins.
     table: usize,
 }
 
 impl Block {
-    fn parse(bytes: Bytes) -> Result<Self, Problem> {
+    pub fn copy_of(block: &Block<impl Deref<Target = [u8]>>) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&block.bytes), table: block.table }
+    }
+}
+
+impl<B: Deref<Target = [u8]>> Block<B> {
+    pub fn parse(bytes: B) -> Result<Self, Problem> {
         let (rest, count) = bytes.split_last_chunk().ok_or(MALFORMED)?;
         let count = usize::from(u16::from_le_bytes(*count));
         let table = rest.len().checked_sub(2 * count).filter(|_| count > 0).ok_or(MALFORMED)?;
-        let block = Self { bytes, table };
-        let mut end = table;
+        let (block, mut end) = (Block { bytes: &*bytes, table }, table);
         for row in (0..count).rev() {
             let start = block.start(row);
             let row_bytes = end.checked_sub(start + HEADER_BYTES).ok_or(MALFORMED)?;
@@ -58,11 +65,16 @@ impl Block {
             }
             end = start;
         }
-        Ok(block)
+        Ok(Self { bytes, table })
+    }
+
+    /// The same block in another kind of buffer.
+    pub fn convert<C: From<B>>(self) -> Block<C> {
+        Block { bytes: self.bytes.into(), table: self.table }
     }
 
     /// What its keys and values are slices of.
-    pub fn bytes(&self) -> &Bytes {
+    pub fn bytes(&self) -> &B {
         &self.bytes
     }
 
@@ -93,10 +105,11 @@ impl Block {
 
     /// How many rows have a lower key.
     pub fn rows_below(&self, key: &[u8]) -> usize {
-        let (mut low, mut high) = (0, self.rows());
+        let block = Block { bytes: &*self.bytes, table: self.table };
+        let (mut low, mut high) = (0, block.rows());
         while low < high {
             let middle = low.midpoint(high);
-            if self.key(middle) < key {
+            if compare_keys(block.key(middle), key).is_lt() {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -145,26 +158,56 @@ impl PackedBlock {
         Self::check(checksummed, meta.id().seed(handle.start))
     }
 
+    pub fn payload(&self) -> Result<Payload<'_>, Problem> {
+        Payload::of(&self.0)
+    }
+
     /// What [`PackedBlock::unpack`] allocates.
     pub fn unpacked_bytes(&self) -> u64 {
-        let length = self.0.last_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
-        (if length == 0 { self.0.len() } else { length.min(MAX_BLOCK_BYTES) }) as u64
+        self.payload().map_or(0, |payload| payload.unpacked_bytes() as u64)
     }
 
     /// Always copies, so that a cached block never keeps a larger buffer alive.
     pub fn unpack(&self) -> Result<Block, Problem> {
-        let (payload, length) = self.0.split_last_chunk().ok_or(MALFORMED)?;
-        match u32::from_le_bytes(*length) as usize {
-            0 => Block::parse(Bytes::copy_from_slice(payload)),
-            length @ ..=MAX_BLOCK_BYTES => {
-                let mut bytes = vec![0; length];
-                match decompress_to_buffer(payload, Some(length as i32), &mut bytes) {
-                    Ok(written) if written == length => Block::parse(bytes.into()),
-                    _ => Err(MALFORMED),
-                }
-            }
-            _ => Err(MALFORMED),
+        let payload = self.payload()?;
+        let mut bytes = vec![0; payload.unpacked_bytes()];
+        payload.unpack_into(&mut bytes)?;
+        Block::parse(bytes.into())
+    }
+}
+
+/// What a packed block holds: the block in lz4, or as it is.
+#[derive(Clone, Copy)]
+pub struct Payload<'a> {
+    bytes: &'a [u8],
+    /// 0 if it is not compressed.
+    length: usize,
+}
+
+impl<'a> Payload<'a> {
+    /// Of a block as it is in a file.
+    pub fn check(checksummed: &'a [u8], seed: u32) -> Result<Self, Problem> {
+        Self::of(verify_checksum(checksummed, seed)?)
+    }
+
+    fn of(packed: &'a [u8]) -> Result<Self, Problem> {
+        let (bytes, length) = packed.split_last_chunk().ok_or(MALFORMED)?;
+        let length = u32::from_le_bytes(*length) as usize;
+        (length <= MAX_BLOCK_BYTES).then_some(Self { bytes, length }).ok_or(MALFORMED)
+    }
+
+    pub fn unpacked_bytes(self) -> usize {
+        if self.length == 0 { self.bytes.len() } else { self.length }
+    }
+
+    /// `block` has [`Payload::unpacked_bytes`].
+    pub fn unpack_into(self, block: &mut [u8]) -> Result<(), Problem> {
+        if self.length == 0 {
+            block.copy_from_slice(self.bytes);
+            return Ok(());
         }
+        let written = decompress_to_buffer(self.bytes, Some(self.length as i32), block);
+        written.is_ok_and(|written| written == self.length).then_some(()).ok_or(MALFORMED)
     }
 }
 

@@ -1,17 +1,26 @@
 //! Binary fuse filters over hashes of keys or prefixes.
 
-use xorf::{BinaryFuse8, BinaryFuse16, Descriptor, Filter as _};
+use std::sync::Arc;
+
+use tidemark_env::prefetch;
+use xorf::{BinaryFuse8, BinaryFuse16, Descriptor};
 
 use crate::error::Problem;
 
-/// Says that a hash is certainly absent, or that it may be present.
-pub enum Filter {
-    /// Lets everything pass.
-    Open,
-    /// Lets 1 in 256 absent hashes pass, for about 1.2 bytes each.
-    Coarse(BinaryFuse8),
-    /// Lets 1 in 65,536 absent hashes pass, for about 2.3 bytes each.
-    Fine(BinaryFuse16),
+/// Says that a hash is certainly absent, or that it may be present. Cloning shares the fingerprints.
+///
+/// `xorf` builds filters. They are probed here, since it does not say which bytes a probe will touch.
+#[derive(Clone, Default)]
+pub struct Filter {
+    /// Without any, as by default, everything passes.
+    fingerprints: Arc<[u8]>,
+    seed: u64,
+    segment_length: u32,
+    /// The fingerprints in all segments but the last two.
+    first_length: u32,
+    /// One byte lets 1 in 256 absent hashes pass, for about 1.2 bytes each. Two let 1 in 65,536 pass,
+    /// for about 2.3.
+    fingerprint_bytes: u8,
 }
 
 /// A filter as it is stored. The default is the open one.
@@ -49,36 +58,22 @@ impl StoredFilter {
     }
 
     pub fn parse(&self) -> Result<Filter, Problem> {
-        match self.bits {
-            0 => Ok(Filter::Open),
-            8 => {
-                let fingerprints: Box<[u8]> = self.fingerprints[..].into();
-                let descriptor = self.descriptor(fingerprints.len())?;
-                Ok(Filter::Coarse(BinaryFuse8 { descriptor, fingerprints }))
-            }
-            16 => {
-                let pairs = self.fingerprints.as_chunks().0.iter();
-                let fingerprints: Box<[u16]> = pairs.copied().map(u16::from_le_bytes).collect();
-                let descriptor = self.descriptor(fingerprints.len())?;
-                Ok(Filter::Fine(BinaryFuse16 { descriptor, fingerprints }))
-            }
-            _ => Err("a filter is of an unknown kind"),
-        }
-    }
-
-    /// A probe touches three segments in a row, which must all be there.
-    fn descriptor(&self, fingerprints: usize) -> Result<Descriptor, Problem> {
-        let (segment_length, length) = (self.segment_length, fingerprints as u32);
+        let fingerprint_bytes = match self.bits {
+            0 => return Ok(Filter::default()),
+            8 => 1,
+            16 => 2,
+            _ => return Err("a filter is of an unknown kind"),
+        };
+        let Self { seed, segment_length, .. } = *self;
+        let length = (self.fingerprints.len() / usize::from(fingerprint_bytes)) as u32;
+        // A probe touches three segments in a row, which must all be there.
         let whole = segment_length.is_power_of_two() && length.is_multiple_of(segment_length);
         if !whole || length / segment_length < 3 {
             return Err("a filter is malformed");
         }
-        Ok(Descriptor {
-            seed: self.seed,
-            segment_length,
-            segment_length_mask: segment_length - 1,
-            segment_count_length: length - 2 * segment_length,
-        })
+        let (fingerprints, first_length) =
+            (self.fingerprints[..].into(), length - 2 * segment_length);
+        Ok(Filter { fingerprints, seed, segment_length, first_length, fingerprint_bytes })
     }
 }
 
@@ -92,19 +87,43 @@ fn distinct(mut hashes: Vec<u64>) -> Option<Vec<u64>> {
 impl Filter {
     #[inline]
     pub fn may_hold(&self, hash: u64) -> bool {
-        match self {
-            Self::Open => true,
-            Self::Coarse(filter) => filter.contains(&hash),
-            Self::Fine(filter) => filter.contains(&hash),
+        let (mixed, positions) = self.positions(hash);
+        let (wanted, bytes) = (mixed ^ mixed >> 32, &*self.fingerprints);
+        match self.fingerprint_bytes {
+            0 => true,
+            1 => positions.iter().fold(wanted as u8, |sum, &at| sum ^ bytes[at]) == 0,
+            _ => {
+                let pair = |at: usize| u16::from_le_bytes([bytes[at], bytes[at + 1]]);
+                positions.iter().fold(wanted as u16, |sum, &at| sum ^ pair(at)) == 0
+            }
         }
     }
 
-    pub fn size_bytes(&self) -> usize {
-        match self {
-            Self::Open => 0,
-            Self::Coarse(filter) => size_of_val(&*filter.fingerprints),
-            Self::Fine(filter) => size_of_val(&*filter.fingerprints),
+    /// Prefetches the three cache lines that [`Filter::may_hold`] will read.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        for position in self.positions(hash).1 {
+            self.fingerprints.get(position).inspect(|byte| prefetch(*byte));
         }
+    }
+
+    /// The hash under this filter's seed, and where its three fingerprints start.
+    #[inline]
+    fn positions(&self, hash: u64) -> (u64, [usize; 3]) {
+        // MurmurHash3's finalizer.
+        let fold = |bits: u64| bits ^ bits >> 33;
+        let mixed = [0xff51_afd7_ed55_8ccd, 0xc4ce_b9fe_1a85_ec53]
+            .into_iter()
+            .fold(fold(hash.wrapping_add(self.seed)), |bits, by| fold(bits.wrapping_mul(by)));
+        let (length, mask) = (self.segment_length, self.segment_length.wrapping_sub(1));
+        let first = ((u128::from(mixed) * u128::from(self.first_length)) >> 64) as u32;
+        let second = (first + length) ^ ((mixed >> 18) as u32 & mask);
+        let third = (first + 2 * length) ^ (mixed as u32 & mask);
+        (mixed, [first, second, third].map(|at| at as usize * usize::from(self.fingerprint_bytes)))
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.fingerprints.len()
     }
 }
 

@@ -10,11 +10,17 @@ use std::ops::Range;
 
 use prost::encoding::{decode_varint, encode_varint};
 use smallvec::SmallVec;
+use tidemark_env::prefetch;
+use tidemark_protocol::compare_keys;
 
 use super::abbreviated_key::{shared_bytes, suffix};
 use crate::error::Problem;
 
 const GROUP_BLOCKS: u32 = 16;
+/// What the entries of a group usually take, and then some.
+const USUAL_GROUP_BYTES: usize = 96;
+/// The first four steps of a binary search meet only these sixteenths of the groups.
+const PREFETCHED_PARTS: usize = 16;
 
 /// Where a block is in its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,14 +151,38 @@ impl Index {
         self.entries_from(group).map(|(_, handle)| handle).skip((number % GROUP_BLOCKS) as usize)
     }
 
-    /// The last block whose separator compares with `key` as `fits` wants, or else the first.
-    fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> BlockHandle {
+    /// Prefetches what a search will read first.
+    #[inline]
+    pub fn prefetch_groups(&self) {
+        let count = self.groups.len();
+        if count <= 8 * PREFETCHED_PARTS {
+            return prefetch(&*self.groups);
+        }
+        (1..PREFETCHED_PARTS)
+            .for_each(|part| prefetch(&self.groups[count * part / PREFETCHED_PARTS]));
+    }
+
+    /// Prefetches what a search for `key` will read after that.
+    #[inline]
+    pub fn prefetch_entries(&self, key: &[u8]) {
+        let entries =
+            &self.entries[self.groups[self.group_of(key, Ordering::is_le)].entry as usize..];
+        prefetch(&entries[..entries.len().min(USUAL_GROUP_BYTES)]);
+    }
+
+    #[inline]
+    fn group_of(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> usize {
         let has_stem = shared_bytes(key, &self.stem) == self.stem.len();
         let lead = has_stem.then(|| lead(key, self.stem.len()));
-        let group = self.groups[1..].partition_point(|group| {
+        self.groups[1..].partition_point(|group| {
             let order = lead.map_or(Ordering::Equal, |lead| group.lead.cmp(&lead));
-            fits(order.then_with(|| group.first(&self.entries).cmp(key)))
-        });
+            fits(order.then_with(|| compare_keys(group.first(&self.entries), key)))
+        })
+    }
+
+    /// The last block whose separator compares with `key` as `fits` wants, or else the first.
+    fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> BlockHandle {
+        let group = self.group_of(key, &fits);
         let mut entries = self.entries_from(group).take(GROUP_BLOCKS as usize);
         let (first, mut found) = entries.next().expect("no group is empty");
         let mut matched_bytes = shared_bytes(first.rest, key);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_protocol::KeyRange;
+use tidemark_protocol::KeyRangeRef;
 
 use super::abbreviated_key;
 use super::block::PackedBlock;
@@ -42,8 +42,8 @@ impl StoredIndexFilter {
 /// An SST's index and filters, parsed.
 pub struct IndexFilter {
     pub index: Index,
-    keys: Filter,
-    prefixes: Filter,
+    pub keys: Filter,
+    pub prefixes: Filter,
     /// Whole, unlike the bounds in the manifest.
     first_key: Vec<u8>,
     last_key: Vec<u8>,
@@ -77,8 +77,8 @@ impl IndexFilter {
     pub fn without_filters(&self) -> Self {
         Self {
             index: self.index.clone(),
-            keys: Filter::Open,
-            prefixes: Filter::Open,
+            keys: Filter::default(),
+            prefixes: Filter::default(),
             first_key: self.first_key.clone(),
             last_key: self.last_key.clone(),
         }
@@ -92,26 +92,13 @@ impl IndexFilter {
 
     /// The block to look in for `key`, whose hash is `hash`, unless a filter rules it out.
     pub fn locate(&self, meta: &SstMeta, key: &[u8], hash: u64) -> Option<BlockHandle> {
-        let passes = self.may_hold_key(hash)
-            && meta
-                .prefix_of(key)
-                .is_none_or(|prefix| self.may_hold_prefix(abbreviated_key::hash(prefix)));
+        let has_prefix = |prefix| self.prefixes.may_hold(abbreviated_key::hash(prefix));
+        let passes = self.keys.may_hold(hash) && meta.prefix_of(key).is_none_or(has_prefix);
         passes.then(|| self.index.block_of(key))
     }
 
-    #[inline]
-    pub fn may_hold_key(&self, hash: u64) -> bool {
-        self.keys.may_hold(hash)
-    }
-
-    #[inline]
-    pub fn may_hold_prefix(&self, hash: u64) -> bool {
-        self.prefixes.may_hold(hash)
-    }
-
-    pub fn overlaps(&self, range: &KeyRange) -> bool {
-        *range.start <= *self.last_key
-            && range.end.as_ref().is_none_or(|end| *self.first_key < **end)
+    pub fn overlaps(&self, range: KeyRangeRef<'_>) -> bool {
+        *range.start <= *self.last_key && range.end.is_none_or(|end| *self.first_key < *end)
     }
 
     /// Checks a whole file: every checksum, and that the manifest, the index and the filters lead

@@ -23,10 +23,11 @@ mod tests;
 
 use bytes::Bytes;
 
-pub(crate) use self::block::{Block, Entry, PackedBlock};
+pub(crate) use self::block::{Block, Entry, PackedBlock, Payload};
 pub(crate) use self::fence::Fence;
+pub(crate) use self::fuse_filter::Filter;
 pub(crate) use self::hot_set::{HotSetPart, StoredEntry};
-pub(crate) use self::index::BlockHandle;
+pub(crate) use self::index::{BlockHandle, Index};
 pub(crate) use self::index_filter::IndexFilter;
 pub(crate) use self::manifest::{
     FlushId, HotSetInfo, MAX_RUNS, Manifest, RunInfo, StoredManifestUpdate,

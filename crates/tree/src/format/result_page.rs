@@ -38,14 +38,6 @@ impl PageBuilder {
         Self { rows: RecordsBuilder::default(), rows_left: max_rows, bytes_left: max_bytes }
     }
 
-    pub fn rows_left(&self) -> usize {
-        self.rows_left
-    }
-
-    pub fn len_bytes(&self) -> usize {
-        self.rows.len_bytes()
-    }
-
     /// Returns whether the page is full.
     pub fn push(&mut self, key: &[u8], value: &[u8], written: Timestamp) -> bool {
         let size_bytes = key.len() + value.len();

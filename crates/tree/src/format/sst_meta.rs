@@ -1,7 +1,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use tidemark_protocol::{Generation, KeyRange, Prefix, Settings, Timestamp};
+use tidemark_protocol::{Generation, Prefix, Settings, Timestamp};
 
 use super::abbreviated_key;
 
@@ -106,16 +106,6 @@ impl SstMeta {
         let fits = |prefix: &[u8]| suffixes.contains(&abbreviated_key::suffix(key, prefix.len()));
         self.prefix_of(key).is_none_or(fits)
             && (&self.first[..]..=&self.last[..]).contains(&abbreviated_key::clip(key))
-    }
-
-    /// Whether all its keys are certainly below `range`.
-    pub fn is_below(&self, range: &KeyRange) -> bool {
-        *self.last < *abbreviated_key::clip(&range.start)
-    }
-
-    /// Whether all its keys are certainly above `range`.
-    pub fn is_above(&self, range: &KeyRange) -> bool {
-        range.end.as_ref().is_some_and(|end| *self.first >= **end)
     }
 
     /// Whether every row has expired. Stream time never falls, so whatever these rows hide in older

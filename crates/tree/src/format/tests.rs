@@ -68,7 +68,7 @@ fn forged_index_filter_is_refused_or_can_be_searched() {
         if let Ok(index_filter) = IndexFilter::parse(&meta, &forge(checksummed, seed, &mut rng)) {
             let key = rng.u64(..7000).to_be_bytes();
             index_filter.locate(&meta, &key, rng.u64(..));
-            index_filter.may_hold_prefix(rng.u64(..));
+            index_filter.prefixes.may_hold(rng.u64(..));
             assert!(index_filter.index.block_of(&key).end <= meta.blocks_bytes);
             assert!(index_filter.index.block_below(Some(&key[..3])).end <= meta.blocks_bytes);
         }

@@ -119,7 +119,7 @@ impl VersionSet {
         // The replica may have moved on while the manifest was being read.
         if current.descends_from(&version) && known.is_none_or(|known| version.descends_from(known))
         {
-            return (Arc::new(SuperVersion { version, rows: current.rows.clone() }), false);
+            return (Arc::new(SuperVersion::new(version, current.rows.clone())), false);
         }
         if !version.descends_from(&current) {
             let partition = &self.io.paths.partition;
@@ -135,7 +135,7 @@ impl VersionSet {
 
     /// The caller holds `state`.
     fn install(&self, version: Version) -> Arc<SuperVersion> {
-        let version = Arc::new(SuperVersion { version, rows: self.rows() });
+        let version = Arc::new(SuperVersion::new(version, self.rows()));
         if let Some(current) = self.current() {
             current.files_not_in(&version).iter().for_each(|file| file.set_evictable(true));
         }

@@ -57,7 +57,7 @@ impl ManifestWriter {
     pub fn new(versions: &Arc<VersionSet>, claimed: Claimed, on_commit: OnCommit) -> Arc<Self> {
         let Claimed { version, object, fence } = claimed;
         let etag = object.as_ref().map_or(EtagState::Empty, |it| EtagState::Ours(it.tag.clone()));
-        let current = SuperVersion { version: version.clone(), rows: versions.rows() };
+        let current = SuperVersion::new(version.clone(), versions.rows());
         let writer = Arc::new(Self {
             io: versions.io.clone(),
             generation: version.generation,

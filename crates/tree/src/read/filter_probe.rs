@@ -1,98 +1,115 @@
-//! Probes the filters of all runs, for all the keys or prefixes of a request at once.
+//! Finds the runs that may have each lookup's rows, and prefetches the way to their blocks.
 //!
-//! Getting from a run to its filter's result takes seven dependent CPU cache misses. So each step
-//! is taken for all runs before the next, and their misses overlap.
+//! Each step waits for memory, so it is taken for all lookups before the next: their misses overlap.
 
-use std::hint::black_box;
-use std::sync::Arc;
+use smallvec::SmallVec;
+use tidemark_env::prefetch;
+use tidemark_protocol::{Direction, QueryRef};
 
-use smallvec::{SmallVec, smallvec};
+use super::range_query::RangeQuery;
+use super::source::{RunSet, Source};
+use crate::constants::{MAX_PREFETCHED_TABLE_FILES, STAGED_LOOKUPS};
+use crate::format::{Filter, abbreviated_key};
+use crate::sst::{LedKey, Loaded, TableFile};
 
-use crate::format::{IndexFilter, MAX_RUNS, SstMeta};
-use crate::sst::Sst;
-use crate::version::Run;
+/// A lookup on its way through the filters.
+pub struct Probe<'a> {
+    pub query: QueryRef<'a>,
+    /// Of a get's key.
+    pub hash: u64,
+    /// Those that no metadata and no loaded filter rules out.
+    pub runs: RunSet,
+}
 
-/// One for each read of a usual request, without an allocation.
-pub type Several<T> = SmallVec<[T; 16]>;
+pub type Probes<'a> = SmallVec<[Probe<'a>; STAGED_LOOKUPS]>;
 
-/// Some of a version's runs, by their positions.
-#[derive(Clone, Copy)]
-pub struct RunSet(u32);
+/// The one SST of a run in which a lookup's rows may be, and the filter that will tell.
+struct Candidate<'a> {
+    probe: u16,
+    run: u16,
+    file: &'a TableFile,
+    filter: Option<(&'a Filter, u64)>,
+}
 
-impl RunSet {
-    pub const NONE: Self = Self(0);
-    pub const ALL: Self = Self(u32::MAX);
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    /// Those of `runs` that are in it, oldest first.
-    pub fn of(self, runs: &[Arc<Run>]) -> SmallVec<[&Run; MAX_RUNS]> {
-        let numbered = runs.iter().enumerate();
-        numbered.filter(|&(position, _)| self.has(position)).map(|(_, run)| &**run).collect()
-    }
-
-    /// A guess at how rare a prefix's rows are, as one in so many, if these of `runs` have any.
-    /// They are rarer than in the largest run that has none, and a prefix that every run has may be
-    /// hot.
-    pub fn spacing(self, runs: &[Arc<Run>]) -> u64 {
-        let lacking = runs.iter().enumerate().filter(|&(position, _)| !self.has(position));
-        lacking.map(|(_, run)| run.shape.rows).fold(1, u64::max)
-    }
-
-    fn has(self, position: usize) -> bool {
-        (self.0 >> position) & 1 == 1
-    }
-
-    fn add_if(&mut self, position: usize, passes: bool) {
-        self.0 |= u32::from(passes) << position;
+/// Prefetches the table of each of `sources`.
+pub fn prefetch_tables(sources: &[Source<'_>]) {
+    for files in sources.iter().map(|source| &source.table.files) {
+        prefetch(&files[..files.len().min(MAX_PREFETCHED_TABLE_FILES)]);
     }
 }
 
-/// For each of `reads`, the runs that no loaded filter rules out. `files` gives the SSTs of a run
-/// in which a read's rows may be.
-pub fn probe_filters<'a, R, F: Iterator<Item = &'a Arc<Sst>>>(
-    runs: &'a [Arc<Run>],
-    reads: &'a [R],
-    files: impl Fn(&'a Run, &'a R) -> F,
-    passes: impl Fn(&SstMeta, &IndexFilter, &R) -> bool,
-) -> Several<RunSet> {
-    assert!(runs.len() <= u32::BITS as usize, "a tree has too many runs");
-    let mut sets = smallvec![RunSet::NONE; reads.len()];
-    let (mut small, mut large) = (Candidates::new(), SmallVec::<[_; MAX_RUNS]>::new());
-    for (position, run) in runs.iter().enumerate().filter(|_| !reads.is_empty()) {
-        match &run.files[..] {
-            [file] => small.push((position, file)),
-            _ => large.push(position),
-        }
-    }
-    probe(&small, reads, &mut sets, &passes);
-    for (read, set) in reads.iter().zip(&mut sets).filter(|_| !large.is_empty()) {
-        let of_run =
-            |&position: &usize| files(&runs[position], read).map(move |file| (position, &**file));
-        let candidates: Candidates<'_> = large.iter().flat_map(of_run).collect();
-        probe(&candidates, std::slice::from_ref(read), std::slice::from_mut(set), &passes);
-    }
-    sets
-}
-
-/// Files, each with its run's position.
-type Candidates<'a> = SmallVec<[(usize, &'a Sst); MAX_RUNS]>;
-
-fn probe<R>(
-    files: &[(usize, &Sst)],
-    reads: &[R],
-    sets: &mut [RunSet],
-    passes: impl Fn(&SstMeta, &IndexFilter, &R) -> bool,
+pub fn probe_filters<'a>(
+    sources: &'a [Source<'a>],
+    queries: impl Iterator<Item = QueryRef<'a>>,
+    probes: &mut Probes<'a>,
 ) {
-    // An `ArcSwap` load waits for all earlier memory loads, so this prefetches what it needs.
-    black_box(files.iter().fold(false, |any, (_, file)| any | file.is_idle()));
-    let held: SmallVec<[_; MAX_RUNS]> = files.iter().map(|(_, file)| file.index_filter()).collect();
-    for (read, set) in reads.iter().zip(sets) {
-        for (&(position, file), index_filter) in files.iter().zip(&held) {
-            let passes = index_filter.as_ref().is_none_or(|it| passes(&file.meta, it, read));
-            set.add_if(position, passes);
+    let mut candidates = SmallVec::<[Candidate<'a>; 4 * STAGED_LOOKUPS]>::new();
+    for query in queries {
+        let (source, number) = (&sources[query.store()], probes.len() as u16);
+        let mut probe = Probe { query, hash: 0, runs: RunSet::default() };
+        let mut add = |run: usize, file, filter: Option<(&'a Filter, u64)>| {
+            filter.inspect(|(filter, hash)| filter.prefetch(*hash));
+            candidates.push(Candidate { probe: number, run: run as u16, file, filter });
+        };
+        match query {
+            QueryRef::Get(_, key) => {
+                probe.hash = abbreviated_key::hash(key);
+                let key = LedKey::new(key);
+                for (run, files) in source.table.runs().map(|it| it.files_for(key)).enumerate() {
+                    match files {
+                        [file] if source.has_expired(file) => {}
+                        [file] => add(run, file, file.loaded().map(|it| (&it.keys, probe.hash))),
+                        _ => probe.runs.add_if(run, !files.is_empty()),
+                    }
+                }
+            }
+            QueryRef::Range(_, range) if range.is_empty() => {}
+            QueryRef::Range(_, range) => {
+                let query = RangeQuery::new(source, range);
+                let bounds = query.bounds();
+                for (run, files) in source.table.runs().map(|it| it.files_in(bounds)).enumerate() {
+                    match files {
+                        [] => {}
+                        [file] if query.rules_out(file) => {}
+                        [file] => {
+                            let prefixes = file.loaded().map(|loaded| &loaded.prefixes);
+                            add(run, file, prefixes.zip(query.prefix_hash(file)));
+                        }
+                        _ => add(run, query.first(files).expect("there are several"), None),
+                    }
+                }
+            }
         }
+        probes.push(probe);
+    }
+    let mut likely = SmallVec::<[_; STAGED_LOOKUPS]>::new();
+    for Candidate { probe, run, file, filter } in candidates {
+        if filter.is_none_or(|(filter, hash)| filter.may_hold(hash)) {
+            let probe = &mut probes[usize::from(probe)];
+            // A get that passes a filter nearly always ends there.
+            if probe.runs.is_empty() || matches!(probe.query, QueryRef::Range(..)) {
+                likely.extend(file.loaded().map(|loaded| (file, loaded, probe.query)));
+            }
+            probe.runs.add_if(run.into(), true);
+        }
+    }
+    prefetch_indexes(&likely);
+}
+
+fn prefetch_indexes(likely: &[(&TableFile, &Loaded, QueryRef<'_>)]) {
+    for (file, loaded, _) in likely {
+        prefetch(&loaded.index_filter.index);
+        file.sst.prefetch();
+    }
+    for (file, loaded, _) in likely {
+        loaded.index_filter.index.prefetch_groups();
+        file.sst.prefetch_block_state();
+    }
+    for &(_, loaded, query) in likely {
+        let key = match query {
+            QueryRef::Range(_, range) if range.direction == Direction::Reverse => range.keys.end,
+            _ => Some(query.key()),
+        };
+        key.inspect(|key| loaded.index_filter.index.prefetch_entries(key));
     }
 }

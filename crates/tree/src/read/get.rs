@@ -1,160 +1,147 @@
 //! Looks a key up: in the unflushed batches, the row cache, and then the runs that may have it.
 
-use std::pin::pin;
-use std::sync::Arc;
+use tidemark_protocol::Record;
 
-use bytes::Bytes;
-use futures::TryFutureExt;
-use futures::future::join_all;
+use super::buffer::HeldBlock;
+use super::load::Load;
+use super::multi_read::ReadOutput;
+use super::source::{Layer, RunSet, Source};
+use crate::constants::SMALL_READ_BYTES;
+use crate::format::{BlockHandle, Entry, abbreviated_key};
+use crate::resources::Loan;
+use crate::sst::{LedKey, Loaded, TableFile, TableRun};
 
-use super::filter_probe::{RunSet, Several, probe_filters};
-use super::layers::{Layer, Layers};
-use super::view::View;
-use crate::error::Error;
-use crate::format::{Entry, Row, abbreviated_key};
-use crate::resources::{Allowance, Priority, ReadMemory};
-use crate::sst::{LoadedIndex, Sst};
-use crate::version::UnflushedBatch;
-
-/// A point read whose filters have been probed.
 pub struct Get<'a> {
-    view: &'a View,
-    key: &'a Bytes,
+    source: &'a Source<'a>,
+    key: &'a [u8],
     hash: u64,
+    /// How many unflushed layers it has passed.
+    unflushed: usize,
+    /// The runs that it has yet to pass.
     runs: RunSet,
+    /// How many SSTs of the current run it has passed.
+    files: usize,
+    /// It has looked in the row cache, and nothing has been added that it knows of.
+    pub has_looked: bool,
+    /// The block that it asked for.
+    pub loaded: Option<(HeldBlock, Loan)>,
 }
 
-impl View {
-    /// One row, unless it is absent, deleted or expired.
-    pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
-        let get = self.gets([key]).next().expect("there is one for each key");
-        get.row(ReadMemory::new(&self.version.io.resources.reads).allowance(true)).await
+/// Where a get's result goes.
+pub struct RowSink<'o> {
+    pub output: &'o mut ReadOutput,
+    pub query: usize,
+    /// The get has needed object storage.
+    pub has_missed: bool,
+}
+
+impl<'a> Get<'a> {
+    pub fn new(source: &'a Source<'a>, key: &'a [u8], hash: u64, runs: RunSet) -> Self {
+        Self { source, key, hash, unflushed: 0, runs, files: 0, has_looked: false, loaded: None }
     }
 
-    /// Begins to look up each of `keys`. Together that costs far less than one by one.
-    pub fn gets<'a>(
-        &'a self,
-        keys: impl IntoIterator<Item = &'a Bytes>,
-    ) -> impl Iterator<Item = Get<'a>> {
-        let keys: Several<_> =
-            keys.into_iter().map(|key| (key, abbreviated_key::hash(key))).collect();
-        if !keys.is_empty() {
-            self.version.rows.note_get();
-        }
-        let sets = probe_filters(
-            &self.version.runs,
-            &keys,
-            |run, (key, _)| run.files_for(key),
-            |_, index_filter, &(_, hash)| index_filter.may_hold_key(hash),
-        );
-        keys.into_iter().zip(sets).map(|((key, hash), runs)| Get { view: self, key, hash, runs })
-    }
-
-    /// Applies `found` to the key's youngest row or tombstone, and to the buffer that contains it.
-    async fn search<T>(
-        &self,
-        batches: &[UnflushedBatch],
-        runs: RunSet,
-        (key, hash): (&[u8], u64),
-        allowance: Allowance<'_>,
-        found: impl Fn(Entry<'_>, &Bytes) -> T,
-    ) -> Result<Option<T>, Error> {
-        let settings = self.meta().settings;
-        let runs = runs.of(&self.version.runs);
-        for layer in Layers::new(batches, &runs) {
-            let run = match layer {
-                Layer::Run(run) => run,
-                Layer::Batch(batch) => match batch.find(key) {
-                    Some(entry) => return Ok(Some(found(entry, batch.bytes()))),
-                    None => continue,
-                },
+    /// Goes on until it has its result, or needs a load.
+    pub fn advance(&mut self, sink: &mut RowSink<'_>) -> Result<(), Load<'a>> {
+        let Self { source, key, hash, .. } = *self;
+        while let Some(unflushed) = source.unflushed.get(self.unflushed) {
+            let is_found = match unflushed.layer() {
+                Layer::Batch(batch) => {
+                    batch.find(key).map(|it| sink.put(source, Some(it))).is_some()
+                }
+                Layer::Run(run) => self.search(run, sink, |_| {})?,
             };
-            for file in run.files_for(key) {
-                if file.meta.expired(settings, self.now) {
-                    continue;
-                }
-                let locate =
-                    |index_filter: &Arc<LoadedIndex>| index_filter.locate(&file.meta, key, hash);
-                let located = file.index_filter().as_ref().map(locate);
-                let located = match located {
-                    Some(located) => located,
-                    None => locate(&Box::pin(self.load_index_filter(file, key)).await?),
-                };
-                let Some(handle) = located else { continue };
-                let (block, loan) = match file.block(handle.number) {
-                    // The block cache may evict it while the reply still uses it.
-                    Some(block) => {
-                        allowance.borrow(block.size_bytes()).await.map(|it| (block, it))?
-                    }
-                    None => file.load_block(handle, allowance).await?,
-                };
-                if let Some(entry) = block.find(key) {
-                    allowance.keep(loan);
-                    return Ok(Some(found(entry, block.bytes())));
-                }
+            if is_found {
+                return Ok(());
             }
+            self.unflushed += 1;
         }
-        Ok(None)
+        if !self.runs.is_empty()
+            && !std::mem::replace(&mut self.has_looked, true)
+            && source.cached_row(key, hash, |entry| sink.put(source, entry))
+        {
+            return Ok(());
+        }
+        // An absent key is not offered, since the filters answer for it. Nor is an expired row, which
+        // may not be the youngest: files that have expired are passed over.
+        let caches = source.caches_result(sink.has_missed);
+        let offer = |entry: Entry<'_>| {
+            if caches && !source.settings.expired(entry.written, source.now) {
+                source.version.offer_row(hash, entry);
+            }
+        };
+        while let Some(run) = { self.runs }.next() {
+            if self.search(source.table.run(run), sink, offer)? {
+                return Ok(());
+            }
+            self.runs.next();
+        }
+        sink.put(source, None);
+        Ok(())
     }
 
-    /// Loads what the other runs need for `key` at the same time, so that a cold get waits once.
-    async fn load_index_filter(
-        &self,
-        file: &Arc<Sst>,
-        key: &[u8],
-    ) -> Result<Arc<LoadedIndex>, Error> {
-        let mut loads = vec![file.load_index_filter(Priority::Read)];
-        for run in &self.version.runs {
-            let other = run.files_for(key).next().filter(|other| !other.has_index_filter());
-            loads.extend(other.map(|other| other.load_index_filter(Priority::Read)));
+    /// Says whether `run` has the key's row or tombstone, which then goes to `sink` and to `offer`.
+    fn search(
+        &mut self,
+        run: TableRun<'a>,
+        sink: &mut RowSink<'_>,
+        offer: impl Fn(Entry<'_>),
+    ) -> Result<bool, Load<'a>> {
+        for file in &run.files_for(LedKey::new(self.key))[self.files..] {
+            let loaded = self.loaded.take();
+            if let Some((block, loan)) =
+                loaded.map_or_else(|| self.block(file), |it| Ok(Some(it)))?
+                && let Some(entry) = block.find(self.key)
+            {
+                offer(entry);
+                sink.put(self.source, Some(entry));
+                sink.output.keep(loan);
+                return Ok(true);
+            }
+            self.files += 1;
         }
-        join_all(loads).await.swap_remove(0)
+        self.files = 0;
+        Ok(false)
+    }
+
+    /// The block of `file` to look in, unless the file is ruled out.
+    fn block(&self, file: &'a TableFile) -> Result<Option<(HeldBlock, Loan)>, Load<'a>> {
+        let prefix = file.prefix.of(self.key);
+        let suffixes = file.lowest_suffix..=file.highest_suffix;
+        let suffix = prefix.map(|prefix| abbreviated_key::suffix(self.key, prefix.len()));
+        if self.source.has_expired(file) || suffix.is_some_and(|it| !suffixes.contains(&it)) {
+            return Ok(None);
+        }
+        let loaded = file.loaded().ok_or_else(|| self.load_indexes(file))?;
+        let Some(handle) = self.locate(loaded, prefix) else { return Ok(None) };
+        match file.sst.block(handle.number) {
+            Some(block) if block.size_bytes() > SMALL_READ_BYTES => Err(Load::Cached(block)),
+            Some(block) => Ok(Some((block.convert(), Loan::default()))),
+            None => Err(Load::Block(file, handle)),
+        }
+    }
+
+    fn locate(&self, loaded: &Loaded, prefix: Option<&[u8]>) -> Option<BlockHandle> {
+        let has_prefix = |prefix| loaded.prefixes.may_hold(abbreviated_key::hash(prefix));
+        let passes = loaded.keys.may_hold(self.hash) && prefix.is_none_or(has_prefix);
+        passes.then(|| loaded.index_filter.index.block_of(self.key))
+    }
+
+    /// With those that the other runs need, so that a cold get waits once.
+    #[cold]
+    fn load_indexes(&self, file: &'a TableFile) -> Load<'a> {
+        let (table, key) = (&self.source.table, LedKey::new(self.key));
+        let others = self.runs.filter_map(|run| table.run(run).files_for(key).first());
+        let others = others.filter(|other| other.loaded().is_none() && !std::ptr::eq(*other, file));
+        Load::Indexes([file].into_iter().chain(others).collect())
     }
 }
 
-impl Get<'_> {
-    /// Whether it is certain to have no row.
-    pub fn is_absent(&self) -> bool {
-        self.runs.is_empty() && self.view.batches().is_empty()
-    }
-
-    /// See [`View::get`].
-    pub async fn row(self, allowance: Allowance<'_>) -> Result<Option<Row>, Error> {
-        match self.find(allowance).await {
-            Err(error) => Err(Box::pin(self.view.explain(error)).await),
-            found => found,
-        }
-    }
-
-    async fn find(&self, allowance: Allowance<'_>) -> Result<Option<Row>, Error> {
-        let Self { view, key, hash, runs } = *self;
-        let (settings, version, now) = (view.meta().settings, &*view.version, view.now);
-        let row = |entry: Entry<'_>, bytes: &Bytes| {
-            let value = entry.value.filter(|_| !settings.expired(entry.written, now))?;
-            Some(Row { key: key.clone(), value: bytes.slice_ref(value), written: entry.written })
-        };
-        if let batches @ [_, ..] = view.batches()
-            && let Some(found) =
-                view.search(batches, RunSet::NONE, (key, hash), allowance, row).await?
-        {
-            return Ok(found);
-        }
-        let copy = |entry: Entry<'_>| {
-            let value = entry.value.filter(|_| !settings.expired(entry.written, now))?;
-            let value = Bytes::copy_from_slice(value);
-            Some(Row { key: key.clone(), value, written: entry.written })
-        };
-        let cached = || version.cached_row(key, hash, |entry| entry.and_then(copy));
-        // An absent key is not kept, since the filters answer for it.
-        let keep = |entry: Entry<'_>, bytes: &Bytes| {
-            // An expired row may not be the youngest: files that have expired are passed over.
-            if !settings.expired(entry.written, now) {
-                version.offer_row(hash, entry);
-            }
-            row(entry, bytes)
-        };
-        let read =
-            pin!(view.search(&[], runs, (key, hash), allowance, keep).map_ok(Option::flatten));
-        view.cached_or(cached, read).await
+impl RowSink<'_> {
+    fn put(&mut self, source: &Source<'_>, entry: Option<Entry<'_>>) {
+        let row = entry.and_then(|entry| {
+            let value = source.live_value(entry)?;
+            Some(Record { key: &[], value: Some(value), timestamp: entry.written })
+        });
+        self.output.put_row(self.query, row);
     }
 }

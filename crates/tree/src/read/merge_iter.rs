@@ -1,124 +1,201 @@
 //! A lazy k-way merge of run iterators into a page: a run is opened only once it may have the next
-//! row.
+//! row. It can stop at any row, and go on later.
 
-use futures::future::try_join_all;
+use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_env::yield_now;
-use tidemark_protocol::Page;
+use tidemark_protocol::{Page, RangeRef, Record, Records};
 
-use super::run_iter::{IterState, Query, RunIter};
-use crate::constants::{REPORTED_DEAD_ROWS, ROWS_PER_YIELD};
-use crate::error::Error;
-use crate::format::PageBuilder;
-use crate::resources::{Loan, SkippedTombstones};
+use super::buffer::Buffer;
+use super::load::{Delivery, Load};
+use super::range_query::RangeQuery;
+use super::run_iter::{IterState, RunIter};
+use super::source::{Layer, RunSet, Source};
+use crate::constants::{LONG_PAGE_MARGIN, LONG_PAGE_ROWS, REPORTED_DEAD_ROWS};
+use crate::resources::Loan;
 
-type Indexes = SmallVec<[usize; 16]>;
+/// Positions among a merge's iterators, which are youngest first.
+type Positions = SmallVec<[u32; 12]>;
 
 pub struct MergeIter<'a> {
-    query: &'a Query<'a>,
-    /// Youngest first.
-    iters: Vec<RunIter<'a>>,
+    query: RangeQuery<'a>,
     /// The iterators that are at a row, the one whose row comes next last.
-    open: Indexes,
+    open: Positions,
     /// Those that have yet to find their next row, youngest first.
-    waiting: Indexes,
+    waiting: Positions,
+    /// Packed rows.
+    pub page: Buffer,
+    pub loan: Loan,
+    rows_left: usize,
+    bytes_left: usize,
+    /// Since the last live one.
+    dead_rows: u64,
+}
+
+/// Why [`MergeIter::advance`] has returned.
+pub enum Stop {
+    /// The page is whole. The range may have `more` if a limit ended it.
+    Done { more: bool },
+    /// It has asked for loads.
+    Parked,
+    /// It has used up its steps.
+    Yielded,
 }
 
 impl<'a> MergeIter<'a> {
-    pub fn new(query: &'a Query<'a>, iters: Vec<RunIter<'a>>) -> Self {
-        let waiting = (0..iters.len()).collect();
-        Self { query, iters, open: Indexes::new(), waiting }
+    /// Adds its iterators to `iters`: one for each unflushed layer, and for each of `runs`.
+    pub fn new(
+        source: &'a Source<'a>,
+        range: RangeRef<'a>,
+        (runs, max_bytes): (RunSet, usize),
+        iters: &mut Vec<RunIter<'a>>,
+    ) -> Self {
+        let (query, max_rows) = (RangeQuery::new(source, range), range.limit);
+        let (table, first) = (&source.table, iters.len());
+        // A prefix is rarer than one row of the largest run that lacks it.
+        let lacking = table.runs().enumerate().filter(|&(number, _)| !runs.has(number));
+        let spacing = lacking.map(|(_, run)| run.rows).fold(1, u64::max);
+        let share =
+            if max_rows < LONG_PAGE_ROWS { 0.0 } else { page_share(source, max_rows, max_bytes) };
+        let layers = source.unflushed.iter().map(|unflushed| unflushed.layer());
+        let layers = layers.chain(runs.map(|run| Layer::Run(table.run(run))));
+        iters.extend(layers.filter_map(|layer| match layer {
+            Layer::Batch(batch) => RunIter::in_memory(batch, &query),
+            Layer::Run(run) => RunIter::in_files(run, &query, spacing, share),
+        }));
+        let (open, waiting) = (Positions::new(), (0..(iters.len() - first) as u32).collect());
+        let (page, loan) = Default::default();
+        let (rows_left, bytes_left) = (max_rows, max_bytes);
+        Self { query, open, waiting, page, loan, rows_left, bytes_left, dead_rows: 0 }
     }
 
-    pub async fn page(
+    /// Takes up to `steps` rows, live or dead, off `iters`, which are its own. `park` is given the
+    /// loads that it needs, each with its iterator's position.
+    pub fn advance(
         &mut self,
-        max_rows: usize,
-        max_bytes: usize,
-        skipped_tombstones: &SkippedTombstones,
-    ) -> Result<Page, Error> {
-        let (mut page, mut dead_rows) = (PageBuilder::new(max_rows, max_bytes), 0);
-        let mut loan = Loan::default();
-        for step in 1.. {
-            while let Some(stalled) = self.open_contenders() {
-                self.load(stalled, page.rows_left()).await?;
+        iters: &mut [RunIter<'a>],
+        steps: &mut usize,
+        mut park: impl FnMut(u32, Load<'a>),
+    ) -> Stop {
+        let (query, source) = (self.query, self.query.source);
+        while let Some(left) = steps.checked_sub(1) {
+            *steps = left;
+            if let Some(stalled) = self.open_contenders(iters) {
+                self.load(iters, stalled, park);
+                return Stop::Parked;
             }
-            let Some(next) = self.open.pop() else { break };
-            let entry = self.iters[next].entry(self.query);
-            let expired = self.query.settings.expired(entry.written, self.query.now);
-            if let Some(value) = entry.value.filter(|_| !expired) {
-                dead_rows = 0;
-                // It grows by doubling, as the page's buffer does.
-                let page_bytes = (page.len_bytes() + entry.key.len() + value.len()) as u64;
-                if page_bytes > loan.bytes() {
-                    loan = self.query.allowance.borrow(page_bytes.max(2 * loan.bytes())).await?;
+            let Some(&next) = self.open.last() else { return Stop::Done { more: false } };
+            let entry = iters[next as usize].entry(&query);
+            if let Some(value) = source.live_value(entry) {
+                let row = Record { key: entry.key, value: Some(value), timestamp: entry.written };
+                if let Err(load) = self.push(row) {
+                    park(next, load);
+                    return Stop::Parked;
                 }
-                if page.push(entry.key, value, entry.written) {
-                    return Ok(page.finish(true));
+                if self.rows_left == 0 || self.bytes_left == 0 {
+                    return Stop::Done { more: true };
                 }
             } else {
-                dead_rows += 1;
-                if dead_rows == REPORTED_DEAD_ROWS {
-                    skipped_tombstones.add(std::mem::take(&mut dead_rows));
+                self.dead_rows += 1;
+                if self.dead_rows == REPORTED_DEAD_ROWS {
+                    let skipped = &source.version.io.stats.skipped_tombstones;
+                    skipped.add(std::mem::take(&mut self.dead_rows));
                 }
             }
-            while let Some(&hidden) = self.open.last().filter(|&&it| self.key(it) == self.key(next))
+            self.open.pop();
+            while let Some(&hidden) = self.open.last()
+                && query.direction.order(self.key(iters, hidden), self.key(iters, next)).is_eq()
             {
                 self.open.pop();
-                self.step(hidden);
+                self.step(iters, hidden);
             }
-            self.step(next);
-            if step % ROWS_PER_YIELD == 0 {
-                yield_now().await;
-            }
+            self.step(iters, next);
         }
-        Ok(page.finish(false))
+        Stop::Yielded
     }
 
-    fn key(&self, iter: usize) -> &[u8] {
-        self.iters[iter].key(self.query)
+    /// Takes what a load of `iter` has brought.
+    pub fn deliver(&mut self, iter: &mut RunIter<'a>, delivery: Delivery) {
+        match delivery {
+            Delivery::Room(loan) => self.loan = loan,
+            other => iter.deliver(other, &self.query),
+        }
     }
 
-    fn step(&mut self, iter: usize) {
-        if self.iters[iter].step(self.query) {
-            self.insert_open(iter);
+    /// A copy of its whole page.
+    pub fn to_page(&self, more: bool) -> Page {
+        let rows = Records::parse(Bytes::copy_from_slice(&self.page.0));
+        Page { rows: rows.expect("its rows are of checked blocks"), more }
+    }
+
+    fn push(&mut self, row: Record<'_>) -> Result<(), Load<'a>> {
+        // The loan grows by doubling, as the page's buffer does.
+        let page_bytes = (self.page.0.len() + row.size_bytes()) as u64;
+        if page_bytes > self.loan.bytes() {
+            return Err(Load::Room(page_bytes.max(2 * self.loan.bytes())));
+        }
+        if self.page.0.capacity() == 0 {
+            self.page = Buffer::take();
+            self.page.0.clear();
+        }
+        row.pack(&mut self.page.0);
+        (self.rows_left, self.dead_rows) = (self.rows_left - 1, 0);
+        self.bytes_left = self.bytes_left.saturating_sub(row.size_bytes() - Record::HEADER_BYTES);
+        Ok(())
+    }
+
+    #[inline]
+    fn key<'i>(&self, iters: &'i [RunIter<'a>], iter: u32) -> &'i [u8] {
+        iters[iter as usize].key(&self.query)
+    }
+
+    #[inline]
+    fn step(&mut self, iters: &mut [RunIter<'a>], iter: u32) {
+        if iters[iter as usize].step(&self.query) {
+            self.insert_open(iters, iter);
         } else {
             self.waiting.insert(self.waiting.partition_point(|&other| other < iter), iter);
         }
     }
 
-    /// Among equal keys the youngest iterator's comes first.
-    fn insert_open(&mut self, iter: usize) {
-        let key = self.key(iter);
-        let position = self.open.partition_point(|&other| {
-            let order = self.query.direction.order(key, self.key(other));
+    /// Among equal keys the youngest iterator's comes first. Rows come in stretches from one run, so
+    /// the last place is tried first.
+    #[inline]
+    fn insert_open(&mut self, iters: &[RunIter<'a>], iter: u32) {
+        let is_before = |&other: &u32| {
+            let order = self.query.direction.order(self.key(iters, iter), self.key(iters, other));
             order.then(iter.cmp(&other)).is_lt()
-        });
-        self.open.insert(position, iter);
+        };
+        if self.open.last().is_none_or(is_before) {
+            return self.open.push(iter);
+        }
+        self.open.insert(self.open.partition_point(is_before), iter);
     }
 
     /// Opens every waiting iterator that may contain the next row, up to one that stalls. Returns
     /// the position of that one in `waiting`.
-    fn open_contenders(&mut self) -> Option<usize> {
+    #[inline]
+    fn open_contenders(&mut self, iters: &mut [RunIter<'a>]) -> Option<usize> {
         let mut position = 0;
         loop {
-            let best = self.open.last().map(|&best| self.key(best));
             position += self.waiting[position..].iter().position(|&iter| {
-                best.is_none_or(|best| self.iters[iter].may_reach(self.query, best))
+                let reaches =
+                    |&best| iters[iter as usize].may_reach(&self.query, self.key(iters, best));
+                self.open.last().is_none_or(reaches)
             })?;
-            if self.seek(position) == IterState::Stalled {
+            if self.seek(iters, position) == IterState::Stalled {
                 return Some(position);
             }
         }
     }
 
-    fn seek(&mut self, position: usize) -> IterState {
+    fn seek(&mut self, iters: &mut [RunIter<'a>], position: usize) -> IterState {
         let iter = self.waiting[position];
-        let state = self.iters[iter].seek(self.query);
+        let state = iters[iter as usize].seek(&self.query);
         if state != IterState::Stalled {
             self.waiting.remove(position);
         }
         if state == IterState::AtRow {
-            self.insert_open(iter);
+            self.insert_open(iters, iter);
         }
         state
     }
@@ -126,29 +203,33 @@ impl<'a> MergeIter<'a> {
     /// Loads for a stalled iterator, and in parallel for older ones that may be needed next. From
     /// object storage that is all of them, unless GETs are scarce. From disk a wait is short, and a
     /// needless read costs as much as the rest of the page, so it is only as many as are likely to
-    /// have `rows`.
-    async fn load(&mut self, mut position: usize, rows: usize) -> Result<(), Error> {
-        let (query, first) = (self.query, self.waiting[position]);
-        let frugal = self.iters[first].loads_frugally(query);
-        let mut likely_rows = self.iters[first].likely_rows;
-        let mut stalled = Indexes::from_slice(&[first]);
-        position += 1;
-        while position < self.waiting.len() && !(frugal && likely_rows >= rows) {
-            if self.seek(position) == IterState::Stalled {
-                stalled.push(self.waiting[position]);
-                likely_rows += self.iters[self.waiting[position]].likely_rows;
+    /// fill the page.
+    fn load(
+        &mut self,
+        iters: &mut [RunIter<'a>],
+        mut position: usize,
+        mut park: impl FnMut(u32, Load<'a>),
+    ) {
+        let frugal = iters[self.waiting[position] as usize].loads_frugally(&self.query);
+        let (mut likely_rows, mut is_stalled) = (0, true);
+        loop {
+            if is_stalled {
+                let iter = self.waiting[position];
+                park(iter, iters[iter as usize].load(&self.query));
+                likely_rows += iters[iter as usize].likely_rows;
                 position += 1;
             }
-        }
-        if stalled.len() == 1 {
-            return self.iters[first].load(query).await;
-        }
-        let mut loads = Vec::with_capacity(stalled.len());
-        for (index, iter) in self.iters.iter_mut().enumerate() {
-            if stalled.contains(&index) {
-                loads.push(iter.load(query));
+            if position == self.waiting.len() || frugal && likely_rows >= self.rows_left {
+                return;
             }
+            is_stalled = self.seek(iters, position) == IterState::Stalled;
         }
-        try_join_all(loads).await.map(drop)
     }
+}
+
+/// The share of the tree that a long page is likely to cover.
+fn page_share(source: &Source<'_>, max_rows: usize, max_bytes: usize) -> f64 {
+    let by_rows = max_rows as f64 / source.table.runs().map(|run| run.rows).sum::<u64>() as f64;
+    let size_bytes: u64 = source.table.runs().map(|run| run.size_bytes).sum();
+    by_rows.min(max_bytes as f64 / size_bytes as f64) * LONG_PAGE_MARGIN
 }

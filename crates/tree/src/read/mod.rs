@@ -1,18 +1,26 @@
-//! Gets and ranges, each against one `view`.
+//! Gets and ranges, against a `view` of each store. See journal/read-engine.md.
 //!
-//! `filter_probe` first finds the runs that may have a key. A `get` then searches those `layers`,
-//! youngest first. A `range` has a `run_iter` in each, and a `merge_iter` over those.
+//! `multi_read` runs the lookups of one request. Its `engine` does no I/O: it takes them through the
+//! `filter_probe` together, and then advances each `get` and each range's `merge_iter` until it has
+//! its result or is parked for a load. The `loader` carries those out, and the lookup goes on.
+//!
+//! A lookup goes through the layers of its `source`, youngest first, and a range has a `run_iter` in
+//! each. Blocks from the disk cache are unpacked into a reused `buffer`.
 
+mod buffer;
+mod engine;
 mod filter_probe;
 mod get;
-mod layers;
+mod load;
+mod loader;
 mod merge_iter;
-mod range;
+mod multi_read;
+mod range_query;
 mod run_iter;
+mod source;
 mod verify_cache;
 mod view;
 
-pub use self::get::Get;
-pub use self::range::RangeRead;
+pub use self::multi_read::{ReadLimits, ReadOutput, multi_read};
 pub(crate) use self::view::OutdatedCheck;
 pub use self::view::{SoundFiles, View};

@@ -1,106 +1,25 @@
-//! Iterates over a range in one batch or one run. Only [`RunIter::load`] waits.
+//! Iterates over a range in one batch or one run. It never waits: it stalls, and says what to load.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
+use tidemark_protocol::Direction;
 
+use super::buffer::{HeldBlock, unpack};
+use super::load::{Delivery, Load};
+use super::range_query::RangeQuery;
 use crate::constants::{
-    LONG_PAGE_MARGIN, LONG_PAGE_ROWS, MAX_READ_AHEAD_BYTES, RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO,
-    SMALL_READ_BYTES,
+    MAX_READ_AHEAD_BYTES, RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO, SMALL_READ_BYTES,
 };
-use crate::error::Error;
-use crate::format::{Block, BlockHandle, Entry, PackedBlock, SstMeta, abbreviated_key};
-use crate::resources::{Allowance, Loan, Priority};
-use crate::sst::{LoadedIndex, Sst};
-use crate::version::{MemoryBatch, Run};
-
-/// What a page asks of every iterator.
-pub struct Query<'a> {
-    range: &'a KeyRange,
-    pub direction: Direction,
-    pub settings: Settings,
-    pub now: Timestamp,
-    pub allowance: Allowance<'a>,
-    /// The hash of the prefix that the whole range shares, if it does.
-    prefix_hash: Option<u64>,
-    /// The share of the tree that a long page is likely to cover.
-    share: f64,
-    prefix_bytes: usize,
-}
-
-impl<'a> Query<'a> {
-    pub fn new(
-        range: &'a KeyRange,
-        direction: Direction,
-        settings: Settings,
-        now: Timestamp,
-        allowance: Allowance<'a>,
-    ) -> Self {
-        let prefix = settings.prefix.of_range(range);
-        let (prefix_hash, prefix_bytes) =
-            (prefix.map(abbreviated_key::hash), prefix.map_or(0, <[u8]>::len));
-        Self { range, direction, settings, now, allowance, prefix_hash, prefix_bytes, share: 0.0 }
-    }
-
-    /// For a page of `runs` that ends at these limits.
-    pub fn limited(self, runs: &[Arc<Run>], max_rows: usize, max_bytes: usize) -> Self {
-        if max_rows < LONG_PAGE_ROWS {
-            return self;
-        }
-        let total = |of: fn(&Run) -> u64| runs.iter().map(|run| of(run)).sum::<u64>() as f64;
-        let by_rows = max_rows as f64 / total(|run| run.shape.rows);
-        let by_bytes = max_bytes as f64 / total(|run| run.shape.bytes);
-        Self { share: by_rows.min(by_bytes) * LONG_PAGE_MARGIN, ..self }
-    }
-
-    /// The hash of the range's prefix, if the file knows prefixes of that kind.
-    pub fn prefix_in(&self, meta: &SstMeta) -> Option<u64> {
-        self.prefix_hash.filter(|_| meta.prefix() == self.settings.prefix)
-    }
-
-    /// Whether the manifest alone shows that the file has nothing for this query.
-    fn rules_out(&self, meta: &SstMeta) -> bool {
-        let length = self.prefix_bytes;
-        let outside_suffixes = || {
-            let prefix = &self.range.start[..length];
-            let end = self.range.end.as_ref().filter(|end| end.starts_with(prefix));
-            meta.highest_suffix < abbreviated_key::suffix(&self.range.start, length)
-                || end.is_some_and(|end| meta.lowest_suffix > abbreviated_key::suffix(end, length))
-        };
-        meta.expired(self.settings, self.now)
-            || self.prefix_in(meta).is_some() && outside_suffixes()
-    }
-
-    /// Whether the file may contain `key`, which is in the range, or a key that comes before it.
-    fn may_reach(&self, meta: &SstMeta, key: &[u8]) -> bool {
-        let suffix = self.prefix_in(meta).map(|_| abbreviated_key::suffix(key, self.prefix_bytes));
-        match self.direction {
-            Direction::Forward => {
-                suffix.is_none_or(|suffix| meta.lowest_suffix <= suffix) && *meta.first <= *key
-            }
-            Direction::Reverse => {
-                suffix.is_none_or(|suffix| meta.highest_suffix >= suffix)
-                    && *meta.last >= *abbreviated_key::clip(key)
-            }
-        }
-    }
-
-    fn first(&self, rows: &Range<usize>) -> usize {
-        if self.direction == Direction::Forward { rows.start } else { rows.end - 1 }
-    }
-
-    /// Those of `count` rows in key order that are in the range.
-    fn within(&self, count: usize, below: impl Fn(&[u8]) -> usize) -> Range<usize> {
-        below(&self.range.start)..self.range.end.as_ref().map_or(count, |end| below(end))
-    }
-}
+use crate::format::{Block, BlockHandle, Entry, Index, PackedBlock};
+use crate::resources::Loan;
+use crate::sst::{TableFile, TableRun};
+use crate::version::MemoryBatch;
 
 /// The result of [`RunIter::seek`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum IterState {
     AtRow,
-    /// It needs [`RunIter::load`].
+    /// It needs its [`RunIter::load`].
     Stalled,
     Done,
 }
@@ -108,88 +27,97 @@ pub enum IterState {
 pub struct RunIter<'a> {
     /// What is left of the range in the batch, or in the current block.
     rows: Range<usize>,
-    source: Source<'a>,
-    /// A guess at how many rows of the range it has in all.
-    pub likely_rows: usize,
-}
-
-#[expect(
-    clippy::large_enum_variant,
-    reason = "a box would cost each range an allocation for each run"
-)]
-enum Source<'a> {
-    Memory(&'a MemoryBatch),
-    Files(Files<'a>),
-}
-
-struct Files<'a> {
+    batch: Option<&'a MemoryBatch>,
     /// Those not finished yet, in key order.
-    files: &'a [Arc<Sst>],
-    /// Of the current file.
-    index_filter: Option<Arc<LoadedIndex>>,
+    files: &'a [TableFile],
     /// The next block of the current file, once the index has been searched.
     next: Option<BlockHandle>,
-    /// The current block, and its number if more of its file may be in the range.
-    block: Option<Block>,
+    /// The current block, or the one at `next` if it `is_loaded`.
+    block: Option<HeldBlock>,
+    is_loaded: bool,
+    /// The current block's number, if more of its file may be in the range.
     unfinished: Option<u32>,
-    /// The block at `next`, once it has been loaded.
-    loaded: Option<Block>,
     /// The block at `next`, if it was cached but is too large to take without a loan.
-    large: Option<Block>,
+    large: Option<Box<Block>>,
     /// Blocks that were read ahead, the next one last.
-    ahead: Vec<(u32, PackedBlock)>,
+    ahead: Vec<PackedBlock>,
     /// For the last large block, and for `ahead`.
     block_loan: Loan,
     ahead_loan: Loan,
     blocks_passed: u32,
     /// How much more of the run a long page is likely to need.
     likely_bytes: u32,
+    /// A guess at how many rows of the range it has in all.
+    pub likely_rows: usize,
 }
 
 impl<'a> RunIter<'a> {
-    pub fn in_memory(batch: &'a MemoryBatch, query: &Query<'_>) -> Option<Self> {
-        let rows = query.within(batch.sorted_refs().len(), |key| batch.keys_below(key));
-        (!rows.is_empty()).then_some(Self { rows, source: Source::Memory(batch), likely_rows: 0 })
-    }
-
-    /// The range is likely to have one in every `spacing` rows.
-    pub fn in_files(run: &'a Run, query: &Query<'_>, spacing: u64) -> Option<Self> {
-        let files = Some(run.files_in(query.range)).filter(|files| !files.is_empty())?;
-        let source = Source::Files(Files {
-            files,
-            index_filter: None,
-            next: None,
-            block: None,
-            unfinished: None,
-            loaded: None,
-            large: None,
-            ahead: Vec::new(),
-            block_loan: Loan::default(),
-            ahead_loan: Loan::default(),
+    fn empty() -> Self {
+        let (batch, next, block, unfinished, large, ahead, block_loan, ahead_loan) =
+            Default::default();
+        Self {
+            rows: 0..0,
+            batch,
+            files: &[],
+            next,
+            block,
+            is_loaded: false,
+            unfinished,
+            large,
+            ahead,
+            block_loan,
+            ahead_loan,
             blocks_passed: 0,
-            likely_bytes: (query.share * run.shape.bytes as f64) as u32,
-        });
-        Some(Self { rows: 0..0, source, likely_rows: (run.shape.rows / spacing).max(1) as usize })
-    }
-
-    /// The row that it is at.
-    pub fn entry(&self, query: &Query<'_>) -> Entry<'_> {
-        let row = query.first(&self.rows);
-        match &self.source {
-            Source::Memory(batch) => batch.entry(batch.sorted_refs()[row]),
-            Source::Files(files) => files.block().entry(row),
+            likely_bytes: 0,
+            likely_rows: 0,
         }
     }
 
-    pub fn key(&self, query: &Query<'_>) -> &[u8] {
-        match &self.source {
-            Source::Memory(_) => self.entry(query).key,
-            Source::Files(files) => files.block().key(query.first(&self.rows)),
+    pub fn in_memory(batch: &'a MemoryBatch, query: &RangeQuery<'_>) -> Option<Self> {
+        let rows = query.within(batch.sorted_refs().len(), |key| batch.keys_below(key));
+        (!rows.is_empty()).then(|| Self { rows, batch: Some(batch), ..Self::empty() })
+    }
+
+    /// The range is likely to have one in every `spacing` rows, and a long page to cover `share` of
+    /// the run.
+    pub fn in_files(
+        run: TableRun<'a>,
+        query: &RangeQuery<'_>,
+        spacing: u64,
+        share: f64,
+    ) -> Option<Self> {
+        let files = Some(run.files_in(query.bounds())).filter(|files| !files.is_empty())?;
+        let likely_bytes = (share * run.size_bytes as f64) as u32;
+        let likely_rows = (run.rows / spacing).max(1) as usize;
+        Some(Self { files, likely_bytes, likely_rows, ..Self::empty() })
+    }
+
+    /// Lets go of its blocks and loans.
+    pub fn close(&mut self) {
+        *self = Self::empty();
+    }
+
+    /// The row that it is at.
+    #[inline]
+    pub fn entry(&self, query: &RangeQuery<'_>) -> Entry<'_> {
+        let row = query.first_row(&self.rows);
+        match self.batch {
+            Some(batch) => batch.entry(batch.sorted_refs()[row]),
+            None => self.block().entry(row),
+        }
+    }
+
+    #[inline]
+    pub fn key(&self, query: &RangeQuery<'_>) -> &[u8] {
+        match self.batch {
+            Some(_) => self.entry(query).key,
+            None => self.block().key(query.first_row(&self.rows)),
         }
     }
 
     /// Leaves the row, and says whether the next one is at hand.
-    pub fn step(&mut self, query: &Query<'_>) -> bool {
+    #[inline]
+    pub fn step(&mut self, query: &RangeQuery<'_>) -> bool {
         match query.direction {
             Direction::Forward => self.rows.start += 1,
             Direction::Reverse => self.rows.end -= 1,
@@ -198,18 +126,16 @@ impl<'a> RunIter<'a> {
     }
 
     /// For one that is at no row: whether its next row may be `key`, or come before it.
-    pub fn may_reach(&self, query: &Query<'_>, key: &[u8]) -> bool {
-        let Source::Files(files) = &self.source else { return true };
+    pub fn may_reach(&self, query: &RangeQuery<'_>, key: &[u8]) -> bool {
         // One file's suffixes say nothing about the next file's.
-        let [file] = files.files else { return true };
-        query.may_reach(&file.meta, key)
+        let [file] = self.files else { return true };
+        query.may_reach(file, key)
     }
 
     /// Moves to its next row, as far as memory allows.
-    pub fn seek(&mut self, query: &Query<'_>) -> IterState {
+    pub fn seek(&mut self, query: &RangeQuery<'_>) -> IterState {
         while self.rows.is_empty() {
-            let Source::Files(files) = &mut self.source else { return IterState::Done };
-            match files.next_block(query) {
+            match self.next_block(query) {
                 Ok(rows) => self.rows = rows,
                 Err(state) => return state,
             }
@@ -219,66 +145,62 @@ impl<'a> RunIter<'a> {
 
     /// For a stalled one: whether it should load alone, since that may spare older runs their
     /// loads. It should if its load is quick, or if GETs are scarce.
-    pub fn loads_frugally(&self, query: &Query<'_>) -> bool {
-        let Source::Files(files) = &self.source else { return false };
-        let file = files.file(query).filter(|file| query.prefix_in(&file.meta).is_some());
-        file.is_some_and(|file| file.is_on_disk() || file.io.resources.gets.is_scarce())
+    pub fn loads_frugally(&self, query: &RangeQuery<'_>) -> bool {
+        let file = query.first(self.files).filter(|file| query.prefix_hash(file).is_some());
+        file.is_some_and(|it| it.sst.is_likely_on_disk() || it.sst.io.resources.gets.is_scarce())
     }
 
-    /// Fetches what a stalled one lacks.
-    pub async fn load(&mut self, query: &Query<'_>) -> Result<(), Error> {
-        let Source::Files(files) = &mut self.source else { return Ok(()) };
-        let file = files.file(query).expect("a stalled cursor has a file");
-        let Some(handle) = files.next else {
-            files.index_filter = Some(Box::pin(file.load_index_filter(Priority::Read)).await?);
-            return Ok(());
-        };
-        (files.block, files.block_loan) = (None, Loan::default());
-        let (block, loan) = if let Some(block) = files.large.take() {
-            query.allowance.borrow(block.size_bytes()).await.map(|loan| (block, loan))?
-        } else if files.ahead.is_empty()
-            && files.blocks_passed < RANGE_CACHED_BLOCKS
-            && files.likely_blocks(file, handle, query) == 0
-        {
-            file.load_block(handle, query.allowance).await?
-        } else {
-            Box::pin(files.load_ahead(file, handle, query)).await?
-        };
-        (files.loaded, files.block_loan) = (Some(block), loan);
-        Ok(())
-    }
-}
-
-impl<'a> Files<'a> {
-    fn block(&self) -> &Block {
-        self.block.as_ref().expect("a cursor at a row has a block")
+    /// What a stalled one lacks.
+    pub fn load(&mut self, query: &RangeQuery<'_>) -> Load<'a> {
+        let file = query.first(self.files).expect("a stalled iterator has a file");
+        let Some(next) = self.next else { return Load::Indexes(vec![file]) };
+        (self.block, self.block_loan) = (None, Loan::default());
+        if let Some(block) = self.large.take() {
+            return Load::Cached(*block);
+        }
+        if let Some(packed) = self.ahead.pop() {
+            return Load::Unpack(file, packed);
+        }
+        match self.likely_blocks(file, next, query) {
+            0 if self.blocks_passed < RANGE_CACHED_BLOCKS => Load::Block(file, next),
+            likely => self.read_ahead(file, next, likely, query),
+        }
     }
 
-    fn file(&self, query: &Query<'_>) -> Option<&'a Arc<Sst>> {
-        if query.direction == Direction::Forward { self.files.first() } else { self.files.last() }
+    /// Takes what its [`RunIter::load`] has brought.
+    pub fn deliver(&mut self, delivery: Delivery, query: &RangeQuery<'_>) {
+        match delivery {
+            Delivery::Block(block, loan) => {
+                (self.block, self.is_loaded, self.block_loan) = (Some(block), true, loan);
+            }
+            Delivery::Blocks(blocks, loan) => {
+                (self.ahead, self.ahead_loan) = (blocks, loan);
+                if query.direction == Direction::Forward {
+                    self.ahead.reverse();
+                }
+            }
+            Delivery::Nothing | Delivery::Room(_) => {}
+        }
     }
 
-    fn leave_file(&mut self, query: &Query<'_>) {
-        match query.direction {
-            Direction::Forward => self.files.split_off_first(),
-            Direction::Reverse => self.files.split_off_last(),
-        };
-        self.index_filter = None;
-        self.ahead.clear();
+    #[inline]
+    fn block(&self) -> &HeldBlock {
+        self.block.as_ref().expect("an iterator at a row has a block")
     }
 
     /// Takes the next block in hand and returns its rows in the range, which may be none.
-    fn next_block(&mut self, query: &Query<'_>) -> Result<Range<usize>, IterState> {
+    fn next_block(&mut self, query: &RangeQuery<'_>) -> Result<Range<usize>, IterState> {
         let (file, handle) = self.find_next(query)?;
-        let block = self.loaded.take().or_else(|| self.small_block(file, handle));
-        let block = block.ok_or(IterState::Stalled)?;
+        if !std::mem::take(&mut self.is_loaded) {
+            self.block = Some(self.small_block(file, handle).ok_or(IterState::Stalled)?);
+        }
+        let block = self.block();
         let rows = query.within(block.rows(), |key| block.rows_below(key));
         let goes_on = match query.direction {
             Direction::Forward => rows.end == block.rows(),
             Direction::Reverse => rows.start == 0,
         };
-        (self.block, self.next) = (Some(block), None);
-        self.blocks_passed = self.blocks_passed.saturating_add(1);
+        (self.next, self.blocks_passed) = (None, self.blocks_passed.saturating_add(1));
         if goes_on {
             self.unfinished = Some(handle.number);
         } else {
@@ -288,116 +210,67 @@ impl<'a> Files<'a> {
     }
 
     /// The block at `handle`, if it is in memory and needs no loan. One that was read ahead and
-    /// does not unpack is left for `load` to report.
-    fn small_block(&mut self, file: &Sst, handle: BlockHandle) -> Option<Block> {
-        let Some((_, packed)) = self.ahead.last() else {
-            self.large = file.block(handle.number);
-            return self.large.take_if(|block| block.size_bytes() <= SMALL_READ_BYTES);
+    /// does not unpack is left for its load to report.
+    fn small_block(&mut self, file: &TableFile, handle: BlockHandle) -> Option<HeldBlock> {
+        let Some(packed) = self.ahead.last() else {
+            let block = file.sst.block(handle.number)?;
+            if block.size_bytes() <= SMALL_READ_BYTES {
+                return Some(block.convert());
+            }
+            self.large = Some(block.into());
+            return None;
         };
-        let block = (packed.unpacked_bytes() <= SMALL_READ_BYTES).then(|| packed.unpack())?.ok()?;
+        let payload = packed.payload().ok();
+        let block =
+            unpack(payload.filter(|it| it.unpacked_bytes() as u64 <= SMALL_READ_BYTES)?).ok()?;
         self.ahead.pop();
         Some(block)
     }
 
-    fn find_next(&mut self, query: &Query<'_>) -> Result<(&'a Arc<Sst>, BlockHandle), IterState> {
+    fn find_next(
+        &mut self,
+        query: &RangeQuery<'_>,
+    ) -> Result<(&'a TableFile, BlockHandle), IterState> {
         loop {
-            let file = self.file(query).ok_or(IterState::Done)?;
+            let file = query.first(self.files).ok_or(IterState::Done)?;
             if self.next.is_none() {
                 self.next = match self.unfinished.take() {
-                    Some(number) => self.block_after(number, query),
-                    None => self.first_block(file, query)?,
+                    Some(number) => block_after(file, number, query),
+                    None => first_block(file, query)?,
                 };
             }
-            match self.next {
-                Some(handle) => return Ok((file, handle)),
-                None => self.leave_file(query),
+            if let Some(handle) = self.next {
+                return Ok((file, handle));
             }
+            match query.direction {
+                Direction::Forward => self.files.split_off_first(),
+                Direction::Reverse => self.files.split_off_last(),
+            };
+            self.ahead.clear();
         }
-    }
-
-    fn first_block(
-        &mut self,
-        file: &Sst,
-        query: &Query<'_>,
-    ) -> Result<Option<BlockHandle>, IterState> {
-        if query.rules_out(&file.meta) {
-            return Ok(None);
-        }
-        let loaded = file.index_filter();
-        let index_filter =
-            loaded.as_ref().or(self.index_filter.as_ref()).ok_or(IterState::Stalled)?;
-        let may_have_rows = match query.prefix_in(&file.meta) {
-            Some(hash) => index_filter.may_hold_prefix(hash),
-            None => index_filter.overlaps(query.range),
-        };
-        if !may_have_rows {
-            return Ok(None);
-        }
-        let handle = match query.direction {
-            Direction::Forward => index_filter.index.block_of(&query.range.start),
-            Direction::Reverse => index_filter.index.block_below(query.range.end.as_deref()),
-        };
-        self.index_filter = Some(index_filter.clone());
-        Ok(Some(handle))
-    }
-
-    fn index_filter(&self) -> &LoadedIndex {
-        self.index_filter.as_ref().expect("the file at hand has been searched")
-    }
-
-    /// The number of the last block that the query can need of the current file.
-    fn final_block(&self, query: &Query<'_>) -> u32 {
-        let index = &self.index_filter().index;
-        match query.direction {
-            Direction::Forward => index.block_below(query.range.end.as_deref()).number,
-            Direction::Reverse => index.block_of(&query.range.start).number,
-        }
-    }
-
-    fn block_after(&self, number: u32, query: &Query<'_>) -> Option<BlockHandle> {
-        let last = self.final_block(query);
-        let next = match query.direction {
-            Direction::Forward => (number < last).then(|| number + 1),
-            Direction::Reverse => (number > last).then(|| number - 1),
-        };
-        next.map(|number| self.index_filter().index.handle(number))
     }
 
     /// How many blocks after `next` a long page should ask storage for. Each GET is a long wait,
     /// and a page that began with single blocks would take several for each run.
-    fn likely_blocks(&self, file: &Sst, next: BlockHandle, query: &Query<'_>) -> u32 {
-        if self.likely_bytes == 0 || file.is_on_disk() {
+    fn likely_blocks(&self, file: &TableFile, next: BlockHandle, query: &RangeQuery<'_>) -> u32 {
+        if self.likely_bytes == 0 || file.sst.is_likely_on_disk() {
             return 0;
         }
-        let left = next.number.abs_diff(self.final_block(query));
-        let block_bytes = (file.meta.blocks_bytes / self.index_filter().index.blocks()).max(1);
+        let left = next.number.abs_diff(final_block(file, query));
+        let block_bytes = (file.sst.meta.blocks_bytes / index(file).blocks()).max(1);
         if left < RANGE_CACHED_BLOCKS { 0 } else { left.min(self.likely_bytes / block_bytes + 1) }
     }
 
-    /// The block at `next`, which is read together with the following ones unless it has been.
-    async fn load_ahead(
+    /// The block at `next`, with the `likely` ones after it, or else with some more than it has passed.
+    fn read_ahead(
         &mut self,
-        file: &Arc<Sst>,
+        file: &'a TableFile,
         next: BlockHandle,
-        query: &Query<'_>,
-    ) -> Result<(Block, Loan), Error> {
-        if self.ahead.is_empty() {
-            self.read_ahead(file, next, query).await?;
-        }
-        let (_, packed) = self.ahead.pop().expect("the next block was read");
-        let loan = query.allowance.borrow(packed.unpacked_bytes()).await?;
-        Ok((packed.unpack().map_err(|problem| file.corrupt(problem))?, loan))
-    }
-
-    async fn read_ahead(
-        &mut self,
-        file: &Arc<Sst>,
-        next: BlockHandle,
-        query: &Query<'_>,
-    ) -> Result<(), Error> {
-        let left = next.number.abs_diff(self.final_block(query));
+        likely: u32,
+        query: &RangeQuery<'_>,
+    ) -> Load<'a> {
+        let left = next.number.abs_diff(final_block(file, query));
         let more = left.min(self.blocks_passed.saturating_mul(READ_AHEAD_RATIO));
-        let likely = self.likely_blocks(file, next, query);
         let more = if likely > 0 { likely } else { more };
         let forward = query.direction == Direction::Forward;
         let first = if forward { next.number } else { next.number.saturating_sub(more) };
@@ -405,16 +278,47 @@ impl<'a> Files<'a> {
             let span_bytes = handle.end.max(next.end) - handle.start.min(next.start);
             *handle == next || span_bytes <= MAX_READ_AHEAD_BYTES
         };
-        let handles = self.index_filter().index.handles(first).take(more as usize + 1);
+        let handles = index(file).handles(first).take(more as usize + 1);
         let handles: Vec<_> = handles.filter(is_near).collect();
         let read_bytes = handles[handles.len() - 1].end - handles[0].start;
         self.ahead_loan = Loan::default();
-        self.ahead_loan = query.allowance.borrow(read_bytes.into()).await?;
-        self.ahead = file.read_blocks(&handles, Priority::Read).await?;
         self.likely_bytes = self.likely_bytes.saturating_sub(read_bytes);
-        if forward {
-            self.ahead.reverse();
-        }
-        Ok(())
+        Load::Blocks(file, handles)
     }
+}
+
+fn index(file: &TableFile) -> &Index {
+    &file.loaded().expect("the file at hand has been searched").index_filter.index
+}
+
+fn first_block(file: &TableFile, query: &RangeQuery<'_>) -> Result<Option<BlockHandle>, IterState> {
+    if query.rules_out(file) {
+        return Ok(None);
+    }
+    let loaded = file.loaded().ok_or(IterState::Stalled)?;
+    let may_have_rows = match query.prefix_hash(file) {
+        Some(hash) => loaded.prefixes.may_hold(hash),
+        None => loaded.index_filter.overlaps(query.keys),
+    };
+    Ok(may_have_rows.then(|| match query.direction {
+        Direction::Forward => index(file).block_of(query.keys.start),
+        Direction::Reverse => index(file).block_below(query.keys.end),
+    }))
+}
+
+/// The number of the last block that the query can need of `file`.
+fn final_block(file: &TableFile, query: &RangeQuery<'_>) -> u32 {
+    match query.direction {
+        Direction::Forward => index(file).block_below(query.keys.end).number,
+        Direction::Reverse => index(file).block_of(query.keys.start).number,
+    }
+}
+
+fn block_after(file: &TableFile, number: u32, query: &RangeQuery<'_>) -> Option<BlockHandle> {
+    let last = final_block(file, query);
+    let next = match query.direction {
+        Direction::Forward => (number < last).then(|| number + 1),
+        Direction::Reverse => (number > last).then(|| number - 1),
+    };
+    next.map(|number| index(file).handle(number))
 }

@@ -1,19 +1,21 @@
-//! A tree at one manifest, and what its gets and its ranges have in common.
+//! A tree at one manifest.
 
-use std::pin::Pin;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::FutureExt;
+use bytes::Bytes;
 use futures::future::join_all;
 use tidemark_env::Pool;
-use tidemark_protocol::{Generation, Timestamp};
+use tidemark_protocol::{
+    Direction, Generation, KeyRange, Page, QueryRef, RangeRef, Records, ResultRef, Timestamp,
+};
 
+use super::multi_read::{ReadLimits, ReadOutput, multi_read};
 use super::verify_cache::cache_agrees;
 use crate::constants::FILES_VERIFIED_AT_ONCE;
 use crate::error::Error;
-use crate::format::PartitionMeta;
-use crate::resources::Counter;
+use crate::format::{PartitionMeta, Row};
+use crate::resources::ReadMemory;
 use crate::row_cache::SuperVersion;
 use crate::sst::Sst;
 use crate::version::{UnflushedBatch, Version};
@@ -101,6 +103,35 @@ impl View {
         Self { unflushed: Some(unflushed), now, ..self.clone() }
     }
 
+    /// One row, unless it is absent, deleted or expired.
+    pub async fn get(&self, key: &Bytes) -> Result<Option<Row>, Error> {
+        let page = self.read_one(QueryRef::Get(0, key), usize::MAX).await?;
+        Ok(Row::all_of(&page).pop().map(|row| Row { key: key.clone(), ..row }))
+    }
+
+    /// The first live rows of `range`. It stops at `max_rows`, or once it has `max_bytes`.
+    pub async fn page(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        max_rows: usize,
+        max_bytes: usize,
+    ) -> Result<Page, Error> {
+        let range = RangeRef { keys: range.into(), direction, limit: max_rows };
+        self.read_one(QueryRef::Range(0, range), max_bytes).await
+    }
+
+    async fn read_one(&self, query: QueryRef<'_>, page_bytes: usize) -> Result<Page, Error> {
+        let (memory, mut output) =
+            (&ReadMemory::new(&self.version.io.resources.reads), ReadOutput::new(usize::MAX));
+        let limits = ReadLimits { page_rows: usize::MAX, page_bytes, memory, skip_cold: false };
+        multi_read([self].into_iter(), [query].into_iter(), limits, &mut output).await?;
+        let results = Bytes::from(output.finish());
+        let result = ResultRef::take(&mut &results[..]).expect("the first query has a result");
+        let rows = Records::parse(results.slice_ref(result.rows)).expect("a page is well-formed");
+        Ok(Page { rows, more: result.more })
+    }
+
     /// Reads every file from object storage, bypassing the caches, and checks all of it. A corrupt hot
     /// set is no error, since nothing depends on it: it is not counted, and the primary drops it.
     pub async fn verify(&self) -> Result<SoundFiles, Error> {
@@ -148,29 +179,6 @@ impl View {
     /// Whether it is exactly what its manifest has, with nothing unflushed on top.
     pub(super) fn is_durable(&self) -> bool {
         self.batches().is_empty() && self.now == self.meta().stream_time
-    }
-
-    /// What `look` finds in the row cache, or else the result of `read`.
-    pub(super) async fn cached_or<T>(
-        &self,
-        look: impl Fn() -> Option<T>,
-        read: Pin<&mut impl Future<Output = Result<T, Error>>>,
-    ) -> Result<T, Error> {
-        let SuperVersion { version: Version { io, .. }, rows } = &*self.version;
-        let look = || if rows.is_empty() { None } else { look() };
-        if let Some(found) = look() {
-            io.stats.count(Counter::RowHits, 1);
-            return Ok(found);
-        }
-        io.stats.count(Counter::RowMisses, 1);
-        if !rows.warm_up.is_filling() {
-            return read.await;
-        }
-        tokio::select! {
-            biased;
-            read = read => read,
-            Some(found) = rows.warm_up.filled().map(|()| look()) => Ok(found),
-        }
     }
 
     /// A bad SST is corruption only if the newest manifest still names it.

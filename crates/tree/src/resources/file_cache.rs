@@ -1,7 +1,37 @@
+use std::any::Any;
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use tidemark_env::prefetch;
+
+/// One read of a [batch](FileCache::read_batch).
+pub struct FileRead<'a> {
+    /// The file.
+    pub path: &'a str,
+    /// The same for every read of that file.
+    pub hint: &'a FileHint,
+    /// Which of its bytes to read.
+    pub range: Range<u64>,
+    /// Of any length. It grows as need be.
+    pub buffer: Vec<u8>,
+    /// Where in the buffer those bytes are, if they were read. The caller checks them.
+    pub found: Option<Range<usize>>,
+}
+
+/// A place beside a file's handle, in which a [`FileCache`] keeps what spares it a lookup by path.
+#[derive(Default)]
+pub struct FileHint(pub Mutex<Option<Arc<dyn Any + Send + Sync>>>);
+
+impl FileHint {
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        self.0.lock().as_deref().inspect(|hint| prefetch(*hint));
+    }
+}
 
 /// The disk cache: whole files on a local disk. It may lose or corrupt anything, and never makes a
 /// caller wait for space.
@@ -9,6 +39,14 @@ use bytes::Bytes;
 pub trait FileCache: Send + Sync + 'static {
     /// Part of a file, if it is cached. The caller checks the bytes.
     async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes>;
+    /// As [`FileCache::read`], for small parts of many files at once. Gives `reads` back in order.
+    fn read_batch<'a>(&'a self, reads: Vec<FileRead<'a>>) -> BoxFuture<'a, Vec<FileRead<'a>>> {
+        Box::pin(join_all(reads.into_iter().map(async |read| {
+            let bytes = self.read(read.path, read.range.clone()).await;
+            let found = bytes.as_ref().map(|bytes| 0..bytes.len());
+            FileRead { buffer: bytes.map_or(read.buffer, Vec::from), found, ..read }
+        })))
+    }
     /// Offers a file, evicting colder ones if need be. Returns once it is readable or declined.
     async fn insert(&self, path: &str, bytes: Bytes);
     /// Whether the file is cached.

@@ -6,9 +6,9 @@
 //! reply has a result. It cannot deadlock with others that wait while they hold loans, since one
 //! request at a time may overdraw the pool.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use tidemark_limits::{BytePermit, ByteSemaphore};
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
@@ -29,10 +29,10 @@ pub struct ReadPool {
 }
 
 /// What one request holds. Drop it once the reply is made.
-pub struct ReadMemory {
-    account: Arc<Account>,
-    /// The loans for its results.
-    kept: parking_lot::Mutex<Vec<Loan>>,
+pub struct ReadMemory<'a> {
+    pool: &'a Arc<ReadPool>,
+    /// Most requests never borrow.
+    account: OnceLock<Arc<Account>>,
 }
 
 struct Account {
@@ -44,7 +44,7 @@ struct Account {
 /// One lookup's access to its request's memory.
 #[derive(Clone, Copy)]
 pub struct Allowance<'a> {
-    request: &'a ReadMemory,
+    request: &'a ReadMemory<'a>,
     is_first: bool,
 }
 
@@ -73,14 +73,20 @@ impl ReadPool {
     }
 }
 
-impl ReadMemory {
-    pub(crate) fn new(pool: &Arc<ReadPool>) -> Self {
-        let (lent_bytes, overdraft, kept) = Default::default();
-        Self { account: Arc::new(Account { pool: pool.clone(), lent_bytes, overdraft }), kept }
+impl<'a> ReadMemory<'a> {
+    pub(crate) fn new(pool: &'a Arc<ReadPool>) -> Self {
+        Self { pool, account: OnceLock::new() }
+    }
+
+    fn account(&self) -> &Arc<Account> {
+        self.account.get_or_init(|| {
+            let (lent_bytes, overdraft) = Default::default();
+            Arc::new(Account { pool: self.pool.clone(), lent_bytes, overdraft })
+        })
     }
 
     /// For one of the request's lookups. All but the first may fail with [`Error::NoRoom`].
-    pub fn allowance(&self, is_first: bool) -> Allowance<'_> {
+    pub(crate) fn allowance(&self, is_first: bool) -> Allowance<'_> {
         Allowance { request: self, is_first }
     }
 }
@@ -97,7 +103,7 @@ impl Allowance<'_> {
     }
 
     async fn lend(self, bytes: u64) -> Result<Loan, Error> {
-        let (account, pool) = (&self.request.account, &self.request.account.pool);
+        let (account, pool) = (self.request.account(), self.request.pool);
 
         let _permit = if self.is_first {
             tokio::select! {
@@ -115,16 +121,13 @@ impl Allowance<'_> {
         let _charge = pool.memory.charge(Purpose::Buffers, bytes);
         Ok(Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _permit, _charge }))))
     }
-
-    /// Keeps the loan of a result until the request ends.
-    pub(crate) fn keep(self, loan: Loan) {
-        if loan.0.is_some() {
-            self.request.kept.lock().push(loan);
-        }
-    }
 }
 
 impl Loan {
+    pub fn is_counted(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// The size of buffer that it covers.
     pub fn bytes(&self) -> u64 {
         self.0.as_ref().map_or(SMALL_READ_BYTES, |lent| lent.bytes)

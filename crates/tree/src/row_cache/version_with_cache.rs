@@ -6,6 +6,7 @@ use tidemark_protocol::{Direction, KeyRange, Page};
 use super::cache::RowCache;
 use super::entry::{CacheEntry, CacheKey};
 use crate::format::{Entry, abbreviated_key};
+use crate::sst::TableSlot;
 use crate::version::Version;
 
 /// A version that a replica has switched to, with the row cache that goes with it.
@@ -15,6 +16,13 @@ use crate::version::Version;
 pub struct SuperVersion {
     pub version: Version,
     pub rows: Arc<RowCache>,
+    pub table: Arc<TableSlot>,
+}
+
+impl SuperVersion {
+    pub fn new(version: Version, rows: Arc<RowCache>) -> Self {
+        Self { version, rows, table: Arc::default() }
+    }
 }
 
 /// None of these waits.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use tidemark_env::yield_now;
+use tidemark_env::{prefetch, yield_now};
 
 use super::Sst;
 use crate::constants::{
@@ -16,6 +16,9 @@ use crate::constants::{
 use crate::error::Error;
 use crate::format::{Block, BlockHandle, IndexFilter, PackedBlock};
 use crate::resources::{Allowance, Counter, Loan, Priority, Purpose};
+
+/// Two cache lines have the bits of 1,024 blocks.
+const MAX_PREFETCHED_WORDS: usize = 16;
 
 impl Sst {
     /// A block, if it is in memory.
@@ -30,6 +33,24 @@ impl Sst {
             .stats
             .count(if block.is_some() { Counter::CacheHits } else { Counter::CacheMisses }, 1);
         block
+    }
+
+    /// Prefetches what [`Sst::block`] and a read of the disk cache will need.
+    #[inline]
+    pub fn prefetch_block_state(&self) {
+        self.cached.get().inspect(|bits| prefetch(&bits[..bits.len().min(MAX_PREFETCHED_WORDS)]));
+        self.disk_hint.prefetch();
+    }
+
+    /// Counts a block that a read has had from the disk cache, and says whether it should enter the
+    /// block cache.
+    pub fn admits_block_from_disk(&self) -> bool {
+        let reads = self.disk_reads.fetch_add(1, Relaxed);
+        let admits = reads.is_multiple_of(DISK_READS_PER_CACHED_BLOCK);
+        if admits {
+            self.io.stats.demand.note_reads(DISK_READS_PER_CACHED_BLOCK);
+        }
+        admits
     }
 
     /// Whether a block is in the block cache. Asking does not count as a use.
@@ -47,6 +68,7 @@ impl Sst {
     pub async fn load_block(
         self: &Arc<Self>,
         handle: BlockHandle,
+        tries_disk: bool,
         allowance: Allowance<'_>,
     ) -> Result<(Block, Loan), Error> {
         // Enough for it packed and unpacked, unless it compresses.
@@ -54,15 +76,9 @@ impl Sst {
         let loan = allowance.borrow(2 * packed_bytes).await?;
         let parse =
             |checksummed| PackedBlock::check(checksummed, self.meta.id().seed(handle.start));
-        let (packed, caches) = match self.read_disk(handle.range(), parse).await {
-            Some(packed) => {
-                let reads = self.disk_reads.fetch_add(1, Relaxed);
-                let caches = reads.is_multiple_of(DISK_READS_PER_CACHED_BLOCK);
-                if caches {
-                    self.io.stats.demand.note_reads(DISK_READS_PER_CACHED_BLOCK);
-                }
-                (packed, caches)
-            }
+        let from_disk = if tries_disk { self.read_disk(handle.range(), parse).await } else { None };
+        let (packed, caches) = match from_disk {
+            Some(packed) => (packed, self.admits_block_from_disk()),
             None => {
                 let packed = self.miss(handle, loan.clone()).await?;
                 let is_cached = packed.unpacked_bytes() <= SMALL_READ_BYTES;

@@ -39,6 +39,9 @@ fn eviction_pass(memory: &MemoryBudget, ssts: &OpenSsts) {
     for file in ssts.all().into_iter().filter(|file| file.has_index_filter()) {
         let (is_needed, idle) = (file.is_needed(), &file.index_slot.idle_passes);
         let idle = idle.swap(idle.load(Relaxed).saturating_add(1), Relaxed);
+        if idle == 0 {
+            file.io.drop_tables();
+        }
         match (file.has_filters(), is_needed) {
             (true, true) => needed.push((idle, file)),
             (true, false) => spare.push((idle, file)),

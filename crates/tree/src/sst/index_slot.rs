@@ -32,8 +32,6 @@ impl Deref for LoadedIndex {
     }
 }
 
-/// The first two fields share a cache line.
-#[repr(C, align(16))]
 pub(super) struct IndexSlot {
     loaded: ArcSwapOption<LoadedIndex>,
     /// Zero from a use until the next eviction pass.
@@ -211,7 +209,9 @@ impl Sst {
         let words = index_filter.index.blocks().div_ceil(u64::BITS);
         self.cached.get_or_init(|| (0..words).map(|_| Default::default()).collect());
         let loaded = Arc::new(LoadedIndex { index_filter, has_filters, _charge: charge });
-        self.index_slot.loaded.store(Some(loaded.clone()));
+        if self.index_slot.loaded.swap(Some(loaded.clone())).is_some() {
+            self.io.drop_tables();
+        }
         self.index_slot.coming.notify_waiters();
         loaded
     }
@@ -222,6 +222,7 @@ impl Sst {
         self.note_shortage();
         if !loaded.has_filters {
             self.index_slot.loaded.store(None);
+            self.io.drop_tables();
             return loaded.size_bytes();
         }
         loaded.size_bytes() - self.cache(loaded.without_filters(), false).size_bytes()

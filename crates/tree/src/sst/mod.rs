@@ -1,6 +1,6 @@
 //! An SST as a node sees it: read from memory, then the disk cache, then object storage.
 //!
-//! A read needs the `index_slot`, and then one of the `blocks`. Those that miss the disk cache wait
+//! A read finds it in a `table`, needs the `index_slot`, and then one of the `blocks`. Those that miss the disk cache wait
 //! in the `read_coalescer` to share one `hedged_get`.
 
 mod blocks;
@@ -9,6 +9,7 @@ mod index_eviction;
 mod index_slot;
 mod partition_io;
 mod read_coalescer;
+mod table;
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -17,6 +18,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_env::prefetch;
 use tidemark_limits::{BytePermit, SingleFlight};
 
 use self::hedged_get::get_range;
@@ -25,29 +27,35 @@ use self::index_slot::IndexSlot;
 pub(crate) use self::index_slot::LoadedIndex;
 pub(crate) use self::partition_io::{OpenSsts, PartitionIo};
 use self::read_coalescer::ReadCoalescer;
+pub(crate) use self::table::{LedKey, LedRange, Loaded, SstTable, TableFile, TableRun, TableSlot};
 use crate::constants::{DOWNLOAD_BYTES_PER_MISS, DOWNLOAD_MIN_MISSES};
 use crate::error::{Error, Problem};
 use crate::format::{IndexFilter, SstMeta, verify_file};
-use crate::resources::{Counter, GaugeGuard, Priority, Purpose};
+use crate::resources::{Counter, FileHint, FileRead, GaugeGuard, Priority, Purpose};
 
 /// A file takes a whole number of these on a disk.
 const PAGE_BYTES: u64 = 4 << 10;
 
 /// A handle to one SST, or to a part of a hot set. Dropping the last one removes its blocks from
 /// the block cache, and the file from the disk cache or from storage if it is so marked.
+#[repr(C, align(64))]
 pub struct Sst {
-    pub meta: SstMeta,
-    pub path: String,
+    // A block's read touches only the fields up to `meta`.
     pub io: Arc<PartitionIo>,
+    /// A bit for each block that has been in the block cache.
+    cached: OnceLock<Box<[AtomicU64]>>,
     /// Names it in the block cache.
     serial: u64,
+    disk_reads: AtomicU64,
+    /// The disk cache had it, when a read last looked.
+    was_on_disk: AtomicBool,
+    disk_hint: FileHint,
+    pub path: String,
+    pub meta: SstMeta,
     /// Counts it toward what the disk cache would have to hold.
     _footprint: [GaugeGuard; 2],
     index_slot: IndexSlot,
-    /// A bit for each block that has been in the block cache.
-    cached: OnceLock<Box<[AtomicU64]>>,
     misses: AtomicU64,
-    disk_reads: AtomicU64,
     /// A download found it corrupt or missing, so warming passes it over.
     pub is_corrupt: AtomicBool,
     /// No replica on this node is going to read it again.
@@ -81,6 +89,8 @@ impl Sst {
             cached: OnceLock::new(),
             misses: AtomicU64::default(),
             disk_reads: AtomicU64::default(),
+            was_on_disk: AtomicBool::default(),
+            disk_hint: FileHint::default(),
             is_corrupt: AtomicBool::default(),
             is_evictable: AtomicBool::default(),
             is_obsolete: AtomicBool::default(),
@@ -116,6 +126,45 @@ impl Sst {
 
     pub fn is_on_disk(&self) -> bool {
         self.io.resources.disk.as_ref().is_some_and(|disk| disk.contains(&self.path))
+    }
+
+    /// As [`Sst::is_on_disk`], but it asks the disk cache only until the answer is yes, and again once
+    /// a read has not found it there.
+    #[inline]
+    pub fn is_likely_on_disk(&self) -> bool {
+        if !self.was_on_disk.load(Relaxed) && self.is_on_disk() {
+            self.was_on_disk.store(true, Relaxed);
+        }
+        self.was_on_disk.load(Relaxed)
+    }
+
+    pub fn note_not_on_disk(&self) {
+        self.was_on_disk.store(false, Relaxed);
+    }
+
+    /// For [`FileCache::read_batch`](crate::FileCache::read_batch).
+    pub fn file_read(&self, range: Range<u64>, buffer: Vec<u8>) -> FileRead<'_> {
+        FileRead { path: &self.path, hint: &self.disk_hint, range, buffer, found: None }
+    }
+
+    /// Counts a read of the disk cache, and drops the file from there if its bytes were bad.
+    pub fn note_disk_read<T>(&self, parsed: Result<T, Problem>) -> Option<T> {
+        if let (Err(problem), Some(disk)) = (&parsed, &self.io.resources.disk) {
+            tracing::warn!(file = self.path, problem, "dropping a file from the disk cache");
+            disk.remove(&self.path);
+            self.note_not_on_disk();
+        }
+        let outcome = if parsed.is_ok() { Counter::DiskHits } else { Counter::CorruptDiskReads };
+        self.io.stats.count(outcome, 1);
+        parsed.ok()
+    }
+
+    /// Prefetches the fields that a block's read touches.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(&self.io);
+        prefetch(&self.path);
+        prefetch(&self.meta.nonce);
     }
 
     /// Whether it belongs in the disk cache, fits there, and is not there yet.
@@ -219,14 +268,11 @@ impl Sst {
         parse: impl Fn(Bytes) -> Result<T, Problem>,
     ) -> Option<T> {
         let disk = self.io.resources.disk.as_ref()?;
-        let bytes = disk.read(&self.path, range.clone()).await?;
-        let parsed = whole(bytes, &range).and_then(parse).inspect_err(|problem| {
-            tracing::warn!(file = self.path, problem, "dropping a file from the disk cache");
-            disk.remove(&self.path);
-        });
-        let outcome = if parsed.is_ok() { Counter::DiskHits } else { Counter::CorruptDiskReads };
-        self.io.stats.count(outcome, 1);
-        parsed.ok()
+        let Some(bytes) = disk.read(&self.path, range.clone()).await else {
+            self.note_not_on_disk();
+            return None;
+        };
+        self.note_disk_read(whole(bytes, &range).and_then(parse))
     }
 
     /// The caller has a GET permit.

@@ -1,11 +1,12 @@
 //! What all SSTs of one replica share: the node's resources, their paths, and their statistics.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_env::Backoff;
 
-use super::Sst;
+use super::{Sst, TableSlot};
 use crate::constants::{ROW_CACHE_HEAD_START, STORAGE_BACKOFF};
 use crate::error::Error;
 use crate::format::{Paths, SstId};
@@ -21,13 +22,15 @@ pub struct PartitionIo {
     pub paths: Paths,
     pub stats: PartitionStats,
     pub(super) open_ssts: Arc<OpenSsts>,
+    /// Those of its versions that have a table.
+    pub(super) table_slots: Mutex<Vec<Weak<TableSlot>>>,
 }
 
 impl PartitionIo {
     pub fn new(resources: Arc<Resources>, open_ssts: Arc<OpenSsts>, paths: Paths) -> Arc<Self> {
         let stats =
             PartitionStats::new(resources.counters.of(&paths.partition.task.job), paths.hash);
-        Arc::new(Self { resources, paths, stats, open_ssts })
+        Arc::new(Self { resources, paths, stats, open_ssts, table_slots: Mutex::default() })
     }
 
     /// The handle to one of its files, if anything on this node has that open.

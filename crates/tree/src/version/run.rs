@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::{KeyRange, Timestamp};
+use tidemark_protocol::Timestamp;
 
 use crate::format::{FlushId, abbreviated_key};
 use crate::sst::Sst;
@@ -41,12 +41,6 @@ impl Run {
         let below = self.files.partition_point(|file| *file.meta.last < *clipped);
         let reaching = self.files[below..].iter().take_while(|file| *file.meta.first <= *clipped);
         reaching.filter(|file| file.meta.may_hold(key))
-    }
-
-    /// The files that may contain keys of `range`.
-    pub fn files_in(&self, range: &KeyRange) -> &[Arc<Sst>] {
-        let files = &self.files[self.files.partition_point(|file| file.meta.is_below(range))..];
-        &files[..files.partition_point(|file| !file.meta.is_above(range))]
     }
 }
 

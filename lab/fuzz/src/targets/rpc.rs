@@ -140,6 +140,7 @@ impl NodeUnderTest {
             39 => Body::Report(wire::Report { job: "job".into(), partitions: true, history: true }),
             40 => Body::List(wire::List { job: "job".into() }),
             41 => Body::Peek(wire::Peek { partition }),
+            42..52 => packed(read(self.store_read(random, &state)), random.bool()),
             _ => read(self.store_read(random, &state)),
         };
         Request { id: 1, cluster: 0, body: Some(body) }
@@ -199,8 +200,18 @@ fn read(store: wire::StoreRead) -> Body {
         task: 1,
         stores: vec![store],
         wait_ms: 1,
-        packed: false,
+        ..Default::default()
     })
+}
+
+/// The same read, with packed queries.
+fn packed(read: Body, skip_cold: bool) -> Body {
+    let (Body::Read(mut read), mut queries) = (read, Vec::new()) else { unreachable!() };
+    read.listed().for_each(|query| query.pack(&mut queries));
+    for store in &mut read.stores {
+        (store.keys, store.ranges, store.pin, store.view) = Default::default();
+    }
+    Body::Read(wire::Read { queries: queries.into(), skip_cold, ..read })
 }
 
 fn read_bystander() -> Body {

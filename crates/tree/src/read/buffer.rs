@@ -1,0 +1,77 @@
+//! Buffers for blocks and pages. Each thread reuses its own, last in first out, so they are in the
+//! processor's cache and need not be zeroed.
+
+use std::cell::RefCell;
+use std::ops::{Deref, Range};
+
+use bytes::Bytes;
+
+use crate::constants::{MAX_SPARE_BUFFER_BYTES, SPARE_BUFFERS};
+use crate::error::Problem;
+use crate::format::{Block, Payload};
+
+thread_local! {
+    static SPARE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// It goes back to its thread's spare ones when it is dropped.
+#[derive(Default)]
+pub struct Buffer(pub Vec<u8>);
+
+impl Buffer {
+    /// With whatever its last user left in it.
+    pub fn take() -> Self {
+        Self(SPARE.with_borrow_mut(Vec::pop).unwrap_or_default())
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if (1..=MAX_SPARE_BUFFER_BYTES).contains(&self.0.capacity()) {
+            _ = SPARE.try_with(|spare| {
+                let mut spare = spare.borrow_mut();
+                if spare.len() < SPARE_BUFFERS {
+                    spare.push(std::mem::take(&mut self.0));
+                }
+            });
+        }
+    }
+}
+
+/// The bytes of a block that a lookup holds.
+pub enum BlockBytes {
+    /// Perhaps with the block cache.
+    Shared(Bytes),
+    Own(Buffer, Range<usize>),
+}
+
+pub type HeldBlock = Block<BlockBytes>;
+
+impl Deref for BlockBytes {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Shared(bytes) => bytes,
+            Self::Own(buffer, used) => &buffer.0[used.clone()],
+        }
+    }
+}
+
+impl From<Bytes> for BlockBytes {
+    fn from(bytes: Bytes) -> Self {
+        Self::Shared(bytes)
+    }
+}
+
+/// Unpacks a small block into a spare buffer.
+pub fn unpack(payload: Payload<'_>) -> Result<HeldBlock, Problem> {
+    let (mut buffer, size_bytes) = (Buffer::take(), payload.unpacked_bytes());
+    if buffer.0.len() < size_bytes {
+        buffer.0.reserve_exact(size_bytes - buffer.0.len());
+        buffer.0.resize(size_bytes, 0);
+    }
+    payload.unpack_into(&mut buffer.0[..size_bytes])?;
+    Block::parse(BlockBytes::Own(buffer, 0..size_bytes))
+}

@@ -1,0 +1,192 @@
+//! The state machine for one request's lookups. It takes queries and finished loads, and gives results
+//! and loads to start. No I/O, and it never waits.
+
+use std::ops::Range;
+
+use tidemark_protocol::QueryRef;
+
+use super::filter_probe::{Probe, Probes, probe_filters};
+use super::get::{Get, RowSink};
+use super::load::{Delivery, Load, Waiter};
+use super::merge_iter::{MergeIter, Stop};
+use super::multi_read::ReadOutput;
+use super::run_iter::RunIter;
+use super::source::Source;
+use crate::constants::{ROWS_PER_YIELD, STAGED_LOOKUPS};
+
+pub struct Engine<'a> {
+    sources: &'a [Source<'a>],
+    page_bytes: usize,
+    /// Those that the filters did not answer.
+    lookups: Vec<Lookup<'a>>,
+    /// Those of all ranges.
+    iters: Vec<RunIter<'a>>,
+    /// The lookups that can go on.
+    ready: Vec<u32>,
+    /// What parked lookups have asked for, and nobody has started yet.
+    pub loads: Vec<(Waiter, Load<'a>)>,
+    unfinished: usize,
+}
+
+pub struct Lookup<'a> {
+    pub query: QueryRef<'a>,
+    /// The query's number in its request.
+    pub number: usize,
+    /// It has needed object storage.
+    pub has_missed: bool,
+    awaited_loads: u32,
+    state: State<'a>,
+}
+
+enum State<'a> {
+    Get(Get<'a>),
+    /// With its part of the iterators, and whether it has looked in the row cache.
+    Range(MergeIter<'a>, Range<usize>, bool),
+    Finished,
+}
+
+impl<'a> Engine<'a> {
+    /// A range stops once it has `page_bytes`.
+    pub fn new(sources: &'a [Source<'a>], page_bytes: usize) -> Self {
+        let (lookups, iters, ready, loads) = Default::default();
+        Self { sources, page_bytes, lookups, iters, ready, loads, unfinished: 0 }
+    }
+
+    /// Takes the next of `queries` through the filters, as many as one stage has room for. Says
+    /// whether there may be more.
+    pub fn admit(
+        &mut self,
+        queries: &mut impl Iterator<Item = QueryRef<'a>>,
+        output: &mut ReadOutput,
+    ) -> bool {
+        let mut probes = Probes::new();
+        probe_filters(self.sources, queries.take(STAGED_LOOKUPS), &mut probes);
+        for &Probe { query, hash, runs } in &probes {
+            let (source, number) = (&self.sources[query.store()], output.next_query());
+            let is_empty = runs.is_empty() && source.unflushed.is_empty();
+            let state = match query {
+                QueryRef::Get(_, key) => {
+                    source.version.rows.note_get();
+                    (!is_empty).then(|| State::Get(Get::new(source, key, hash, runs)))
+                }
+                QueryRef::Range(_, range) => {
+                    source.version.rows.note_page();
+                    (!is_empty && !range.is_empty()).then(|| {
+                        self.iters.reserve(probes.len());
+                        let (first, limits) = (self.iters.len(), (runs, self.page_bytes));
+                        let merge = MergeIter::new(source, range, limits, &mut self.iters);
+                        State::Range(merge, first..self.iters.len(), false)
+                    })
+                }
+            };
+            let Some(state) = state else {
+                output.put_page(number, &[], false);
+                continue;
+            };
+            if self.lookups.is_empty() {
+                self.lookups.reserve(probes.len());
+                self.ready.reserve(probes.len());
+                self.loads.reserve(probes.len());
+            }
+            self.ready.push(self.lookups.len() as u32);
+            self.lookups.push(Lookup { query, number, has_missed: false, awaited_loads: 0, state });
+            self.unfinished += 1;
+        }
+        probes.len() == STAGED_LOOKUPS
+    }
+
+    /// Advances the lookups that are ready, in turn. If some are still ready afterwards, long ranges
+    /// have used up a slice, and other work should have a turn.
+    pub fn run(&mut self, output: &mut ReadOutput) {
+        let (mut ready, mut steps) = (std::mem::take(&mut self.ready), ROWS_PER_YIELD);
+        ready.retain(|&lookup| self.advance(lookup, &mut steps, output));
+        self.ready = ready;
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unfinished == 0
+    }
+
+    pub fn lookup(&mut self, waiter: Waiter) -> &mut Lookup<'a> {
+        &mut self.lookups[waiter.lookup as usize]
+    }
+
+    pub fn source(&self, waiter: Waiter) -> &'a Source<'a> {
+        &self.sources[self.lookups[waiter.lookup as usize].query.store()]
+    }
+
+    /// Takes a finished load. Its lookup is ready once it has all that it asked for.
+    pub fn deliver(&mut self, waiter: Waiter, delivery: Delivery) {
+        let lookup = &mut self.lookups[waiter.lookup as usize];
+        match (&mut lookup.state, delivery) {
+            (State::Finished, _) => return,
+            (State::Get(get), Delivery::Block(block, loan)) => get.loaded = Some((block, loan)),
+            (State::Get(get), _) => get.has_looked = false,
+            (State::Range(_, _, has_looked), Delivery::Nothing) => *has_looked = false,
+            (State::Range(merge, iters, _), delivery) => {
+                merge.deliver(&mut self.iters[iters.start + waiter.iter as usize], delivery);
+            }
+        }
+        lookup.awaited_loads -= 1;
+        if lookup.awaited_loads == 0 {
+            self.ready.push(waiter.lookup);
+        }
+    }
+
+    /// Ends a lookup, with or without a result.
+    pub fn finish(&mut self, lookup: u32) {
+        let state = &mut self.lookups[lookup as usize].state;
+        if let State::Range(_, iters, _) = state {
+            self.iters[iters.clone()].iter_mut().for_each(RunIter::close);
+        }
+        self.unfinished -= usize::from(!matches!(state, State::Finished));
+        *state = State::Finished;
+    }
+
+    /// Says whether the lookup is still ready.
+    fn advance(&mut self, index: u32, steps: &mut usize, output: &mut ReadOutput) -> bool {
+        let Lookup { query, number, has_missed, awaited_loads, state } =
+            &mut self.lookups[index as usize];
+        let mut park = |iter, load| {
+            *awaited_loads += 1;
+            self.loads.push((Waiter { lookup: index, iter }, load));
+        };
+        match (state, *query) {
+            _ if !output.has_room_for(*number) => {}
+            (State::Get(get), _) => {
+                let mut sink = RowSink { output, query: *number, has_missed: *has_missed };
+                if let Err(load) = get.advance(&mut sink) {
+                    park(0, load);
+                    return false;
+                }
+            }
+            (State::Range(merge, iters, has_looked), QueryRef::Range(store, range)) => {
+                let source = &self.sources[store];
+                if !std::mem::replace(has_looked, true)
+                    && let Some(page) = source.cached_page(range, self.page_bytes)
+                {
+                    output.put_page(*number, page.rows.bytes(), page.more);
+                } else {
+                    let more = match merge.advance(&mut self.iters[iters.clone()], steps, park) {
+                        Stop::Done { more } => more,
+                        Stop::Parked => return false,
+                        Stop::Yielded => return true,
+                    };
+                    if source.caches_result(*has_missed) && source.view.is_durable() {
+                        let (keys, page) = (range.keys.into(), merge.to_page(more));
+                        source.version.offer_page(&keys, range.direction, range.limit, &page);
+                    }
+                    output.put_page(*number, &merge.page.0, more);
+                    output.keep(std::mem::take(&mut merge.loan));
+                }
+            }
+            _ => {}
+        }
+        self.finish(index);
+        false
+    }
+}

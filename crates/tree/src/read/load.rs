@@ -1,0 +1,37 @@
+//! What a parked lookup waits for, and what it is then given.
+
+use super::buffer::HeldBlock;
+use crate::format::{Block, BlockHandle, PackedBlock};
+use crate::resources::Loan;
+use crate::sst::TableFile;
+
+pub enum Load<'a> {
+    /// The index and filters of the first. Those of the others are likely to be needed next.
+    Indexes(Vec<&'a TableFile>),
+    /// One block, from the disk cache or from object storage.
+    Block(&'a TableFile, BlockHandle),
+    /// Adjacent blocks, for a scan.
+    Blocks(&'a TableFile, Vec<BlockHandle>),
+    /// A loan for a large block that is in the block cache, which may evict it while it is in use.
+    Cached(Block),
+    /// A large block that was read ahead.
+    Unpack(&'a TableFile, PackedBlock),
+    /// A loan for a page of this size.
+    Room(u64),
+}
+
+pub enum Delivery {
+    /// What the lookup needs is in its table or in the row cache now.
+    Nothing,
+    Block(HeldBlock, Loan),
+    /// In their order in the file.
+    Blocks(Vec<PackedBlock>, Loan),
+    Room(Loan),
+}
+
+/// Who waits for a load: a lookup, and one of its iterators if it is a range.
+#[derive(Clone, Copy)]
+pub struct Waiter {
+    pub lookup: u32,
+    pub iter: u32,
+}

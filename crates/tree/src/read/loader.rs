@@ -1,0 +1,265 @@
+//! Carries out the engine's loads. Small blocks go to the disk cache in batches. Anything else is rare
+//! or slow, and has a future of its own.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+
+use super::buffer::{Buffer, unpack};
+use super::engine::Engine;
+use super::load::{Delivery, Load, Waiter};
+use super::multi_read::ReadOutput;
+use crate::constants::{DISK_BATCH_READS, SMALL_READ_BYTES};
+use crate::error::{Error, Problem};
+use crate::format::{Block, BlockHandle, PackedBlock, Payload};
+use crate::resources::{Allowance, FileCache, FileRead, Loan, Priority, ReadMemory};
+use crate::sst::TableFile;
+
+/// With whether it was for object storage.
+type Finished = (Waiter, bool, Result<Delivery, Error>);
+type SlowLoad<'a> = BoxFuture<'a, Finished>;
+
+pub struct Loader<'a> {
+    disk: Option<&'a dyn FileCache>,
+    memory: &'a ReadMemory<'a>,
+    /// Blocks for the disk cache. The first are in `batch`.
+    queued: VecDeque<(Waiter, &'a TableFile, BlockHandle)>,
+    batch: Option<BoxFuture<'a, Vec<FileRead<'a>>>>,
+    slow: SlowLoads<'a>,
+    /// How many of those are for object storage.
+    cold_loads: usize,
+    /// Loads from object storage are put aside here, for as long as they may be left out.
+    skipped: Option<Vec<(Waiter, Load<'a>)>>,
+}
+
+/// One alone needs no set, which would allocate, and wake the request's task once more.
+#[derive(Default)]
+struct SlowLoads<'a> {
+    one: Option<SlowLoad<'a>>,
+    others: Option<FuturesUnordered<SlowLoad<'a>>>,
+}
+
+impl<'a> SlowLoads<'a> {
+    fn is_empty(&self) -> bool {
+        self.one.is_none() && self.others.as_ref().is_none_or(FuturesUnordered::is_empty)
+    }
+
+    fn push(&mut self, load: SlowLoad<'a>) {
+        match self.is_empty() {
+            true => self.one = Some(load),
+            false => self.others.get_or_insert_default().push(load),
+        }
+    }
+
+    fn next_finished(&mut self, cx: &mut Context<'_>) -> Option<Finished> {
+        if let Some(Poll::Ready(finished)) = self.one.as_mut().map(|one| one.poll_unpin(cx)) {
+            self.one = None;
+            return Some(finished);
+        }
+        let Poll::Ready(finished) = self.others.as_mut()?.poll_next_unpin(cx) else { return None };
+        finished
+    }
+}
+
+/// A load that has failed.
+pub struct Failure(pub Waiter, pub Error);
+
+impl<'a> Loader<'a> {
+    pub fn new(
+        disk: Option<&'a dyn FileCache>,
+        memory: &'a ReadMemory<'a>,
+        skips_cold: bool,
+    ) -> Self {
+        let (queued, batch, slow) = Default::default();
+        Self {
+            disk,
+            memory,
+            queued,
+            batch,
+            slow,
+            cold_loads: 0,
+            skipped: skips_cold.then(Vec::new),
+        }
+    }
+
+    /// Starts what the engine has asked for.
+    pub fn start(&mut self, engine: &mut Engine<'a>) {
+        let mut loads = std::mem::take(&mut engine.loads);
+        self.queued.reserve(loads.len());
+        for (waiter, load) in loads.drain(..) {
+            let is_cold = match &load {
+                Load::Indexes(files) => !files[0].sst.is_likely_on_disk(),
+                Load::Block(file, _) | Load::Blocks(file, _) => !file.sst.is_likely_on_disk(),
+                Load::Cached(_) | Load::Unpack(..) | Load::Room(_) => false,
+            };
+            match load {
+                // With room for it packed and unpacked, as `load_block` would borrow.
+                Load::Block(file, handle)
+                    if !is_cold && u64::from(handle.end - handle.start) <= SMALL_READ_BYTES / 2 =>
+                {
+                    self.queued.push_back((waiter, file, handle));
+                }
+                load => self.start_slow(engine, waiter, load, is_cold),
+            }
+        }
+        engine.loads = loads;
+    }
+
+    /// Whether nothing is under way.
+    pub fn is_idle(&self) -> bool {
+        self.queued.is_empty() && self.slow.is_empty()
+    }
+
+    pub fn waits_for_storage(&self) -> bool {
+        self.cold_loads > 0
+    }
+
+    /// Starts the loads that were put aside, and puts no more aside.
+    pub fn stop_skipping(&mut self, engine: &mut Engine<'a>) {
+        for (waiter, load) in self.skipped.take().unwrap_or_default() {
+            self.start_slow(engine, waiter, load, true);
+        }
+    }
+
+    /// Delivers all that has come. Pending if nothing has.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        engine: &mut Engine<'a>,
+        output: &mut ReadOutput,
+    ) -> Poll<Result<(), Failure>> {
+        let mut has_delivered = false;
+        if self.batch.is_none() && !self.queued.is_empty() {
+            self.start_batch();
+        }
+        if let Some(Poll::Ready(reads)) = self.batch.as_mut().map(|batch| batch.poll_unpin(cx)) {
+            (self.batch, has_delivered) = (None, true);
+            reads.into_iter().for_each(|read| self.finish_disk_read(engine, read));
+        }
+        while let Some((waiter, is_cold, outcome)) = self.slow.next_finished(cx) {
+            (self.cold_loads, has_delivered) = (self.cold_loads - usize::from(is_cold), true);
+            match outcome {
+                Ok(delivery) => engine.deliver(waiter, delivery),
+                Err(Error::NoRoom) => {
+                    output.is_short_of_memory = true;
+                    engine.finish(waiter.lookup);
+                }
+                Err(error) => return Poll::Ready(Err(Failure(waiter, error))),
+            }
+        }
+        if has_delivered { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn start_batch(&mut self) {
+        let read = |&(_, file, handle): &(Waiter, &'a TableFile, BlockHandle)| {
+            file.sst.file_read(handle.range(), std::mem::take(&mut Buffer::take().0))
+        };
+        let reads = self.queued.iter().take(DISK_BATCH_READS).map(read).collect();
+        self.batch = Some(self.disk.expect("a file is on the disk").read_batch(reads));
+    }
+
+    fn finish_disk_read(&mut self, engine: &mut Engine<'a>, read: FileRead<'a>) {
+        let (waiter, file, handle) = self.queued.pop_front().expect("each read was queued");
+        let buffer = Buffer(read.buffer);
+        let Some(checksummed) = read.found.map(|found| &buffer.0[found]) else {
+            file.sst.note_not_on_disk();
+            return self.start_slow(engine, waiter, Load::Block(file, handle), true);
+        };
+        match file.sst.note_disk_read(unpack_from_disk(file, handle, checksummed)) {
+            Some(Ok(block)) => engine.deliver(waiter, block),
+            Some(Err(large)) => self.start_slow(engine, waiter, Load::Unpack(file, large), false),
+            None => self.start_slow(engine, waiter, Load::Block(file, handle), true),
+        }
+    }
+
+    #[cold]
+    fn start_slow(
+        &mut self,
+        engine: &mut Engine<'a>,
+        waiter: Waiter,
+        load: Load<'a>,
+        is_cold: bool,
+    ) {
+        if let Some(skipped) = self.skipped.as_mut().filter(|_| is_cold) {
+            return skipped.push((waiter, load));
+        }
+        let (source, lookup) = (engine.source(waiter), engine.lookup(waiter));
+        lookup.has_missed |= is_cold;
+        self.cold_loads += usize::from(is_cold);
+        let (query, warm_up) = (lookup.query, &source.version.rows.warm_up);
+        let load = carry_out(load, is_cold, self.memory.allowance(lookup.number == 0));
+        let load = if is_cold && warm_up.is_filling() {
+            // The row cache is being loaded, and may have the result first.
+            let cached = warm_up.filled().map(move |()| source.is_cached(query));
+            async move {
+                tokio::select! {
+                    biased;
+                    true = cached => (waiter, is_cold, Ok(Delivery::Nothing)),
+                    outcome = load => (waiter, is_cold, outcome),
+                }
+            }
+            .boxed()
+        } else {
+            load.map(move |outcome| (waiter, is_cold, outcome)).boxed()
+        };
+        self.slow.push(load);
+    }
+}
+
+/// The block, or as it is packed if it is too large to unpack without a loan.
+fn unpack_from_disk(
+    file: &TableFile,
+    handle: BlockHandle,
+    checksummed: &[u8],
+) -> Result<Result<Delivery, PackedBlock>, Problem> {
+    if checksummed.len() != (handle.end - handle.start) as usize {
+        return Err("it is cut short");
+    }
+    let seed = file.sst.meta.id().seed(handle.start);
+    let payload = Payload::check(checksummed, seed)?;
+    if payload.unpacked_bytes() as u64 > SMALL_READ_BYTES {
+        return PackedBlock::check(Bytes::copy_from_slice(checksummed), seed).map(Err);
+    }
+    let block = unpack(payload)?;
+    if file.sst.admits_block_from_disk() {
+        file.sst.cache_block(handle.number, Block::copy_of(&block));
+    }
+    Ok(Ok(Delivery::Block(block, Loan::default())))
+}
+
+async fn carry_out(
+    load: Load<'_>,
+    is_cold: bool,
+    allowance: Allowance<'_>,
+) -> Result<Delivery, Error> {
+    match load {
+        Load::Indexes(files) => {
+            join_all(files.into_iter().map(TableFile::load)).await.swap_remove(0)?;
+            Ok(Delivery::Nothing)
+        }
+        Load::Block(file, handle) => {
+            let (block, loan) = file.sst.load_block(handle, !is_cold, allowance).await?;
+            Ok(Delivery::Block(block.convert(), loan))
+        }
+        Load::Blocks(file, handles) => {
+            let read_bytes = handles[handles.len() - 1].end - handles[0].start;
+            let loan = allowance.borrow(read_bytes.into()).await?;
+            let blocks = file.sst.read_blocks(&handles, Priority::Read).await?;
+            Ok(Delivery::Blocks(blocks.into_iter().map(|(_, block)| block).collect(), loan))
+        }
+        Load::Cached(block) => {
+            let loan = allowance.borrow(block.size_bytes()).await?;
+            Ok(Delivery::Block(block.convert(), loan))
+        }
+        Load::Unpack(file, packed) => {
+            let loan = allowance.borrow(packed.unpacked_bytes()).await?;
+            let block = packed.unpack().map_err(|problem| file.sst.corrupt(problem))?;
+            Ok(Delivery::Block(block.convert(), loan))
+        }
+        Load::Room(bytes) => allowance.borrow(bytes).await.map(Delivery::Room),
+    }
+}

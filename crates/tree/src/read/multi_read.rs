@@ -1,0 +1,154 @@
+//! Runs a request's lookups to their end: the engine, the loads that it asks for, and the engine again.
+
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tidemark_env::yield_now;
+use tidemark_protocol::{QueryRef, RangeRef, Record, ResultRef};
+
+use super::engine::Engine;
+use super::filter_probe::prefetch_tables;
+use super::loader::{Failure, Loader};
+use super::source::Source;
+use super::view::View;
+use crate::constants::USUAL_RESULTS_BYTES;
+use crate::error::Error;
+use crate::resources::{Loan, ReadMemory};
+
+/// What bounds the lookups of one request.
+#[derive(Clone, Copy)]
+pub struct ReadLimits<'a> {
+    /// A range stops at this many rows, whatever its limit.
+    pub page_rows: usize,
+    /// It also stops once it has this much.
+    pub page_bytes: usize,
+    /// Lends for large blocks and pages.
+    pub memory: &'a ReadMemory<'a>,
+    /// If any query has a result without object storage, those that need it get none.
+    pub skip_cold: bool,
+}
+
+/// The results of one request, packed, and where its time went.
+///
+/// Queries are numbered as they come. Once there is no more room only the first is still answered,
+/// so every request has a result.
+#[derive(Default)]
+pub struct ReadOutput {
+    results: Vec<u8>,
+    max_bytes: usize,
+    queries: usize,
+    loans: Vec<Loan>,
+    /// A lookup has ended without a result, for lack of memory.
+    pub is_short_of_memory: bool,
+    /// How long it has waited for the disk cache, or for memory.
+    pub disk_wait: Duration,
+    /// How long it has waited for object storage.
+    pub storage_wait: Duration,
+}
+
+impl ReadOutput {
+    /// It is full once it has `max_bytes`.
+    pub fn new(max_bytes: usize) -> Self {
+        Self { results: Vec::with_capacity(USUAL_RESULTS_BYTES), max_bytes, ..Self::default() }
+    }
+
+    /// The size of the results so far.
+    pub fn len_bytes(&self) -> usize {
+        self.results.len()
+    }
+
+    /// Whether no more queries should be given.
+    pub fn is_full(&self) -> bool {
+        self.results.len() >= self.max_bytes || self.is_short_of_memory
+    }
+
+    /// The results, in the form of [`ResultRef`].
+    pub fn finish(self) -> Vec<u8> {
+        self.results
+    }
+
+    pub(super) fn next_query(&mut self) -> usize {
+        self.queries += 1;
+        self.queries - 1
+    }
+
+    pub(super) fn has_room_for(&self, query: usize) -> bool {
+        query == 0 || self.results.len() < self.max_bytes
+    }
+
+    pub(super) fn put_row(&mut self, query: usize, row: Option<Record<'_>>) {
+        match row {
+            Some(row) => ResultRef::pack_row(query, row, &mut self.results),
+            None => self.put_page(query, &[], false),
+        }
+    }
+
+    pub(super) fn put_page(&mut self, query: usize, rows: &[u8], more: bool) {
+        ResultRef { query, rows, more }.pack(&mut self.results);
+    }
+
+    /// Keeps the loan of what a result was copied from, to count the copy.
+    pub(super) fn keep(&mut self, loan: Loan) {
+        if loan.is_counted() {
+            self.loans.push(loan);
+        }
+    }
+}
+
+/// Adds the results of `queries` to `output`, each from the view that has its store's number.
+pub async fn multi_read<'a>(
+    views: impl Iterator<Item = &'a View>,
+    queries: impl Iterator<Item = QueryRef<'a>>,
+    limits: ReadLimits<'_>,
+    output: &mut ReadOutput,
+) -> Result<(), Error> {
+    let mut sources = SmallVec::<[Source<'_>; 4]>::new();
+    views.for_each(|view| sources.push(Source::new(view)));
+    let Some(first) = sources.first() else { return Ok(()) };
+    prefetch_tables(&sources);
+    let (env, disk) = (&first.version.io.resources.env, first.version.io.resources.disk.as_deref());
+    let mut engine = Engine::new(&sources, limits.page_bytes);
+    let mut loader = Loader::new(disk, limits.memory, limits.skip_cold);
+    let mut queries = queries.map(|query| match query {
+        QueryRef::Range(store, range) => {
+            QueryRef::Range(store, RangeRef { limit: range.limit.min(limits.page_rows), ..range })
+        }
+        QueryRef::Get(store, key) => QueryRef::Get(store, key),
+    });
+    while engine.admit(&mut queries, output) {
+        engine.run(output);
+    }
+    loop {
+        engine.run(output);
+        if engine.is_finished() {
+            return Ok(());
+        }
+        loader.start(&mut engine);
+        if engine.has_ready() {
+            yield_now().await;
+        } else if loader.is_idle() && output.len_bytes() > 0 {
+            return Ok(());
+        } else if loader.is_idle() {
+            loader.stop_skipping(&mut engine);
+        }
+        let mut parked = None;
+        let delivered = poll_fn(|cx| match loader.poll(cx, &mut engine, output) {
+            Poll::Pending if engine.has_ready() => Poll::Ready(Ok(())),
+            Poll::Pending => {
+                parked.get_or_insert_with(|| (env.now(), loader.waits_for_storage()));
+                Poll::Pending
+            }
+            delivered => delivered,
+        });
+        if let Err(Failure(waiter, error)) = delivered.await {
+            return Err(Box::pin(engine.source(waiter).view.explain(error)).await);
+        }
+        match parked {
+            Some((since, true)) => output.storage_wait += env.now() - since,
+            Some((since, false)) => output.disk_wait += env.now() - since,
+            None => {}
+        }
+    }
+}

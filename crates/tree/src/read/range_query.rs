@@ -1,0 +1,87 @@
+//! What a range asks of every run, and which SSTs their metadata rules out for it.
+
+use std::ops::Range;
+
+use tidemark_protocol::{Direction, KeyRangeRef, RangeRef};
+
+use super::source::Source;
+use crate::format::abbreviated_key;
+use crate::sst::{LedKey, LedRange, TableFile};
+
+#[derive(Clone, Copy)]
+pub struct RangeQuery<'a> {
+    pub source: &'a Source<'a>,
+    pub keys: KeyRangeRef<'a>,
+    pub direction: Direction,
+    /// The prefix that the whole range shares, if it does.
+    prefix: Option<SharedPrefix>,
+}
+
+#[derive(Clone, Copy)]
+struct SharedPrefix {
+    hash: u64,
+    len: usize,
+    /// The bounds of [`abbreviated_key::suffix`] within the range.
+    suffixes: [u64; 2],
+}
+
+impl<'a> RangeQuery<'a> {
+    pub fn new(source: &'a Source<'a>, RangeRef { keys, direction, .. }: RangeRef<'a>) -> Self {
+        let prefix = source.settings.prefix.of_range(keys).map(|prefix| {
+            let (len, end) = (prefix.len(), keys.end.filter(|end| end.starts_with(prefix)));
+            let highest = end.map_or(u64::MAX, |end| abbreviated_key::suffix(end, len));
+            let suffixes = [abbreviated_key::suffix(keys.start, len), highest];
+            SharedPrefix { hash: abbreviated_key::hash(prefix), len, suffixes }
+        });
+        Self { source, keys, direction, prefix }
+    }
+
+    pub fn bounds(&self) -> LedRange<'a> {
+        LedRange::new(self.keys)
+    }
+
+    /// The hash of the range's prefix, if the file knows prefixes of that kind.
+    pub fn prefix_hash(&self, file: &TableFile) -> Option<u64> {
+        self.prefix_in(file).map(|prefix| prefix.hash)
+    }
+
+    fn prefix_in(&self, file: &TableFile) -> Option<&SharedPrefix> {
+        self.prefix.as_ref().filter(|_| file.prefix == self.source.settings.prefix)
+    }
+
+    /// Whether the manifest alone shows that the file has nothing for this query.
+    pub fn rules_out(&self, file: &TableFile) -> bool {
+        let is_outside = |&SharedPrefix { suffixes: [lowest, highest], .. }: &_| {
+            file.highest_suffix < lowest || file.lowest_suffix > highest
+        };
+        self.source.has_expired(file) || self.prefix_in(file).is_some_and(is_outside)
+    }
+
+    /// Whether the file may contain `key`, which is in the range, or a key that comes before it.
+    pub fn may_reach(&self, file: &TableFile, key: &[u8]) -> bool {
+        let suffix = self.prefix_in(file).map(|prefix| abbreviated_key::suffix(key, prefix.len));
+        match self.direction {
+            Direction::Forward => {
+                suffix.is_none_or(|it| file.lowest_suffix <= it) && !file.is_above(LedKey::new(key))
+            }
+            Direction::Reverse => {
+                suffix.is_none_or(|it| file.highest_suffix >= it)
+                    && !file.is_below(LedKey::new(key))
+            }
+        }
+    }
+
+    /// The one of `items`, which are in key order, that it comes to first.
+    pub fn first<'t, T>(&self, items: &'t [T]) -> Option<&'t T> {
+        if self.direction == Direction::Forward { items.first() } else { items.last() }
+    }
+
+    pub fn first_row(&self, rows: &Range<usize>) -> usize {
+        if self.direction == Direction::Forward { rows.start } else { rows.end - 1 }
+    }
+
+    /// Those of `count` rows in key order that are in the range.
+    pub fn within(&self, count: usize, below: impl Fn(&[u8]) -> usize) -> Range<usize> {
+        below(self.keys.start)..self.keys.end.map_or(count, below)
+    }
+}

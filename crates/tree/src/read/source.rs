@@ -1,0 +1,141 @@
+//! One store of a request: the layers in which its lookups search, youngest first. They are the
+//! unflushed batches, if it has any, and then the runs.
+
+use std::sync::Arc;
+
+use tidemark_protocol::{Page, QueryRef, RangeRef, Settings, Timestamp};
+
+use super::view::View;
+use crate::format::{Entry, abbreviated_key};
+use crate::resources::Counter;
+use crate::row_cache::SuperVersion;
+use crate::sst::{SstTable, TableFile, TableRun};
+use crate::version::{Contents, MemoryBatch};
+
+pub struct Source<'a> {
+    pub view: &'a View,
+    pub version: &'a SuperVersion,
+    pub settings: Settings,
+    pub now: Timestamp,
+    pub table: Arc<SstTable>,
+    /// Only an external reader's view has any.
+    pub unflushed: Vec<Unflushed<'a>>,
+}
+
+pub enum Unflushed<'a> {
+    InMemory(&'a MemoryBatch),
+    /// One run of a batch that was spilled to object storage.
+    Spilled(Box<SstTable>),
+}
+
+/// Rows in key order, which hide those of older layers.
+pub enum Layer<'a> {
+    Batch(&'a MemoryBatch),
+    Run(TableRun<'a>),
+}
+
+/// Some of a table's runs, by their numbers.
+#[derive(Clone, Copy, Default)]
+pub struct RunSet(u32);
+
+impl RunSet {
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn has(self, run: usize) -> bool {
+        (self.0 >> run) & 1 == 1
+    }
+
+    pub fn add_if(&mut self, run: usize, passes: bool) {
+        self.0 |= u32::from(passes) << run;
+    }
+}
+
+/// Youngest first.
+impl Iterator for RunSet {
+    type Item = usize;
+
+    fn next(&mut self) -> Option<usize> {
+        let run = (self.0 != 0).then(|| self.0.trailing_zeros() as usize)?;
+        self.0 &= self.0 - 1;
+        Some(run)
+    }
+}
+
+impl<'a> Source<'a> {
+    pub fn new(view: &'a View) -> Self {
+        let version = &*view.version;
+        assert!(version.runs.len() <= u32::BITS as usize, "a tree has too many runs");
+        let runs = version.runs.iter().rev().map(|run| &run.files[..]);
+        let (table, mut unflushed) = (version.table.table(&version.io, runs), Vec::new());
+        for batch in view.batches().iter().rev() {
+            match &*batch.0 {
+                Contents::InMemory(batch) => unflushed.push(Unflushed::InMemory(batch)),
+                Contents::Spilled { runs, .. } => unflushed.extend(runs.iter().rev().map(|run| {
+                    Unflushed::Spilled(SstTable::new([&run.files[..]].into_iter()).into())
+                })),
+            }
+        }
+        Self { view, version, settings: view.meta().settings, now: view.now, table, unflushed }
+    }
+
+    /// Whether every row of `file` has expired. Stream time never falls, so whatever those rows hide
+    /// in older runs has expired too, and the file can be ignored.
+    pub fn has_expired(&self, file: &TableFile) -> bool {
+        self.settings.expired(file.newest, self.now)
+    }
+
+    /// The value of `entry`, unless it is a tombstone or has expired.
+    pub fn live_value<'e>(&self, entry: Entry<'e>) -> Option<&'e [u8]> {
+        entry.value.filter(|_| !self.settings.expired(entry.written, self.now))
+    }
+
+    /// Whether what a lookup has found should be offered to the row cache. Reading it again from the
+    /// disk cache costs less than keeping it.
+    pub fn caches_result(&self, has_missed: bool) -> bool {
+        has_missed || self.version.io.resources.disk.is_none()
+    }
+
+    /// As [`SuperVersion::cached_row`], and counted.
+    pub fn cached_row(&self, key: &[u8], hash: u64, found: impl FnOnce(Option<Entry<'_>>)) -> bool {
+        self.look(|| self.version.cached_row(key, hash, found)).is_some()
+    }
+
+    /// The row cache has pages only as of the manifest.
+    pub fn cached_page(&self, range: RangeRef<'_>, max_bytes: usize) -> Option<Page> {
+        self.view.is_durable().then(|| self.look(|| self.find_page(range, max_bytes)))?
+    }
+
+    /// Whether the row cache would answer `query`.
+    pub fn is_cached(&self, query: QueryRef<'_>) -> bool {
+        match query {
+            QueryRef::Get(_, key) => {
+                self.version.cached_row(key, abbreviated_key::hash(key), |_| ()).is_some()
+            }
+            QueryRef::Range(_, range) => {
+                self.view.is_durable() && self.find_page(range, usize::MAX).is_some()
+            }
+        }
+    }
+
+    fn find_page(&self, range: RangeRef<'_>, max_bytes: usize) -> Option<Page> {
+        self.version.cached_page(&range.keys.into(), range.direction, range.limit, max_bytes)
+    }
+
+    fn look<T>(&self, find: impl FnOnce() -> Option<T>) -> Option<T> {
+        let found = if self.version.rows.is_empty() { None } else { find() };
+        let counter = if found.is_some() { Counter::RowHits } else { Counter::RowMisses };
+        self.version.io.stats.count(counter, 1);
+        found
+    }
+}
+
+impl Unflushed<'_> {
+    pub fn layer(&self) -> Layer<'_> {
+        match self {
+            Self::InMemory(batch) => Layer::Batch(batch),
+            Self::Spilled(table) => Layer::Run(table.run(0)),
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! What reads need of a version's SSTs, side by side in one array.
+//!
+//! Reaching a filter by way of its run, its SST and its index slot takes seven dependent cache misses
+//! and an atomic operation. Here it takes one miss, which can be prefetched.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tidemark_protocol::{KeyRangeRef, Prefix, Timestamp};
+
+use super::{LoadedIndex, PartitionIo, Sst};
+use crate::error::Error;
+use crate::format::{Filter, MAX_RUNS, abbreviated_key};
+use crate::resources::Priority;
+
+/// Keeps a version's table from its first read until an index or a filter is evicted or reloaded.
+#[derive(Default)]
+pub struct TableSlot(Mutex<Option<Arc<SstTable>>>);
+
+/// The SSTs of some runs, youngest run first.
+pub struct SstTable {
+    /// Where each run's files are, its rows, and its size.
+    runs: SmallVec<[(Range<u32>, u64, u64); MAX_RUNS]>,
+    pub files: Box<[TableFile]>,
+}
+
+/// One run of an [`SstTable`].
+#[derive(Clone, Copy)]
+pub struct TableRun<'a> {
+    pub files: &'a [TableFile],
+    /// Tombstones included.
+    pub rows: u64,
+    pub size_bytes: u64,
+}
+
+/// An SST, with copies of those parts of its [`SstMeta`](crate::format::SstMeta) that rule it out.
+#[repr(C, align(64))]
+pub struct TableFile {
+    /// The [`abbreviated_key::lead`] of its first key and of its last.
+    leads: [u128; 2],
+    pub lowest_suffix: u64,
+    pub highest_suffix: u64,
+    pub newest: Timestamp,
+    pub prefix: Prefix,
+    loaded: OnceLock<Loaded>,
+    pub sst: Arc<Sst>,
+}
+
+/// An SST's index, and its filters at hand.
+pub struct Loaded {
+    pub keys: Filter,
+    pub prefixes: Filter,
+    pub index_filter: Arc<LoadedIndex>,
+}
+
+/// A key with its [`abbreviated_key::lead`], which settles most comparisons with a file's bounds.
+#[derive(Clone, Copy)]
+pub struct LedKey<'a> {
+    pub bytes: &'a [u8],
+    lead: u128,
+}
+
+impl<'a> LedKey<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, lead: abbreviated_key::lead(bytes) }
+    }
+}
+
+/// The bounds of a range, as [`LedKey`]s.
+#[derive(Clone, Copy)]
+pub struct LedRange<'a>(LedKey<'a>, Option<LedKey<'a>>);
+
+impl<'a> LedRange<'a> {
+    #[inline]
+    pub fn new(keys: KeyRangeRef<'a>) -> Self {
+        Self(LedKey::new(keys.start), keys.end.map(LedKey::new))
+    }
+}
+
+impl TableSlot {
+    /// The table of `runs`, which are the same at each call.
+    pub fn table<'a>(
+        self: &Arc<Self>,
+        io: &PartitionIo,
+        runs: impl Iterator<Item = &'a [Arc<Sst>]>,
+    ) -> Arc<SstTable> {
+        let mut slot = self.0.lock();
+        let make = || {
+            let mut slots = io.table_slots.lock();
+            slots.retain(|slot| slot.strong_count() > 0);
+            slots.push(Arc::downgrade(self));
+            Arc::new(SstTable::new(runs))
+        };
+        slot.get_or_insert_with(make).clone()
+    }
+}
+
+impl PartitionIo {
+    /// Drops this replica's tables, so that they keep no evicted filter in memory, and so that each
+    /// SST notices its next use. Reads under way keep theirs.
+    pub(super) fn drop_tables(&self) {
+        let slots = std::mem::take(&mut *self.table_slots.lock());
+        for slot in slots.iter().filter_map(|slot| slot.upgrade()) {
+            let table = slot.0.lock().take();
+            drop(table);
+        }
+    }
+}
+
+impl SstTable {
+    /// `runs` are youngest first.
+    pub fn new<'a>(runs: impl Iterator<Item = &'a [Arc<Sst>]>) -> Self {
+        let mut files = Vec::new();
+        let add = |run: &[Arc<Sst>]| {
+            let start = files.len() as u32;
+            files.extend(run.iter().map(TableFile::new));
+            let rows = run.iter().map(|sst| u64::from(sst.meta.rows)).sum();
+            (start..files.len() as u32, rows, run.iter().map(|sst| sst.meta.size_bytes()).sum())
+        };
+        Self { runs: runs.map(add).collect(), files: files.into() }
+    }
+
+    #[inline]
+    pub fn run(&self, number: usize) -> TableRun<'_> {
+        let (Range { start, end }, rows, size_bytes) = self.runs[number];
+        TableRun { files: &self.files[start as usize..end as usize], rows, size_bytes }
+    }
+
+    #[inline]
+    pub fn runs(&self) -> impl Iterator<Item = TableRun<'_>> {
+        (0..self.runs.len()).map(|number| self.run(number))
+    }
+}
+
+impl<'a> TableRun<'a> {
+    /// The SSTs whose bounds include `key`: one at most, unless keys differ only after their first
+    /// 64 bytes.
+    #[inline]
+    pub fn files_for(self, key: LedKey<'_>) -> &'a [TableFile] {
+        let files = &self.files[self.files.partition_point(|file| file.is_below(key))..];
+        &files[..files.iter().take_while(|file| !file.is_above(key)).count()]
+    }
+
+    /// The SSTs that may contain keys of the range.
+    #[inline]
+    pub fn files_in(self, LedRange(start, end): LedRange<'_>) -> &'a [TableFile] {
+        let files = &self.files[self.files.partition_point(|file| file.is_below(start))..];
+        let Some(end) = end else { return files };
+        let starts_below = |file: &TableFile| {
+            file.leads[0]
+                .cmp(&end.lead)
+                .then_with(|| file.sst.meta.first[..].cmp(end.bytes))
+                .is_lt()
+        };
+        &files[..files.partition_point(starts_below)]
+    }
+}
+
+impl TableFile {
+    fn new(sst: &Arc<Sst>) -> Self {
+        let meta = &sst.meta;
+        Self {
+            leads: [&meta.first, &meta.last].map(|key| abbreviated_key::lead(key)),
+            lowest_suffix: meta.lowest_suffix,
+            highest_suffix: meta.highest_suffix,
+            newest: Timestamp(meta.newest),
+            prefix: meta.prefix(),
+            loaded: OnceLock::new(),
+            sst: sst.clone(),
+        }
+    }
+
+    /// Whether all its keys are certainly below `key`.
+    #[inline]
+    pub fn is_below(&self, key: LedKey<'_>) -> bool {
+        let whole = || self.sst.meta.last[..].cmp(abbreviated_key::clip(key.bytes));
+        self.leads[1].cmp(&key.lead).then_with(whole).is_lt()
+    }
+
+    /// Whether all its keys are certainly above `key`.
+    #[inline]
+    pub fn is_above(&self, key: LedKey<'_>) -> bool {
+        let whole = || self.sst.meta.first[..].cmp(abbreviated_key::clip(key.bytes));
+        self.leads[0].cmp(&key.lead).then_with(whole).is_gt()
+    }
+
+    /// `None` if not even its index is in memory.
+    #[inline]
+    pub fn loaded(&self) -> Option<&Loaded> {
+        self.loaded.get().or_else(|| self.look_in_slot())
+    }
+
+    #[cold]
+    fn look_in_slot(&self) -> Option<&Loaded> {
+        Some(self.keep(self.sst.index_filter().clone()?))
+    }
+
+    /// Afterwards it is [loaded](TableFile::loaded) for as long as the table lives.
+    pub async fn load(&self) -> Result<(), Error> {
+        self.keep(self.sst.load_index_filter(Priority::Read).await?);
+        Ok(())
+    }
+
+    fn keep(&self, index_filter: Arc<LoadedIndex>) -> &Loaded {
+        self.loaded.get_or_init(|| {
+            let (keys, prefixes) = (index_filter.keys.clone(), index_filter.prefixes.clone());
+            Loaded { keys, prefixes, index_filter }
+        })
+    }
+}
