@@ -9,7 +9,7 @@
    sends headers and trailers, and costs a task on the server.
 2. One bidirectional gRPC stream that carries batches of requests, matched to replies by id.
 3. Our own framing on TCP. Every client must implement it, and TLS, health checks and proxies stop
-   being free. Not built.
+   being free. Not built then: [it was later](frames.md), beside gRPC.
 
 CPU for an empty call, both sides together on one thread, three runs on a busy machine
 (`cargo run --release -p tidemark-rpc --example call_cost`):

@@ -11,6 +11,7 @@ use tidemark_env::Env;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
+use crate::duplex::buffered;
 use crate::file_contents::FileContents;
 use crate::movable_stream::MovableStream;
 use crate::reloading::Reloading;
@@ -74,9 +75,12 @@ impl Authenticator {
     /// Does the TLS handshake, if TLS is on. The caller must set a timeout.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Socket> {
         socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket)
+            .set_tcp_notsent_lowat(crate::constants::MAX_UNSENT_BYTES)?;
         let socket = MovableStream::new(socket);
         let Some(acceptor) = &self.0.acceptor else { return Ok(Box::new(socket)) };
-        let handshake = acceptor.value.borrow().accept(socket);
+        let handshake = acceptor.value.borrow().accept(buffered(socket));
         let socket = handshake.await;
         Ok(Box::new(socket.inspect_err(|_| _ = self.0.failed_handshakes.fetch_add(1, Relaxed))?))
     }

@@ -13,6 +13,12 @@ pub(crate) const REVOCATION_GRACE: Duration = Duration::from_secs(1);
 pub(crate) const MAX_ANONYMOUS_CALLS: usize = 4;
 /// Delay after a failed `accept`, which would otherwise spin while descriptors are exhausted.
 pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The kernel takes no more for a socket that has this much unsent, so a caller that does not read
+/// cannot fill megabytes of its memory. What is in flight does not count, so throughput stays.
+#[cfg(target_os = "linux")]
+pub(crate) const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// TLS reads up to this much at once: two records of the largest size.
+pub(crate) const TLS_READ_BYTES: usize = 32 << 10;
 
 // Keyrings, certificates and tokens
 

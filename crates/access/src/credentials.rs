@@ -8,6 +8,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 
+use crate::duplex::buffered;
 use crate::file_contents::FileContents;
 use crate::{ClientTls, Error, Identity, Socket, Token};
 
@@ -77,6 +78,15 @@ struct Prepared {
     connector: Option<TlsConnector>,
 }
 
+/// The protocol that a TLS handshake announces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Alpn {
+    /// `h2`.
+    Http2,
+    /// The first bytes will tell.
+    None,
+}
+
 /// Connects to nodes with the latest credentials that were valid.
 #[derive(Default)]
 pub struct Dialer {
@@ -96,7 +106,7 @@ impl Dialer {
     }
 
     /// A connection to `address`, which is `host:port`, and the token to send on it.
-    pub async fn dial(&self, address: &str) -> io::Result<(Socket, Option<Token>)> {
+    pub async fn dial(&self, address: &str, alpn: Alpn) -> io::Result<(Socket, Option<Token>)> {
         let Prepared { token, connector } = self.prepared().await.map_err(io::Error::other)?;
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
@@ -106,7 +116,8 @@ impl Dialer {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let name = tls.server_name.as_deref().unwrap_or(host.trim_matches(['[', ']']));
         let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
-        let socket = connector.connect(name, socket).await;
+        let protocols = if alpn == Alpn::Http2 { vec![b"h2".into()] } else { Vec::new() };
+        let socket = connector.with_alpn(protocols).connect(name, buffered(socket)).await;
         let socket = socket.map_err(|error| io::Error::other(format!("TLS failed: {error}")))?;
         Ok((Box::new(socket), token))
     }

@@ -10,6 +10,7 @@ mod authenticator;
 mod connection_limiter;
 mod constants;
 mod credentials;
+mod duplex;
 mod file_contents;
 mod grant;
 mod login;
@@ -18,14 +19,13 @@ mod reloading;
 mod tls;
 mod token_secret;
 
-use tokio::io::{AsyncRead, AsyncWrite};
-
 pub use crate::accepted_tokens::Keyring;
 pub use crate::authenticator::{AuthConfig, Authenticator, Unauthenticated};
 pub use crate::connection_limiter::{
     Buffer, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Principal, Rejected,
 };
-pub use crate::credentials::{Credentials, Dialer};
+pub use crate::credentials::{Alpn, Credentials, Dialer};
+pub use crate::duplex::{Duplex, Socket};
 pub use crate::grant::{Grant, Jobs, Right};
 pub use crate::login::Login;
 pub use crate::tls::{ClientTls, Identity, ServerTls};
@@ -35,11 +35,3 @@ pub use crate::token_secret::Token;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Error(String);
-
-/// A connection, with TLS or without.
-pub type Socket = Box<dyn Duplex>;
-
-/// Bytes both ways.
-pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}

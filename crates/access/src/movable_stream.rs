@@ -10,6 +10,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{Handle, Id};
 
+use crate::Duplex;
+
 /// One task must both read and write it.
 pub(crate) struct MovableStream {
     /// `None` once a move has failed.
@@ -33,6 +35,12 @@ impl MovableStream {
             cx.waker().wake_by_ref();
         }
         self.stream.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl Duplex for MovableStream {
+    fn unread_bytes(&self) -> u64 {
+        self.stream.as_ref().map_or(0, Duplex::unread_bytes)
     }
 }
 

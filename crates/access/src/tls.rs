@@ -75,11 +75,10 @@ impl ClientTls {
             .with_safe_default_protocol_versions()
             .map_err(|error| Error(error.to_string()))?
             .with_root_certificates(authorities(files, &self.ca)?);
-        let mut config = match &self.identity {
+        let config = match &self.identity {
             Some(identity) => builder.with_client_cert_resolver(identity.resolver(files)?),
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = vec![b"h2".into()];
         Ok(Arc::new(config).into())
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Ceiling, Offset, PartitionId, TaskId};
-use tidemark_rpc::{CallError, Grpc, Lane, Network};
+use tidemark_rpc::{CallError, Frames, Lane, Network};
 use tokio::sync::Semaphore;
 
 use crate::cache::Budget;
@@ -90,7 +90,7 @@ impl Shared {
 impl Client {
     /// Over gRPC, on the current Tokio runtime. Connects on first use.
     pub fn new(config: Config) -> Self {
-        Self::on(Env::system(), Arc::new(Grpc::new(config.credentials.clone())), config)
+        Self::on(Env::system(), Arc::new(Frames::new(config.credentials.clone())), config)
     }
 
     /// On any platform and network.

@@ -1,4 +1,5 @@
-//! CPU for each small call, caller and server together: unary gRPC against the batched stream.
+//! CPU for each small call, caller and server together: unary gRPC against the batched stream,
+//! on gRPC and on frames.
 //!
 //! `cargo run --profile optimized -p tidemark-rpc --example call_cost`
 
@@ -11,7 +12,7 @@ use tidemark_env::Env;
 use tidemark_protocol::Refusal;
 use tidemark_protocol::wire::tidemark_client::TidemarkClient;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_rpc::{Grpc, Lane, Peers, Service, Session, serve};
+use tidemark_rpc::{Frames, Grpc, Lane, Peers, Service, Session, serve};
 
 const ROUNDS: usize = 20_000;
 
@@ -48,7 +49,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let address = listener.local_addr()?.to_string();
     env.detach(serve(env.clone(), Arc::new(Nothing), listener).map(drop));
     let unary = TidemarkClient::connect(format!("http://{address}")).await?;
-    let peers = Peers::new(env.clone(), Arc::new(Grpc::default()));
+    let grpc = Peers::new(env.clone(), Arc::new(Grpc::default()));
+    let frames = Peers::new(env.clone(), Arc::new(Frames::default()));
     let body = || request::Body::Status(wire::Status {});
     for at_once in [1, 4] {
         let call = || async {
@@ -59,11 +61,16 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
                 .unwrap()
         };
         let unary_us = cost_us(&env, at_once, call).await;
-        let call = || async {
-            peers.call(&address, Lane::Quick, body(), Duration::from_secs(9)).await.unwrap()
+        let stream_us = async |peers: &Peers| {
+            let call = || async {
+                peers.call(&address, Lane::Quick, body(), Duration::from_secs(9)).await.unwrap()
+            };
+            cost_us(&env, at_once, call).await
         };
-        let stream_us = cost_us(&env, at_once, call).await;
-        println!("{at_once} at once: unary {unary_us:.1} us, stream {stream_us:.1} us");
+        let (grpc_us, frames_us) = (stream_us(&grpc).await, stream_us(&frames).await);
+        println!(
+            "{at_once} at once: unary {unary_us:.1} us, stream {grpc_us:.1} us, frames {frames_us:.1} us"
+        );
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use tidemark_env::Spawned;
 use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tonic::Status;
 
-use crate::principal::PrincipalStream;
+use crate::principal::{self, PrincipalStream};
 
 /// A flag, and the length of the message that follows.
 const HEADER_BYTES: usize = 5;
@@ -112,7 +112,7 @@ impl Body for Outbound {
         // Requests are read only as replies are asked for, so none is carried out after this.
         if revoked.poll_unpin(cx).is_ready() {
             let mut trailers = HeaderMap::new();
-            let status = Status::unauthenticated("the token was revoked, or its rights changed");
+            let status = principal::revoked();
             *body = None;
             return Poll::Ready(Some(
                 status.add_header(&mut trailers).map(|()| Frame::trailers(trailers)),

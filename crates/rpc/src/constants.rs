@@ -23,6 +23,22 @@ pub(crate) const CLIENT_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A client closes the connection if a ping has no answer for this long.
 pub(crate) const CLIENT_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
+// Frames
+
+/// A side that has sent nothing for one of these intervals sends a heartbeat.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// A client closes the connection after this many whole intervals of silence: 6 to 8 s, where gRPC's
+/// ping takes 7.
+pub(crate) const CLIENT_SILENT_INTERVALS: u32 = 3;
+/// A node does after this many: a minute, as with gRPC.
+pub(crate) const NODE_SILENT_INTERVALS: u32 = 30;
+/// The largest first frame, which holds only a token or a refusal.
+pub(crate) const MAX_HELLO_BYTES: usize = 1024;
+/// One read takes up to this much: a tick's reads or their replies, or a commit's segments.
+pub(crate) const READ_BUFFER_BYTES: usize = 64 << 10;
+/// The write buffer shrinks to this after a larger message.
+pub(crate) const KEPT_WRITE_BUFFER_BYTES: usize = 64 << 10;
+
 // HTTP/2 on both sides
 
 /// The flow-control window of a connection and of a stream: room for a few full messages.

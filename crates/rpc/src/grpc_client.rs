@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future};
 use hyper_util::rt::TokioIo;
-use tidemark_access::{Credentials, Dialer, Socket, Token};
+use tidemark_access::{Alpn, Credentials, Dialer, Socket, Token};
 use tidemark_env::Env;
 use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tidemark_protocol::wire::tidemark_client::TidemarkClient;
@@ -31,6 +31,16 @@ impl Grpc {
         Self(Arc::new(Dialer::new(credentials)))
     }
 
+    pub(crate) async fn dial(
+        &self,
+        address: &str,
+        alpn: Alpn,
+    ) -> Result<(Socket, Option<Token>), Broken> {
+        let dialled = Env::system().timeout(CONNECT_TIMEOUT, self.0.dial(address, alpn)).await;
+        let dialled = dialled.map_err(|_| Broken::Lost("timed out while connecting".into()))?;
+        dialled.map_err(|error| lost(&error))
+    }
+
     async fn open(
         self,
         address: String,
@@ -38,9 +48,7 @@ impl Grpc {
     ) -> Result<impl Stream<Item = Result<Replies, Broken>>, Broken> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
             .map_err(|_| Broken::Lost("an address is written host:port".into()))?;
-        let dialled = Env::system().timeout(CONNECT_TIMEOUT, self.0.dial(&address)).await;
-        let dialled = dialled.map_err(|_| Broken::Lost("timed out while connecting".into()))?;
-        let (socket, token) = dialled.map_err(|error| lost(&error))?;
+        let (socket, token) = self.dial(&address, Alpn::Http2).await?;
         let channel = channel(endpoint, socket).await.map_err(|why| self.hinted(why))?;
         let mut client = TidemarkClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut call = tonic::Request::new(requests);
@@ -113,7 +121,7 @@ fn failed(status: &Status) -> Broken {
     std::error::Error::source(status).map_or_else(|| Broken::Lost(status.message().into()), lost)
 }
 
-fn lost(mut error: &(dyn std::error::Error + 'static)) -> Broken {
+pub(crate) fn lost(mut error: &(dyn std::error::Error + 'static)) -> Broken {
     while let Some(source) = error.source() {
         error = source;
     }

@@ -17,7 +17,7 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use crate::Service;
 use crate::constants::{HEALTH_POLL_INTERVAL, MAX_HEALTH_OR_REFLECTION_BYTES};
-use crate::principal::PrincipalStream;
+use crate::principal::{PrincipalStream, revoked};
 use crate::server_stream::{answer, exchange_with, reply};
 
 pub(crate) const HEALTH_PATH: &str = "/grpc.health.v1.Health/";
@@ -82,7 +82,7 @@ impl Tidemark for Adapter {
         let (caller, request) = (caller(&call)?, call.into_inner());
         // The token may have been revoked between the call's headers and its request.
         if caller.login.clone().revoked().now_or_never().is_some() {
-            return Err(Status::unauthenticated("the token was revoked, or its rights changed"));
+            return Err(revoked());
         }
         let (id, entries, (finish, finished)) = (request.id, request.entries(), oneshot::channel());
         let answer = answer(self.service.session(), Some(&caller), request);

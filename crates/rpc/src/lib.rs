@@ -1,28 +1,37 @@
-//! Batched calls to nodes, over gRPC or any other network.
+//! Batched calls to nodes, over plain frames, gRPC or any other network.
 //!
 //! A caller's [`Peers`] keeps a few streams to each node and packs whatever calls are waiting into
 //! one message. The node's side of a stream is an [`exchange()`]. Between the two lies a
-//! [`Network`]: [`Grpc`] in production, one that injects faults in the simulation. A [`Server`]
-//! authenticates each stream once, and keeps its callers' connections and memory within [`Limits`].
+//! [`Network`]: [`Frames`] or [`Grpc`] in production, one that injects faults in the simulation. A
+//! [`Server`] speaks both on one port. It authenticates each stream once, and keeps its callers'
+//! connections and memory within [`Limits`].
 //!
 //! - The client's side: the `connection_pool` has a `client_stream` for each node and lane, which
-//!   `grpc_client` carries.
-//! - The node's side: `grpc_server` routes a call to one of the `grpc_services`. A `server_stream`
-//!   starts each request, and the `reply_batcher` groups the replies into messages.
-//! - Memory is charged to the stream's `principal`: buffers by `body_buffer_limit`, and waiting
-//!   requests and replies against its `quota`.
+//!   `frame_client` or `grpc_client` carries.
+//! - The node's side: `server` hands a connection to `frame_server`, or to `grpc_server`, which
+//!   routes a call to one of the `grpc_services`. A `server_stream` starts each request, and the
+//!   `reply_batcher` groups the replies into messages.
+//! - Both sides send and receive each `frame` through a `frame_socket`.
+//! - Memory is charged to the stream's `principal`: buffers by `frame_server` and
+//!   `body_buffer_limit`, and waiting requests and replies against its `quota`.
 //! - Connections run on `serving_threads`, where `thread_assignment` puts them.
 
 mod body_buffer_limit;
 mod client_stream;
 mod connection_pool;
 mod constants;
+mod frame;
+mod frame_client;
+mod frame_server;
+mod frame_socket;
 mod grpc_client;
 mod grpc_server;
 mod grpc_services;
 mod principal;
 mod quota;
 mod reply_batcher;
+mod rewound;
+mod server;
 mod server_stream;
 mod serving_threads;
 mod thread_assignment;
@@ -35,8 +44,10 @@ use tidemark_protocol::Refusal;
 use tidemark_protocol::wire::{Replies, Requests, reply, request};
 
 pub use crate::connection_pool::{CallError, Lane, Peers};
+pub use crate::frame::{FrameError, FrameKind, FrameReader};
+pub use crate::frame_client::Frames;
 pub use crate::grpc_client::Grpc;
-pub use crate::grpc_server::{Limits, Server, serve};
+pub use crate::server::{Limits, Server, serve};
 pub use crate::server_stream::exchange;
 
 /// Why a stream has ended.
@@ -51,7 +62,8 @@ pub enum Broken {
 /// Carries ordered streams of messages to nodes and back.
 pub trait Network: Send + Sync + 'static {
     /// Opens a stream to the node at `address`. The replies end, or end in an error, once the
-    /// stream is broken; that includes a node that has been silent for some seconds.
+    /// stream is broken; that includes a node that has been silent for some seconds. Requests may
+    /// leave only while the replies are polled.
     fn connect(
         &self,
         address: &str,

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use prost::Message;
-use tidemark_access::{Buffer, ConnectionHandle, Login};
+use tidemark_access::{Buffer, ConnectionHandle, Login, Rejected};
 use tidemark_env::Env;
 use tidemark_protocol::wire::{Request, reply, request};
 use tidemark_protocol::{Reason, Refusal};
+use tonic::Status;
 
 use crate::constants::{DECODED_ENTRY_BYTES, DECODED_REQUEST_BYTES, WAITING_REQUEST_BYTES};
-use crate::quota::{Charge, Share};
+use crate::quota::{Charge, Pool, Share};
 
 pub(crate) type ReplyResult = Result<reply::Body, Refusal>;
 
@@ -19,6 +20,42 @@ pub(crate) type ReplyResult = Result<reply::Body, Refusal>;
 pub(crate) struct Refusals {
     pub denied: AtomicU64,
     pub over_quota: AtomicU64,
+}
+
+/// Authenticates the streams of one connection.
+#[derive(Clone)]
+pub(crate) struct Admission {
+    /// Tasks spawned through this run on the connection's thread.
+    pub env: Env,
+    pub connection: ConnectionHandle,
+    pub waiting: Arc<Pool>,
+    pub refusals: Arc<Refusals>,
+}
+
+impl Admission {
+    pub fn admit(&self, authorization: Option<&[u8]>) -> Result<Arc<PrincipalStream>, Status> {
+        let Self { env, connection, waiting, refusals } = self.clone();
+        let login = connection.admit(authorization).map_err(|why| match why {
+            Rejected::TooManyConnections => Status::resource_exhausted(why.to_string()),
+            Rejected::Unauthenticated(_) => Status::unauthenticated(why.to_string()),
+        })?;
+        let share = waiting.share(connection.principal(&login));
+        let (message_bytes, was_denied) = Default::default();
+        Ok(Arc::new(PrincipalStream {
+            env,
+            connection,
+            login,
+            share,
+            refusals,
+            message_bytes,
+            was_denied,
+        }))
+    }
+}
+
+/// What ends a stream whose token is no longer valid.
+pub(crate) fn revoked() -> Status {
+    Status::unauthenticated("the token was revoked, or its rights changed")
 }
 
 pub(crate) struct PrincipalStream {

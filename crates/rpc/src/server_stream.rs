@@ -1,12 +1,11 @@
 //! The node's side of one stream: starts each request, with back-pressure from the replies.
 
-use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
-use futures::{FutureExt, Stream, StreamExt};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use tidemark_access::Buffer;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply};
@@ -35,32 +34,22 @@ pub(crate) fn exchange_with(
     env: Env,
     session: Arc<dyn Session>,
     caller: Option<Arc<PrincipalStream>>,
-    requests: BoxStream<'static, Requests>,
+    mut requests: BoxStream<'static, Requests>,
 ) -> BoxStream<'static, Replies> {
-    let (finish, finished) = mpsc::unbounded_channel();
-    let (requests, unread, message) = (Some(requests), Vec::new().into_iter(), Weak::new());
-    let (held, unanswered, batcher) = (None, 0, ReplyBatcher::default());
-    Exchange {
-        env,
-        session,
-        caller,
-        requests,
-        unread,
-        held,
-        message,
-        unanswered,
-        finish,
-        finished,
-        batcher,
-    }
-    .boxed()
+    let mut exchange = Exchange::new(env, session, caller);
+    stream::poll_fn(move |cx| exchange.poll_replies(cx, |cx| requests.poll_next_unpin(cx))).boxed()
 }
 
-struct Exchange {
+/// Gives a stream's next message, as [`futures::Stream::poll_next`] does.
+trait PollRequests: FnMut(&mut Context<'_>) -> Poll<Option<Requests>> {}
+
+impl<F: FnMut(&mut Context<'_>) -> Poll<Option<Requests>>> PollRequests for F {}
+
+pub(crate) struct Exchange {
     env: Env,
     session: Arc<dyn Session>,
     caller: Option<Arc<PrincipalStream>>,
-    requests: Option<BoxStream<'static, Requests>>,
+    have_requests_ended: bool,
     /// What is left of the last message.
     unread: std::vec::IntoIter<Request>,
     /// Counts `unread` while the caller takes no replies.
@@ -75,7 +64,57 @@ struct Exchange {
 }
 
 impl Exchange {
-    fn next_reply(&mut self, cx: &mut Context<'_>) -> Option<Reply> {
+    pub fn new(env: Env, session: Arc<dyn Session>, caller: Option<Arc<PrincipalStream>>) -> Self {
+        let (finish, finished) = mpsc::unbounded_channel();
+        Self {
+            env,
+            session,
+            caller,
+            have_requests_ended: false,
+            unread: Vec::new().into_iter(),
+            held: None,
+            message: Weak::new(),
+            unanswered: 0,
+            finish,
+            finished,
+            batcher: ReplyBatcher::default(),
+        }
+    }
+
+    /// Whether requests of the last message have yet to be started.
+    pub fn has_unread(&self) -> bool {
+        self.unread.len() > 0
+    }
+
+    /// The next message of replies, or `None` once the requests have ended and all are answered.
+    pub fn poll_replies(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut requests: impl FnMut(&mut Context<'_>) -> Poll<Option<Requests>>,
+    ) -> Poll<Option<Replies>> {
+        while !self.batcher.is_full()
+            && let Some(reply) = self.next_reply(cx, &mut requests)
+        {
+            self.batcher.push(reply);
+        }
+        if self.has_unread() && self.held.is_none() {
+            self.held =
+                self.caller.as_ref().map(|caller| caller.charge_unread(self.unread.as_slice()));
+        }
+        if let Some(replies) = self.batcher.take(&self.env, cx) {
+            Poll::Ready(Some(replies))
+        } else if self.have_requests_ended && self.unanswered == 0 {
+            Poll::Ready(None)
+        } else {
+            Poll::Pending
+        }
+    }
+
+    fn next_reply(
+        &mut self,
+        cx: &mut Context<'_>,
+        requests: &mut impl PollRequests,
+    ) -> Option<Reply> {
         loop {
             if let Poll::Ready(Some((reply, _))) = self.finished.poll_recv(cx) {
                 self.unanswered -= 1;
@@ -84,25 +123,32 @@ impl Exchange {
             if self.unanswered == MAX_UNANSWERED {
                 return None;
             }
-            let request = self.next_request(cx)?;
+            let request = self.next_request(cx, requests)?;
             if let Some(reply) = self.start(request) {
                 return Some(reply);
             }
         }
     }
 
-    fn next_request(&mut self, cx: &mut Context<'_>) -> Option<Request> {
+    fn next_request(
+        &mut self,
+        cx: &mut Context<'_>,
+        requests: &mut impl PollRequests,
+    ) -> Option<Request> {
         loop {
             if let Some(request) = self.unread.next() {
                 return Some(request);
             }
             (self.unread, self.held) = Default::default();
-            match self.requests.as_mut()?.poll_next_unpin(cx) {
+            if self.have_requests_ended {
+                return None;
+            }
+            match requests(cx) {
                 Poll::Ready(Some(batch)) => {
                     self.batcher.expect(&batch.requests);
                     (self.unread, self.message) = (batch.requests.into_iter(), Weak::new());
                 }
-                Poll::Ready(None) => self.requests = None,
+                Poll::Ready(None) => self.have_requests_ended = true,
                 Poll::Pending => return None,
             }
         }
@@ -131,30 +177,6 @@ impl Exchange {
         let charge = self.message.upgrade().unwrap_or_else(|| Arc::new(caller.charge_message()));
         self.message = Arc::downgrade(&charge);
         charge
-    }
-}
-
-impl Stream for Exchange {
-    type Item = Replies;
-
-    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Replies>> {
-        while !self.batcher.is_full()
-            && let Some(reply) = self.next_reply(cx)
-        {
-            self.batcher.push(reply);
-        }
-        if self.unread.len() > 0 && self.held.is_none() {
-            self.held =
-                self.caller.as_ref().map(|caller| caller.charge_unread(self.unread.as_slice()));
-        }
-        let Self { batcher, env, .. } = &mut *self;
-        if let Some(replies) = batcher.take(env, cx) {
-            Poll::Ready(Some(replies))
-        } else if self.requests.is_none() && self.unanswered == 0 {
-            Poll::Ready(None)
-        } else {
-            Poll::Pending
-        }
     }
 }
 

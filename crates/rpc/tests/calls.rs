@@ -8,8 +8,10 @@ use futures::{FutureExt, StreamExt, stream};
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{MAX_MESSAGE_BYTES, Reason, Refusal};
-use tidemark_rpc::{CallError, Grpc, Lane, Peers, Service, Session, exchange, serve};
-use tokio::net::TcpListener;
+use tidemark_rpc::{CallError, Frames, Grpc, Lane, Peers, Service, Session, exchange, serve};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// The service never answers a call for this task.
@@ -51,63 +53,149 @@ fn route(task: u32, primary: String) -> reply::Body {
     reply::Body::Route(wire::Route { primary, version: task.into(), ..Default::default() })
 }
 
-async fn start() -> (Peers, String) {
+async fn start() -> String {
     let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let address = listener.local_addr().unwrap().to_string();
     env.detach(serve(env.clone(), Arc::new(Echo), listener).map(drop));
-    (Peers::new(env, Arc::new(Grpc::default())), address)
+    address
+}
+
+fn each_transport() -> [Peers; 2] {
+    [frames(), Peers::new(Env::system(), Arc::new(Grpc::default()))]
+}
+
+fn frames() -> Peers {
+    Peers::new(Env::system(), Arc::new(Frames::default()))
 }
 
 #[tokio::test]
 async fn each_of_many_calls_gets_its_own_reply_though_together_they_exceed_a_message() {
-    let (peers, address) = start().await;
-    let padding = |task| "x".repeat(if task % 1000 == 0 { 9 << 20 } else { 10 });
-    let calls = (0..3000)
-        .map(|task| peers.call(&address, Lane::Quick, locate(task, padding(task)), TIMEOUT));
-    for (task, reply) in (0..).zip(join_all(calls).await) {
-        assert!(reply == Ok(route(task, padding(task))), "call {task} got another reply");
+    let address = start().await;
+    for peers in each_transport() {
+        let padding = |task| "x".repeat(if task % 1000 == 0 { 9 << 20 } else { 10 });
+        let calls = (0..3000)
+            .map(|task| peers.call(&address, Lane::Quick, locate(task, padding(task)), TIMEOUT));
+        for (task, reply) in (0..).zip(join_all(calls).await) {
+            assert!(reply == Ok(route(task, padding(task))), "call {task} got another reply");
+        }
     }
 }
 
 #[tokio::test]
 async fn a_silent_refused_or_oversized_call_harms_no_other() {
-    let (peers, address) = start().await;
-    let call = |body, limit| peers.call(&address, Lane::Quick, body, limit);
-    let reason = |result| match result {
-        Err(CallError::Refused(refusal)) => refusal.reason(),
-        _ => panic!("not refused"),
-    };
-    assert_eq!(
-        call(locate(SILENT, "".into()), Duration::from_millis(20)).await,
-        Err(CallError::TimedOut)
-    );
-    assert_eq!(reason(call(request::Body::Status(wire::Status {}), TIMEOUT).await), Reason::Busy);
-    assert_eq!(
-        reason(call(locate(0, "x".repeat(MAX_MESSAGE_BYTES)), TIMEOUT).await),
-        Reason::Invalid
-    );
-    assert_eq!(call(locate(1, "".into()), TIMEOUT).await, Ok(route(1, "".into())));
+    let address = start().await;
+    for peers in each_transport() {
+        let call = |body, limit| peers.call(&address, Lane::Quick, body, limit);
+        let reason = |result| match result {
+            Err(CallError::Refused(refusal)) => refusal.reason(),
+            _ => panic!("not refused"),
+        };
+        assert_eq!(
+            call(locate(SILENT, "".into()), Duration::from_millis(20)).await,
+            Err(CallError::TimedOut)
+        );
+        assert_eq!(
+            reason(call(request::Body::Status(wire::Status {}), TIMEOUT).await),
+            Reason::Busy
+        );
+        assert_eq!(
+            reason(call(locate(0, "x".repeat(MAX_MESSAGE_BYTES)), TIMEOUT).await),
+            Reason::Invalid
+        );
+        assert_eq!(call(locate(1, "".into()), TIMEOUT).await, Ok(route(1, "".into())));
+    }
 }
 
 #[tokio::test]
 async fn a_bad_address_is_named_in_the_error() {
-    let peers = Peers::new(Env::system(), Arc::new(Grpc::default()));
-    let error =
-        peers.call("not an address", Lane::Bulk, locate(0, "".into()), TIMEOUT).await.unwrap_err();
-    assert!(matches!(error, CallError::Unreachable(why) if why.contains("not an address")));
+    for peers in each_transport() {
+        let error = peers
+            .call("not an address", Lane::Bulk, locate(0, "".into()), TIMEOUT)
+            .await
+            .unwrap_err();
+        assert!(matches!(error, CallError::Unreachable(why) if why.contains("not an address")));
+    }
 }
 
 #[tokio::test]
 async fn reads_of_many_empty_keys_never_add_up_to_a_message_that_the_node_rejects() {
-    let (peers, address) = start().await;
-    let read = |keys| {
-        let store = wire::StoreRead { keys: vec![Default::default(); keys], ..Default::default() };
-        let read = wire::Read { stores: vec![store], ..Default::default() };
-        peers.call(&address, Lane::Quick, request::Body::Read(read), TIMEOUT)
-    };
-    for reply in join_all([4096; 100].into_iter().chain([1 << 20]).map(read)).await {
-        assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
+    let address = start().await;
+    for peers in each_transport() {
+        let read = |keys| {
+            let store =
+                wire::StoreRead { keys: vec![Default::default(); keys], ..Default::default() };
+            let read = wire::Read { stores: vec![store], ..Default::default() };
+            peers.call(&address, Lane::Quick, request::Body::Read(read), TIMEOUT)
+        };
+        for reply in join_all([4096; 100].into_iter().chain([1 << 20]).map(read)).await {
+            assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
+        }
     }
+}
+
+/// Passes connections on to `node`, and tells the first byte of each.
+///
+/// An older node takes every connection for HTTP/2. With `is_old` this one is made to do the same.
+async fn proxy(node: String, is_old: bool) -> (String, mpsc::UnboundedReceiver<u8>) {
+    let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (address, (tell, told)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
+    env.clone().detach(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let (first, mut far) =
+                (near.read_u8().await.unwrap(), TcpStream::connect(&node).await.unwrap());
+            tell.send(first).unwrap();
+            far.write_u8(if is_old { first.to_ascii_uppercase() } else { first }).await.unwrap();
+            env.detach(async move { _ = tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    (address.to_string(), told)
+}
+
+#[tokio::test]
+async fn frames_are_used_unless_the_node_knows_only_grpc() {
+    for (is_old, expected) in [(false, &b"t"[..]), (true, b"tP")] {
+        let ((address, mut told), peers) = (proxy(start().await, is_old).await, frames());
+        for task in 0..3 {
+            let reply = peers.call(&address, Lane::Quick, locate(task, "".into()), TIMEOUT).await;
+            assert_eq!(reply, Ok(route(task, "".into())));
+        }
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| told.try_recv().ok())), expected);
+    }
+}
+
+const HELLO: [u8; 5] = [1, 0, 0, 0, 0];
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_keep_a_quiet_stream_open() {
+    let (address, peers) = (start().await, frames());
+    let reply = peers.call(&address, Lane::Quick, locate(SILENT, "".into()), 3 * TIMEOUT).await;
+    assert_eq!(reply, Err(CallError::TimedOut));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_gives_up_on_a_node_that_is_silent_before_or_after_its_hello() {
+    for said in [&[][..], &HELLO] {
+        let (listener, peers) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), frames());
+        let address = listener.local_addr().unwrap().to_string();
+        let node = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            socket.write_all(said).await.unwrap();
+            socket
+        };
+        let call = peers.call(&address, Lane::Quick, locate(0, "".into()), TIMEOUT);
+        let (reply, _socket) = futures::join!(call, node);
+        assert!(matches!(reply, Err(CallError::Unreachable(why)) if why.contains("silent")));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_gives_up_on_a_silent_client() {
+    let mut socket = TcpStream::connect(start().await).await.unwrap();
+    socket.write_all(&[b"tidemark/1\r\n", &HELLO[..]].concat()).await.unwrap();
+    let mut heard = Vec::new();
+    Env::system().timeout(HOUR, socket.read_to_end(&mut heard)).await.unwrap().unwrap();
+    assert!(heard.starts_with(&HELLO) && heard.ends_with(&[2, 0, 0, 0, 0]));
 }
 
 /// Answers a read after giving way as often as its task's number says.

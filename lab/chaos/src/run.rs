@@ -16,7 +16,7 @@ use tidemark_env::Env;
 use tidemark_harness::{ClusterSpec, variables};
 use tidemark_log::LogClient;
 use tidemark_protocol::Name;
-use tidemark_rpc::{Grpc, Peers};
+use tidemark_rpc::{Frames, Peers};
 use tidemark_s3::Control;
 use tokio::sync::mpsc;
 
@@ -205,7 +205,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Ru
         cluster,
         storage: (!remote.storage.is_empty()).then(|| Control::new(remote.storage)),
         client: Client::new(config),
-        peers: Peers::new(Env::system(), Arc::new(Grpc::new(credentials))),
+        peers: Peers::new(Env::system(), Arc::new(Frames::new(credentials))),
         log,
         locks: Default::default(),
         coverage: Default::default(),

@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join, try_join_all};
 use tidemark_access::Credentials;
 use tidemark_env::Env;
 use tidemark_monitor::{AdminClient, Detail};
-use tidemark_rpc::Grpc;
+use tidemark_rpc::Frames;
 use tidemark_s3::Control;
 use tidemark_storage::{Cloud, Storage};
 
@@ -177,7 +177,7 @@ impl Cluster {
     /// The URLs of the nodes' status pages, in their order. A node that restarts gets another.
     pub async fn pages(&self) -> Result<Vec<String>> {
         let addresses: Vec<_> = self.node_addresses().iter().map(ToString::to_string).collect();
-        let network = Arc::new(Grpc::new(self.spec.credentials()));
+        let network = Arc::new(Frames::new(self.spec.credentials()));
         let admin = AdminClient::new(Env::system(), network, addresses.clone(), REPORT_LIMIT);
         let nodes = admin.overview(&Detail::default()).await?.nodes;
         let page = |address: &String| nodes.iter().find(|node| node.address == *address);

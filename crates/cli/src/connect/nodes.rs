@@ -8,7 +8,7 @@ use humantime::parse_duration;
 use tidemark_client::{Client, Config};
 use tidemark_env::Env;
 use tidemark_monitor::AdminClient;
-use tidemark_rpc::Grpc;
+use tidemark_rpc::Frames;
 
 use super::CredentialArgs;
 
@@ -47,5 +47,10 @@ pub fn admin(
     seeds: Vec<String>,
     timeout: Duration,
 ) -> Result<AdminClient> {
-    Ok(AdminClient::new(Env::system(), Arc::new(Grpc::new(caller.credentials()?)), seeds, timeout))
+    Ok(AdminClient::new(
+        Env::system(),
+        Arc::new(Frames::new(caller.credentials()?)),
+        seeds,
+        timeout,
+    ))
 }

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use tidemark_access::{AuthConfig, Authenticator, Credentials, ServerTls};
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, request};
-use tidemark_rpc::{Grpc, Lane, Peers};
+use tidemark_rpc::{Frames, Lane, Peers};
 
 use crate::connect::CredentialArgs;
 use crate::constants::SELF_CALL_TIMEOUT;
@@ -73,7 +73,7 @@ impl AuthArgs {
 }
 
 /// A certificate that other nodes do not accept would otherwise show only as cold standbys.
-pub async fn call_self(env: Env, network: Arc<Grpc>, address: String) {
+pub async fn call_self(env: Env, network: Arc<Frames>, address: String) {
     let (peers, status) = (Peers::new(env, network), request::Body::Status(wire::Status {}));
     if let Err(error) = peers.call(&address, Lane::Quick, status, SELF_CALL_TIMEOUT).await {
         tracing::warn!("this node cannot call itself, so others may not be able to: {error}");

@@ -16,7 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidemark_env::Env;
 use tidemark_monitor::HttpServer;
 use tidemark_node::{Config, Node};
-use tidemark_rpc::{Grpc, Server};
+use tidemark_rpc::{Frames, Server};
 use tidemark_storage::{ProbeError, Storage, Striped};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -58,7 +58,7 @@ async fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
 async fn start(
     args: &Args,
     config: Config,
-    network: Arc<Grpc>,
+    network: Arc<Frames>,
     storage_env: Env,
 ) -> anyhow::Result<Node> {
     let env = Env::system();
@@ -88,7 +88,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let (auth, credentials) = args.auth.load()?;
     let _refresh = env.spawn(auth.clone().reload_loop(env.clone()));
     let server = Server::new(env.clone(), auth.clone(), args.limits());
-    let network = Arc::new(Grpc::new(credentials));
+    let network = Arc::new(Frames::new(credentials));
     let (listener, http) = (bind(args.listen).await?, bind(args.http()).await?);
     let (listening, page) = (listener.local_addr()?, args.page(http.local_addr()?, auth.has_tls()));
     let http_server = HttpServer::new(env.clone(), network.clone());

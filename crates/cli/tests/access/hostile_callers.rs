@@ -1,19 +1,22 @@
 //! Callers that are slow, greedy or malicious. In each test an honest job is served meanwhile.
 
 use std::iter::repeat_n;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tidemark_access::{Credentials, Dialer};
-use tidemark_protocol::wire::{self, Replies, reply, request};
+use tidemark_access::{Alpn, Credentials, Dialer};
+use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{MAX_MESSAGE_BYTES, Reason};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::Code;
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
-use crate::raw_grpc::{Call, Connection, EXCHANGE, framed, header};
-use crate::{STORE, TIMEOUT, World, eventually, read, write};
+use crate::raw_frames::{self, CLOSE, HEARTBEAT, HELLO, MESSAGE, PREFACE, frame};
+use crate::raw_grpc::{Call, Connection, framed, header};
+use crate::raw_stream::Stream;
+use crate::{STORE, TIMEOUT, Transport, World, eventually, on_each_transport, read, write};
 
 /// Each half of the least that `--request-memory` may be.
 const HALF_BYTES: u64 = 64 << 20;
@@ -22,22 +25,21 @@ const VALUE_BYTES: usize = 1 << 20;
 /// One node, with the jobs `hostile` and `honest`.
 struct Attack {
     world: World,
+    transport: Transport,
     hostile: Credentials,
     honest: Credentials,
 }
 
 impl Attack {
-    async fn start(node_args: &str) -> Self {
+    async fn start(transport: Transport, node_args: &str) -> Self {
         let world = World::start(1, &format!("--request-memory 128MiB {node_args}")).await;
         let hostile = world.make_token("hostile", "hostile", "write").await;
         let honest = world.token("honest", "honest", "write").await;
-        Self { world, hostile, honest }
+        Self { world, transport, hostile, honest }
     }
 
-    async fn stream(&self) -> (Connection, Call) {
-        let connection = Connection::open(&self.world.address(), &self.hostile).await;
-        let call = connection.start(EXCHANGE).await;
-        (connection, call)
+    async fn stream(&self) -> Stream {
+        Stream::open(self.transport, &self.world.address(), &self.hostile).await
     }
 
     async fn expect_honest_job_served(&self) {
@@ -61,10 +63,10 @@ async fn closed(mut socket: impl AsyncRead + Unpin) {
 }
 
 /// Reads this many replies, and counts those that say the node is busy.
-async fn count_busy(call: &mut Call, mut count: usize) -> usize {
+async fn count_busy(call: &mut Stream, mut count: usize) -> usize {
     let mut busy = 0;
     while count > 0 {
-        for reply in call.next::<Replies>().await.unwrap().replies {
+        for reply in call.next().await.unwrap().replies {
             let is_busy =
                 matches!(reply.body, Some(reply::Body::Refusal(it)) if it.reason() == Reason::Busy);
             (count, busy) = (count - 1, busy + usize::from(is_busy));
@@ -80,7 +82,7 @@ fn get(key: &'static str, at_least: u64) -> request::Body {
 
 #[tokio::test]
 async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
-    let attack = Attack::start("--max-connections 64").await;
+    let attack = Attack::start(Transport::Frames, "--max-connections 64").await;
     let (address, anonymous) = (attack.world.address(), attack.world.showing(None));
     let mut task = attack.world.open(&attack.honest, "honest").await;
     let mut sockets = Vec::<tidemark_access::Socket>::new();
@@ -89,7 +91,15 @@ async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
         sockets.push(Box::new(TcpStream::connect(&address).await.unwrap()));
         sockets.push(Box::new(TcpStream::connect(&address).await.unwrap()));
         sockets.last_mut().unwrap().write_all(&[0x16, 3, 1, 2, 0, 1]).await.unwrap();
-        sockets.push(Dialer::new(anonymous.clone()).dial(&address).await.unwrap().0);
+        sockets.push(Dialer::new(anonymous.clone()).dial(&address, Alpn::Http2).await.unwrap().0);
+        // Two more speak frames, and stop within the preface and within the hello.
+        for start in [&PREFACE[..4], &[PREFACE, &[HELLO, 0, 0, 0, 80, b'B']].concat()] {
+            let (socket, _) =
+                Dialer::new(anonymous.clone()).dial(&address, Alpn::None).await.unwrap();
+            let socket = sockets.push_mut(socket);
+            socket.write_all(start).await.unwrap();
+            socket.flush().await.unwrap();
+        }
     }
     assert!(attack.world.metric("unauthenticated_connections").await <= 16);
     write(&mut task, b"key", b"value").await;
@@ -108,13 +118,12 @@ async fn connections_that_never_show_a_token_are_few_and_do_not_last() {
     assert_eq!(attack.world.metric("unauthenticated_connections").await, 0);
 }
 
-#[tokio::test]
-async fn a_token_that_has_taken_every_connection_gives_way_to_another() {
-    let attack = Attack::start("--max-connections 32").await;
+async fn a_token_that_has_taken_every_connection_gives_way_to_another(transport: Transport) {
+    let attack = Attack::start(transport, "--max-connections 32").await;
     attack.until("open_connections", |open| open == 1).await;
     let (mut streams, mut refused) = (Vec::new(), 0);
     for _ in 0..100 {
-        let (_, call) = streams.push_mut(attack.stream().await);
+        let call = streams.push_mut(attack.stream().await);
         refused += usize::from(call.admitted().await.err() == Some(Code::ResourceExhausted));
     }
     assert!(refused >= 100 - 32, "{refused}");
@@ -123,18 +132,19 @@ async fn a_token_that_has_taken_every_connection_gives_way_to_another() {
     assert!(metrics["open_connections"] <= 32 && metrics["evicted_connections"] > 0);
 }
 
-#[tokio::test]
-async fn huge_messages_are_refused_and_unfinished_ones_cost_their_sender_its_connections() {
-    let attack = Attack::start("").await;
+async fn huge_messages_are_refused_and_unfinished_ones_cost_their_sender_its_connections(
+    transport: Transport,
+) {
+    let attack = Attack::start(transport, "").await;
     for len in [MAX_MESSAGE_BYTES as u32 + 1, u32::MAX] {
-        let (_connection, mut call) = attack.stream().await;
+        let mut call = attack.stream().await;
         call.send(header(len));
-        assert_eq!(call.next::<Replies>().await, Err(Code::OutOfRange));
+        assert_eq!(call.next().await, Err(Code::OutOfRange));
     }
     let mut task = attack.world.open(&attack.honest, "honest").await;
     let (mut streams, most) = (Vec::new(), Bytes::from(vec![0; 15 << 20]));
     for _ in 0..20 {
-        let (_, call) = streams.push_mut(attack.stream().await);
+        let call = streams.push_mut(attack.stream().await);
         call.send(header(most.len() as u32 + 1));
         call.send(most.clone());
     }
@@ -147,20 +157,19 @@ async fn huge_messages_are_refused_and_unfinished_ones_cost_their_sender_its_con
     attack.until_all_is_freed().await;
 }
 
-#[tokio::test]
-async fn replies_that_are_never_read_do_not_pile_up() {
-    let attack = Attack::start("").await;
+async fn replies_that_are_never_read_do_not_pile_up(transport: Transport) {
+    let attack = Attack::start(transport, "").await;
     let mut task = attack.world.open(&attack.hostile, "hostile").await;
     write(&mut task, b"big", &[1; VALUE_BYTES]).await;
     let (next, before) = (task.offsets(STORE).committed.0 + 1, attack.world.metrics().await);
     // These wait for an offset, and are then all answered at once: 2 GB of replies.
-    let (_connection, mut call) = attack.stream().await;
+    let mut call = attack.stream().await;
     call.send_all(repeat_n(get("big", next), 2000));
     attack.until("reads", |reads| reads == before["reads"] + 2000).await;
     // These would be answered at once: 100 GB.
     let mut streams = Vec::new();
     for _ in 0..10 {
-        let (_, call) = streams.push_mut(attack.stream().await);
+        let call = streams.push_mut(attack.stream().await);
         call.send_all(repeat_n(get("big", 0), 10_000));
     }
     attack.until("reads", |reads| reads >= before["reads"] + 2010).await;
@@ -178,13 +187,12 @@ async fn replies_that_are_never_read_do_not_pile_up() {
     assert!((1900..2000).contains(&count_busy(&mut call, 2000).await));
 }
 
-#[tokio::test]
-async fn small_messages_of_many_requests_count_for_what_they_take_in_memory() {
-    let attack = Attack::start("").await;
+async fn small_messages_of_many_requests_count_for_what_they_take_in_memory(transport: Transport) {
+    let attack = Attack::start(transport, "").await;
     // Each is 130 kB on the wire and 10 MB decoded, and stays, since its replies are not read.
     let mut streams = Vec::new();
     for _ in 0..20 {
-        let (_, call) = streams.push_mut(attack.stream().await);
+        let call = streams.push_mut(attack.stream().await);
         call.send_all(repeat_n(request::Body::Follow(Default::default()), 25_000));
     }
     attack.until("evicted_connections", |count| count >= 14).await;
@@ -193,17 +201,16 @@ async fn small_messages_of_many_requests_count_for_what_they_take_in_memory() {
     attack.until_all_is_freed().await;
 }
 
-#[tokio::test]
-async fn reads_that_wait_are_bounded_however_often_their_caller_comes_back() {
-    let attack = Attack::start("").await;
+async fn reads_that_wait_are_bounded_however_often_their_caller_comes_back(transport: Transport) {
+    let attack = Attack::start(transport, "").await;
     let mut task = attack.world.open(&attack.hostile, "hostile").await;
     let next = task.offsets(STORE).committed.0 + 1;
     for _ in 0..4 {
-        let (_connection, mut call) = attack.stream().await;
+        let mut call = attack.stream().await;
         // The last is answered at once, after the node has taken in the others.
         let last = request::Body::Unpin(Default::default());
         call.send_all(repeat_n(get("key", next), 10_000).chain([last]));
-        while call.next::<Replies>().await.unwrap().replies.iter().all(|it| it.id <= 10_000) {}
+        while call.next().await.unwrap().replies.iter().all(|it| it.id <= 10_000) {}
     }
     let metrics = attack.world.metrics().await;
     assert!(metrics["waiting_request_bytes"] <= HALF_BYTES, "{metrics:?}");
@@ -219,9 +226,10 @@ async fn reads_that_wait_are_bounded_however_often_their_caller_comes_back() {
     attack.world.expect_served(&attack.hostile, "hostile").await;
 }
 
-#[tokio::test]
-async fn open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs() {
-    let attack = Attack::start("").await;
+async fn open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs(
+    transport: Transport,
+) {
+    let attack = Attack::start(transport, "").await;
     // With this many ranges the pages are small, so each read leaves something out.
     let empty = wire::Range { end: Some(Bytes::new()), ..Default::default() };
     let ranges: Vec<_> = repeat_n(empty, 31).chain([wire::Range::default()]).collect();
@@ -234,25 +242,23 @@ async fn open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs() 
     }
     let (mut streams, mut pinned) = (Vec::new(), Vec::new());
     for _ in 0..5 {
-        let (_, call) = streams.push_mut(attack.stream().await);
+        let call = streams.push_mut(attack.stream().await);
         call.send_all(repeat_n(read("hostile", store.clone(), 0), 300));
         pinned.push(300 - count_busy(call, 300).await);
     }
     assert_eq!(pinned, [256, 256, 256, 0, 0]);
     assert_eq!(attack.world.metric("pinned_views").await, 768);
 
-    let honest = Connection::open(&attack.world.address(), &attack.honest).await;
-    let mut call = honest.start(EXCHANGE).await;
+    let mut call = Stream::open(transport, &attack.world.address(), &attack.honest).await;
     call.send_all(repeat_n(read("honest", store, 0), 100));
     assert_eq!(count_busy(&mut call, 100).await, 0);
-    drop((streams, honest, call));
+    drop((streams, call));
     attack.until("pinned_views", |count| count == 0).await;
 }
 
-#[tokio::test]
-async fn asking_about_countless_names_does_not_fill_a_node() {
-    let attack = Attack::start("").await;
-    let (_connection, mut call) = attack.stream().await;
+async fn asking_about_countless_names_does_not_fill_a_node(transport: Transport) {
+    let attack = Attack::start(transport, "").await;
+    let mut call = attack.stream().await;
     // These are turned down as soon as the name is noted. Asking again keeps it from being forgotten.
     let ask = |task| {
         let store = wire::StoreRead { store: "rows".into(), view: 1, ..Default::default() };
@@ -268,4 +274,70 @@ async fn asking_about_countless_names_does_not_fill_a_node() {
     assert!(attack.world.metric("loaded_partitions").await <= 16_384);
     attack.expect_honest_job_served().await;
     attack.until("loaded_partitions", |count| count <= 1).await;
+}
+
+async fn a_malformed_message_ends_its_stream_after_the_replies_to_those_before(
+    transport: Transport,
+) {
+    let attack = Attack::start(transport, "").await;
+    let mut call = attack.stream().await;
+    call.send_all([request::Body::Unpin(Default::default())]);
+    call.send(frame(MESSAGE, &[0xff; 3]));
+    assert_eq!(call.next().await.unwrap().replies.len(), 1);
+    assert_eq!(call.next().await, Err(Code::InvalidArgument));
+    attack.expect_honest_job_served().await;
+}
+
+#[tokio::test]
+async fn frames_out_of_place_end_their_connection() {
+    let attack = Attack::start(Transport::Frames, "").await;
+    let (address, token) =
+        (attack.world.address(), attack.hostile.current_token().unwrap().unwrap());
+    let bearer = format!("Bearer {}", token.reveal());
+    let hello = frame(HELLO, bearer.as_bytes());
+    let padded = frame(HELLO, format!("{bearer:1025}").as_bytes());
+    for start in [
+        [PREFACE, &frame(MESSAGE, bearer.as_bytes()), &hello].concat(),
+        [PREFACE, &frame(HEARTBEAT, &[]), &hello].concat(),
+        [PREFACE, &padded].concat(),
+        [b"tidemark/2\r\n", &hello[..]].concat(),
+    ] {
+        let mut connection = raw_frames::Connection::dial(&address, &attack.hostile).await;
+        connection.send(start.into());
+        assert_eq!(connection.admitted().await, Err(Code::Unavailable));
+    }
+    for later in [hello, frame(CLOSE, &[0]), frame(4, &[])] {
+        let mut call = attack.stream().await;
+        call.send(later);
+        assert_eq!(call.next().await, Err(Code::InvalidArgument));
+    }
+    attack.expect_honest_job_served().await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn frames_that_wait_in_the_kernel_count_as_buffers() {
+    let attack = Attack::start(Transport::Frames, "").await;
+    let mut task = attack.world.open(&attack.hostile, "hostile").await;
+    write(&mut task, b"big", &[1; VALUE_BYTES]).await;
+    // Replies that are not read stop the node from reading.
+    let (mut call, reads) = (attack.stream().await, attack.world.metric("reads").await);
+    call.send_all(repeat_n(get("big", 0), 100));
+    attack.until("reads", |now| now > reads).await;
+    // Long enough for the write buffer to have its last size.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let before = attack.world.metric("connection_buffer_bytes").await;
+    call.send(frame(HEARTBEAT, &[0; 1 << 20]));
+    attack.until("connection_buffer_bytes", |bytes| bytes > before + (32 << 10)).await;
+}
+
+on_each_transport! {
+    a_token_that_has_taken_every_connection_gives_way_to_another,
+    huge_messages_are_refused_and_unfinished_ones_cost_their_sender_its_connections,
+    replies_that_are_never_read_do_not_pile_up,
+    small_messages_of_many_requests_count_for_what_they_take_in_memory,
+    reads_that_wait_are_bounded_however_often_their_caller_comes_back,
+    open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs,
+    asking_about_countless_names_does_not_fill_a_node,
+    a_malformed_message_ends_its_stream_after_the_replies_to_those_before,
 }

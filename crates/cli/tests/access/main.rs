@@ -1,7 +1,9 @@
 //! Real nodes with TLS and tokens, and callers who do not belong or do not behave.
 
 mod hostile_callers;
+mod raw_frames;
 mod raw_grpc;
+mod raw_stream;
 mod rights;
 mod rotation;
 mod secret_leaks;
@@ -19,13 +21,49 @@ use tidemark_harness::{Cluster, ClusterSpec, Secrets};
 use tidemark_log::LogClient;
 use tidemark_protocol::Reason;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_rpc::{CallError, Grpc, Lane, Peers};
+use tidemark_rpc::{CallError, Frames, Grpc, Lane, Peers};
 use tokio::process::Command;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
 /// Long enough for a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(120);
 const STORE: Store = Store(0);
+
+/// What a node's port speaks.
+#[derive(Clone, Copy, Debug)]
+enum Transport {
+    Frames,
+    Grpc,
+}
+
+impl Transport {
+    const ALL: [Self; 2] = [Self::Frames, Self::Grpc];
+
+    fn peers(self, credentials: &Credentials) -> Peers {
+        match self {
+            Self::Frames => Peers::new(Env::system(), Arc::new(Frames::new(credentials.clone()))),
+            Self::Grpc => Peers::new(Env::system(), Arc::new(Grpc::new(credentials.clone()))),
+        }
+    }
+}
+
+/// Makes two tests of each function that takes a [`Transport`].
+macro_rules! on_each_transport {
+    ($($test:ident,)*) => {
+        $(mod $test {
+            #[tokio::test]
+            async fn frames() {
+                super::$test(crate::Transport::Frames).await;
+            }
+
+            #[tokio::test]
+            async fn grpc() {
+                super::$test(crate::Transport::Grpc).await;
+            }
+        })*
+    };
+}
+use on_each_transport;
 
 struct World {
     cluster: Cluster,
@@ -144,7 +182,7 @@ fn partition(job: &str) -> PartitionId {
 }
 
 fn peers(credentials: &Credentials) -> Peers {
-    Peers::new(Env::system(), Arc::new(Grpc::new(credentials.clone())))
+    Transport::Frames.peers(credentials)
 }
 
 /// An external read of `job/rows/0`.

@@ -5,7 +5,7 @@ use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use hyper::HeaderMap;
 use prost::Message;
-use tidemark_access::{Credentials, Dialer, Token};
+use tidemark_access::{Alpn, Credentials, Dialer, Token};
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire::{Request, Requests, request};
 use tonic::Code;
@@ -31,7 +31,8 @@ pub struct Call {
 
 impl Connection {
     pub async fn open(address: &str, credentials: &Credentials) -> Self {
-        let (socket, token) = Dialer::new(credentials.clone()).dial(address).await.unwrap();
+        let (socket, token) =
+            Dialer::new(credentials.clone()).dial(address, Alpn::Http2).await.unwrap();
         let (calls, connection) = h2::client::handshake(socket).await.unwrap();
         Self { calls, token, ended: Env::system().spawn(async { drop(connection.await) }) }
     }
@@ -80,9 +81,7 @@ impl Call {
     }
 
     pub fn send_all(&mut self, bodies: impl IntoIterator<Item = request::Body>) {
-        let requests =
-            (1..).zip(bodies).map(|(id, body)| Request { id, cluster: 0, body: Some(body) });
-        self.send(framed(&Requests { requests: requests.collect() }));
+        self.send(framed_requests(bodies));
     }
 
     /// Waits until the node has let the call in, or says why it has not.
@@ -133,4 +132,10 @@ pub fn header(len: u32) -> Bytes {
 
 pub fn framed(message: &impl Message) -> Bytes {
     [&header(message.encoded_len() as u32)[..], &message.encode_to_vec()].concat().into()
+}
+
+/// One message, with ids from 1.
+pub fn framed_requests(bodies: impl IntoIterator<Item = request::Body>) -> Bytes {
+    let requests = (1..).zip(bodies).map(|(id, body)| Request { id, cluster: 0, body: Some(body) });
+    framed(&Requests { requests: requests.collect() })
 }

@@ -18,7 +18,10 @@ use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 use tonic_reflection::pb::v1::{ServerReflectionRequest, ServerReflectionResponse};
 
 use crate::raw_grpc::{CALL, Connection};
-use crate::{STORE, TIMEOUT, World, eventually, partition, peers, read, reason, write};
+use crate::{
+    STORE, TIMEOUT, Transport, World, eventually, on_each_transport, partition, peers, read,
+    reason, write,
+};
 
 /// Each token is named for its right, with `-all` if it is for all jobs and not just for `job`.
 const TOKENS: &str = "monitor read write admin monitor-all read-all write-all node-all admin-all";
@@ -106,9 +109,9 @@ fn the_tables_here_have_every_kind_of_request_in_the_schema() {
     assert_eq!(tested, kinds.map(|field| field.number()).collect());
 }
 
-/// Whether the request is denied, which must be the same on a stream and in a single call.
+/// Whether the request is denied, which must be the same on either kind of stream and in a single call.
 async fn is_denied(world: &World, credentials: &Credentials, body: &request::Body) -> bool {
-    let (address, peers) = (world.address(), peers(credentials));
+    let address = world.address();
     let single = Connection::open(&address, credentials).await;
     let single =
         single.call::<Reply>(CALL, Request { id: 0, cluster: 0, body: Some(body.clone()) }).await;
@@ -119,9 +122,11 @@ async fn is_denied(world: &World, credentials: &Credentials, body: &request::Bod
         _ if matches!(body, request::Body::Drain(_)) => return false,
         other => other.map(|_| false).unwrap(),
     };
-    let streamed = peers.call(&address, Lane::Bulk, body.clone(), TIMEOUT).await;
-    assert!(matches!(streamed, Ok(_) | Err(CallError::Refused(_))), "{streamed:?}");
-    assert_eq!(reason(&streamed) == Some(Reason::Denied), denied, "{body:?}");
+    for peers in Transport::ALL.map(|transport| transport.peers(credentials)) {
+        let streamed = peers.call(&address, Lane::Bulk, body.clone(), TIMEOUT).await;
+        assert!(matches!(streamed, Ok(_) | Err(CallError::Refused(_))), "{streamed:?}");
+        assert_eq!(reason(&streamed) == Some(Reason::Denied), denied, "{body:?}");
+    }
     denied
 }
 
@@ -217,8 +222,7 @@ async fn no_name_climbs_out_of_its_prefix() {
     assert!(!objects.iter().any(|it| it.key.contains("job") || it.key.contains("rows")));
 }
 
-#[tokio::test]
-async fn a_job_sees_neither_the_views_nor_the_name_of_another() {
+async fn a_job_sees_neither_the_views_nor_the_name_of_another(transport: Transport) {
     let world = World::start(1, "").await;
     let mut task = world.open(&world.admin(), "jobsecret").await;
     for key in [b"a", b"b", b"c"] {
@@ -226,7 +230,7 @@ async fn a_job_sees_neither_the_views_nor_the_name_of_another() {
     }
     let (spy, address) = (world.token("spy", "job", "admin").await, world.address());
     world.expect_served(&spy, "job").await;
-    let (spy, victim) = (peers(&spy), peers(&world.admin()));
+    let (spy, victim) = (transport.peers(&spy), transport.peers(&world.admin()));
     let scan = |job, view| {
         read(job, wire::StoreRead { ranges: vec![none()], pin: true, view, ..none() }, 0)
     };
@@ -263,8 +267,7 @@ async fn a_client_that_is_denied_says_so_and_does_not_try_again() {
     assert_eq!(more, [2, 1]);
 }
 
-#[tokio::test]
-async fn tls_keeps_out_plain_text_foreign_certificates_and_foreign_nodes() {
+async fn tls_keeps_out_plain_text_foreign_certificates_and_foreign_nodes(transport: Transport) {
     let world = World::start(2, "--tls-client-ca {secrets}/ca.pem").await;
     let foreign =
         Secrets::make(world.dir.path().join("foreign")).unwrap().credentials().tls.unwrap();
@@ -277,7 +280,7 @@ async fn tls_keeps_out_plain_text_foreign_certificates_and_foreign_nodes() {
         (Some(ClientTls { server_name: Some("example.com".into()), ..own() }), false),
         (Some(ClientTls { server_name: Some("localhost".into()), ..own() }), true),
     ] {
-        let peers = peers(&Credentials { tls: tls.clone(), ..world.admin() });
+        let peers = transport.peers(&Credentials { tls: tls.clone(), ..world.admin() });
         let reply = peers.call(&world.address(), Lane::Quick, unpin(), TIMEOUT).await;
         assert_eq!(reply.is_ok(), is_let_in, "{tls:?}: {reply:?}");
     }
@@ -285,12 +288,11 @@ async fn tls_keeps_out_plain_text_foreign_certificates_and_foreign_nodes() {
     world.until_standbys_are_warm().await;
 }
 
-#[tokio::test]
-async fn a_mistake_with_tls_is_named() {
+async fn a_mistake_with_tls_is_named(transport: Transport) {
     let world = World::start(1, "--tls-server-name example.com").await;
     let is_named = async || world.logs().contains("not valid for name \"example.com\"");
     eventually("the node says what is wrong with its certificate", is_named).await;
-    let plain = peers(&Credentials { tls: None, ..world.admin() });
+    let plain = transport.peers(&Credentials { tls: None, ..world.admin() });
     let error = plain.call(&world.address(), Lane::Quick, unpin(), TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("if it uses TLS"), "{error}");
 }
@@ -330,4 +332,10 @@ async fn a_node_listens_beyond_loopback_only_with_tls_and_authentication_or_if_t
         let printed = String::from_utf8(output.await.unwrap().stderr).unwrap();
         assert!(printed.contains(error), "{flags}: {printed}");
     }
+}
+
+on_each_transport! {
+    a_job_sees_neither_the_views_nor_the_name_of_another,
+    tls_keeps_out_plain_text_foreign_certificates_and_foreign_nodes,
+    a_mistake_with_tls_is_named,
 }

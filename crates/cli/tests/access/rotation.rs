@@ -9,7 +9,8 @@ use tidemark_rpc::Lane;
 use tonic::Code;
 
 use crate::raw_grpc::{CALL, Connection, EXCHANGE, framed};
-use crate::{STORE, TIMEOUT, World, eventually, partition, peers, write};
+use crate::raw_stream::Stream;
+use crate::{STORE, TIMEOUT, Transport, World, eventually, on_each_transport, partition, write};
 
 impl World {
     /// Which shows that the nodes can call each other.
@@ -65,6 +66,8 @@ async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
     stream.admitted().await.unwrap();
     let own = Connection::open(&world.address(), &doomed).await;
     own.start(EXCHANGE).await.admitted().await.unwrap();
+    let mut frames = Stream::open(Transport::Frames, &world.address(), &doomed).await;
+    frames.admitted().await.unwrap();
 
     world.token_command(&["revoke", "doomed"]).await;
     world.until_known(&doomed, false).await;
@@ -72,6 +75,9 @@ async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
     let drop = wire::DropStore { partition, incarnation: 1, unless_owned: false, ceiling: None };
     let drop = request::Body::DropStore(drop);
     assert_eq!(stream.next::<Replies>().await, Err(Code::Unauthenticated));
+    frames.send_all([drop.clone()]);
+    assert_eq!(frames.next().await, Err(Code::Unauthenticated));
+    assert_eq!(frames.next().await, Err(Code::Unavailable));
     let late = framed(&Request { id: 1, cluster: 0, body: Some(drop) });
     held_back.sending.send_data(late, true).unwrap();
     assert_eq!(held_back.next::<Reply>().await, Err(Code::Unauthenticated));
@@ -105,21 +111,20 @@ async fn a_broken_or_missing_file_leaves_in_force_what_was_before() {
     }
 }
 
-#[tokio::test]
-async fn certificates_and_their_authority_are_replaced_with_no_restart() {
+async fn certificates_and_their_authority_are_replaced_with_no_restart(transport: Transport) {
     let world = World::start(2, "--tls-client-ca {secrets}/ca.pem").await;
     let (address, old_ca) = (world.address(), world.dir.path().join("old-ca.pem"));
     fs::copy(world.secrets.path("ca.pem"), &old_ca).unwrap();
     let mut task = world.open(&world.admin(), "job").await;
     write(&mut task, b"before", b"value").await;
     let status = || request::Body::Status(wire::Status {});
-    let veteran = peers(&world.admin());
+    let veteran = transport.peers(&world.admin());
     veteran.call(&address, Lane::Quick, status(), TIMEOUT).await.unwrap();
 
     world.secrets.renew_certificates().unwrap();
     world.until_known(&world.admin(), true).await;
     let tls = world.admin().tls.map(|tls| ClientTls { ca: old_ca, ..tls });
-    let behind = peers(&Credentials { tls, ..world.admin() });
+    let behind = transport.peers(&Credentials { tls, ..world.admin() });
     assert!(behind.call(&address, Lane::Quick, status(), TIMEOUT).await.is_err());
     // The other lane is a new connection.
     veteran.call(&address, Lane::Bulk, status(), TIMEOUT).await.unwrap();
@@ -129,4 +134,8 @@ async fn certificates_and_their_authority_are_replaced_with_no_restart() {
     world.cluster.nodes[1].restart().await.unwrap();
     write(&mut task, b"later", b"value").await;
     world.until_standbys_are_warm().await;
+}
+
+on_each_transport! {
+    certificates_and_their_authority_are_replaced_with_no_restart,
 }

@@ -12,8 +12,9 @@ use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tidemark_rpc::Lane;
 use tokio::process::Command;
 
+use crate::raw_frames::{self, MESSAGE, frame};
 use crate::raw_grpc::{Connection, EXCHANGE, header};
-use crate::{BINARY, STORE, TIMEOUT, World, partition, peers, read, write};
+use crate::{BINARY, STORE, TIMEOUT, Transport, World, partition, peers, read, write};
 
 const KEY: &str = "4111kkkk1111";
 const VALUE: &str = "5500vvvv0004";
@@ -102,7 +103,9 @@ async fn no_key_value_or_token_appears_in_a_log_a_metric_or_an_error() {
     note(&task.range(STORE, Range::prefix(key.as_bytes())).await.err());
     for credentials in [&good, &wrong] {
         for body in bad_requests(task.epoch(STORE).0) {
-            note(&peers(credentials).call(&address, Lane::Bulk, body, TIMEOUT).await.unwrap_err());
+            for peers in Transport::ALL.map(|transport| transport.peers(credentials)) {
+                note(&peers.call(&address, Lane::Bulk, body.clone(), TIMEOUT).await.unwrap_err());
+            }
         }
         note(&world.printed("verify job", credentials).await);
     }
@@ -110,6 +113,12 @@ async fn no_key_value_or_token_appears_in_a_log_a_metric_or_an_error() {
     let mut call = connection.start(EXCHANGE).await;
     call.send([&header(24)[..], KEY.as_bytes(), VALUE.as_bytes()].concat().into());
     note(&call.next::<wire::Replies>().await.unwrap_err());
+    let mut frames = raw_frames::Connection::open(&address, &good).await;
+    frames.admitted().await.unwrap();
+    frames.send(frame(MESSAGE, format!("{KEY}{VALUE}").as_bytes()));
+    while let Ok((_, payload)) = frames.frame().await {
+        note(&String::from_utf8_lossy(&payload));
+    }
 
     world.corrupt_files().await;
     let reader = client.reader(partition("job"), Offset(0), TIMEOUT);

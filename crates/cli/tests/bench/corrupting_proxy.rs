@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire::{Answer, reply, request};
 use tidemark_protocol::{Reason, Refusal};
-use tidemark_rpc::{CallError, Grpc, Lane, Peers, Service, Session};
+use tidemark_rpc::{CallError, Frames, Lane, Peers, Service, Session};
 use tokio::net::TcpListener;
 
 /// Sees every answer, and may spoil it.
@@ -30,7 +30,7 @@ pub fn serve(listener: TcpListener, node: String, lie: Lie) -> Spawned<()> {
 
 impl Service for Front {
     fn session(&self) -> Arc<dyn Session> {
-        Arc::new(Relay(self.0.clone(), Peers::new(Env::system(), Arc::new(Grpc::default()))))
+        Arc::new(Relay(self.0.clone(), Peers::new(Env::system(), Arc::new(Frames::default()))))
     }
 }
 

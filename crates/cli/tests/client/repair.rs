@@ -8,7 +8,7 @@ use tidemark_env::Env;
 use tidemark_harness::BUCKET;
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Record, RecordsBuilder};
-use tidemark_rpc::{Grpc, Lane, Peers};
+use tidemark_rpc::{Frames, Lane, Peers};
 use tokio::process::Command;
 
 use crate::{BINARY, TIMEOUT, World, partition};
@@ -127,7 +127,7 @@ async fn a_value_that_the_log_never_had_is_found() {
         ..Default::default()
     };
     let (peers, node) =
-        (Peers::new(Env::system(), Arc::new(Grpc::default())), world.config().seeds.remove(0));
+        (Peers::new(Env::system(), Arc::new(Frames::default())), world.config().seeds.remove(0));
     peers.call(&node, Lane::Bulk, request::Body::Append(append), TIMEOUT).await.unwrap();
     world.expect("verify job", false, "the log has lost records").await;
     world.expect("rebuild job/cards/0", false, "the log has lost records").await;

@@ -7,7 +7,7 @@ use tidemark_client::{Client, Config, Error, Store, StoreSpec, Task, Timestamp};
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, Records};
-use tidemark_rpc::{CallError, Grpc, Lane, Peers};
+use tidemark_rpc::{CallError, Frames, Lane, Peers};
 
 use crate::{TIMEOUT, World, partition, reader};
 
@@ -53,7 +53,7 @@ impl World {
             end: start,
             ..Default::default()
         });
-        let peers = Peers::new(Env::system(), Arc::new(Grpc::default()));
+        let peers = Peers::new(Env::system(), Arc::new(Frames::default()));
         match peers.call(&self.config().seeds[0], Lane::Bulk, append, TIMEOUT).await {
             Ok(_) => Ok(()),
             Err(CallError::Refused(refusal)) => Err(refusal.reason()),
@@ -174,7 +174,7 @@ async fn status_stops_naming_an_object_once_it_is_put_back_and_verified() {
     let saved = world.save_manifest().await;
     world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
     // Any node answers this, and remembers what it met.
-    let peers = Peers::new(Env::system(), Arc::new(Grpc::default()));
+    let peers = Peers::new(Env::system(), Arc::new(Frames::default()));
     for node in &world.config().seeds {
         let peek = request::Body::Peek(wire::Peek { partition: Some(partition("rows").to_wire()) });
         assert!(peers.call(node, Lane::Bulk, peek, TIMEOUT).await.is_err());

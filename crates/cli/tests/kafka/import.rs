@@ -7,7 +7,7 @@ use tidemark_client::{Changelog, Error, Offset, PartitionId, Prefix, Settings};
 use tidemark_harness::Process;
 use tidemark_kafka::{Importer, Progress};
 use tidemark_protocol::wire::{self, open::Proof, request};
-use tidemark_rpc::{Grpc, Lane, Peers};
+use tidemark_rpc::{Frames, Lane, Peers};
 
 use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually, now_ms};
 
@@ -108,7 +108,7 @@ pub async fn it_stops_at_a_window_in_microseconds_until_it_is_given_a_ceiling(wo
 }
 
 async fn call(world: &World, body: request::Body) {
-    let peers = Peers::new(tidemark_env::Env::system(), std::sync::Arc::new(Grpc::default()));
+    let peers = Peers::new(tidemark_env::Env::system(), std::sync::Arc::new(Frames::default()));
     let address = world.cluster.nodes[0].address().to_string();
     peers.call(&address, Lane::Bulk, body, TIMEOUT).await.unwrap();
 }

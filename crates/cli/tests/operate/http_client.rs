@@ -6,7 +6,7 @@ use hyper::client::conn::{http1, http2};
 use hyper::header::{AUTHORIZATION, HOST};
 use hyper::{Request, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use tidemark_access::{Credentials, Dialer};
+use tidemark_access::{Alpn, Credentials, Dialer};
 
 /// The status and the body.
 pub type Reply = (u16, String);
@@ -23,7 +23,7 @@ pub async fn send(
 ) -> anyhow::Result<Reply> {
     let url: Uri = url.parse()?;
     let host = url.authority().unwrap().to_string();
-    let (socket, token) = Dialer::new(credentials.clone()).dial(&host).await?;
+    let (socket, token) = Dialer::new(credentials.clone()).dial(&host, Alpn::Http2).await?;
     let mut request = Request::builder().method(method);
     if let Some(token) = token {
         request = request.header(AUTHORIZATION, format!("Bearer {}", token.reveal()));

@@ -11,7 +11,7 @@ use tidemark_env::Env;
 use tidemark_harness::Secrets;
 use tidemark_protocol::Reason;
 use tidemark_protocol::wire::{self, request};
-use tidemark_rpc::{CallError, Grpc, Lane, Peers};
+use tidemark_rpc::{CallError, Frames, Lane, Peers};
 use tokio::process::Command;
 
 use super::Injection;
@@ -77,7 +77,7 @@ impl Injection<'_> {
 /// Succeeds if the node answers a new connection that shows this token.
 async fn present(secrets: &Secrets, token: &Path, node: &Node) -> Result<(), CallError> {
     let credentials = Credentials { token_file: Some(token.into()), ..secrets.credentials() };
-    let peers = Peers::new(Env::system(), Arc::new(Grpc::new(credentials)));
+    let peers = Peers::new(Env::system(), Arc::new(Frames::new(credentials)));
     peers
         .call(&node.direct(), Lane::Quick, request::Body::Status(wire::Status {}), FAULT_WAIT)
         .await?;

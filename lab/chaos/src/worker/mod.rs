@@ -19,7 +19,7 @@ use tidemark_checker::{Entry, Event};
 use tidemark_client::{Client, Config, Credentials};
 use tidemark_env::Env;
 use tidemark_log::LogClient;
-use tidemark_rpc::{Grpc, Peers};
+use tidemark_rpc::{Frames, Peers};
 
 use self::network_interceptor::{DelayedAnswer, DelayedRequest, NetworkInterceptor};
 use crate::constants::EVENT_FLUSH_EVERY;
@@ -77,7 +77,7 @@ pub async fn work() -> anyhow::Result<()> {
         opens: Mutex::default(),
     });
     let network =
-        Arc::new(NetworkInterceptor::new(worker.clone(), Grpc::new(Credentials::from_env()?)));
+        Arc::new(NetworkInterceptor::new(worker.clone(), Frames::new(Credentials::from_env()?)));
     let client = Client::on(Env::system(), network.clone(), config);
 
     let peers = Arc::new(Peers::new(Env::system(), network));

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidemark_checker::{Digest, Event, Forgery, Micros, NodeCall, Observation, Reply};
 use tidemark_protocol::wire::{self, Replies, Requests, reply, request};
 use tidemark_protocol::{Reason, Records};
-use tidemark_rpc::{Broken, CallError, Grpc, Lane, Network, Peers};
+use tidemark_rpc::{Broken, CallError, Frames, Lane, Network, Peers};
 
 use super::Worker;
 use crate::constants::DELIVERY_TIMEOUT;
@@ -18,7 +18,7 @@ use crate::worker_protocol::{Failpoint, WorkerEvent};
 
 pub(super) struct NetworkInterceptor {
     worker: Arc<Worker>,
-    grpc: Grpc,
+    frames: Frames,
 }
 
 /// A request that a failpoint has delayed.
@@ -58,8 +58,8 @@ struct Stream {
 }
 
 impl NetworkInterceptor {
-    pub fn new(worker: Arc<Worker>, grpc: Grpc) -> Self {
-        Self { worker, grpc }
+    pub fn new(worker: Arc<Worker>, frames: Frames) -> Self {
+        Self { worker, frames }
     }
 }
 
@@ -78,7 +78,7 @@ impl Network for NetworkInterceptor {
             batch
         });
         let route = self.worker.worker_config.nodes.get(address).map_or(address, String::as_str);
-        let replies = self.grpc.connect(route, requests.boxed()).map(move |batch| {
+        let replies = self.frames.connect(route, requests.boxed()).map(move |batch| {
             let replies = batch?.replies.into_iter().filter_map(|reply| inward.let_in(reply));
             Ok(Replies { replies: replies.collect() })
         });

@@ -13,11 +13,11 @@ use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::wire::{self, Request, Requests, reply};
 use tidemark_protocol::{Parcel, Record, Records, RecordsBuilder, Timestamp};
-use tidemark_rpc::{Grpc, Lane, Peers, Service, Session, exchange, serve};
+use tidemark_rpc::{Frames, Lane, Peers, Service, Session, exchange, serve};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::segment;
+use super::{frame, segment};
 use crate::memory_bucket::MemoryBucket;
 use crate::mutation::{self, noise};
 use crate::{Round, protobuf_mutation};
@@ -45,8 +45,13 @@ impl NodeUnderTest {
         let mut config = Config::new("127.0.0.1:1".into());
         (config.cluster.slots, config.cluster.lease) = (4, Duration::from_secs(600));
         (config.flush_bytes, config.tree.block_bytes) = (1000, 128);
-        let node =
-            Node::start(env.clone(), bucket.storage(&env), None, Arc::new(Grpc::default()), config);
+        let node = Node::start(
+            env.clone(),
+            bucket.storage(&env),
+            None,
+            Arc::new(Frames::default()),
+            config,
+        );
         let node = Arc::new(node.await.unwrap());
         node.joined().await;
         let node = Self { env, bucket, session: node.session(), node, view: 0 };
@@ -261,8 +266,22 @@ pub async fn requests(round: &mut Round) {
     }
 }
 
+/// HTTP/2 and gRPC.
+pub async fn grpc_socket(round: &mut Round) {
+    socket(round, mutated_connection, holds_data).await;
+}
+
+/// Plain frames.
+pub async fn frame_socket(round: &mut Round) {
+    socket(round, mutated_frames, |answer| frame::split(answer).0.iter().any(|it| it.0 == 0)).await;
+}
+
 /// Sockets do not replay exactly. An input counts as accepted if the node sent a reply to it.
-pub async fn socket(round: &mut Round) {
+async fn socket(
+    round: &mut Round,
+    mutated: fn(&mut Rng, Vec<u8>) -> Vec<u8>,
+    holds_reply: fn(&[u8]) -> bool,
+) {
     let node = NodeUnderTest::start(&mut round.random).await;
     tokio::time::resume();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -270,7 +289,7 @@ pub async fn socket(round: &mut Round) {
     let _server = env.spawn(serve(env.clone(), node.node.clone(), listener).map(drop));
     while round.wants_input() {
         let message = Requests { requests: vec![node.sample(&mut round.random).await] };
-        let bytes = mutated_connection(&mut round.random, message.encode_to_vec());
+        let bytes = mutated(&mut round.random, message.encode_to_vec());
         let mut stream = TcpStream::connect(address).await.unwrap();
         // A reset leaves no port waiting, of which there would be too few.
         stream.set_zero_linger().unwrap();
@@ -280,16 +299,38 @@ pub async fn socket(round: &mut Round) {
         }
         let mut answer = Vec::with_capacity(4096);
         let _ = stream.try_read_buf(&mut answer);
-        round.note(holds_data(&answer));
+        round.note(holds_reply(&answer));
     }
     // A mutated frame may have turned into a drain, which is no fault.
     let status = node.call(Body::Status(wire::Status {})).await;
     if !matches!(status, Ok(reply::Body::Status(status)) if status.draining) {
-        let (peers, address) = (Peers::new(env, Arc::new(Grpc::default())), address.to_string());
+        let (peers, address) = (Peers::new(env, Arc::new(Frames::default())), address.to_string());
         check_bystander(
             peers.call(&address, Lane::Quick, read_bystander(), TIMEOUT).await.unwrap(),
         );
     }
+}
+
+/// A hello and one message, with one of their layers mutated.
+fn mutated_frames(random: &mut Rng, mut message: Vec<u8>) -> Vec<u8> {
+    let layer = random.u32(..10);
+    if layer < 2 {
+        protobuf_mutation::mutate(random, &mut message);
+        message.truncate(if drains(&message) { 0 } else { usize::MAX });
+    }
+    let mut frames = vec![frame::encode(1, b"Bearer token"), frame::encode(0, &message)];
+    match layer {
+        2..6 => mutation::mutate(random, &mut frames[layer as usize % 2]),
+        6..8 => {
+            frames.insert(random.usize(..=2), frame::encode(random.u8(..5), &noise(random, 12)))
+        }
+        _ => {}
+    }
+    let mut bytes = [&b"tidemark/1\r\n"[..], &frames.concat()].concat();
+    if layer >= 8 {
+        mutation::mutate(random, &mut bytes);
+    }
+    bytes
 }
 
 const DATA: u8 = 0;

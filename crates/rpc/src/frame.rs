@@ -1,0 +1,135 @@
+//! Length-prefixed frames, and their decoder. `docs/protocol.md` describes the format.
+
+use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, BufMut, Bytes};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::constants::READ_BUFFER_BYTES;
+
+/// What a client sends before its first frame. HTTP/2 starts with another letter, and an HTTP/1
+/// server rejects the line at once.
+pub(crate) const PREFACE: &[u8] = b"tidemark/1\r\n";
+/// The kind, and the length of the payload in four bytes, big-endian.
+pub(crate) const HEADER_BYTES: usize = 5;
+
+/// What a frame's payload is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameKind {
+    /// `Requests` from a client, `Replies` from a node.
+    Message = 0,
+    /// Each side's first frame. The client's holds its `authorization`, if it has a token.
+    Hello = 1,
+    /// Says that the sender is alive.
+    Heartbeat = 2,
+    /// A node's last frame: a gRPC status code in one byte, and a text.
+    Close = 3,
+}
+
+/// Why a connection has no further frame.
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    /// The other side has closed it.
+    #[error("it closed the connection")]
+    Closed,
+    /// It broke.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The frame's kind is unknown, or not allowed here.
+    #[error("unexpected frame of kind {0}")]
+    Unexpected(u8),
+    /// The frame is longer than is allowed here.
+    #[error("a frame of {0} bytes is over the limit")]
+    TooLong(usize),
+}
+
+/// Decodes frames, with one read for all that have arrived.
+///
+/// Each payload is copied to an allocation of its own size, so a request that waits keeps only its
+/// own message in memory, and the read buffer is always reused.
+#[derive(Default)]
+pub struct FrameReader {
+    buffer: Vec<u8>,
+    /// How much of the buffer has been decoded.
+    decoded_bytes: usize,
+    partial: Option<PartialFrame>,
+    arrived_bytes: u64,
+}
+
+struct PartialFrame {
+    kind: FrameKind,
+    len: usize,
+    payload: Vec<u8>,
+}
+
+impl FrameReader {
+    /// The next frame, whose payload may have `max_bytes`. After an error the reader is of no more use.
+    pub fn poll_frame(
+        &mut self,
+        cx: &mut Context<'_>,
+        socket: &mut (impl AsyncRead + Unpin),
+        max_bytes: usize,
+    ) -> Poll<Result<(FrameKind, Bytes), FrameError>> {
+        loop {
+            if let Some(frame) = self.decode(max_bytes)? {
+                return Poll::Ready(Ok(frame));
+            }
+            self.buffer.drain(..std::mem::take(&mut self.decoded_bytes));
+            let (target, room_bytes) = match &mut self.partial {
+                Some(PartialFrame { len, payload, .. })
+                    if *len - payload.len() >= READ_BUFFER_BYTES =>
+                {
+                    let missing_bytes = *len - payload.len();
+                    (payload, missing_bytes)
+                }
+                _ => {
+                    let room_bytes = READ_BUFFER_BYTES - self.buffer.len();
+                    self.buffer.reserve_exact(room_bytes);
+                    (&mut self.buffer, room_bytes)
+                }
+            };
+            match ready!(pin!(socket.read_buf(&mut target.limit(room_bytes))).poll(cx))? {
+                0 => return Poll::Ready(Err(FrameError::Closed)),
+                read_bytes => self.arrived_bytes += read_bytes as u64,
+            }
+        }
+    }
+
+    /// How much has been read from the socket.
+    pub fn arrived_bytes(&self) -> u64 {
+        self.arrived_bytes
+    }
+
+    /// The memory of the frame that has partly arrived.
+    pub fn partial_bytes(&self) -> usize {
+        self.partial.as_ref().map_or(0, |partial| partial.len)
+    }
+
+    fn decode(&mut self, max_bytes: usize) -> Result<Option<(FrameKind, Bytes)>, FrameError> {
+        let mut rest = &self.buffer[self.decoded_bytes..];
+        let partial = match &mut self.partial {
+            Some(partial) => partial,
+            None if rest.len() < HEADER_BYTES => return Ok(None),
+            None => {
+                let (kind, len) = (kind(rest.get_u8())?, rest.get_u32() as usize);
+                if len > max_bytes {
+                    return Err(FrameError::TooLong(len));
+                }
+                self.partial.insert(PartialFrame { kind, len, payload: Vec::with_capacity(len) })
+            }
+        };
+        let (taken, rest) = rest.split_at(rest.len().min(partial.len - partial.payload.len()));
+        partial.payload.extend_from_slice(taken);
+        self.decoded_bytes = self.buffer.len() - rest.len();
+        let whole = self.partial.take_if(|partial| partial.payload.len() == partial.len);
+        Ok(whole.map(|frame| (frame.kind, frame.payload.into())))
+    }
+}
+
+fn kind(byte: u8) -> Result<FrameKind, FrameError> {
+    use FrameKind::*;
+    let known = [Message, Hello, Heartbeat, Close].into_iter().find(|&kind| kind as u8 == byte);
+    known.ok_or(FrameError::Unexpected(byte))
+}

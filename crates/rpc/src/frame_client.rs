@@ -1,0 +1,120 @@
+//! The Rust client's [`Network`]: frames on TCP, or gRPC to a node that knows no frames.
+
+use std::task::{Context, Poll, ready};
+
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use tidemark_access::{Alpn, Credentials};
+use tidemark_env::Env;
+use tidemark_protocol::Parcel;
+use tidemark_protocol::wire::{Replies, Requests};
+use tonic::Code;
+
+use crate::constants::{CLIENT_SILENT_INTERVALS, HEARTBEAT_INTERVAL};
+use crate::frame::{FrameError, FrameKind, PREFACE};
+use crate::frame_socket::FrameSocket;
+use crate::grpc_client::lost;
+use crate::{Broken, Grpc, Network};
+
+/// Length-prefixed frames over TCP, which cost less CPU than [`Grpc`]. Where the other end does not
+/// answer in frames, as an older node or an HTTP/2 proxy does not, that stream uses gRPC.
+///
+/// It needs a Tokio runtime. The default has no token and no TLS.
+#[derive(Clone, Default)]
+pub struct Frames(Grpc);
+
+impl Frames {
+    /// Sends `credentials` on each stream.
+    pub fn new(credentials: Credentials) -> Self {
+        Self(Grpc::new(credentials))
+    }
+
+    async fn open(
+        self,
+        address: String,
+        requests: BoxStream<'static, Requests>,
+    ) -> Result<BoxStream<'static, Result<Replies, Broken>>, Broken> {
+        let Some(socket) = self.greet(&address).await? else {
+            tracing::debug!(address, "no answer in frames; trying gRPC");
+            return Ok(self.0.connect(&address, requests));
+        };
+        let mut open = Some(OpenStream { socket, requests: Some(requests) });
+        let replies = stream::poll_fn(move |cx| {
+            let Some(stream) = &mut open else { return Poll::Ready(None) };
+            Poll::Ready(Some(ready!(stream.poll_replies(cx)).inspect_err(|_| open = None)))
+        });
+        Ok(replies.boxed())
+    }
+
+    /// Connects and authenticates. `None` if the other end knows no frames. No request has left by
+    /// then, so none can be carried out twice.
+    async fn greet(&self, address: &str) -> Result<Option<FrameSocket>, Broken> {
+        let (env, (socket, token)) = (Env::system(), self.0.dial(address, Alpn::None).await?);
+        let mut socket = FrameSocket::new(env.clone(), socket, PREFACE);
+        let bearer = token.map(|token| format!("Bearer {}", token.reveal()));
+        socket.send(FrameKind::Hello, bearer.unwrap_or_default().as_bytes());
+        let answer = async {
+            socket.flush().await?;
+            socket.first_frame().await
+        };
+        let answer = env.timeout(HEARTBEAT_INTERVAL * CLIENT_SILENT_INTERVALS, answer).await;
+        match answer.map_err(|_| silent())? {
+            Ok((FrameKind::Hello, _)) => Ok(Some(socket)),
+            Ok((FrameKind::Close, why)) if why.first() == Some(&(Code::Unauthenticated as u8)) => {
+                Err(Broken::Denied(text(&why)))
+            }
+            Ok((FrameKind::Close, why)) => Err(Broken::Lost(text(&why))),
+            Ok(_) | Err(_) => Ok(None),
+        }
+    }
+}
+
+impl Network for Frames {
+    fn connect(
+        &self,
+        address: &str,
+        requests: BoxStream<'static, Requests>,
+    ) -> BoxStream<'static, Result<Replies, Broken>> {
+        self.clone().open(address.into(), requests).boxed().try_flatten_stream().boxed()
+    }
+}
+
+struct OpenStream {
+    socket: FrameSocket,
+    /// `None` once they have ended.
+    requests: Option<BoxStream<'static, Requests>>,
+}
+
+impl OpenStream {
+    fn poll_replies(&mut self, cx: &mut Context<'_>) -> Poll<Result<Replies, Broken>> {
+        if self.socket.poll_silence(cx, CLIENT_SILENT_INTERVALS).is_ready() {
+            return Poll::Ready(Err(silent()));
+        }
+        // Requests are taken only once the last have been written, so they can be cancelled until then.
+        while self.socket.poll_flush(cx).map_err(|error| lost(&error))?.is_ready()
+            && let Some(requests) = &mut self.requests
+            && let Poll::Ready(batch) = requests.poll_next_unpin(cx)
+        {
+            match batch {
+                Some(batch) => self.socket.send_message(&batch),
+                None => self.requests = None,
+            }
+        }
+        Poll::Ready(match ready!(self.socket.poll_frame(cx)) {
+            Ok((FrameKind::Message, payload)) => Replies::unpack(payload).map_err(|why| lost(&why)),
+            // A token that is revoked later leaves calls under way, and the next stream may have a new one.
+            Ok((FrameKind::Close, why)) => Err(Broken::Lost(text(&why))),
+            Ok((kind, _)) => Err(lost(&FrameError::Unexpected(kind as u8))),
+            Err(error) => Err(lost(&error)),
+        })
+    }
+}
+
+/// The text of a [`FrameKind::Close`].
+fn text(payload: &[u8]) -> String {
+    String::from_utf8_lossy(payload.get(1..).unwrap_or_default()).into()
+}
+
+fn silent() -> Broken {
+    Broken::Lost("it has been silent for too long".into())
+}

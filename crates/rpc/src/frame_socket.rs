@@ -1,0 +1,145 @@
+//! A connection that carries frames, with heartbeats. Clients and nodes use the same.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use prost::Message;
+use tidemark_access::Socket;
+use tidemark_env::Env;
+use tidemark_protocol::MAX_MESSAGE_BYTES;
+use tokio::io::AsyncWrite;
+
+use crate::constants::{HEARTBEAT_INTERVAL, KEPT_WRITE_BUFFER_BYTES, MAX_HELLO_BYTES};
+use crate::frame::{FrameError, FrameKind, FrameReader, HEADER_BYTES};
+
+/// One task drives it in both directions.
+pub(crate) struct FrameSocket {
+    env: Env,
+    socket: Socket,
+    reader: FrameReader,
+    /// Empty once all has been written and flushed.
+    output: Vec<u8>,
+    written_bytes: usize,
+    interval: BoxFuture<'static, ()>,
+    /// Whether a frame was sent in the present interval.
+    has_sent: bool,
+    /// How many intervals have ended since the last sign of life. Counting them, and not the time,
+    /// keeps a process that was paused from blaming the other side.
+    silent_intervals: u32,
+    /// Whether all that had arrived was read in the present interval.
+    was_drained: bool,
+    /// What the kernel held at the end of the last interval, if it was not drained.
+    unread_bytes: u64,
+}
+
+impl FrameSocket {
+    /// `preface` goes before the first frame.
+    pub fn new(env: Env, socket: Socket, preface: &[u8]) -> Self {
+        Self {
+            interval: env.sleep(HEARTBEAT_INTERVAL),
+            env,
+            socket,
+            reader: FrameReader::default(),
+            output: preface.into(),
+            written_bytes: 0,
+            has_sent: false,
+            silent_intervals: 0,
+            was_drained: false,
+            unread_bytes: 0,
+        }
+    }
+
+    /// The memory that it holds beside its read buffer.
+    pub fn held_bytes(&self) -> u64 {
+        (self.reader.partial_bytes() + self.output.capacity()) as u64 + self.unread_bytes
+    }
+
+    /// Queues a frame, for [`FrameSocket::poll_flush`] to write.
+    pub fn send(&mut self, kind: FrameKind, payload: &[u8]) {
+        self.send_with(kind, |output| output.extend_from_slice(payload));
+    }
+
+    pub fn send_message(&mut self, message: &impl Message) {
+        self.send_with(FrameKind::Message, |output| message.encode_raw(output));
+    }
+
+    fn send_with(&mut self, kind: FrameKind, encode: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.output.len();
+        self.output.extend_from_slice(&[kind as u8, 0, 0, 0, 0]);
+        encode(&mut self.output);
+        let (header, payload) = self.output[start..].split_at_mut(HEADER_BYTES);
+        let len = u32::try_from(payload.len()).expect("a message is far below 4 GiB");
+        header[1..].copy_from_slice(&len.to_be_bytes());
+        self.has_sent = true;
+    }
+
+    pub fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.output.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+        while let rest @ [_, ..] = &self.output[self.written_bytes..] {
+            match ready!(Pin::new(&mut self.socket).poll_write(cx, rest))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written_bytes => self.written_bytes += written_bytes,
+            }
+        }
+        ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
+        self.written_bytes = 0;
+        self.output.clear();
+        self.output.shrink_to(KEPT_WRITE_BUFFER_BYTES);
+        Poll::Ready(Ok(()))
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        poll_fn(|cx| self.poll_flush(cx)).await
+    }
+
+    /// The other side's first frame, which must be small.
+    pub async fn first_frame(&mut self) -> Result<(FrameKind, Bytes), FrameError> {
+        poll_fn(|cx| self.reader.poll_frame(cx, &mut self.socket, MAX_HELLO_BYTES)).await
+    }
+
+    /// The next frame that is no heartbeat.
+    pub fn poll_frame(
+        &mut self,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<(FrameKind, Bytes), FrameError>> {
+        loop {
+            let before = self.reader.arrived_bytes();
+            let frame = self.reader.poll_frame(cx, &mut self.socket, MAX_MESSAGE_BYTES);
+            if self.reader.arrived_bytes() != before {
+                self.note_life();
+            }
+            self.was_drained |= frame.is_pending();
+            if !matches!(frame, Poll::Ready(Ok((FrameKind::Heartbeat, _)))) {
+                return frame;
+            }
+        }
+    }
+
+    /// The other side has shown that it is alive.
+    pub fn note_life(&mut self) {
+        self.silent_intervals = 0;
+    }
+
+    /// Queues a heartbeat after each interval in which nothing was sent. Completes once the other
+    /// side has been silent for `limit` whole intervals.
+    pub fn poll_silence(&mut self, cx: &mut Context<'_>, limit: u32) -> Poll<()> {
+        while self.silent_intervals <= limit {
+            ready!(self.interval.poll_unpin(cx));
+            self.interval = self.env.sleep(HEARTBEAT_INTERVAL);
+            if !self.has_sent && self.output.is_empty() {
+                self.send(FrameKind::Heartbeat, &[]);
+            }
+            self.unread_bytes = if self.was_drained { 0 } else { self.socket.unread_bytes() };
+            (self.has_sent, self.was_drained) = (false, false);
+            self.silent_intervals += 1;
+        }
+        Poll::Ready(())
+    }
+}

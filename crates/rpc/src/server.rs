@@ -1,0 +1,120 @@
+//! A node's port: the limits on its callers, and telling frames from gRPC by a connection's first byte.
+
+use std::convert::Infallible;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidemark_access::{
+    Authenticator, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Socket,
+};
+use tidemark_env::Env;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpListener;
+use tonic::service::Routes;
+
+use crate::frame::PREFACE;
+use crate::grpc_services::routes;
+use crate::principal::{Admission, Refusals};
+use crate::quota::Pool;
+use crate::rewound::Rewound;
+use crate::serving_threads::Threads;
+use crate::{Service, frame_server, grpc_server};
+
+/// A node's limits, over all its callers.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Authenticated connections. A quarter as many unauthenticated ones are allowed on top.
+    pub connections: usize,
+    /// Half is for the buffers of connections, and half for requests and replies that wait.
+    pub memory_bytes: u64,
+    /// Threads that serve them. No more are used than the load needs. Without any, they are served on
+    /// the present runtime.
+    pub threads: Option<NonZeroUsize>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { connections: 4096, memory_bytes: 1 << 30, threads: None }
+    }
+}
+
+/// A node's port. Clones share it.
+#[derive(Clone)]
+pub struct Server {
+    env: Env,
+    auth: Authenticator,
+    limiter: ConnectionLimiter,
+    waiting: Arc<Pool>,
+    refusals: Arc<Refusals>,
+    threads: Option<Arc<Threads>>,
+}
+
+impl Server {
+    /// Serves nothing yet.
+    ///
+    /// # Panics
+    /// If the system refuses to start threads.
+    pub fn new(env: Env, auth: Authenticator, limits: Limits) -> Self {
+        let Limits { connections, memory_bytes, threads } = limits;
+        let threads = threads.map(|count| Threads::start(&env, count).map(Arc::new));
+        let threads = threads.transpose().expect("the system refused to start threads");
+        let unauthenticated = connections.div_ceil(4);
+        let capacity =
+            ConnectionLimits { connections, unauthenticated, buffer_bytes: memory_bytes / 2 };
+        let (limiter, waiting) =
+            (ConnectionLimiter::new(auth.clone(), capacity), Pool::new(memory_bytes / 2));
+        Self { env, auth, limiter, waiting, refusals: Arc::default(), threads }
+    }
+
+    /// Serves `service` on `listener`. Dropping the future stops new connections.
+    pub async fn serve(self, service: Arc<dyn Service>, listener: TcpListener) -> Infallible {
+        let (env, limiter) = (self.env.clone(), self.limiter.clone());
+        let routes = routes(&env, service.clone());
+        let on_accept = move |socket, connection| {
+            let (server, services) = (self.clone(), (service.clone(), routes.clone()));
+            let serve = |env| Self { env, ..server }.serve_connection(services, socket, connection);
+            match &self.threads {
+                Some(threads) => threads.run(serve),
+                None => self.env.spawn(serve(self.env.clone())),
+            }
+        };
+        limiter.run(env, listener, on_accept).await
+    }
+
+    /// Counters and gauges, the limiter's and the authenticator's too, each name ending in its
+    /// unit.
+    pub fn metrics(&self) -> Vec<(&'static str, u64)> {
+        let own = vec![
+            ("denied_requests", self.refusals.denied.load(Relaxed)),
+            ("rejected_requests.request_memory", self.refusals.over_quota.load(Relaxed)),
+            ("busy_threads", self.threads.as_ref().map_or(0, |threads| threads.in_use())),
+            ("waiting_request_bytes", self.waiting.used_bytes()),
+        ];
+        [own, self.limiter.metrics(), self.auth.metrics()].concat()
+    }
+
+    async fn serve_connection(
+        self,
+        (service, routes): (Arc<dyn Service>, Routes),
+        mut socket: Socket,
+        connection: ConnectionHandle,
+    ) {
+        let Ok(first) = socket.read_u8().await else { return };
+        let Self { env, limiter, waiting, refusals, .. } = self;
+        let admission = Admission { env, connection, waiting, refusals };
+        let failure = if first == PREFACE[0] {
+            frame_server::serve(admission, service, socket).await.err().map(|it| it.to_string())
+        } else {
+            let socket = Rewound::new(first, socket);
+            let served = grpc_server::serve(admission, routes, socket, limiter.connections());
+            served.await.err().map(|it| it.to_string())
+        };
+        failure.inspect(|why| tracing::debug!("a connection has ended: {why}"));
+    }
+}
+
+/// Serves `service` on `listener` to anyone, without TLS.
+pub async fn serve(env: Env, service: Arc<dyn Service>, listener: TcpListener) -> Infallible {
+    Server::new(env, Authenticator::default(), Limits::default()).serve(service, listener).await
+}
