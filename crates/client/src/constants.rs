@@ -11,6 +11,8 @@ use tidemark_protocol::MAX_READS_PER_REQUEST;
 pub(crate) const MAX_SPAN_BYTES: usize = 16 << 10;
 /// A read brings a span up to this size into the processor's cache at once.
 pub(crate) const WARMED_SPAN_BYTES: usize = 4 << 10;
+/// The same for a single row.
+pub(crate) const WARMED_ROW_BYTES: usize = 512;
 /// No row or page may take more than this part of the cache.
 pub(crate) const LARGEST_ENTRY_PART: usize = 2;
 /// The cache is full once less than this part of it is free.
@@ -72,6 +74,8 @@ pub(crate) const BLOCKED_TICK: Duration = Duration::from_millis(250);
 
 /// How much of a record is fetched from memory ahead of a range that will copy it.
 pub(crate) const WARMED_RECORD_BYTES: usize = 256;
+/// The same for a lookup, which compares its key.
+pub(crate) const WARMED_KEY_BYTES: usize = 32;
 /// A trim takes at most the first number of steps, or the second if another trim is waiting.
 pub(crate) const MAX_TRIM_STEPS: [usize; 2] = [128, 8];
 /// What one record takes of an index, with the table's spare room.
@@ -87,6 +91,14 @@ pub(crate) const SEGMENT_BYTES: u64 = 192;
 pub(crate) const READ_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A range of more rows than this stays out of the way of small reads.
 pub(crate) const MAX_QUICK_ROWS: usize = 256;
+/// This many keys, read or written, are prefetched into the processor's cache together.
+pub(crate) const STAGED_KEYS: usize = 32;
+/// A request of up to this many queries is checked without an allocation.
+pub(crate) const USUAL_REQUEST_QUERIES: usize = 16;
+/// What a cleared `ReadBatch` keeps for its next use. Its documentation names this size.
+pub(crate) const MAX_KEPT_BATCH_BYTES: usize = 256 << 10;
+/// A round trip this long has used up half of the 10 ms that a read may take. The metrics say where.
+pub(crate) const SLOW_READ: Duration = Duration::from_millis(5);
 /// A read that needs a node for this many queries is large.
 pub(crate) const LARGE_READ_QUERIES: usize = 512;
 /// What one task may have prefetched and not yet read.

@@ -47,6 +47,16 @@ metrics! {
     standby_reads,
     /// Answers that the floor had passed by the time they were needed.
     discarded_answers,
+    /// Round trips that took 5 ms or more. The next four add up to their time.
+    slow_reads,
+    /// Outside the node's read: in the network, in either side's socket, or on earlier attempts.
+    slow_read_transit_us,
+    /// In the node: computing, or waiting for its turn or for a manifest.
+    slow_read_node_us,
+    /// Waiting for the node's disk cache.
+    slow_read_disk_us,
+    /// Waiting for object storage.
+    slow_read_storage_us,
     /// What the tails hold now.
     tail_bytes,
     /// Time that tasks have waited for room in their tails.

@@ -1,9 +1,7 @@
 //! What can be asked, and what comes back.
 
-use std::hash::{Hash, Hasher};
-
 use bytes::Bytes;
-use tidemark_protocol::{Direction, Invalid, KeyRange, Page, check_key, wire};
+use tidemark_protocol::{Direction, Invalid, KeyRange, Page, QueryRef, RangeRef, check_key, wire};
 
 use crate::Rows;
 
@@ -51,7 +49,7 @@ impl Range {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.limit == 0 || self.keys.is_empty()
+        self.as_ref().is_empty()
     }
 
     pub(crate) fn check(&self) -> Result<(), Invalid> {
@@ -67,20 +65,8 @@ impl Range {
             .filter(|rest| !rest.is_empty())
     }
 
-    /// What is left to read after `rows` rows of `part`, which starts where this range does and
-    /// was read to its end, or as far as the key `edge`.
-    pub(crate) fn beyond(&self, part: &Self, edge: Option<&[u8]>, rows: usize) -> Option<Self> {
-        let limit = self.limit.checked_sub(rows).filter(|&limit| limit > 0)?;
-        let keys = match (edge, self.direction) {
-            (Some(edge), _) => self.keys.after(edge, self.direction),
-            (None, Direction::Forward) => {
-                KeyRange { start: part.keys.end.clone()?, ..self.keys.clone() }
-            }
-            (None, Direction::Reverse) => {
-                KeyRange { end: Some(part.keys.start.clone()), ..self.keys.clone() }
-            }
-        };
-        Some(Self { keys, direction: self.direction, limit }).filter(|rest| !rest.is_empty())
+    pub(crate) fn as_ref(&self) -> RangeRef<'_> {
+        RangeRef { keys: (&self.keys).into(), direction: self.direction, limit: self.limit }
     }
 
     pub(crate) fn to_wire(&self) -> wire::Range {
@@ -110,35 +96,10 @@ pub enum Query {
 }
 
 impl Query {
-    pub(crate) fn store(&self) -> Store {
-        let (Self::Get(store, _) | Self::Range(store, _)) = self;
-        *store
-    }
-
-    /// Its key, or the start of its range.
-    pub(crate) fn key(&self) -> &[u8] {
+    pub(crate) fn as_ref(&self) -> QueryRef<'_> {
         match self {
-            Self::Get(_, key) => key,
-            Self::Range(_, range) => &range.keys.start,
-        }
-    }
-
-    /// About how much of a request it takes.
-    pub(crate) fn size_bytes(&self) -> usize {
-        match self {
-            Self::Get(_, key) => key.len(),
-            Self::Range(_, Range { keys, .. }) => {
-                keys.start.len() + keys.end.as_ref().map_or(0, Bytes::len)
-            }
-        }
-    }
-}
-
-impl Hash for Query {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        match self {
-            Self::Get(store, key) => (store.0, key).hash(state),
-            Self::Range(store, Range { keys, .. }) => (store.0, &keys.start, &keys.end).hash(state),
+            Self::Get(store, key) => QueryRef::Get(store.0, key),
+            Self::Range(store, range) => QueryRef::Range(store.0, range.as_ref()),
         }
     }
 }

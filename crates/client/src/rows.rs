@@ -1,7 +1,6 @@
 //! The answer to a range.
 
-use bytes::{BufMut, Bytes};
-use smallvec::SmallVec;
+use bytes::Bytes;
 
 /// Up to this many rows are gathered without an allocation.
 pub(crate) const USUAL_ROWS: usize = 16;
@@ -45,17 +44,28 @@ impl Rows {
         unpack(&self.bytes, self.len)
     }
 
-    pub(crate) fn extend<'a>(&mut self, rows: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
-        let rows: SmallVec<[_; USUAL_ROWS]> = rows.collect();
-        let sizes = rows.iter().map(|(key, value)| 2 * LENGTH_BYTES + key.len() + value.len());
-        self.bytes.reserve(sizes.sum());
-        self.len += rows.len();
-        for &(key, value) in &rows {
-            for field in [key, value] {
-                self.bytes.put_u32_le(field.len().try_into().expect("no row comes near 4 GB"));
-                self.bytes.extend_from_slice(field);
-            }
+    pub(crate) fn capacity_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.bytes.clear();
+        self.len = 0;
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, key: &[u8], value: &[u8]) {
+        self.bytes.reserve(2 * LENGTH_BYTES + key.len() + value.len());
+        for field in [key, value] {
+            let len = u32::try_from(field.len()).expect("no row comes near 4 GB");
+            self.bytes.extend_from_slice(&len.to_le_bytes());
+            self.bytes.extend_from_slice(field);
         }
+        self.len += 1;
+    }
+
+    pub(crate) fn extend<'a>(&mut self, rows: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
+        rows.for_each(|(key, value)| self.push(key, value));
     }
 }
 

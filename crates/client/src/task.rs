@@ -7,7 +7,9 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tidemark_env::Spawned;
-use tidemark_protocol::{Epoch, Invalid, Record, TARGET_MESSAGE_BYTES, Timestamp, check_key};
+use tidemark_protocol::{
+    Epoch, Invalid, QueryRef, Record, TARGET_MESSAGE_BYTES, Timestamp, check_key,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
@@ -15,7 +17,7 @@ use crate::future_timestamps::TimeLimit;
 use crate::owner::{Command, Ending, Owner, State};
 use crate::partition::Partition;
 use crate::read::{Read, announce};
-use crate::{Answer, Error, Offsets, Query, Range, Row, Rows, Store};
+use crate::{Answer, Error, Offsets, Query, Range, ReadBatch, Row, Rows, Store};
 
 /// A commit that the log has not confirmed yet. It goes on whether or not it is awaited.
 pub type PendingCommit = BoxFuture<'static, Result<(), Error>>;
@@ -34,6 +36,8 @@ pub struct Task {
     /// A read has begun and not completed.
     is_reading: bool,
     node_reads: u64,
+    /// For the calls that are given no batch.
+    spare: ReadBatch,
 }
 
 impl Task {
@@ -49,6 +53,7 @@ impl Task {
             has_sent: false,
             is_reading: false,
             node_reads: 0,
+            spare: ReadBatch::default(),
         }
     }
 
@@ -117,25 +122,61 @@ impl Task {
         range: Range,
         page_rows: usize,
     ) -> Result<(Rows, Option<Range>), Error> {
-        let page = [Query::Range(store, range.clone().limit(range.limit.min(page_rows)))];
-        let read = Read::start(&self.owner, &page, false)?;
+        let (mut batch, keys) =
+            (self.take_spare(), (&range.keys.start[..], range.keys.end.as_deref()));
+        batch.range(store, keys, range.direction, range.limit.min(page_rows));
+        let mut read = Read::start(&self.owner, &mut batch, false)?;
         self.node_reads += self.count_reads(1, read.page_needs_node().into());
-        let (rows, unread) = read.finish_page().await?;
+        let unread = read.finish_page().await?.map(|rest| rest.as_ref().keys.into());
+        let rows = std::mem::take(&mut batch.parts().1[0].rows);
+        self.spare = batch;
         let last = rows.iter().last().filter(|_| rows.len() == page_rows);
         let keys = unread.or_else(|| Some(range.keys.after(last?.0, range.direction)));
         let rest = keys.map(|keys| Range { keys, limit: range.limit - rows.len(), ..range });
         Ok((rows, rest.filter(|rest| !rest.is_empty())))
     }
 
-    /// Several reads in one round trip.
+    /// Several reads in one round trip. [`Task::read_batch`] costs less.
     pub async fn read(&mut self, queries: &[Query]) -> Result<Vec<Answer>, Error> {
-        queries.iter().try_for_each(|query| self.check(query))?;
-        let read =
-            Read::start(&self.owner, queries, std::mem::replace(&mut self.is_reading, true))?;
-        self.node_reads += self.count_reads(queries.len(), read.node_reads());
-        let answers = read.finish().await;
+        queries.iter().try_for_each(|query| self.check(query.as_ref()))?;
+        let mut batch = self.take_spare();
+        queries.iter().for_each(|query| _ = batch.push(query));
+        self.read_batch(&mut batch).await?;
+        let answers = batch.take_answers();
+        self.spare = batch;
+        Ok(answers)
+    }
+
+    /// Answers all queries of `batch`, mostly in one round trip at most.
+    pub async fn read_batch(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
+        QueryRef::all(batch.queries()).try_for_each(|query| self.check(query))?;
+        batch.parts().1.iter_mut().for_each(|answer| answer.is_whole = false);
+        let mut read = Read::start(&self.owner, batch, self.is_reading)?;
+        self.node_reads += self.count_reads(read.queries, read.node_reads());
+        self.is_reading = true;
+        let outcome = read.finish().await;
         self.is_reading = false;
-        answers
+        outcome
+    }
+
+    /// Answers at least one of the queries of `batch` that have no answer yet, if there is one.
+    /// The others are prefetched, so a query that waits for object storage delays no other.
+    ///
+    /// Between calls the task may write and commit, and add queries. Each answer is as of the call
+    /// that gave it.
+    pub async fn read_some(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
+        QueryRef::all(batch.queries()).try_for_each(|query| self.check(query))?;
+        let mut read = Read::start(&self.owner, batch, true)?;
+        let (queries, node_reads) = (read.queries, read.node_reads());
+        read.finish_some().await?;
+        let left = read.node_reads();
+        self.node_reads += self.count_reads(queries - left, node_reads - left);
+        Ok(())
+    }
+
+    fn take_spare(&mut self) -> ReadBatch {
+        self.spare.clear();
+        std::mem::take(&mut self.spare)
     }
 
     fn count_reads(&self, reads: usize, node_reads: usize) -> u64 {
@@ -148,15 +189,22 @@ impl Task {
     /// and returns at once. Later reads wait for it rather than ask again, and see any writes made
     /// in between. It changes how fast answers come, never the answers.
     pub fn prefetch(&mut self, queries: &[Query]) {
-        announce(&self.owner, queries.iter().filter(|query| self.check(query).is_ok()));
+        let mut batch = self.take_spare();
+        queries.iter().for_each(|query| _ = batch.push(query));
+        self.prefetch_batch(&batch);
+        self.spare = batch;
     }
 
-    fn check(&self, query: &Query) -> Result<(), Invalid> {
-        self.check_store(query.store())?;
-        match query {
-            Query::Get(_, key) => check_key(key),
-            Query::Range(_, range) => range.check(),
-        }
+    /// As [`Task::prefetch`], for the queries of `batch`.
+    pub fn prefetch_batch(&mut self, batch: &ReadBatch) {
+        announce(&self.owner, batch.queries(), |query| self.check(query).is_ok());
+    }
+
+    fn check(&self, query: QueryRef<'_>) -> Result<(), Invalid> {
+        self.check_store(Store(query.store()))?;
+        check_key(query.key())?;
+        let QueryRef::Range(_, range) = query else { return Ok(()) };
+        range.keys.end.map_or(Ok(()), check_key)
     }
 
     fn check_store(&self, Store(store): Store) -> Result<(), Invalid> {
@@ -194,7 +242,7 @@ impl Task {
         let partition = &mut self.owner.lock()?.partitions[store.0];
         let send_bytes = self.owner.client.config.send_bytes.min(TARGET_MESSAGE_BYTES);
         if partition.write(record)? >= send_bytes
-            && let Some(records) = partition.overlay.seal()
+            && let Some(records) = partition.seal()
         {
             self.has_sent = true;
             _ = self.committer.send(Command::Send(store.0, records));
@@ -215,7 +263,7 @@ impl Task {
         self.owner.room().await?;
         let mut state = self.owner.lock()?;
         for (store, partition) in state.partitions.iter_mut().enumerate() {
-            if let Some(records) = partition.overlay.seal() {
+            if let Some(records) = partition.seal() {
                 _ = self.committer.send(Command::Send(store, records));
             }
             partition.overlay.settle();

@@ -29,7 +29,7 @@ impl Buffer {
         let wanted = (range.start - offset) as usize..(range.end - offset) as usize;
         let length = wanted.end.next_multiple_of(alignment);
         if memory.len() < length + alignment - 1 {
-            memory = vec![0; length + alignment - 1];
+            memory.resize(length + alignment - 1, 0);
         }
         let skip = memory.as_ptr().align_offset(alignment);
         Self { memory, offset, aligned: skip..skip + length, wanted, alignment }

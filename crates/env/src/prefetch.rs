@@ -6,9 +6,19 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Prefetches all of `value`. It is only a hint, and changes nothing.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// As [`prefetch`], for any address, even a null one.
+#[inline]
+pub fn prefetch_at<T>(value: *const T) {
+    prefetch_bytes(value.cast(), size_of::<T>());
+}
+
+#[inline]
+fn prefetch_bytes(start: *const u8, size_bytes: usize) {
     let skipped_bytes = start.addr() % CACHE_LINE_BYTES;
-    for line in 0..(skipped_bytes + size_of_val(value)).div_ceil(CACHE_LINE_BYTES) {
+    for line in 0..(skipped_bytes + size_bytes).div_ceil(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_add(line * CACHE_LINE_BYTES));
     }
 }

@@ -189,10 +189,8 @@ pub const MAX_PREFETCHED_TABLE_FILES: usize = 12;
 pub const DISK_BATCH_READS: usize = 48;
 /// Each thread keeps this many buffers for reuse: enough for such a batch.
 pub const SPARE_BUFFERS: usize = 64;
-/// A larger one is freed.
-pub const MAX_SPARE_BUFFER_BYTES: usize = SMALL_READ_BYTES as usize;
-/// The first room for a request's results.
-pub const USUAL_RESULTS_BYTES: usize = 4 << 10;
+/// Each is of this size. One that has had to grow is freed.
+pub const SPARE_BUFFER_BYTES: usize = SMALL_READ_BYTES as usize;
 /// A range's first blocks in a run enter the block cache. After them it is a scan, which must not.
 pub const RANGE_CACHED_BLOCKS: u32 = 2;
 /// A scan reads ahead this many times as many blocks as it has passed.

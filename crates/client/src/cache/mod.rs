@@ -10,27 +10,32 @@
 
 mod admission;
 mod budget;
+mod inline_range;
 mod packed_row;
 mod read_ahead;
 mod span;
+mod staged_lookup;
 mod store_index;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
-use tidemark_protocol::{Direction, KeyRange, Prefix, Record, Settings, Timestamp};
+use tidemark_protocol::{
+    Direction, KeyRangeRef, Prefix, RangeRef, Record, ResultRef, Settings, Timestamp,
+};
 
 use self::admission::NegativeCacheBudget;
 pub(crate) use self::budget::Budget;
+pub(crate) use self::inline_range::InlineRange;
+use self::inline_range::successor;
 use self::read_ahead::rows_ahead;
 pub(crate) use self::read_ahead::{Miss, SequenceDetector};
 use self::span::Span;
+pub(crate) use self::staged_lookup::{Step, prefetch_bucket, widen};
 use self::store_index::StoreIndex;
-pub(crate) use self::store_index::widen;
+use crate::Rows;
 use crate::constants::{COSTLY_DEAD_ROWS, MAX_ADMITTED_PAGE_BYTES};
-use crate::{Range, Rows};
 
 /// A key or a bound. Most need no allocation.
 pub(crate) type Key = SmallVec<[u8; 24]>;
@@ -48,6 +53,12 @@ pub(crate) struct Expiry {
 impl Expiry {
     pub(crate) fn is_live(self, row: &Record<'_>) -> bool {
         row.value.is_some() && !self.settings.expired(row.timestamp, self.now)
+    }
+
+    pub(crate) fn add_if_live(self, row: Record<'_>, rows: &mut Rows) {
+        if let Some(value) = row.value.filter(|_| self.is_live(&row)) {
+            rows.push(row.key, value);
+        }
     }
 
     /// Whether only a new write can bring its key back.
@@ -69,14 +80,14 @@ pub(crate) enum Cause {
 
 /// A node's page with the overlay laid over it.
 pub(crate) struct Learned<'a> {
-    pub(crate) asked: &'a Range,
+    pub(crate) asked: RangeRef<'a>,
     pub(crate) cause: Cause,
     /// In the order asked for. None [is dead](Expiry::is_dead).
     pub(crate) rows: &'a [Record<'a>],
     /// The last key that is known, unless all of `asked` is.
     pub(crate) edge: Option<&'a [u8]>,
-    /// How many rows the node sent.
-    pub(crate) page_rows: usize,
+    /// What the node sent.
+    pub(crate) page: ResultRef<'a>,
     /// How many deletes were stepped over.
     pub(crate) dead_rows: usize,
 }
@@ -96,7 +107,7 @@ impl StoreCache {
         budget.register(&index);
         let cache = Self { index, budget, prefix, absent_keys: NegativeCacheBudget::new() };
         if is_empty {
-            cache.change(|index| index.insert_span(Span::new(&KeyRange::all(), [].iter())));
+            cache.change(|index| index.insert_span(Span::new(Key::new(), None, [].iter())));
         }
         cache
     }
@@ -114,23 +125,31 @@ impl StoreCache {
         outcome
     }
 
-    /// The key's value or its absence, if that is known.
-    pub(crate) fn get(&mut self, key: &[u8], expiry: Expiry) -> Option<Option<Bytes>> {
-        let value = |row: Record<'_>| {
-            row.value.filter(|_| expiry.is_live(&row)).map(Bytes::copy_from_slice)
-        };
-        let (value, is_absent_entry) = self.change(|index| match index.get_row(key) {
-            Some(row) => Some((value(row), row.value.is_none())),
-            None => Some((index.span_of(key)?.get(key).and_then(value), false)),
-        })?;
-        if is_absent_entry {
-            self.absent_keys.earn();
+    /// For prefetching.
+    pub(crate) fn index(&self) -> MutexGuard<'_, StoreIndex> {
+        self.index.lock()
+    }
+
+    /// Says whether the key's row or its absence is known. `found` sees the row.
+    pub(crate) fn get(&mut self, key: &[u8], found: impl FnOnce(Record<'_>)) -> bool {
+        let mut index = self.index.lock();
+        if let Some(row) = index.get_row(key) {
+            if row.value.is_none() {
+                self.absent_keys.earn();
+            }
+            found(row);
+            return true;
         }
-        Some(value)
+        index.span_of(key).map(|span| span.get(key).map(found)).is_some()
     }
 
     /// Adds to `rows` the first rows of `range`, as far as they are known. Gives what is left.
-    pub(crate) fn read(&mut self, range: &Range, expiry: Expiry, rows: &mut Rows) -> Option<Miss> {
+    pub(crate) fn read(
+        &mut self,
+        range: RangeRef<'_>,
+        expiry: Expiry,
+        rows: &mut Rows,
+    ) -> Option<Miss> {
         self.change(|index| {
             let rest = index.read(range, expiry, rows)?;
             Some(Miss::plan(rest, index, self.prefix))
@@ -165,7 +184,7 @@ impl StoreCache {
 
     /// Offers the present rows of a range.
     pub(crate) fn learn_range(&mut self, mut learned: Learned<'_>) {
-        let (Range { keys, direction, .. }, budget) = (learned.asked, &self.budget);
+        let (RangeRef { keys, direction, .. }, budget) = (learned.asked, &self.budget);
         self.change(|index| {
             let is_wanted = !budget.is_full()
                 || learned.cause == Cause::Sequence
@@ -176,18 +195,16 @@ impl StoreCache {
             if !is_wanted || !learned.shorten_for(budget) {
                 return;
             }
-            let known = match (learned.edge, direction) {
-                (None, _) => keys.clone(),
-                (Some(edge), Direction::Forward) => {
-                    KeyRange::between(&keys.start, &[edge, &[0]].concat())
-                }
-                (Some(edge), Direction::Reverse) => {
-                    KeyRange { start: Bytes::copy_from_slice(edge), ..keys.clone() }
-                }
+            let (start, end) = (Key::from_slice(keys.start), keys.end.map(Key::from_slice));
+            let (start, end) = match (learned.edge, direction) {
+                (None, _) => (start, end),
+                (Some(edge), Direction::Forward) => (start, Some(successor(edge))),
+                (Some(edge), Direction::Reverse) => (Key::from_slice(edge), end),
             };
-            let mut span = Span::new(&known, direction.arrange(learned.rows.iter()));
+            let mut span = Span::new(start, end, direction.arrange(learned.rows.iter()));
             if learned.edge.is_some() {
-                span.ahead[*direction as usize] = rows_ahead(learned.page_rows, learned.rows);
+                span.ahead[direction as usize] =
+                    rows_ahead(learned.page.records().count(), learned.rows);
             }
             index.insert_span(span);
         });
@@ -212,12 +229,12 @@ impl Learned<'_> {
 }
 
 /// What reads of the same rows have in common, even if their bounds move with time.
-fn stem(keys: &KeyRange, prefix: Prefix) -> &[u8] {
+fn stem(keys: KeyRangeRef<'_>, prefix: Prefix) -> &[u8] {
     prefix.of_range(keys).unwrap_or_else(|| {
-        let Some(end) = &keys.end else { return &keys.start };
+        let Some(end) = keys.end else { return keys.start };
         let shared_bytes = keys.start.iter().zip(end).take_while(|(a, b)| a == b).count();
         // All of a prefix whose end differs only in its last byte.
-        if shared_bytes + 1 >= keys.start.len() { &keys.start } else { &keys.start[..shared_bytes] }
+        if shared_bytes + 1 >= keys.start.len() { keys.start } else { &keys.start[..shared_bytes] }
     })
 }
 

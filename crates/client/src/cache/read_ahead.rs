@@ -1,13 +1,11 @@
 //! What to ask a node for: the part of a read that is not known, and a little more, so that the next
 //! read is.
 
-use bytes::Bytes;
-use tidemark_protocol::{Direction, KeyRange, Prefix, Record};
+use tidemark_protocol::{Direction, Prefix, Record};
 
-use super::Key;
 use super::span::Span;
 use super::store_index::StoreIndex;
-use crate::Range;
+use super::{InlineRange, Key};
 use crate::constants::{
     FIRST_READ_AHEAD_ROWS, MAX_READ_AHEAD_BYTES, MAX_READ_AHEAD_ROWS, SEQUENTIAL_MISSES,
 };
@@ -15,21 +13,21 @@ use crate::constants::{
 /// A range that has come to a gap in what is known.
 pub(crate) struct Miss {
     /// All that is left of the read. It starts in the gap.
-    pub(crate) rest: Range,
+    pub(crate) rest: InlineRange,
     /// What to ask for: from the same start up to the next span, with a limit that is no lower.
-    pub(crate) gap: Range,
+    pub(crate) gap: InlineRange,
     /// Above the read's end. Where time follows the key, that end rises with each read, and what
     /// lies beyond is nothing but the owner's own next writes.
-    pub(crate) beyond: Option<Range>,
+    pub(crate) beyond: Option<InlineRange>,
 }
 
 impl Miss {
-    pub(super) fn plan(rest: Range, index: &StoreIndex, prefix: Prefix) -> Self {
-        let (keys, direction) = (&rest.keys, rest.direction);
+    pub(super) fn plan(rest: InlineRange, index: &StoreIndex, prefix: Prefix) -> Self {
+        let (keys, direction) = (rest.as_ref().keys, rest.direction);
         let (mut gap, mut ahead, mut lower) = (rest.clone(), 0, None::<&Span>);
         // The span behind the gap, the one ahead of it, and perhaps the prefix's own.
         for span in index.spans_near(keys, direction).take(3) {
-            let (start, end) = (&gap.keys.start[..], gap.keys.end.as_deref());
+            let (start, end) = (&gap.start[..], gap.end.as_deref());
             let is_behind = match direction {
                 Direction::Forward => span.end.as_deref() == Some(start),
                 Direction::Reverse => Some(&span.start[..]) == end,
@@ -39,33 +37,30 @@ impl Miss {
                 (Direction::Forward, _)
                     if *span.start > *start && end.is_none_or(|end| *span.start < *end) =>
                 {
-                    gap.keys.end = Some(Bytes::copy_from_slice(&span.start));
+                    gap.end = Some(span.start.clone());
                 }
                 (Direction::Reverse, Some(top))
                     if top > start && end.is_none_or(|end| top < end) =>
                 {
-                    gap.keys.start = Bytes::copy_from_slice(top);
+                    gap.start = Key::from_slice(top);
                 }
                 _ => {}
             }
-            if span.end.as_deref() == Some(&gap.keys.start[..]) {
+            if span.end.as_deref() == Some(&gap.start[..]) {
                 lower = Some(span);
             }
         }
         gap.limit = gap.limit.saturating_add(ahead.into());
         // With no declared prefix, only an end that has been seen to move is worth a second range.
         let prefix = prefix.of_range(keys);
-        let is_inside = |end: &&Bytes| prefix.map_or(lower.is_some(), |it| end.starts_with(it));
-        let beyond = keys
-            .end
-            .as_ref()
-            .filter(|end| gap.keys.end.as_ref() == Some(end))
-            .filter(is_inside)
-            .map(|start| {
+        let is_inside = |end: &&[u8]| prefix.map_or(lower.is_some(), |it| end.starts_with(it));
+        let beyond = keys.end.filter(|&end| gap.end.as_deref() == Some(end)).filter(is_inside).map(
+            |start| {
                 let rows = lower.map_or(0, |span| span.ahead[Direction::Forward as usize]);
-                let end = prefix.and_then(|prefix| KeyRange::prefix(prefix).end);
-                Range::from(KeyRange { start: start.clone(), end }).limit(usize::from(rows) + 1)
-            });
+                let end = prefix.and_then(InlineRange::end_of_prefix);
+                InlineRange::forward(start, end, usize::from(rows) + 1)
+            },
+        );
         Self { rest, gap, beyond }
     }
 }
@@ -88,12 +83,12 @@ pub(crate) struct SequenceDetector {
 
 impl SequenceDetector {
     /// Takes the last key of a round trip, and gives what else to ask for in it.
-    pub(crate) fn note(&mut self, key: &[u8]) -> Option<Range> {
+    pub(crate) fn note(&mut self, key: &[u8]) -> Option<InlineRange> {
         self.streak = if *key > *self.last { self.streak.saturating_add(1) } else { 0 };
         self.last.clear();
         self.last.extend_from_slice(key);
         let doublings = self.streak.checked_sub(SEQUENTIAL_MISSES)?.min(u16::BITS);
-        let keys = KeyRange { start: Bytes::copy_from_slice(key), end: None };
-        Some(Range::from(keys).limit((FIRST_READ_AHEAD_ROWS << doublings).min(MAX_READ_AHEAD_ROWS)))
+        let rows = (FIRST_READ_AHEAD_ROWS << doublings).min(MAX_READ_AHEAD_ROWS);
+        Some(InlineRange::forward(key, None, rows))
     }
 }

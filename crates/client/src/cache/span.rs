@@ -1,12 +1,15 @@
 //! A known range: two bounds, and all the live rows between them, as a slotted page.
 
-use tidemark_protocol::{Direction, KeyRange, Record};
+use std::cmp::Ordering;
+
+use tidemark_env::prefetch;
+use tidemark_protocol::{Direction, RangeRef, Record, compare_keys};
 
 use super::budget::Credit;
+use super::inline_range::successor;
 use super::{Expiry, Key, packed_row};
+use crate::Rows;
 use crate::constants::{MAX_SPAN_BYTES, WARMED_SPAN_BYTES};
-use crate::partition::warm;
-use crate::{Range, Rows};
 
 /// What a span takes beside its rows: itself, its share of its table, and its allocations' headers.
 const OVERHEAD_BYTES: usize = size_of::<Span>() * 3 / 2 + 32;
@@ -31,10 +34,10 @@ pub(super) struct Span {
 impl Span {
     /// `rows` are ascending.
     pub(super) fn new<'a>(
-        keys: &KeyRange,
+        start: Key,
+        end: Option<Key>,
         rows: impl Iterator<Item = &'a Record<'a>> + Clone,
     ) -> Self {
-        let (start, end) = (Key::from_slice(&keys.start), keys.end.as_deref().map(Key::from_slice));
         let mut span = Self::pack(start, end, rows.copied(), 0);
         span.credit = Credit::new(span.size_bytes());
         span
@@ -71,21 +74,21 @@ impl Span {
     }
 
     pub(super) fn contains(&self, key: &[u8]) -> bool {
-        *self.start <= *key && self.ends_above(key)
+        compare_keys(&self.start, key).is_le() && self.ends_above(key)
     }
 
     pub(super) fn ends_above(&self, key: &[u8]) -> bool {
-        self.end.as_ref().is_none_or(|end| *key < **end)
+        self.end.as_ref().is_none_or(|end| compare_keys(key, end).is_lt())
     }
 
     /// Whether it goes on at least up to `end`.
     pub(super) fn reaches(&self, end: Option<&[u8]>) -> bool {
-        self.end.as_ref().is_none_or(|own| end.is_some_and(|end| *end <= **own))
+        self.end.as_ref().is_none_or(|own| end.is_some_and(|end| compare_keys(end, own).is_le()))
     }
 
     /// Whether it has the keys just below `end`.
     pub(super) fn is_just_below(&self, end: Option<&[u8]>) -> bool {
-        end.is_none_or(|end| *self.start < *end) && self.reaches(end)
+        end.is_none_or(|end| compare_keys(&self.start, end).is_lt()) && self.reaches(end)
     }
 
     /// Whether it overlaps these bounds, or borders on them.
@@ -103,19 +106,43 @@ impl Span {
 
     /// Keys mostly arrive in order, so the last row is tried first.
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        let order = |&slot: &u32| -> Ordering { compare_keys(self.row(slot).key, key) };
         match self.slots.last() {
-            Some(&last) if self.row(last).key < key => Err(self.slots.len()),
-            _ => self.slots.binary_search_by(|&slot| self.row(slot).key.cmp(key)),
+            Some(&last) if order(&last).is_lt() => Err(self.slots.len()),
+            _ => self.slots.binary_search_by(order),
         }
     }
 
     fn rows_below(&self, key: &[u8]) -> usize {
-        if *key <= *self.start { 0 } else { self.search(key).unwrap_or_else(|index| index) }
+        if compare_keys(key, &self.start).is_le() {
+            0
+        } else {
+            self.search(key).unwrap_or_else(|index| index)
+        }
     }
 
     fn note_read(&mut self, lowest: usize, returned_bytes: usize) {
         self.unread = self.unread.min(lowest.min(NO_READ as usize - 1) as u16);
         self.credit.earn(returned_bytes, self.size_bytes());
+    }
+
+    /// Prefetches its slots, and the rows too if it `is_read`. A write mostly appends.
+    pub(super) fn prefetch(&self, is_read: bool) {
+        self.slots.last().inspect(|last| prefetch(*last));
+        if is_read {
+            self.prefetch_rows();
+        }
+    }
+
+    /// Prefetches the key that a write compares first. Its slots have been prefetched.
+    pub(super) fn prefetch_last_row(&self) {
+        self.slots.last().inspect(|&&last| prefetch(&self.heap[last as usize]));
+    }
+
+    fn prefetch_rows(&self) {
+        if self.heap.len() <= WARMED_SPAN_BYTES {
+            prefetch(&self.heap[..]);
+        }
     }
 
     /// The row of a key that it contains.
@@ -127,11 +154,9 @@ impl Span {
     }
 
     /// Adds its live rows of `range` to `rows`, and says whether that is the end of the read.
-    pub(super) fn read(&mut self, range: &Range, expiry: Expiry, rows: &mut Rows) -> bool {
-        if self.heap.len() <= WARMED_SPAN_BYTES {
-            warm(&self.heap);
-        }
-        let (start, end) = (&range.keys.start[..], range.keys.end.as_deref());
+    pub(super) fn read(&mut self, range: RangeRef<'_>, expiry: Expiry, rows: &mut Rows) -> bool {
+        self.prefetch_rows();
+        let (start, end) = (range.keys.start, range.keys.end);
         let is_own_end = |end: &&[u8]| self.end.as_ref().is_some_and(|own| **own <= **end);
         let high =
             end.filter(|end| !is_own_end(end)).map_or(self.slots.len(), |it| self.rows_below(it));
@@ -211,7 +236,7 @@ impl Span {
     /// Without its `dropped` lowest rows.
     fn repack(&mut self, dropped: usize, more_bytes: usize) {
         let start = match dropped.checked_sub(1) {
-            Some(last) => self.row(self.slots[last]).key.iter().copied().chain([0]).collect(),
+            Some(last) => successor(self.row(self.slots[last]).key),
             None => self.start.clone(),
         };
         let packed =
@@ -248,8 +273,8 @@ impl Span {
     /// the last that it contains.
     pub(super) fn around(&self, keys: &[&[u8]]) -> impl Iterator<Item = Self> + use<> {
         let last = keys[keys.partition_point(|key| self.ends_above(key)) - 1];
-        let hole = KeyRange::between(keys[0], &[last, &[0]].concat());
-        self.without(&Self::new(&hole, [].iter())).into_iter().flatten()
+        let hole = Self::new(Key::from_slice(keys[0]), Some(successor(last)), [].iter());
+        self.without(&hole).into_iter().flatten()
     }
 
     /// Whether `upper` starts where it ends.

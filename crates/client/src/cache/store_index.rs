@@ -6,25 +6,25 @@
 //!
 //! A key may be in all three. A write goes to each, and an empty one costs nothing.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use bytes::Bytes;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use tidemark_protocol::{Direction, KeyRange, Prefix, Record};
+use tidemark_env::prefetch;
+use tidemark_protocol::{Direction, KeyRangeRef, Prefix, RangeRef, Record};
 
 use super::budget::Credit;
 use super::span::Span;
-use super::{Expiry, Key, packed_row};
-use crate::{Range, Rows};
+use super::{Expiry, InlineRange, Key, Step, packed_row, prefetch_bucket, widen};
+use crate::Rows;
+use crate::constants::WARMED_ROW_BYTES;
 
 /// What a single row takes beside its bytes: its share of the table, and its allocation's header.
 const ROW_OVERHEAD_BYTES: usize = 2 * size_of::<RowEntry>() + 16;
 
-pub(super) struct StoreIndex {
+pub(crate) struct StoreIndex {
     prefix: Prefix,
     hasher: FixedState,
     rows: HashTable<RowEntry>,
@@ -33,6 +33,13 @@ pub(super) struct StoreIndex {
     ordered: BTreeMap<Key, Span>,
     size_bytes: usize,
     hand: Hand,
+}
+
+/// Where a key would be among the single rows, and among the spans of prefixes.
+#[derive(Clone, Copy)]
+pub(crate) struct Hashes {
+    row: Option<u32>,
+    prefix: Option<u32>,
 }
 
 struct RowEntry {
@@ -65,11 +72,6 @@ fn pack(row: &Record<'_>) -> Box<[u8]> {
     packed.into()
 }
 
-/// A table takes its bucket from the low bits, and a tag from the high ones.
-pub(crate) fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
 /// Changes `span`, and adds the change of its size to `size_bytes`.
 fn resizing<T>(size_bytes: &mut usize, span: &mut Span, change: impl FnOnce(&mut Span) -> T) -> T {
     *size_bytes -= span.size_bytes();
@@ -91,6 +93,27 @@ impl StoreIndex {
 
     pub(super) fn hash(&self, bytes: &[u8]) -> u32 {
         self.hasher.hash_one(bytes) as u32
+    }
+
+    /// For [`StoreIndex::prefetch`]. Unless `key` `is_row`'s, it is the start of a range.
+    pub(crate) fn hashes(&self, key: &[u8], is_row: bool) -> Hashes {
+        let prefix = self.prefix.of(key).filter(|_| !self.by_prefix.is_empty());
+        let row = (is_row && !self.rows.is_empty()).then(|| self.hash(key));
+        Hashes { row, prefix: prefix.map(|prefix| self.hash(prefix)) }
+    }
+
+    /// Takes one step toward what a write needs, or a key that `is_read`.
+    pub(crate) fn prefetch(&self, hashes: Hashes, step: Step, is_read: bool) {
+        let row = hashes.row.filter(|_| step != Step::Row);
+        if let Some(entry) = row.and_then(|hash| prefetch_bucket(&self.rows, hash, step)) {
+            prefetch(&entry.packed[..entry.packed.len().min(WARMED_ROW_BYTES)]);
+        }
+        let prefix = hashes.prefix.filter(|_| step != Step::Row || !is_read);
+        match prefix.and_then(|hash| prefetch_bucket(&self.by_prefix, hash, step)) {
+            Some(span) if step == Step::Entry => span.prefetch(is_read),
+            Some(span) => span.prefetch_last_row(),
+            None => {}
+        }
     }
 
     pub(super) fn get_row(&mut self, key: &[u8]) -> Option<Record<'_>> {
@@ -127,11 +150,11 @@ impl StoreIndex {
     /// The spans that may have some of `keys` or border on them, nearest to their start first.
     pub(super) fn spans_near<'a>(
         &'a self,
-        keys: &'a KeyRange,
+        keys: KeyRangeRef<'a>,
         direction: Direction,
     ) -> impl Iterator<Item = &'a Span> {
         let bucket = self.bucket_of(self.prefix.of_range(keys));
-        let (start, end) = (&keys.start[..], keys.end.as_deref());
+        let KeyRangeRef { start, end } = keys;
         let below = self.ordered.range::<[u8], _>((Unbounded, Excluded(start))).next_back();
         let within =
             self.ordered.range::<[u8], _>((Included(start), end.map_or(Unbounded, Included)));
@@ -140,16 +163,22 @@ impl StoreIndex {
         hashed.into_iter().chain(ordered).filter(move |span| span.touches(start, end))
     }
 
-    pub(super) fn touches(&self, keys: &KeyRange) -> bool {
+    pub(super) fn touches(&self, keys: KeyRangeRef<'_>) -> bool {
         self.spans_near(keys, Direction::Forward).next().is_some()
     }
 
     /// Adds to `rows` the first rows of `range`, from span to span. Gives what is left at a gap.
-    pub(super) fn read(&mut self, range: &Range, expiry: Expiry, rows: &mut Rows) -> Option<Range> {
-        let (mut rest, mut empty_spans) = (Cow::Borrowed(range), 0);
-        let bucket = self.bucket_of(self.prefix.of_range(&range.keys));
+    pub(super) fn read(
+        &mut self,
+        range: RangeRef<'_>,
+        expiry: Expiry,
+        rows: &mut Rows,
+    ) -> Option<InlineRange> {
+        let (mut rest, mut empty_spans) = (None::<InlineRange>, 0);
+        let bucket = self.bucket_of(self.prefix.of_range(range.keys));
         let is_whole = loop {
-            let (start, end) = (&rest.keys.start[..], rest.keys.end.as_deref());
+            let left = rest.as_ref().map_or(range, InlineRange::as_ref);
+            let KeyRangeRef { start, end } = left.keys;
             let hashed = bucket.and_then(|bucket| self.by_prefix.get_bucket_mut(bucket));
             let span = match range.direction {
                 Direction::Forward => hashed
@@ -160,27 +189,25 @@ impl StoreIndex {
                     .or_else(|| ordered_below(&mut self.ordered, end)),
             };
             let (Some(span), len_before) = (span, rows.len()) else { break false };
-            if resizing(&mut self.size_bytes, span, |span| span.read(&rest, expiry, rows)) {
+            if resizing(&mut self.size_bytes, span, |span| span.read(left, expiry, rows)) {
                 break true;
             }
             empty_spans += usize::from(span.is_empty());
-            let rest = rest.to_mut();
+            let rest = rest.get_or_insert_with(|| range.into());
             rest.limit -= rows.len() - len_before;
             match (range.direction, &span.end) {
-                (Direction::Forward, Some(end)) => rest.keys.start = Bytes::copy_from_slice(end),
-                _ => rest.keys.end = Some(Bytes::copy_from_slice(&span.start)),
+                (Direction::Forward, Some(end)) => rest.start = end.clone(),
+                _ => rest.end = Some(span.start.clone()),
             }
         };
-        if empty_spans > 1 {
+        if let Some(rest) = rest.as_ref().filter(|_| empty_spans > 1) {
             let (from, to) = match range.direction {
-                Direction::Forward => (&range.keys.start[..], Some(&rest.keys.start[..])),
-                Direction::Reverse => {
-                    (rest.keys.end.as_deref().unwrap_or_default(), range.keys.end.as_deref())
-                }
+                Direction::Forward => (range.keys.start, Some(&rest.start[..])),
+                Direction::Reverse => (rest.end.as_deref().unwrap_or_default(), range.keys.end),
             };
             self.join_empty_spans(from, to);
         }
-        (!is_whole).then(|| rest.into_owned())
+        (!is_whole).then(|| rest.unwrap_or_else(|| range.into()))
     }
 
     /// So that the next read of a queue's head steps over one span, and not all that were emptied.
@@ -251,11 +278,8 @@ impl StoreIndex {
 
     /// Adds a span, in place of whatever was known of its keys.
     pub(super) fn insert_span(&mut self, mut span: Span) {
-        let keys = KeyRange {
-            start: Bytes::copy_from_slice(&span.start),
-            end: span.end.as_deref().map(Bytes::copy_from_slice),
-        };
-        let Some(prefix) = self.prefix.of_range(&keys) else { return self.insert_ordered(span) };
+        let keys = KeyRangeRef { start: &span.start, end: span.end.as_deref() };
+        let Some(prefix) = self.prefix.of_range(keys) else { return self.insert_ordered(span) };
         match self.bucket_of(Some(prefix)).map(|bucket| self.take_hashed(bucket)) {
             Some(old) if old.touches(&span.start, span.end.as_deref()) => {
                 let [below, above] = old.without(&span);

@@ -12,11 +12,12 @@ use foldhash::fast::FixedState;
 use futures::future::Either;
 use hashbrown::HashTable;
 use smallvec::{SmallVec, smallvec};
-use tidemark_protocol::{Direction, KeyRange, Prefix};
+use tidemark_env::prefetch;
+use tidemark_protocol::{Direction, KeyRangeRef, Prefix, compare_keys};
 
 use super::overlay::{Batches, RecordHandle};
-use crate::cache::{Key, widen};
-use crate::constants::MAX_SHIFTED_SLOTS;
+use crate::cache::{Key, Step, prefetch_bucket, widen};
+use crate::constants::{MAX_SHIFTED_SLOTS, WARMED_KEY_BYTES};
 
 pub(crate) struct Index {
     prefix: Prefix,
@@ -72,12 +73,11 @@ impl Group {
     /// Keys mostly arrive in order, so the last handle is tried first.
     fn search(&self, key: &[u8], batches: &Batches) -> Result<usize, usize> {
         let last = self.handles.len() - 1;
-        match batches.key(self.handles[last]).cmp(key) {
+        match compare_keys(batches.key(self.handles[last]), key) {
             std::cmp::Ordering::Less => Err(last + 1),
             std::cmp::Ordering::Equal => Ok(last),
-            std::cmp::Ordering::Greater => {
-                self.handles[..last].binary_search_by(|&handle| batches.key(handle).cmp(key))
-            }
+            std::cmp::Ordering::Greater => self.handles[..last]
+                .binary_search_by(|&handle| compare_keys(batches.key(handle), key)),
         }
     }
 
@@ -87,10 +87,10 @@ impl Group {
         !self.handles.is_empty()
     }
 
-    fn within(&self, keys: &KeyRange, prefix: &[u8], batches: &Batches) -> &[RecordHandle] {
+    fn within(&self, keys: KeyRangeRef<'_>, prefix: &[u8], batches: &Batches) -> &[RecordHandle] {
         let bound = |key| self.search(key, batches).unwrap_or_else(|index| index);
-        let start = if keys.start == prefix { 0 } else { bound(&keys.start) };
-        &self.handles[start..keys.end.as_deref().map_or(self.handles.len(), bound)]
+        let start = if keys.start == prefix { 0 } else { bound(keys.start) };
+        &self.handles[start..keys.end.map_or(self.handles.len(), bound)]
     }
 }
 
@@ -102,6 +102,22 @@ impl Index {
     fn probe<'a>(&self, key: &'a [u8]) -> Probe<'a> {
         let prefix = prefix_of(key, self.prefix);
         Probe { hash: self.hasher.hash_one(prefix) as u32, prefix, rule: self.prefix }
+    }
+
+    pub(crate) fn hash(&self, key: &[u8]) -> u32 {
+        self.probe(key).hash
+    }
+
+    /// Takes one step toward the last record in the group with this `hash`.
+    pub(crate) fn prefetch(&self, hash: u32, step: Step, batches: &Batches) {
+        let Shape::Hashed(groups) = &self.shape else { return };
+        let Some(group) = prefetch_bucket(groups, hash, step) else { return };
+        let last = &group.handles[group.handles.len() - 1];
+        if step == Step::Entry && group.handles.spilled() {
+            prefetch(last);
+        } else if step == Step::Entry || group.handles.spilled() {
+            batches.prefetch(*last, WARMED_KEY_BYTES);
+        }
     }
 
     pub(crate) fn get(&self, key: &[u8], batches: &Batches) -> Option<RecordHandle> {
@@ -167,7 +183,7 @@ impl Index {
     /// The handles of `keys`, which is not empty, in `direction`.
     pub(crate) fn range<'a>(
         &'a mut self,
-        keys: &KeyRange,
+        keys: KeyRangeRef<'_>,
         direction: Direction,
         batches: &Batches,
     ) -> impl Iterator<Item = RecordHandle> + Clone + use<'a> {
@@ -183,8 +199,8 @@ impl Index {
                 Either::Left(direction.arrange(handles.unwrap_or_default().iter()))
             }
             Shape::Ordered { handles, .. } => {
-                let end = keys.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-                let handles = handles.range::<[u8], _>((Bound::Included(&keys.start[..]), end));
+                let end = keys.end.map_or(Bound::Unbounded, Bound::Excluded);
+                let handles = handles.range::<[u8], _>((Bound::Included(keys.start), end));
                 Either::Right(direction.arrange(handles.map(|(_, handle)| handle)))
             }
         };

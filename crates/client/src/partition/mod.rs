@@ -4,6 +4,9 @@
 //! known ranges of the [`cache`](crate::cache). Once the log confirms it, the `tail` has the same bytes
 //! for the primary. When they are below the floor they leave both.
 //!
+//! Indexing a write waits for memory, so it is put off until the next read, or until there are several.
+//! Then their cache misses overlap.
+//!
 //! A read of known ranges needs nothing else. Any other lays the overlay over a node's answer.
 
 mod index;
@@ -14,21 +17,22 @@ mod tests;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_protocol::{
-    Invalid, Offset, Page, Record, Records, Settings, TARGET_MESSAGE_BYTES, Timestamp, lay_over,
-    wire,
+    Invalid, Offset, QueryRef, RangeRef, Record, Records, ResultRef, Settings,
+    TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
 };
 
 use self::overlay::Overlay;
-pub(crate) use self::overlay::warm;
 pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};
-use crate::cache::{Budget, Cause, Expiry, Learned, Miss, SequenceDetector, StoreCache};
+use crate::cache::{
+    Budget, Cause, Expiry, InlineRange, Learned, Miss, SequenceDetector, Step, StoreCache,
+};
+use crate::constants::STAGED_KEYS;
 use crate::rows::USUAL_ROWS;
-use crate::{Error, Range, Rows};
+use crate::{Error, Rows};
 
 pub(crate) struct Partition {
     pub(crate) overlay: Overlay,
@@ -59,13 +63,81 @@ impl Partition {
     /// Adds a record to the open transaction, and gives the size of the batch that it joined.
     pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
         let batch_bytes = self.overlay.write(record)?;
-        self.cache.write(Record { timestamp: self.overlay.time(), ..record });
+        if self.overlay.unindexed_len() == STAGED_KEYS {
+            self.index_writes();
+        }
         Ok(batch_bytes)
+    }
+
+    /// Closes the batch that is growing, if there is one, so that it can go to the log.
+    pub(crate) fn seal(&mut self) -> Option<Records> {
+        self.index_writes();
+        self.overlay.seal()
     }
 
     /// Discards the open transaction. What its keys were before is not kept, so it is read again.
     pub(crate) fn abort(&mut self) {
+        self.seal();
         self.overlay.abort(|mut keys| self.cache.forget(&mut keys));
+    }
+
+    /// Applies the latest writes to the overlay's index and to the cache. Every read begins with this.
+    #[inline]
+    fn index_writes(&mut self) {
+        if self.overlay.unindexed_len() > 0 {
+            self.prefetch(std::iter::empty());
+            self.overlay.index_writes(|row| self.cache.write(row));
+        }
+    }
+
+    /// Prefetches what the latest writes and `queries` will touch in each of `partitions`.
+    pub(crate) fn prepare<'a>(
+        partitions: &mut [Self],
+        queries: impl Iterator<Item = QueryRef<'a>>,
+    ) {
+        let queries: SmallVec<[_; STAGED_KEYS]> = queries.collect();
+        for (store, partition) in partitions.iter_mut().enumerate().filter(|_| queries.len() > 1) {
+            let mut own = queries.iter().filter(|query| query.store() == store).peekable();
+            if own.peek().is_some() {
+                partition.prefetch(own.copied());
+                partition.overlay.index_writes(|row| partition.cache.write(row));
+            }
+        }
+    }
+
+    /// Prefetches the records that will be laid over the pages of `queries`.
+    pub(crate) fn prepare_for_pages<'a>(
+        partitions: &[Self],
+        queries: impl Iterator<Item = QueryRef<'a>>,
+    ) {
+        let ranges = queries.filter(|query| matches!(query, QueryRef::Range(..)));
+        let probe = |query: QueryRef<'_>| {
+            let overlay = &partitions[query.store()].overlay;
+            (overlay, overlay.hash(query.key()))
+        };
+        let probes: SmallVec<[_; STAGED_KEYS]> = ranges.map(probe).collect();
+        for step in Step::ALL.into_iter().filter(|_| probes.len() > 1) {
+            probes.iter().for_each(|&(overlay, hash)| overlay.prefetch(hash, step));
+        }
+    }
+
+    fn prefetch<'a>(&self, queries: impl Iterator<Item = QueryRef<'a>>) {
+        let cache = self.cache.index();
+        let hashes =
+            |key: &[u8], is_row| (self.overlay.hash(key), cache.hashes(key, is_row), is_row);
+        let mut probes = SmallVec::<[_; 2 * STAGED_KEYS]>::new();
+        probes.extend(self.overlay.unindexed().map(|row| hashes(row.key, true)));
+        let writes = probes.len();
+        probes.extend(queries.map(|query| hashes(query.key(), matches!(query, QueryRef::Get(..)))));
+        for step in Step::ALL {
+            for (number, &(in_overlay, in_cache, is_row)) in probes.iter().enumerate() {
+                // A read needs the overlay only if the cache misses, and then mostly finds nothing.
+                if number < writes || step == Step::Bucket && is_row {
+                    self.overlay.prefetch(in_overlay, step);
+                }
+                cache.prefetch(in_cache, step, number >= writes);
+            }
+        }
     }
 
     /// Takes in the committed records up to `end`, read back from the log.
@@ -92,32 +164,45 @@ impl Partition {
         Expiry { settings: self.settings, now, settled }
     }
 
-    /// The key's value or its absence, if that needs no node.
-    pub(crate) fn get(&mut self, key: &[u8]) -> Option<Option<Bytes>> {
+    /// Says whether the key's value or its absence is known, and adds the value to `rows`.
+    pub(crate) fn get(&mut self, key: &[u8], rows: &mut Rows) -> bool {
+        self.index_writes();
         let expiry = self.expiry();
-        self.cache.get(key, expiry).or_else(|| {
-            let row = self.overlay.get(key)?;
-            self.cache.learn_row(row);
-            Some(row.value.filter(|_| expiry.is_live(&row)).map(Bytes::copy_from_slice))
-        })
+        let mut found = |row: Record<'_>| expiry.add_if_live(Record { key: &[], ..row }, rows);
+        self.cache.get(key, &mut found)
+            || self.overlay.get(key).inspect(|&row| self.cache.learn_row(row)).map(found).is_some()
+    }
+
+    /// Whether the overlay has a record of `key`.
+    pub(crate) fn has_written(&mut self, key: &[u8]) -> bool {
+        self.index_writes();
+        self.overlay.get(key).is_some()
     }
 
     /// Adds to `rows` the first rows of `range`, as far as that needs no node. Gives what is left.
-    pub(crate) fn read(&mut self, range: &Range, rows: &mut Rows) -> Option<Miss> {
+    pub(crate) fn read(&mut self, range: RangeRef<'_>, rows: &mut Rows) -> Option<Miss> {
+        self.index_writes();
         if range.is_empty() { None } else { self.cache.read(range, self.expiry(), rows) }
     }
 
-    /// The value now of a key that the overlay does not hold, given its row at the floor or above.
-    pub(crate) fn value(&self, lookup: wire::Lookup) -> Option<Bytes> {
-        let written = Timestamp(lookup.written_ms);
-        lookup.value.filter(|_| !self.settings.expired(written, self.overlay.time()))
-    }
-
-    /// Offers the cache the row, at the floor or above, of a key that the overlay does not hold.
-    pub(crate) fn learn_row(&mut self, key: &[u8], lookup: &wire::Lookup) {
-        let stored =
-            Record { key, value: lookup.value.as_deref(), timestamp: Timestamp(lookup.written_ms) };
-        self.cache.learn_row(stored);
+    /// Takes the `result`, at the floor or above, of a key that the overlay does not hold. The cache
+    /// may be offered it, and `rows` be given its value as of now.
+    pub(crate) fn take_row(
+        &mut self,
+        key: &[u8],
+        result: ResultRef<'_>,
+        is_offered: bool,
+        rows: Option<&mut Rows>,
+    ) {
+        self.index_writes();
+        let absent = Record { key: &[], value: None, timestamp: Timestamp::ZERO };
+        let row = result.records().next().unwrap_or(absent);
+        if is_offered {
+            self.cache.learn_row(Record { key, ..row });
+        }
+        if let Some(rows) = rows {
+            self.expiry().add_if_live(Record { key: &[], ..row }, rows);
+        }
     }
 
     /// Lays the overlay over the first `page` of `asked`, read at the floor or above, and offers the
@@ -125,16 +210,16 @@ impl Partition {
     /// with its rows so far. Gives what is left of that.
     pub(crate) fn take_page(
         &mut self,
-        asked: &Range,
-        page: &Page,
+        asked: RangeRef<'_>,
+        page: ResultRef<'_>,
         cause: Option<Cause>,
-        read: Option<(&Range, &mut Rows)>,
-    ) -> Option<Range> {
+        read: Option<(RangeRef<'_>, &mut Rows)>,
+    ) -> Option<InlineRange> {
+        self.index_writes();
         let expiry = self.expiry();
         let (mut rows, mut live_rows, mut dead_rows) = (SmallVec::<[_; USUAL_ROWS]>::new(), 0, 0);
         let mut last = None;
-        for row in lay_over(self.overlay.range(asked), page.rows.iter(), page.more, asked.direction)
-        {
+        for row in lay_over(self.overlay.range(asked), page.records(), page.more, asked.direction) {
             last = Some(row.key);
             if expiry.is_dead(&row) {
                 dead_rows += 1;
@@ -148,19 +233,11 @@ impl Partition {
         }
         let edge = last.filter(|_| page.more || live_rows == asked.limit);
         if let Some(cause) = cause {
-            let page_rows = page.rows.len();
-            self.cache.learn_range(Learned {
-                asked,
-                cause,
-                rows: &rows,
-                edge,
-                page_rows,
-                dead_rows,
-            });
+            self.cache.learn_range(Learned { asked, cause, rows: &rows, edge, page, dead_rows });
         }
         let (range, answer) = read?;
         let live = rows.iter().filter(|row| expiry.is_live(row));
         answer.extend(live.filter_map(|row| Some((row.key, row.value?))).take(range.limit));
-        range.beyond(asked, edge, live_rows)
+        InlineRange::beyond(range, asked.keys, edge, live_rows)
     }
 }

@@ -3,14 +3,13 @@
 
 use std::collections::VecDeque;
 
-use tidemark_protocol::{Invalid, Record, Records, RecordsBuilder, Settings, Timestamp};
+use tidemark_env::prefetch;
+use tidemark_protocol::{Invalid, RangeRef, Record, Records, RecordsBuilder, Settings, Timestamp};
 
 use super::index::{Index, TrimCursor};
-use crate::Range;
+use crate::cache::Step;
 use crate::constants::{MAX_TRIM_STEPS, WARMED_RECORD_BYTES};
 use crate::rows::USUAL_ROWS;
-
-const CACHE_LINE_BYTES: usize = 64;
 
 /// Where a record lies, and when it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,11 +59,10 @@ impl Batches {
         Record { timestamp: handle.written, ..Record::first(self.packed(handle)) }
     }
 
-    /// Brings the first `len` bytes at each of `handles` into the processor's cache.
-    pub(crate) fn warm(&self, handles: impl Iterator<Item = RecordHandle>, len: usize) {
-        handles
-            .map(|handle| self.packed(handle))
-            .for_each(|bytes| warm(&bytes[..len.min(bytes.len())]));
+    /// Prefetches the first `len` bytes at `handle`.
+    pub(crate) fn prefetch(&self, handle: RecordHandle, len: usize) {
+        let bytes = self.packed(handle);
+        prefetch(&bytes[..len.min(bytes.len())]);
     }
 
     pub(crate) fn key(&self, handle: RecordHandle) -> &[u8] {
@@ -72,16 +70,11 @@ impl Batches {
     }
 }
 
-/// Brings `bytes` into the processor's cache. These loads wait for memory all at once, where those
-/// of a walk from one record to the next would wait in turn.
-#[inline]
-pub(crate) fn warm(bytes: &[u8]) {
-    std::hint::black_box(bytes.chunks(CACHE_LINE_BYTES).fold(0, |bits, line| bits | line[0]));
-}
-
 pub(crate) struct Overlay {
     batches: Batches,
     index: Index,
+    /// The last records of the growing batch, which are not in the index yet.
+    unindexed: Vec<RecordHandle>,
     /// Stream time, the open transaction included.
     time: Timestamp,
     /// What an abort goes back to.
@@ -108,6 +101,13 @@ struct Undo {
     hidden: Vec<RecordHandle>,
 }
 
+impl Undo {
+    /// A write has hidden this record, if any.
+    fn note(&mut self, hidden: Option<RecordHandle>) {
+        self.hidden.extend(hidden.filter(|handle| handle.is_before(self.batch)));
+    }
+}
+
 impl Overlay {
     pub(crate) fn new(settings: Settings, time: Timestamp, seed: u64) -> Self {
         // The numbers wrap around early on, so that the tests see it happen.
@@ -116,6 +116,7 @@ impl Overlay {
         Self {
             batches,
             index: Index::new(settings.prefix, seed),
+            unindexed: Vec::new(),
             time,
             undo,
             usual_bytes: 0,
@@ -140,8 +141,37 @@ impl Overlay {
             self.batches.growing = RecordsBuilder::with_capacity(self.usual_bytes * 5 / 4);
         }
         let position = self.batches.growing.push(record)?;
-        self.note(record, self.batches.growing_number(), position);
+        self.time = self.time.max(record.timestamp);
+        self.unindexed.push(RecordHandle::new(self.batches.growing_number(), position, self.time));
         Ok(self.batches.growing.len_bytes())
+    }
+
+    pub(crate) fn unindexed_len(&self) -> usize {
+        self.unindexed.len()
+    }
+
+    pub(crate) fn unindexed(&self) -> impl Iterator<Item = Record<'_>> {
+        self.unindexed.iter().map(|&handle| self.batches.row(handle))
+    }
+
+    /// Adds the latest writes to the index, which all but another write needs first. `written` sees
+    /// each.
+    pub(crate) fn index_writes(&mut self, mut written: impl FnMut(Record<'_>)) {
+        for handle in self.unindexed.drain(..) {
+            let row = self.batches.row(handle);
+            self.undo.note(self.index.insert(row.key, handle, &self.batches));
+            written(row);
+        }
+    }
+
+    /// For [`Overlay::prefetch`].
+    pub(crate) fn hash(&self, key: &[u8]) -> u32 {
+        self.index.hash(key)
+    }
+
+    /// Takes one step toward the newest record of a key.
+    pub(crate) fn prefetch(&self, hash: u32, step: Step) {
+        self.index.prefetch(hash, step, &self.batches);
     }
 
     /// Adds a batch from the log, while no transaction is open. `written` sees each of its rows.
@@ -149,21 +179,17 @@ impl Overlay {
         let batch = self.batches.growing_number();
         self.batches.sealed.push_back(records.clone());
         for (position, record) in records.positioned() {
-            self.note(record, batch, position);
+            self.time = self.time.max(record.timestamp);
+            let handle = RecordHandle::new(batch, position, self.time);
+            self.index.insert(record.key, handle, &self.batches);
             written(Record { timestamp: self.time, ..record });
         }
         self.settle();
     }
 
-    fn note(&mut self, record: Record<'_>, batch: u32, position: usize) {
-        self.time = self.time.max(record.timestamp);
-        let handle = RecordHandle::new(batch, position, self.time);
-        let hidden = self.index.insert(record.key, handle, &self.batches);
-        self.undo.hidden.extend(hidden.filter(|handle| handle.is_before(self.undo.batch)));
-    }
-
     /// Closes the batch that is growing, if there is one, so that it can go to the log.
-    pub(crate) fn seal(&mut self) -> Option<Records> {
+    pub(super) fn seal(&mut self) -> Option<Records> {
+        assert!(self.unindexed.is_empty(), "writes are indexed before their batch is sealed");
         if self.batches.growing.len_bytes() == 0 {
             return None;
         }
@@ -181,9 +207,8 @@ impl Overlay {
         self.undo.hidden.clear();
     }
 
-    /// Forgets the open transaction. `undone` sees each key that it wrote.
-    pub(crate) fn abort(&mut self, undone: impl FnOnce(Vec<&[u8]>)) {
-        self.seal();
+    /// Forgets the open transaction, all sealed. `undone` sees each key that it wrote.
+    pub(super) fn abort(&mut self, undone: impl FnOnce(Vec<&[u8]>)) {
         let settled = self.undo.batch.wrapping_sub(self.batches.first) as usize;
         let records = self.batches.sealed.range(settled..).flat_map(Records::iter);
         let keys: Vec<_> = records.map(|record| record.key).collect();
@@ -199,18 +224,19 @@ impl Overlay {
     }
 
     /// The newest record of `key`.
-    pub(crate) fn get(&self, key: &[u8]) -> Option<Record<'_>> {
+    pub(super) fn get(&self, key: &[u8]) -> Option<Record<'_>> {
         Some(self.batches.row(self.index.get(key, &self.batches)?))
     }
 
     /// The newest record of each key of `range`, which is not empty, whatever its limit.
-    pub(crate) fn range<'a>(
+    pub(super) fn range<'a>(
         &'a mut self,
-        range: &Range,
+        range: RangeRef<'_>,
     ) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let batches = &self.batches;
-        let handles = self.index.range(&range.keys, range.direction, batches);
-        batches.warm(handles.clone().take(range.limit.min(USUAL_ROWS)), WARMED_RECORD_BYTES);
+        let handles = self.index.range(range.keys, range.direction, batches);
+        let first = handles.clone().take(range.limit.min(USUAL_ROWS));
+        first.for_each(|handle| batches.prefetch(handle, WARMED_RECORD_BYTES));
         handles.map(|handle| batches.row(handle))
     }
 

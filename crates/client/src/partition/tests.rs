@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use proptest::prelude::*;
-use tidemark_protocol::{Direction, KeyRange, Prefix};
+use tidemark_protocol::{Direction, KeyRange, Page, Prefix};
 
 use super::tail::Action;
 use super::*;
-use crate::{Answer, Query, Row, Store};
+use crate::{Answer, Query, Range, Row, Store};
 
 /// A store's rows at one point of its log.
 #[derive(Clone, Default)]
@@ -25,7 +26,7 @@ impl Model {
         };
     }
 
-    fn page(&self, settings: Settings, range: &Range, max_rows: usize) -> Page {
+    fn page(&self, settings: Settings, range: RangeRef<'_>, max_rows: usize) -> Page {
         let mut rows = range
             .direction
             .arrange(self.rows.iter())
@@ -45,6 +46,10 @@ impl Model {
         row.map(|(value, at)| wire::Lookup { value: Some(value.clone()), written_ms: at.0 })
             .unwrap_or_default()
     }
+}
+
+fn result(page: &Page) -> ResultRef<'_> {
+    ResultRef { query: 0, rows: page.rows.bytes(), more: page.more }
 }
 
 /// A partition, with the log and the primary that it would have.
@@ -91,7 +96,7 @@ impl Rig {
     }
 
     fn seal(&mut self) {
-        self.unconfirmed.extend(self.partition.overlay.seal());
+        self.unconfirmed.extend(self.partition.seal());
     }
 
     fn commit(&mut self) {
@@ -134,40 +139,44 @@ impl Rig {
             &committed[(pick + *node_reads as usize) % committed.len()].1
         };
         let max_rows = if pick.is_multiple_of(4) { 2 } else { usize::MAX };
-        let mut ahead = Vec::new();
+        let page = |replica: &Model, range: &InlineRange| {
+            replica.page(*settings, range.as_ref(), max_rows)
+        };
+        let (mut ahead, mut rows) = (Vec::new(), Rows::default());
+        if pick.is_multiple_of(3) {
+            Partition::prepare(std::slice::from_mut(partition), [query.as_ref(); 2].into_iter());
+        }
         let answer = match query {
-            Query::Get(_, key) => Answer::Get(partition.get(key).unwrap_or_else(|| {
-                let (replica, range) = (replica(), partition.sequence.note(key));
-                ahead.extend(
-                    range.map(|it| (replica.page(*settings, &it, max_rows), it, Cause::Sequence)),
-                );
-                let lookup = replica.lookup(*settings, key);
-                partition.learn_row(key, &lookup);
-                partition.value(lookup)
-            })),
+            Query::Get(_, key) => {
+                if !partition.get(key, &mut rows) {
+                    let (replica, range) = (replica(), partition.sequence.note(key));
+                    ahead.extend(range.map(|it| (page(replica, &it), it, Cause::Sequence)));
+                    let (wire::Lookup { value, written_ms }, mut found) =
+                        (replica.lookup(*settings, key), Vec::new());
+                    if let Some(value) = value.as_deref() {
+                        let timestamp = Timestamp(written_ms);
+                        Record { key: &[], value: Some(value), timestamp }.pack(&mut found);
+                    }
+                    let found = ResultRef { query: 0, rows: &found, more: false };
+                    partition.take_row(key, found, true, Some(&mut rows));
+                }
+                Answer::Get(rows.iter().next().map(|(_, value)| Bytes::copy_from_slice(value)))
+            }
             Query::Range(_, range) => {
-                let mut rows = Rows::default();
-                let mut miss = partition.read(range, &mut rows);
+                let mut miss = partition.read(range.as_ref(), &mut rows);
                 while let Some(Miss { rest, gap, beyond }) = miss {
                     let replica = replica();
-                    ahead.extend(
-                        beyond
-                            .map(|it| (replica.page(*settings, &it, max_rows), it, Cause::Beyond)),
-                    );
-                    let page = replica.page(*settings, &gap, max_rows);
-                    let rest = partition.take_page(
-                        &gap,
-                        &page,
-                        Some(Cause::Read),
-                        Some((&rest, &mut rows)),
-                    );
-                    miss = rest.and_then(|rest| partition.read(&rest, &mut rows));
+                    ahead.extend(beyond.map(|it| (page(replica, &it), it, Cause::Beyond)));
+                    let (page, read) = (page(replica, &gap), Some((rest.as_ref(), &mut rows)));
+                    let rest =
+                        partition.take_page(gap.as_ref(), result(&page), Some(Cause::Read), read);
+                    miss = rest.and_then(|rest| partition.read(rest.as_ref(), &mut rows));
                 }
                 Answer::Range(rows)
             }
         };
         for (page, range, cause) in ahead {
-            partition.take_page(&range, &page, Some(cause), None);
+            partition.take_page(range.as_ref(), result(&page), Some(cause), None);
         }
         answer
     }
@@ -176,7 +185,7 @@ impl Rig {
         let expected = match query {
             Query::Get(_, key) => Answer::Get(self.now.lookup(self.settings, key).value),
             Query::Range(_, range) => {
-                let page = self.now.page(self.settings, range, usize::MAX);
+                let page = self.now.page(self.settings, range.as_ref(), usize::MAX);
                 let rows = page.unpacked().map(|row| Row { key: row.key, value: row.value });
                 Answer::Range(rows.collect::<Vec<_>>().into())
             }

@@ -11,196 +11,126 @@
 mod hedge;
 mod prefetch;
 mod round_trip;
+mod want;
 
-use std::borrow::Cow;
 use std::sync::Arc;
+
+use tidemark_protocol::QueryRef;
 
 pub(crate) use self::prefetch::{Prefetched, announce};
 pub(crate) use self::round_trip::checked_page;
-use self::round_trip::{Fetched, Found, fetch};
-use crate::cache::{Cause, Miss};
-use crate::constants::{LARGE_READ_QUERIES, PAGE_GROWTH};
+use self::round_trip::{Fetched, Request};
+use self::want::{ReadAhead, Want};
+use crate::cache::{Cause, InlineRange};
+use crate::constants::{LARGE_READ_QUERIES, STAGED_KEYS};
 use crate::owner::{Owner, State};
 use crate::partition::Partition;
-use crate::{Answer, Error, KeyRange, Query, Range, Rows, Store};
+use crate::read_batch::Pending;
+use crate::{Error, ReadBatch};
 
-/// A query that needs a node, or needs more from one.
-struct Want<'a> {
-    /// Which answer it goes to.
-    index: usize,
-    /// What to ask next.
-    query: Cow<'a, Query>,
-    /// What is left of a range, unless that is `query`. Both start at the same key.
-    rest: Option<Range>,
+/// Each query in `queries`, as it is packed and as it reads.
+fn packed_queries(mut queries: &[u8]) -> impl Iterator<Item = (&[u8], QueryRef<'_>)> + Clone {
+    std::iter::from_fn(move || {
+        let before = queries;
+        let query = QueryRef::take(&mut queries)?;
+        Some((&before[..before.len() - queries.len()], query))
+    })
 }
 
-/// A range that is asked for only for the sake of the cache.
-struct ReadAhead {
-    query: Query,
-    cause: Cause,
-}
-
-impl<'a> Want<'a> {
-    /// For the first gap in the range of `query`.
-    fn of_miss(index: usize, query: &'a Query, Miss { rest, gap, .. }: Miss) -> Self {
-        match query {
-            Query::Range(_, range) if *range == gap && rest == gap => {
-                Self { index, query: Cow::Borrowed(query), rest: None }
-            }
-            _ => Self {
-                index,
-                query: Cow::Owned(Query::Range(query.store(), gap)),
-                rest: Some(rest),
-            },
-        }
-    }
-
-    /// Takes in a node's answer, and says whether `answer` is now whole. It is offered to the cache
-    /// if there is a `cause`.
-    fn take(
-        &mut self,
-        partition: &mut Partition,
-        found: Found,
-        cause: Option<Cause>,
-        answer: &mut Answer,
-    ) -> bool {
-        match (&*self.query, found, answer) {
-            (Query::Get(_, key), Found::Lookup(lookup), Answer::Get(value)) => {
-                if cause.is_some() {
-                    partition.learn_row(key, &lookup);
-                }
-                *value = partition.value(lookup);
-                true
-            }
-            (Query::Range(store, asked), Found::Page(page), Answer::Range(rows)) => {
-                let read = (self.rest.as_ref().unwrap_or(asked), &mut *rows);
-                let rest = partition.take_page(asked, &page, cause, Some(read));
-                let Some(Miss { rest, gap, .. }) = rest.and_then(|it| partition.read(&it, rows))
-                else {
-                    return true;
-                };
-                // All of the rest, or many small spans would cost a round trip each.
-                let limit = gap.limit.max(page.rows.len().saturating_mul(PAGE_GROWTH));
-                self.query = Cow::Owned(Query::Range(*store, rest.clone().limit(limit)));
-                self.rest = Some(rest);
-                false
-            }
-            _ => unreachable!("a query, its reply and its answer are of one kind"),
-        }
-    }
-}
-
-impl ReadAhead {
-    fn query(&self) -> &Query {
-        &self.query
-    }
-
-    fn learn_all(
-        state: &mut State,
-        all: Vec<Self>,
-        fetched: impl Iterator<Item = Option<Fetched>>,
-    ) {
-        for (ahead, fetched) in all.iter().zip(fetched) {
-            fetched.inspect(|fetched| learn(state, &ahead.query, fetched, ahead.cause));
-        }
-    }
-
-    fn beyond(store: Store, miss: &mut Miss) -> Option<Self> {
-        Some(Self { query: Query::Range(store, miss.beyond.take()?), cause: Cause::Beyond })
-    }
-
-    /// For each store whose `misses` go on from its earlier ones.
-    fn of_sequences<'a>(
-        state: &mut State,
-        misses: impl DoubleEndedIterator<Item = &'a Query> + Clone,
-    ) -> impl Iterator<Item = Self> {
-        state.partitions.iter_mut().enumerate().filter_map(move |(store, partition)| {
-            let last = misses.clone().rfind(|query| query.store().0 == store)?;
-            let range = partition.sequence.note(last.key())?;
-            Some(Self { query: Query::Range(Store(store), range), cause: Cause::Sequence })
-        })
-    }
+fn unpack(mut query: &[u8]) -> QueryRef<'_> {
+    QueryRef::take(&mut query).expect("the client has packed it")
 }
 
 /// Rule 7: the partition that an answer is for, unless the floor has passed the answer. The records
 /// between the two have left the overlay, so nothing would make up for them.
 fn if_fresh<'a>(
-    state: &'a mut State,
-    query: &Query,
-    fetched: &Fetched,
+    partitions: &'a mut [Partition],
+    query: QueryRef<'_>,
+    fetched: Fetched<'_>,
 ) -> Option<&'a mut Partition> {
-    let partition = &mut state.partitions[query.store().0];
+    let partition = &mut partitions[query.store()];
     (fetched.offset >= partition.tail.offsets().floor).then_some(partition)
 }
 
 /// Offers the cache an answer that no read is waiting for.
-fn learn(state: &mut State, query: &Query, fetched: &Fetched, cause: Cause) {
-    match (if_fresh(state, query, fetched), query, &fetched.found) {
+fn learn(partitions: &mut [Partition], query: QueryRef<'_>, fetched: Fetched<'_>, cause: Cause) {
+    let Some(partition) = if_fresh(partitions, query, fetched) else { return };
+    match query {
         // The task may have written the key since it asked.
-        (Some(partition), Query::Get(_, key), Found::Lookup(lookup))
-            if partition.overlay.get(key).is_none() =>
-        {
-            partition.learn_row(key, lookup);
+        QueryRef::Get(_, key) if partition.has_written(key) => {}
+        QueryRef::Get(_, key) => partition.take_row(key, fetched.result, true, None),
+        QueryRef::Range(_, asked) => {
+            _ = partition.take_page(asked, fetched.result, Some(cause), None)
         }
-        (Some(partition), Query::Range(_, asked), Found::Page(page)) => {
-            partition.take_page(asked, page, Some(cause), None);
-        }
-        _ => {}
     }
 }
 
 /// One read under way.
 pub(crate) struct Read<'a> {
     owner: &'a Arc<Owner>,
-    queries: &'a [Query],
+    answers: &'a mut [Pending],
     /// Whether it goes by way of prefetches.
     prefetches: bool,
-    answers: Vec<Answer>,
     wants: Vec<Want<'a>>,
+    /// If it `prefetches`, the queries that are answered. Their prefetched answers stay until it ends,
+    /// in case it is dropped and repeated.
+    done: Vec<Want<'a>>,
     /// These go along with the first request.
     ahead: Vec<ReadAhead>,
+    /// How many queries it has begun to answer.
+    pub(crate) queries: usize,
 }
 
 impl<'a> Read<'a> {
-    /// Answers all that the partitions know.
+    /// Answers all that the partitions know, of the queries that have no answer yet.
     pub(crate) fn start(
         owner: &'a Arc<Owner>,
-        queries: &'a [Query],
+        batch: &'a mut ReadBatch,
         last_was_dropped: bool,
     ) -> Result<Self, Error> {
-        let State { partitions, prefetched, .. } = &mut *owner.lock()?;
-        let (mut answers, mut wants, mut ahead) =
-            (Vec::with_capacity(queries.len()), Vec::new(), Vec::new());
-        for (index, query) in queries.iter().enumerate() {
-            let whole = || Want { index, query: Cow::Borrowed(query), rest: None };
-            let (answer, want) = match query {
-                Query::Get(store, key) => match partitions[store.0].get(key) {
-                    Some(value) => (Answer::Get(value), None),
-                    None => (Answer::Get(None), Some(whole())),
-                },
-                Query::Range(store, range) => {
-                    let mut rows = Rows::default();
-                    match partitions[store.0].read(range, &mut rows) {
-                        None => (Answer::Range(rows), None),
-                        Some(_) if prefetched.has(query) => {
-                            (Answer::Range(Rows::default()), Some(whole()))
+        let (State { partitions, prefetched, .. }, (queries, answers)) =
+            (&mut *owner.lock()?, batch.parts());
+        let (mut wants, mut done, mut ahead, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        let mut queries = packed_queries(queries);
+        for (index, answer) in answers.iter_mut().enumerate() {
+            if index.is_multiple_of(STAGED_KEYS) {
+                Partition::prepare(partitions, queries.clone().take(STAGED_KEYS).map(|it| it.1));
+            }
+            let (packed, query) = queries.next().expect("each answer has its query");
+            if answer.is_whole {
+                continue;
+            }
+            answer.rows.clear();
+            let want = match query {
+                QueryRef::Get(store, key) => (!partitions[store].get(key, &mut answer.rows))
+                    .then(|| Want::whole(index, packed)),
+                QueryRef::Range(store, range) => {
+                    match partitions[store].read(range, &mut answer.rows) {
+                        None => None,
+                        Some(_) if prefetched.has(packed) => {
+                            answer.rows.clear();
+                            Some(Want::whole(index, packed))
                         }
                         Some(mut miss) => {
-                            ahead.extend(ReadAhead::beyond(*store, &mut miss));
-                            (Answer::Range(rows), Some(Want::of_miss(index, query, miss)))
+                            ahead.extend(ReadAhead::beyond(store, &mut miss));
+                            Some(Want::of_miss(index, packed, miss))
                         }
                     }
                 }
             };
-            answers.push(answer);
-            if let Some(want) = want {
-                wants.reserve(queries.len() - index);
-                wants.push(want);
+            (answer.is_whole, count) = (want.is_none(), count + 1);
+            match want {
+                Some(want) => {
+                    wants.reserve(STAGED_KEYS / 2);
+                    wants.push(want);
+                }
+                None if prefetched.has(packed) => done.push(Want::whole(index, packed)),
+                None => {}
             }
         }
         let prefetches =
             last_was_dropped || wants.len() >= LARGE_READ_QUERIES || !prefetched.is_empty();
-        Ok(Self { owner, queries, prefetches, answers, wants, ahead })
+        Ok(Self { owner, answers, prefetches, wants, done, ahead, queries: count })
     }
 
     /// How many of the queries need a node.
@@ -208,100 +138,126 @@ impl<'a> Read<'a> {
         self.wants.len()
     }
 
-    pub(crate) async fn finish(mut self) -> Result<Vec<Answer>, Error> {
-        let later_pages = if self.prefetches { self.take_prefetched().await? } else { Vec::new() };
-        self.note_misses()?;
-        while !self.wants.is_empty() {
-            self.round_trip().await?;
+    /// Answers all of them.
+    pub(crate) async fn finish(&mut self) -> Result<(), Error> {
+        if self.prefetches && !self.wants.is_empty() {
+            self.take_arrived(&mut *self.owner.lock()?);
         }
-        if self.prefetches {
+        if self.prefetches && !self.wants.is_empty() {
+            Box::pin(self.take_prefetched(0)).await?;
+        }
+        self.ask_until(0).await?;
+        self.release()
+    }
+
+    /// Goes on until at least one query has its answer, and leaves the others to prefetches.
+    pub(crate) async fn finish_some(&mut self) -> Result<(), Error> {
+        let left = self.queries.saturating_sub(1);
+        self.prefetches = true;
+        self.take_prefetched(left).await?;
+        self.ask_until(left).await?;
+        self.release()
+    }
+
+    fn release(&mut self) -> Result<(), Error> {
+        if !self.done.is_empty() {
             let prefetched = &mut self.owner.lock()?.prefetched;
-            self.queries.iter().chain(&later_pages).for_each(|query| prefetched.release(query));
+            self.done.drain(..).for_each(|want| want.release(prefetched));
         }
-        Ok(self.answers)
+        Ok(())
     }
 
     /// For a read of one range: whether not even its first row is known.
     pub(crate) fn page_needs_node(&self) -> bool {
-        !self.wants.is_empty()
-            && matches!(&self.answers[..], [Answer::Range(rows)] if rows.is_empty())
+        !self.wants.is_empty() && self.answers[0].rows.is_empty()
     }
 
-    /// For a read of one range: its known rows, or if there are none, those of one round trip. Also
-    /// gives the keys that it has not come to.
-    pub(crate) async fn finish_page(mut self) -> Result<(Rows, Option<KeyRange>), Error> {
+    /// For a read of one range: stops at its known rows, or if there are none, at those of one round
+    /// trip. Gives the keys that it has not come to.
+    pub(crate) async fn finish_page(&mut self) -> Result<Option<InlineRange>, Error> {
         if self.page_needs_node() {
             self.note_misses()?;
             self.round_trip().await?;
         }
-        let unread = self.wants.pop().map(|want| match (want.rest, want.query.into_owned()) {
-            (Some(rest), _) | (None, Query::Range(_, rest)) => rest.keys,
-            (None, Query::Get(..)) => unreachable!("it reads a range"),
-        });
-        let Some(Answer::Range(rows)) = self.answers.pop() else {
-            unreachable!("it reads a range")
-        };
-        Ok((rows, unread))
+        Ok(self.wants.pop().map(Want::into_rest))
+    }
+
+    /// Makes round trips until no more than `left` queries need a node.
+    async fn ask_until(&mut self, left: usize) -> Result<(), Error> {
+        if self.wants.len() > left {
+            self.note_misses()?;
+        }
+        while self.wants.len() > left {
+            self.round_trip().await?;
+        }
+        Ok(())
     }
 
     fn note_misses(&mut self) -> Result<(), Error> {
-        if !self.wants.is_empty() {
-            let misses = self.wants.iter().map(query_of);
-            self.ahead.extend(ReadAhead::of_sequences(&mut *self.owner.lock()?, misses));
-        }
+        let (partitions, misses) = (&mut self.owner.lock()?.partitions, self.wants.iter());
+        ReadAhead::add_sequences(&mut self.ahead, partitions, misses.map(Want::query));
         Ok(())
     }
 
     async fn round_trip(&mut self) -> Result<(), Error> {
-        let ahead = std::mem::take(&mut self.ahead);
-        let asked = self.wants.iter().map(query_of).chain(ahead.iter().map(ReadAhead::query));
-        let mut fetched = fetch(self.owner, asked).await?.into_iter();
-        let state = &mut *self.owner.lock()?;
-        self.take(state, Some(Cause::Read), |_, _| fetched.next().flatten());
-        ReadAhead::learn_all(state, ahead, fetched);
+        let (ahead, count) = (std::mem::take(&mut self.ahead), self.wants.len());
+        let asked = self.wants.iter().map(Want::query).chain(ahead.iter().map(ReadAhead::query));
+        let reply = Request::new(asked).send(self.owner, false).await?;
+        let partitions = &mut self.owner.lock()?.partitions;
+        Partition::prepare_for_pages(
+            partitions,
+            self.wants.iter().take(STAGED_KEYS).map(Want::query),
+        );
+        let mut fetched = (0..).map(|number| reply.get(number));
+        self.take(partitions, Some(Cause::Read), |_| fetched.next().flatten());
+        ReadAhead::learn_all(partitions, &ahead, &reply, count);
         Ok(())
     }
 
-    /// Reads by way of the prefetched answers, until it is done or one fails to come. Gives the
-    /// queries that it used beside the caller's.
-    async fn take_prefetched(&mut self) -> Result<Vec<Query>, Error> {
-        let (mut later_pages, mut all_came) = (Vec::new(), true);
-        while all_came && !self.wants.is_empty() {
-            let later = self.wants.iter().filter(|want| want.rest.is_some());
-            later_pages.extend(later.map(query_of).cloned());
-            let (wanted, ahead) =
-                (|| self.wants.iter().map(query_of), std::mem::take(&mut self.ahead));
-            prefetch::start(self.owner, &mut *self.owner.lock()?, wanted(), ahead, 0);
-            self.owner
-                .until(|state| !wanted().any(|query| state.prefetched.is_on_its_way(query)))
-                .await?;
-            // The cache was offered them as they came.
-            self.take(&mut *self.owner.lock()?, None, |state, query| {
-                let fetched = state.prefetched.get(query);
-                all_came &= fetched.is_some();
-                fetched
-            });
-        }
-        Ok(later_pages)
-    }
-
-    fn take(
-        &mut self,
-        state: &mut State,
-        cause: Option<Cause>,
-        mut source: impl FnMut(&State, &Query) -> Option<Fetched>,
-    ) {
-        self.wants.retain_mut(|want| {
-            let Some(fetched) = source(state, &want.query) else { return true };
-            let Some(partition) = if_fresh(state, &want.query, &fetched) else {
-                self.owner.client.metrics.discarded_answers.add(1);
-                return true;
+    /// Reads by way of prefetches, until no more than `left` queries need a node, or one fails to come.
+    async fn take_prefetched(&mut self, left: usize) -> Result<(), Error> {
+        loop {
+            {
+                let state = &mut *self.owner.lock()?;
+                self.take_arrived(state);
+                let (wanted, ahead) =
+                    (self.wants.iter().map(Want::packed), std::mem::take(&mut self.ahead));
+                prefetch::start(self.owner, state, wanted, ahead, 0);
+            }
+            if self.wants.len() <= left {
+                return Ok(());
+            }
+            let wants = &self.wants;
+            let is_late =
+                |state: &State, want: &Want<'_>| state.prefetched.is_on_its_way(want.packed());
+            let has_come = |state: &State| match left {
+                0 => !wants.iter().any(|want| is_late(state, want)),
+                _ => !wants.iter().all(|want| is_late(state, want)),
             };
-            !want.take(partition, fetched.found, cause, &mut self.answers[want.index])
-        });
+            self.owner.until(has_come).await?;
+            let state = &mut *self.owner.lock()?;
+            if !wants.iter().all(|want| state.prefetched.has(want.packed())) {
+                self.take_arrived(state);
+                return Ok(());
+            }
+        }
     }
-}
 
-fn query_of<'a>(want: &'a Want<'_>) -> &'a Query {
-    &want.query
+    /// The cache was offered these answers as they came.
+    fn take_arrived(&mut self, State { partitions, prefetched, .. }: &mut State) {
+        self.take(partitions, None, |want| prefetched.get(want.packed()));
+    }
+
+    fn take<'f>(
+        &mut self,
+        partitions: &mut [Partition],
+        cause: Option<Cause>,
+        mut source: impl FnMut(&Want<'a>) -> Option<Fetched<'f>>,
+    ) {
+        let is_whole = |want: &mut Want<'a>| {
+            source(want)
+                .is_some_and(|it| want.take(self.owner, partitions, it, cause, self.answers))
+        };
+        self.done.extend(self.wants.extract_if(.., is_whole).filter(|_| self.prefetches));
+    }
 }

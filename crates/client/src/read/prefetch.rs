@@ -3,38 +3,51 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use smallvec::SmallVec;
 use tidemark_env::Instant;
-use tidemark_protocol::Offset;
+use tidemark_protocol::{Offset, QueryRef, ResultRef};
 
-use super::round_trip::{Fetched, fetch};
-use super::{ReadAhead, learn};
+use super::round_trip::{Fetched, Reply, Request};
+use super::{ReadAhead, learn, packed_queries, unpack};
+use crate::Rows;
 use crate::cache::Cause;
 use crate::constants::{MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY};
 use crate::owner::{Owner, State};
-use crate::{Query, Rows};
+
+/// Most need no allocation.
+type PackedQuery = SmallVec<[u8; 56]>;
 
 pub(crate) struct Prefetched {
-    entries: HashMap<Query, Entry, FixedState>,
+    entries: HashMap<PackedQuery, Entry, FixedState>,
     size_bytes: usize,
     next_expiry: Instant,
 }
 
 struct Entry {
     /// `None` while it is on its way.
-    fetched: Option<Fetched>,
+    kept: Option<Kept>,
     /// How many reads have been announced and have yet to complete.
     reads: usize,
     last_wanted: Instant,
 }
 
+/// A [`Fetched`] that shares its reply's bytes.
+struct Kept {
+    offset: Offset,
+    rows: Bytes,
+    more: bool,
+}
+
 impl Entry {
     fn size_bytes(&self) -> usize {
-        self.fetched.as_ref().map_or(0, Fetched::size_bytes)
+        self.kept.as_ref().map_or(0, |kept| kept.rows.len())
     }
 }
 
+/// Each `query` here is packed.
 impl Prefetched {
     pub(crate) fn new(seed: u64) -> Self {
         let entries = HashMap::with_hasher(FixedState::with_seed(seed));
@@ -47,17 +60,18 @@ impl Prefetched {
 
     /// Notes that `query` is wanted, by `reads` more reads than were known. Says whether the caller
     /// should fetch it.
-    fn want(&mut self, query: &Query, reads: usize, floor: Offset, now: Instant) -> bool {
+    fn want(&mut self, query: &[u8], reads: usize, floor: Offset, now: Instant) -> bool {
         if let Some(entry) = self.entries.get_mut(query) {
             (entry.reads, entry.last_wanted) = (entry.reads + reads, now);
-            let stale = entry.fetched.take_if(|fetched| fetched.offset < floor);
-            self.size_bytes -= stale.as_ref().map_or(0, Fetched::size_bytes);
+            let stale = entry.kept.take_if(|kept| kept.offset < floor);
+            self.size_bytes -= stale.as_ref().map_or(0, |kept| kept.rows.len());
             return stale.is_some();
         }
         let has_room =
             self.entries.len() < MAX_PREFETCHED_QUERIES && self.size_bytes < MAX_PREFETCHED_BYTES;
         if has_room {
-            self.entries.insert(query.clone(), Entry { fetched: None, reads, last_wanted: now });
+            let entry = Entry { kept: None, reads, last_wanted: now };
+            self.entries.insert(PackedQuery::from_slice(query), entry);
         }
         has_room
     }
@@ -68,38 +82,37 @@ impl Prefetched {
         }
         self.next_expiry = now + PREFETCH_EXPIRY;
         let unclaimed = self.entries.extract_if(|_, entry| {
-            entry.fetched.is_some() && now - entry.last_wanted >= PREFETCH_EXPIRY
+            entry.kept.is_some() && now - entry.last_wanted >= PREFETCH_EXPIRY
         });
         self.size_bytes -= unclaimed.map(|(_, entry)| entry.size_bytes()).sum::<usize>();
     }
 
     /// Ends the wait for `query`. Without an answer, its reads will ask for themselves.
-    fn deliver(&mut self, query: &Query, fetched: Option<Fetched>) {
-        let awaited = self.entries.get_mut(query).filter(|entry| entry.fetched.is_none());
-        match (awaited, fetched.filter(|_| self.size_bytes < MAX_PREFETCHED_BYTES)) {
-            (Some(entry), Some(fetched)) => {
-                self.size_bytes += entry.fetched.insert(fetched).size_bytes()
-            }
+    fn deliver(&mut self, query: &[u8], kept: Option<Kept>) {
+        let awaited = self.entries.get_mut(query).filter(|entry| entry.kept.is_none());
+        match (awaited, kept.filter(|_| self.size_bytes < MAX_PREFETCHED_BYTES)) {
+            (Some(entry), Some(kept)) => self.size_bytes += entry.kept.insert(kept).rows.len(),
             (Some(_), None) => _ = self.entries.remove(query),
             (None, _) => {}
         }
     }
 
     /// Whether its answer is here, or on its way.
-    pub(crate) fn has(&self, query: &Query) -> bool {
+    pub(crate) fn has(&self, query: &[u8]) -> bool {
         !self.is_empty() && self.entries.contains_key(query)
     }
 
-    pub(crate) fn is_on_its_way(&self, query: &Query) -> bool {
-        self.entries.get(query).is_some_and(|entry| entry.fetched.is_none())
+    pub(crate) fn is_on_its_way(&self, query: &[u8]) -> bool {
+        self.entries.get(query).is_some_and(|entry| entry.kept.is_none())
     }
 
-    pub(crate) fn get(&self, query: &Query) -> Option<Fetched> {
-        self.entries.get(query)?.fetched.clone()
+    pub(crate) fn get(&self, query: &[u8]) -> Option<Fetched<'_>> {
+        let Kept { offset, rows, more } = self.entries.get(query)?.kept.as_ref()?;
+        Some(Fetched { offset: *offset, result: ResultRef { query: 0, rows, more: *more } })
     }
 
     /// A read of `query` has completed. After the last one that was announced, its answer goes.
-    pub(crate) fn release(&mut self, query: &Query) {
+    pub(crate) fn release(&mut self, query: &[u8]) {
         let Some(entry) = self.entries.get_mut(query) else { return };
         entry.reads = entry.reads.saturating_sub(1);
         if entry.reads == 0 {
@@ -109,60 +122,89 @@ impl Prefetched {
     }
 }
 
-/// Announces a read of each of `queries`, and starts to fetch those that would need a node now.
-pub(crate) fn announce<'a>(owner: &Arc<Owner>, queries: impl Iterator<Item = &'a Query>) {
-    let (Ok(mut state), mut ahead) = (owner.lock(), Vec::new()) else { return };
-    let needed = queries.filter(|query| match query {
-        Query::Get(store, key) => state.partitions[store.0].get(key).is_none(),
-        Query::Range(store, range) => {
-            let miss = state.partitions[store.0].read(range, &mut Rows::default());
-            miss.map(|mut miss| ahead.extend(ReadAhead::beyond(*store, &mut miss))).is_some()
+/// Announces a read of each of the packed `queries` that `is_valid`, and starts to fetch those that
+/// would need a node now.
+pub(crate) fn announce(
+    owner: &Arc<Owner>,
+    queries: &[u8],
+    is_valid: impl Fn(QueryRef<'_>) -> bool,
+) {
+    let (Ok(mut state), mut ahead, mut rows) = (owner.lock(), Vec::new(), Rows::default()) else {
+        return;
+    };
+    let valid = packed_queries(queries).filter(|&(_, query)| is_valid(query));
+    let needed = valid.filter(|&(_, query)| {
+        rows.clear();
+        match query {
+            QueryRef::Get(store, key) => !state.partitions[store].get(key, &mut rows),
+            QueryRef::Range(store, range) => {
+                let miss = state.partitions[store].read(range, &mut rows);
+                miss.map(|mut miss| ahead.extend(ReadAhead::beyond(store, &mut miss))).is_some()
+            }
         }
     });
-    let needed: Vec<_> = needed.collect();
+    let needed: Vec<_> = needed.map(|(packed, _)| packed).collect();
     start(owner, &mut state, needed.into_iter(), ahead, 1);
 }
 
-/// Starts to fetch those of `queries` that are neither here nor on their way, as far as there is
-/// room, and `ahead` with them. Each counts as `reads` more announced reads.
+/// Starts to fetch those of the packed `queries` that are neither here nor on their way, as far as
+/// there is room, and `ahead` with them. Each counts as `reads` more announced reads.
 pub(super) fn start<'a>(
     owner: &Arc<Owner>,
     state: &mut State,
-    queries: impl Iterator<Item = &'a Query>,
+    queries: impl Iterator<Item = &'a [u8]>,
     mut ahead: Vec<ReadAhead>,
     reads: usize,
 ) {
-    let now = owner.client.env.now();
+    let (now, mut missing) = (owner.client.env.now(), Vec::new());
     state.prefetched.expire(now);
-    let missing = queries.filter(|query| {
-        let floor = state.partitions[query.store().0].tail.offsets().floor;
-        state.prefetched.want(query, reads, floor, now)
-    });
-    let missing: Vec<_> = missing.cloned().collect();
+    for query in queries {
+        let floor = state.partitions[unpack(query).store()].tail.offsets().floor;
+        if state.prefetched.want(query, reads, floor, now) {
+            missing.extend_from_slice(query);
+        }
+    }
     if !missing.is_empty() {
-        ahead.extend(ReadAhead::of_sequences(state, missing.iter()));
-        owner.client.env.detach(deliver(owner.clone(), missing, ahead));
+        ReadAhead::add_sequences(&mut ahead, &mut state.partitions, QueryRef::all(&missing));
+        owner.client.env.detach(fetch_all(owner.clone(), missing, ahead));
     }
 }
 
-async fn deliver(owner: Arc<Owner>, mut queries: Vec<Query>, mut ahead: Vec<ReadAhead>) {
+/// What a node has at hand comes first, so a cold query delays only the reads that need it.
+async fn fetch_all(owner: Arc<Owner>, mut queries: Vec<u8>, mut ahead: Vec<ReadAhead>) {
     while !queries.is_empty() {
-        let outcome = fetch(&owner, queries.iter().chain(ahead.iter().map(ReadAhead::query))).await;
-        let failed = outcome.is_err();
-        let mut fetched = outcome.unwrap_or_default().into_iter();
-        owner.update(|state| {
-            queries.retain(|query| {
-                let fetched = fetched.next().flatten();
-                fetched.iter().for_each(|it| learn(state, query, it, Cause::Read));
-                let again = fetched.is_none()
-                    && !failed
-                    && state.prefetched.size_bytes < MAX_PREFETCHED_BYTES;
-                if !again {
-                    state.prefetched.deliver(query, fetched);
-                }
-                again && state.prefetched.is_on_its_way(query)
-            });
-            ReadAhead::learn_all(state, std::mem::take(&mut ahead), fetched);
-        });
+        let request =
+            Request::new(QueryRef::all(&queries).chain(ahead.iter().map(ReadAhead::query)));
+        let reply = request.send(&owner, true).await.ok();
+        let ahead = std::mem::take(&mut ahead);
+        queries = owner.update(|state| deliver(state, &queries, &ahead, reply.as_ref()));
     }
+}
+
+/// Gives the queries to ask for again.
+fn deliver(
+    state: &mut State,
+    queries: &[u8],
+    ahead: &[ReadAhead],
+    reply: Option<&Reply>,
+) -> Vec<u8> {
+    let (State { partitions, prefetched, .. }, mut again, mut count) = (state, Vec::new(), 0);
+    for (packed, query) in packed_queries(queries) {
+        let fetched = reply.and_then(|reply| Some((reply, reply.get(count)?)));
+        count += 1;
+        if fetched.is_none() && reply.is_some() && prefetched.size_bytes < MAX_PREFETCHED_BYTES {
+            if prefetched.is_on_its_way(packed) {
+                again.extend_from_slice(packed);
+            }
+            continue;
+        }
+        let keep = |(reply, fetched): (&Reply, Fetched<'_>)| {
+            learn(partitions, query, fetched, Cause::Read);
+            let Fetched { offset, result: ResultRef { rows, more, .. } } = fetched;
+            Kept { offset, rows: reply.results.slice_ref(rows), more }
+        };
+        prefetched.deliver(packed, fetched.map(keep));
+    }
+    reply.inspect(|reply| ReadAhead::learn_all(partitions, ahead, reply, count));
+    again
 }

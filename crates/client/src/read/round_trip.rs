@@ -1,154 +1,161 @@
 //! One round trip of an owner's queries, and the checks on what comes back.
 
-use prost::Message;
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::wire::{self, reply};
-use tidemark_protocol::{MAX_READS_PER_REQUEST, Offset, Page, TARGET_MESSAGE_BYTES};
+use tidemark_protocol::{
+    MAX_READS_PER_REQUEST, Offset, Page, QueryRef, ResultRef, TARGET_MESSAGE_BYTES,
+};
 use tidemark_rpc::Lane;
 
 use super::hedge::Attempt;
-use crate::constants::{MAX_QUICK_ROWS, READ_ATTEMPT_TIMEOUT};
+use crate::constants::{MAX_QUICK_ROWS, READ_ATTEMPT_TIMEOUT, SLOW_READ, USUAL_REQUEST_QUERIES};
+use crate::metrics::Metrics;
 use crate::owner::Owner;
-use crate::{Error, Query, Range};
+use crate::{Error, Range};
 
-/// A node's answer to one query, without the overlay.
-#[derive(Clone)]
-pub(crate) struct Fetched {
+/// The queries of one request, packed.
+pub(crate) struct Request {
+    queries: Vec<u8>,
+    count: usize,
+    /// The owner's stores that it reads. A packed query has its store's position among these.
+    stores: SmallVec<[usize; 8]>,
+    lane: Lane,
+}
+
+/// A node's checked reply to a [`Request`].
+pub(crate) struct Reply {
+    pub(crate) results: Bytes,
+    /// For each query that has a result: where that starts, and the offset that it was read at.
+    found: SmallVec<[Option<(u32, Offset)>; USUAL_REQUEST_QUERIES]>,
+}
+
+/// A node's result for one query, without the overlay.
+#[derive(Clone, Copy)]
+pub(crate) struct Fetched<'a> {
     /// Of no use once the floor is above this.
     pub(crate) offset: Offset,
-    pub(crate) found: Found,
+    pub(crate) result: ResultRef<'a>,
 }
 
-#[derive(Clone)]
-pub(crate) enum Found {
-    Lookup(wire::Lookup),
-    Page(Page),
-}
-
-impl Fetched {
-    pub(crate) fn size_bytes(&self) -> usize {
-        match &self.found {
-            Found::Lookup(lookup) => lookup.encoded_len(),
-            Found::Page(page) => page.rows.bytes().len(),
-        }
+impl Reply {
+    /// The result of the request's query with this number, if it has one.
+    pub(crate) fn get(&self, query: usize) -> Option<Fetched<'_>> {
+        let (start, offset) = (*self.found.get(query)?)?;
+        Some(Fetched { offset, result: ResultRef::take(&mut &self.results[start as usize..])? })
     }
 }
 
-/// Asks a node. Gives an entry for each of the first queries; at least one of those is answered.
-pub(crate) async fn fetch<'a>(
-    owner: &Owner,
-    queries: impl Iterator<Item = &'a Query> + Clone + Send + Sync,
-) -> Result<Vec<Option<Fetched>>, Error> {
-    let mut room_bytes = TARGET_MESSAGE_BYTES;
-    let fitting = queries.clone().take(MAX_READS_PER_REQUEST).take_while(|query| {
-        room_bytes.checked_sub(query.size_bytes()).map(|left| room_bytes = left).is_some()
-    });
-    let queries = queries.take(fitting.count());
-    let is_long =
-        |query: &Query| matches!(query, Query::Range(_, range) if range.limit > MAX_QUICK_ROWS);
-    let lane = if queries.clone().any(is_long) { Lane::Bulk } else { Lane::Quick };
-    let (client, router, request) =
-        (&*owner.client, &owner.router, &|| request(owner, queries.clone()));
-    let attempt = |left| {
-        Attempt { client, router, lane, request, limit: READ_ATTEMPT_TIMEOUT.min(left) }.run()
-    };
-    let fetched = match router.persist(client.config.timeout, attempt).await {
-        Ok(reply::Body::Answers(answers)) => sort_out(owner, queries, answers),
-        Ok(_) => Err(Error::malformed("it does not answer a read")),
-        Err(error) => Err(Error::for_owner(error)),
-    };
-    fetched.map_err(|error| if let Error::Fenced(_) = error { owner.fail(error) } else { error })
-}
-
-fn request<'a>(owner: &Owner, queries: impl Iterator<Item = &'a Query> + Clone) -> wire::Read {
-    let state = owner.state.lock();
-    let mut stores = Vec::with_capacity(owner.stores.len());
-    for (store, (opened, partition)) in owner.stores.iter().zip(&state.partitions).enumerate() {
-        let (mut keys, mut ranges) = (Vec::new(), Vec::new());
-        for query in queries.clone().filter(|query| query.store().0 == store) {
-            match query {
-                Query::Get(_, key) => keys.push(key.clone()),
-                Query::Range(_, range) => ranges.push(range.to_wire()),
+impl Request {
+    /// For the first of `queries`, as many as fit one request.
+    pub(crate) fn new<'a>(queries: impl Iterator<Item = QueryRef<'a>>) -> Self {
+        let (packed, stores) = (Vec::with_capacity(32 * USUAL_REQUEST_QUERIES), SmallVec::new());
+        let mut request = Self { queries: packed, count: 0, stores, lane: Lane::Quick };
+        for query in queries.take(MAX_READS_PER_REQUEST) {
+            if request.queries.len() >= TARGET_MESSAGE_BYTES {
+                break;
+            }
+            let position = request.stores.iter().position(|&store| store == query.store());
+            let position = position.unwrap_or_else(|| {
+                request.stores.push(query.store());
+                request.stores.len() - 1
+            });
+            query.of_store(position).pack(&mut request.queries);
+            request.count += 1;
+            if matches!(query, QueryRef::Range(_, range) if range.limit > MAX_QUICK_ROWS) {
+                request.lane = Lane::Bulk;
             }
         }
-        if !keys.is_empty() || !ranges.is_empty() {
-            stores.push(wire::StoreRead {
-                store: opened.id.store.as_str().into(),
-                at_least: partition.tail.offsets().floor.0,
-                incarnation: opened.incarnation.0,
-                keys,
-                ranges,
-                pin: false,
-                view: 0,
-            });
-        }
+        request
     }
-    let task = &owner.router.task;
-    wire::Read {
-        job: task.job.as_str().into(),
-        task: task.index,
-        stores,
-        wait_ms: 0,
-        packed: true,
-        ..Default::default()
+
+    /// Asks a node. At least one query has a result. If the reply may `skip_cold` ones, those that have
+    /// one do not wait for object storage.
+    pub(crate) async fn send(mut self, owner: &Owner, skip_cold: bool) -> Result<Reply, Error> {
+        let (client, router, lane) = (&*owner.client, &owner.router, self.lane);
+        let (began, queries) = (client.env.now(), Bytes::from(std::mem::take(&mut self.queries)));
+        let request = &|| self.to_wire(owner, queries.clone(), skip_cold);
+        let attempt = |left| {
+            Attempt { client, router, lane, request, limit: READ_ATTEMPT_TIMEOUT.min(left) }.run()
+        };
+        let reply = match router.persist(client.config.timeout, attempt).await {
+            Ok(reply::Body::Answers(answers)) => {
+                note_if_slow(&client.metrics, client.env.now() - began, &answers);
+                self.check(owner, &queries, answers)
+            }
+            Ok(_) => Err(Error::malformed("it does not answer a read")),
+            Err(error) => Err(Error::for_owner(error)),
+        };
+        reply.map_err(|error| if let Error::Fenced(_) = error { owner.fail(error) } else { error })
+    }
+
+    fn to_wire(&self, owner: &Owner, queries: Bytes, skip_cold: bool) -> wire::Read {
+        let (state, task) = (owner.state.lock(), &owner.router.task);
+        let store = |&store: &usize| wire::StoreRead {
+            store: owner.stores[store].id.store.as_str().into(),
+            at_least: state.partitions[store].tail.offsets().floor.0,
+            incarnation: owner.stores[store].incarnation.0,
+            ..Default::default()
+        };
+        let (job, stores) = (task.job.as_str().into(), self.stores.iter().map(store).collect());
+        wire::Read { job, task: task.index, stores, queries, skip_cold, ..Default::default() }
+    }
+
+    /// Matches a reply with the request's `queries`.
+    fn check(&self, owner: &Owner, queries: &[u8], answers: wire::Answers) -> Result<Reply, Error> {
+        let wire::Answers { stores: answers, results, .. } = answers;
+        if answers.len() != self.stores.len() || results.is_empty() {
+            return Err(Error::malformed("it does not answer what was asked"));
+        }
+        let state = owner.lock()?;
+        for (answer, &store) in answers.iter().zip(&self.stores) {
+            let (opened, tail) = (&owner.stores[store], &state.partitions[store].tail);
+            if answer.epoch > opened.epoch.0 || Offset(answer.offset) > tail.offsets().committed {
+                return Err(Error::Fenced(format!("a newer owner has opened {}", opened.id)));
+            }
+        }
+        drop(state);
+        let queries: SmallVec<[_; USUAL_REQUEST_QUERIES]> = QueryRef::all(queries).collect();
+        let mut found: SmallVec<[Option<_>; USUAL_REQUEST_QUERIES]> = smallvec![None; self.count];
+        let mut rest = &results[..];
+        while !rest.is_empty() {
+            let start = (results.len() - rest.len()) as u32;
+            let fits =
+                |it: &ResultRef<'_>| queries.get(it.query).is_some_and(|&query| it.fits(query));
+            let result = ResultRef::take(&mut rest).filter(fits);
+            let query =
+                result.ok_or_else(|| Error::malformed("a result does not fit its query"))?.query;
+            let offset = Offset(answers[queries[query].store()].offset);
+            if found[query].replace((start, offset)).is_some() {
+                return Err(Error::malformed("it answers more than was asked"));
+            }
+        }
+        Ok(Reply { results, found })
     }
 }
 
-/// Matches a reply with the queries of its request.
-fn sort_out<'a>(
-    owner: &Owner,
-    queries: impl Iterator<Item = &'a Query> + Clone,
-    answers: wire::Answers,
-) -> Result<Vec<Option<Fetched>>, Error> {
-    let state = owner.lock()?;
-    let (mut fetched, mut answers) =
-        (vec![None; queries.clone().count()], answers.stores.into_iter());
-    for (store, (opened, partition)) in owner.stores.iter().zip(&state.partitions).enumerate() {
-        let asked = queries.clone().zip(&mut fetched).filter(|(query, _)| query.store().0 == store);
-        let mut asked = asked.peekable();
-        if asked.peek().is_none() {
-            continue;
-        }
-        let answer = answers.next().ok_or_else(|| Error::malformed("it leaves out a store"))?;
-        let offset = Offset(answer.offset);
-        if answer.epoch > opened.epoch.0 || offset > partition.tail.offsets().committed {
-            return Err(Error::Fenced(format!("a newer owner has opened {}", opened.id)));
-        }
-        let (mut lookups, mut pages) = (answer.lookups.into_iter(), answer.pages.into_iter());
-        for (query, fetched) in asked {
-            let found = match query {
-                Query::Get(..) => lookups.next().map(Found::Lookup),
-                Query::Range(_, range) => {
-                    pages.next().map(|page| checked_page(range, page)).transpose()?.map(Found::Page)
-                }
-            };
-            *fetched = found.map(|found| Fetched { offset, found });
-        }
-        if lookups.len() + pages.len() > 0 {
-            return Err(Error::malformed("it answers more than was asked"));
-        }
+/// Splits the time of a slow round trip, which `took` so long, by what the node has said of it.
+fn note_if_slow(metrics: &Metrics, took: Duration, answers: &wire::Answers) {
+    if took < SLOW_READ {
+        return;
     }
-    if answers.len() > 0 || fetched.iter().all(Option::is_none) {
-        return Err(Error::malformed("it does not answer what was asked"));
-    }
-    Ok(fetched)
+    let [node_us, disk_us, storage_us] =
+        [answers.node_us, answers.disk_us, answers.storage_us].map(u64::from);
+    metrics.slow_reads.add(1);
+    metrics.slow_read_transit_us.add((took.as_micros() as u64).saturating_sub(node_us));
+    metrics.slow_read_node_us.add(node_us.saturating_sub(disk_us + storage_us));
+    metrics.slow_read_disk_us.add(disk_us);
+    metrics.slow_read_storage_us.add(storage_us);
 }
 
 /// `page`, if it can be the start of `range`.
 pub(crate) fn checked_page(range: &Range, page: wire::Page) -> Result<Page, Error> {
-    let page = Page::from_wire(page).ok().filter(|page| fits(range, page));
+    let fits = |Page { rows, more }: &Page| {
+        ResultRef { query: 0, rows: rows.bytes(), more: *more }
+            .fits(QueryRef::Range(0, range.as_ref()))
+    };
+    let page = Page::from_wire(page).ok().filter(fits);
     page.ok_or_else(|| Error::malformed("a page does not fit its range"))
-}
-
-fn fits(range: &Range, Page { rows, more }: &Page) -> bool {
-    let mut last = None;
-    for row in rows.iter() {
-        let follows = match last.replace(row.key) {
-            Some(last) => range.direction.order(last, row.key).is_lt(),
-            None => range.keys.contains(row.key),
-        };
-        if !follows || row.value.is_none() {
-            return false;
-        }
-    }
-    rows.len() <= range.limit && last.map_or(!more, |last| range.keys.contains(last))
 }

@@ -15,7 +15,7 @@ use tidemark_client::{
 use tidemark_env::Env;
 use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::wire::{self, reply};
-use tidemark_protocol::{PartitionId, Reason, Refusal, Settings};
+use tidemark_protocol::{PartitionId, Reason, Record, Refusal, ResultRef, Settings};
 
 use crate::log::{Log, SYNC};
 use crate::nodes::{Cue, FIRST, Nodes, SECOND};
@@ -456,27 +456,34 @@ async fn a_log_that_has_lost_records_at_either_end_stops_the_open() {
 async fn a_malformed_reply_is_an_error() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
-    let page = |keys: &[&'static str], more| {
-        let rows = keys.iter().map(|&key| wire::Row { key: key.into(), ..Default::default() });
-        let pages = vec![wire::Page { rows: rows.collect(), more, ..Default::default() }];
-        vec![wire::Answer { pages, ..Default::default() }]
+    let page = |query, keys: &[&str], value, more| {
+        let (mut rows, mut results) = (Vec::new(), Vec::new());
+        for key in keys {
+            Record { key: key.as_bytes(), value, timestamp: Timestamp::ZERO }.pack(&mut rows);
+        }
+        ResultRef { query, rows: &rows, more }.pack(&mut results);
+        results
     };
-    let lookup = wire::Answer { lookups: vec![Default::default()], ..Default::default() };
-    for stores in [
-        vec![],
-        vec![wire::Answer::default()],
-        vec![lookup],
-        [page(&[], false), page(&[], false)].concat(),
-        page(&[], true),
-        page(&["c", "b"], false),
-        page(&["b", "b"], false),
-        page(&["a"], false),
-        page(&["b", "c", "d"], false),
+    let (rows, sound) = (|keys| page(0, keys, Some(b""), false), page(0, &["c"], Some(b""), false));
+    for (stores, results) in [
+        (0, sound.clone()),
+        (2, sound.clone()),
+        (1, Vec::new()),
+        (1, sound[..sound.len() - 1].to_vec()),
+        (1, sound.repeat(2)),
+        (1, page(1, &[], None, false)),
+        (1, page(0, &[], None, true)),
+        (1, page(0, &["c"], None, false)),
+        (1, rows(&[""])),
+        (1, rows(&["c", "b"])),
+        (1, rows(&["b", "b"])),
+        (1, rows(&["a"])),
+        (1, rows(&["b", "z"])),
+        (1, rows(&["b", "c", "d"])),
     ] {
-        world.nodes.script(once(
-            is_read,
-            Cue::Reply(reply::Body::Answers(wire::Answers { stores, ..Default::default() })),
-        ));
+        let (stores, results) = (vec![wire::Answer::default(); stores], results.into());
+        let answers = wire::Answers { stores, results, ..Default::default() };
+        world.nodes.script(once(is_read, Cue::Reply(reply::Body::Answers(answers))));
         let rows = task.range(STORE, Range::between(b"b", b"z").limit(2)).await;
         assert!(matches!(rows, Err(Error::Corrupt(_))), "{rows:?}");
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_protocol::wire::open::Proof;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Reason, Records, Refusal};
+use tidemark_protocol::{QueryRef, Reason, Record, Records, Refusal, ResultRef, Timestamp};
 use tidemark_rpc::{Broken, Network, Session, exchange};
 
 pub const FIRST: &str = "first";
@@ -102,7 +102,7 @@ impl State {
     fn serve(&mut self, node: &str, body: request::Body) -> Result<reply::Body, Refusal> {
         match body {
             request::Body::Locate(_) => Ok(reply::Body::Route(self.route())),
-            request::Body::Read(read) => Ok(self.read(&read.stores[0])),
+            request::Body::Read(read) => Ok(self.read(&read)),
             _ if node != self.route().primary => Err(Refusal::new(Reason::NotPrimary, "")),
             request::Body::Describe(_) => Ok(self.description()),
             request::Body::Open(open) => {
@@ -127,20 +127,29 @@ impl State {
         reply::Body::Description(description)
     }
 
-    fn read(&self, read: &wire::StoreRead) -> reply::Body {
-        let lookup = |key: &Bytes| wire::Lookup {
-            value: self.durable.values.get(&key[..]).cloned(),
-            written_ms: 0,
-        };
+    fn read(&self, read: &wire::Read) -> reply::Body {
+        let mut results = Vec::new();
         // Only some of the keys, as a node may do.
-        let lookups = read.keys.iter().take(100).map(lookup).collect();
-        let answer = wire::Answer {
+        for (query, asked) in QueryRef::all(&read.queries).enumerate().take(100) {
+            let QueryRef::Get(_, key) = asked else { continue };
+            match self.durable.values.get(key) {
+                Some(value) => {
+                    let row = Record { key, value: Some(value), timestamp: Timestamp::ZERO };
+                    ResultRef::pack_row(query, row, &mut results);
+                }
+                None => ResultRef { query, rows: &[], more: false }.pack(&mut results),
+            }
+        }
+        let stores = vec![wire::Answer {
             offset: self.durable.offset,
             epoch: self.epoch,
-            lookups,
             ..Default::default()
-        };
-        reply::Body::Answers(wire::Answers { stores: vec![answer], ..Default::default() })
+        }];
+        reply::Body::Answers(wire::Answers {
+            stores,
+            results: results.into(),
+            ..Default::default()
+        })
     }
 
     fn append(&mut self, append: wire::Append) -> Result<reply::Body, Refusal> {

@@ -6,7 +6,7 @@ use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 
-use crate::constants::{MAX_SPARE_BUFFER_BYTES, SPARE_BUFFERS};
+use crate::constants::{SPARE_BUFFER_BYTES, SPARE_BUFFERS};
 use crate::error::Problem;
 use crate::format::{Block, Payload};
 
@@ -21,13 +21,20 @@ pub struct Buffer(pub Vec<u8>);
 impl Buffer {
     /// With whatever its last user left in it.
     pub fn take() -> Self {
-        Self(SPARE.with_borrow_mut(Vec::pop).unwrap_or_default())
+        let new = || Vec::with_capacity(SPARE_BUFFER_BYTES);
+        Self(SPARE.with_borrow_mut(Vec::pop).unwrap_or_else(new))
+    }
+
+    pub fn take_empty() -> Self {
+        let mut buffer = Self::take();
+        buffer.0.clear();
+        buffer
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if (1..=MAX_SPARE_BUFFER_BYTES).contains(&self.0.capacity()) {
+        if self.0.capacity() == SPARE_BUFFER_BYTES {
             _ = SPARE.try_with(|spare| {
                 let mut spare = spare.borrow_mut();
                 if spare.len() < SPARE_BUFFERS {
@@ -69,7 +76,6 @@ impl From<Bytes> for BlockBytes {
 pub fn unpack(payload: Payload<'_>) -> Result<HeldBlock, Problem> {
     let (mut buffer, size_bytes) = (Buffer::take(), payload.unpacked_bytes());
     if buffer.0.len() < size_bytes {
-        buffer.0.reserve_exact(size_bytes - buffer.0.len());
         buffer.0.resize(size_bytes, 0);
     }
     payload.unpack_into(&mut buffer.0[..size_bytes])?;

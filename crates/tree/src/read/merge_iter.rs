@@ -134,8 +134,7 @@ impl<'a> MergeIter<'a> {
             return Err(Load::Room(page_bytes.max(2 * self.loan.bytes())));
         }
         if self.page.0.capacity() == 0 {
-            self.page = Buffer::take();
-            self.page.0.clear();
+            self.page = Buffer::take_empty();
         }
         row.pack(&mut self.page.0);
         (self.rows_left, self.dead_rows) = (self.rows_left - 1, 0);

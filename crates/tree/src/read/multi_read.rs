@@ -8,12 +8,13 @@ use smallvec::SmallVec;
 use tidemark_env::yield_now;
 use tidemark_protocol::{QueryRef, RangeRef, Record, ResultRef};
 
+use super::buffer::Buffer;
 use super::engine::Engine;
 use super::filter_probe::prefetch_tables;
 use super::loader::{Failure, Loader};
 use super::source::Source;
 use super::view::View;
-use crate::constants::USUAL_RESULTS_BYTES;
+use crate::constants::SPARE_BUFFER_BYTES;
 use crate::error::Error;
 use crate::resources::{Loan, ReadMemory};
 
@@ -36,7 +37,7 @@ pub struct ReadLimits<'a> {
 /// so every request has a result.
 #[derive(Default)]
 pub struct ReadOutput {
-    results: Vec<u8>,
+    results: Buffer,
     max_bytes: usize,
     queries: usize,
     loans: Vec<Loan>,
@@ -51,22 +52,23 @@ pub struct ReadOutput {
 impl ReadOutput {
     /// It is full once it has `max_bytes`.
     pub fn new(max_bytes: usize) -> Self {
-        Self { results: Vec::with_capacity(USUAL_RESULTS_BYTES), max_bytes, ..Self::default() }
+        Self { results: Buffer::take_empty(), max_bytes, ..Self::default() }
     }
 
     /// The size of the results so far.
     pub fn len_bytes(&self) -> usize {
-        self.results.len()
+        self.results.0.len()
     }
 
     /// Whether no more queries should be given.
     pub fn is_full(&self) -> bool {
-        self.results.len() >= self.max_bytes || self.is_short_of_memory
+        self.results.0.len() >= self.max_bytes || self.is_short_of_memory
     }
 
     /// The results, in the form of [`ResultRef`].
-    pub fn finish(self) -> Vec<u8> {
-        self.results
+    pub fn finish(mut self) -> Vec<u8> {
+        let results = &mut self.results.0;
+        if results.len() <= SPARE_BUFFER_BYTES { results.clone() } else { std::mem::take(results) }
     }
 
     pub(super) fn next_query(&mut self) -> usize {
@@ -75,18 +77,18 @@ impl ReadOutput {
     }
 
     pub(super) fn has_room_for(&self, query: usize) -> bool {
-        query == 0 || self.results.len() < self.max_bytes
+        query == 0 || self.results.0.len() < self.max_bytes
     }
 
     pub(super) fn put_row(&mut self, query: usize, row: Option<Record<'_>>) {
         match row {
-            Some(row) => ResultRef::pack_row(query, row, &mut self.results),
+            Some(row) => ResultRef::pack_row(query, row, &mut self.results.0),
             None => self.put_page(query, &[], false),
         }
     }
 
     pub(super) fn put_page(&mut self, query: usize, rows: &[u8], more: bool) {
-        ResultRef { query, rows, more }.pack(&mut self.results);
+        ResultRef { query, rows, more }.pack(&mut self.results.0);
     }
 
     /// Keeps the loan of what a result was copied from, to count the copy.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt};
-use tidemark_client::{self as client, Error, KeyRange, Query, Range, Store, Task, Timestamp};
+use tidemark_client::{Direction, Error, KeyRange, Range, ReadBatch, Store, Task, Timestamp};
 use tidemark_shapes::{
     Answer, Key, Read, Scan, State, TIMED_BYTES, TIMED_ROWS, Transactional, Value,
 };
@@ -18,29 +18,40 @@ use crate::constants::READ_STALL;
 pub(super) struct TidemarkState {
     task: Task,
     backlog: Rc<Backlog>,
-    queries: Vec<Query>,
+    batch: ReadBatch,
     buffer: Vec<u8>,
 }
 
 fn range(scan: &Scan) -> Range {
     let bytes = |key: Key| Bytes::copy_from_slice(key.bytes());
-    let range = Range::from(KeyRange { start: bytes(scan.start), end: scan.end.map(bytes) });
-    let range = if scan.reverse { range.reverse() } else { range };
-    range.limit(scan.limit.map_or(usize::MAX, |limit| limit as usize))
+    let keys = KeyRange { start: bytes(scan.start), end: scan.end.map(bytes) };
+    Range { keys, direction: direction(scan), limit: limit(scan) }
+}
+
+fn direction(scan: &Scan) -> Direction {
+    if scan.reverse { Direction::Reverse } else { Direction::Forward }
+}
+
+fn limit(scan: &Scan) -> usize {
+    scan.limit.map_or(usize::MAX, |limit| limit as usize)
 }
 
 impl TidemarkState {
     pub fn new(task: Task, backlog: Rc<Backlog>) -> Self {
-        Self { task, backlog, queries: Vec::new(), buffer: Vec::new() }
+        Self { task, backlog, batch: ReadBatch::default(), buffer: Vec::new() }
     }
 
     fn set_queries<'a>(&mut self, reads: impl IntoIterator<Item = (usize, &'a Read)>) {
-        self.queries.clear();
+        self.batch.clear();
         for (store, read) in reads {
-            let get = |key: &Key| Query::Get(Store(store), Bytes::copy_from_slice(key.bytes()));
             match read {
-                Read::Get(keys) => self.queries.extend(keys.iter().map(get)),
-                Read::Range(scan) => self.queries.push(Query::Range(Store(store), range(scan))),
+                Read::Get(keys) => {
+                    keys.iter().for_each(|it| _ = self.batch.get(Store(store), it.bytes()))
+                }
+                Read::Range(scan) => {
+                    let keys = (scan.start.bytes(), scan.end.as_ref().map(Key::bytes));
+                    self.batch.range(Store(store), keys, direction(scan), limit(scan));
+                }
             }
         }
     }
@@ -71,16 +82,18 @@ impl TidemarkState {
             return Ok(true);
         }
         self.set_queries([(store, read)]);
-        let Ok(found) = timeout(wait, self.task.read(&self.queries)).await else {
+        let Ok(outcome) = timeout(wait, self.task.read_batch(&mut self.batch)).await else {
             return Ok(false);
         };
-        for pair in self.queries.iter().zip(&found?) {
-            match pair {
-                (Query::Get(_, key), client::Answer::Get(Some(value))) => answer.row(key, value),
-                (_, client::Answer::Get(_)) => {}
-                (_, client::Answer::Range(rows)) => {
-                    rows.iter().for_each(|(key, value)| answer.row(key, value));
+        outcome?;
+        match read {
+            Read::Get(keys) => {
+                for (number, key) in keys.iter().enumerate() {
+                    self.batch.value(number).inspect(|value| answer.row(key.bytes(), value));
                 }
+            }
+            Read::Range(_) => {
+                self.batch.rows(0).iter().for_each(|(key, value)| answer.row(key, value))
             }
         }
         Ok(true)
@@ -90,7 +103,7 @@ impl TidemarkState {
 impl State for TidemarkState {
     fn prefetch<'a>(&mut self, reads: impl Iterator<Item = (usize, &'a Read)>) {
         self.set_queries(reads);
-        self.task.prefetch(&self.queries);
+        self.task.prefetch_batch(&self.batch);
     }
 
     async fn read(&mut self, store: usize, read: &Read, answer: &mut Answer) -> Result<bool> {

@@ -139,7 +139,7 @@ impl Worker {
         let opened = client.open(id, self.log.clone(), &specs).await?;
         self.shared.send(WorkerMessage::Opened(task)).await;
         let position = opened.position();
-        let state = slot.insert(TidemarkState(opened));
+        let state = slot.insert(TidemarkState::new(opened));
         if position.is_none() {
             let idle_age = run_config.workload.retention / IDLE_FLUSHES;
             Preload::run(input, state, if is_idle { idle_age } else { run_config.flush_age })

@@ -1,25 +1,34 @@
 //! The job's state in Tidemark, through the public client.
 
-use bytes::Bytes;
-use tidemark_client::{Answer, Error, PendingCommit, Query, Range, Task, Timestamp};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tidemark_client::{Direction, Error, PendingCommit, ReadBatch, Task, Timestamp};
 use tidemark_payments::{Answers, HISTORY_ROWS, Payment, State, Table};
 
 use crate::stores::store;
 
-pub(super) struct TidemarkState(pub Task);
+/// With the task's batch, unless a [`Found`] has that.
+pub(super) struct TidemarkState(pub Task, Rc<Cell<ReadBatch>>);
 
-/// For each payment, one answer from each table.
-pub(super) struct Found(Vec<Answer>);
+/// For each payment, one answer from each table. The batch goes back to its task when this is dropped.
+pub(super) struct Found(ReadBatch, Rc<Cell<ReadBatch>>);
 
-fn queries(payments: &[Payment]) -> Vec<Query> {
-    let queries = |Payment { id, card, .. }: &Payment| {
-        [
-            Query::Get(store(Table::Seen), Bytes::copy_from_slice(id)),
-            Query::Get(store(Table::Profile), Bytes::copy_from_slice(card)),
-            Query::Range(store(Table::History), Range::prefix(card).reverse().limit(HISTORY_ROWS)),
-        ]
-    };
-    payments.iter().flat_map(queries).collect()
+impl TidemarkState {
+    pub fn new(task: Task) -> Self {
+        Self(task, Rc::default())
+    }
+
+    fn queries(&self, payments: &[Payment]) -> Found {
+        let mut batch = self.1.take();
+        batch.clear();
+        for Payment { id, card, .. } in payments {
+            batch.get(store(Table::Seen), id);
+            batch.get(store(Table::Profile), card);
+            batch.prefix(store(Table::History), card, Direction::Reverse, HISTORY_ROWS);
+        }
+        Found(batch, self.1.clone())
+    }
 }
 
 impl State for TidemarkState {
@@ -28,17 +37,18 @@ impl State for TidemarkState {
     type Commit = PendingCommit;
 
     async fn read(&mut self, payments: &[Payment]) -> Result<Found, Error> {
-        let queries = queries(payments);
+        let mut found = self.queries(payments);
         loop {
-            match self.0.read(&queries).await {
+            match self.0.read_batch(&mut found.0).await {
                 Err(Error::Retry(reason)) => tracing::warn!("reading again: {reason}"),
-                answers => return answers.map(Found),
+                outcome => return outcome.map(|()| found),
             }
         }
     }
 
     fn prefetch(&mut self, payments: &[Payment]) {
-        self.0.prefetch(&queries(payments));
+        let queries = self.queries(payments);
+        self.0.prefetch_batch(&queries.0);
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8], time_ms: u64) -> Result<(), Error> {
@@ -58,30 +68,26 @@ impl State for TidemarkState {
     }
 }
 
-impl Found {
-    fn answer(&self, index: usize, table: Table) -> &Answer {
-        &self.0[index * Table::ALL.len() + table as usize]
+impl Drop for Found {
+    fn drop(&mut self) {
+        self.1.set(std::mem::take(&mut self.0));
     }
+}
 
-    fn value(&self, index: usize, table: Table) -> Option<&[u8]> {
-        let Answer::Get(value) = self.answer(index, table) else { panic!("a get gave rows") };
-        value.as_deref()
-    }
+fn query(index: usize, table: Table) -> usize {
+    index * Table::ALL.len() + table as usize
 }
 
 impl Answers for Found {
     fn seen(&self, index: usize) -> Option<&[u8]> {
-        self.value(index, Table::Seen)
+        self.0.value(query(index, Table::Seen))
     }
 
     fn profile(&self, index: usize) -> Option<&[u8]> {
-        self.value(index, Table::Profile)
+        self.0.value(query(index, Table::Profile))
     }
 
     fn history(&self, index: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let Answer::Range(rows) = self.answer(index, Table::History) else {
-            panic!("a range gave a value")
-        };
-        rows.iter()
+        self.0.rows(query(index, Table::History)).iter()
     }
 }
