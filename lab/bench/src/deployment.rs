@@ -142,6 +142,7 @@ impl Deployment {
             dir: local.folders.caches.path().into(),
             buckets: local.cluster.storage_url().split(',').map(Into::into).collect(),
             memory_bytes: embedding.memory_bytes,
+            row_cache_share: embedding.row_cache_share,
         })
     }
 

@@ -16,6 +16,8 @@ pub struct PeerComparison {
     pub peer: Peer,
     /// In the form of [`Peer::settings`].
     pub settings: String,
+    /// The share of the peer's memory that goes to a row cache in the job, if it has one.
+    pub row_cache_share: Option<f64>,
     /// How many times each side runs.
     pub rounds: u32,
 }
@@ -34,6 +36,8 @@ impl PeerComparison {
         ensure!(scenario.events.is_empty(), "a peer cannot run a scenario that has events");
         ensure!(matches!(launch, Launch::Local(_)), "a peer runs only on this machine");
         ensure!(self.rounds > 0, "there must be a round");
+        let leaves_memory = self.row_cache_share.is_none_or(|share| share > 0.0 && share < 1.0);
+        ensure!(leaves_memory, "the row cache's share must be above 0 and below 1");
         let (mut scenario, mut rounds, mut failures) = (scenario.clone(), Vec::new(), Vec::new());
         while rounds.len() < self.rounds as usize {
             let (number, seed) = (rounds.len() + 1, seed.wrapping_add(rounds.len() as u64));
@@ -67,6 +71,9 @@ impl PeerComparison {
         if self.settings != self.peer.settings() {
             notes.push("The peer did not have the published settings.".into());
         }
+        if let Some(share) = self.row_cache_share {
+            notes.push(format!("The job kept {share} of the peer's memory as a row cache."));
+        }
         Ok(Report::of_rounds(self.peer, rounds, notes))
     }
 
@@ -75,8 +82,8 @@ impl PeerComparison {
         let nodes_bytes = scenario.node_memory_bytes() * u64::from(scenario.nodes.count);
         let tail_bytes = ours.number("peak_tail_bytes").unwrap_or(0.0) as u64;
         let memory_bytes = nodes_bytes + scenario.workers.cache.0 + tail_bytes;
-        let embedding =
-            PeerConfig { peer: self.peer, settings: self.settings.clone(), memory_bytes };
+        let Self { peer, settings, row_cache_share, .. } = self.clone();
+        let embedding = PeerConfig { peer, settings, memory_bytes, row_cache_share };
         Scenario { embedding: Some(embedding), ..scenario.clone() }
     }
 }

@@ -98,6 +98,7 @@ impl Restore {
             dir: dir.path().into(),
             buckets: Vec::new(),
             memory_bytes: self.memory.0,
+            row_cache_share: None,
         };
         let database = setup.start()?.open(task.index, self.memory.0).await?;
         let start =

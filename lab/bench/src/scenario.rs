@@ -65,6 +65,7 @@ pub(crate) struct PeerConfig {
     pub settings: String,
     /// Of all workers together.
     pub memory_bytes: u64,
+    pub row_cache_share: Option<f64>,
 }
 
 /// The keys and values of this many cards and payments, roughly.

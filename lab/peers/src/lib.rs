@@ -14,6 +14,7 @@ mod peer;
 mod read_pool;
 #[cfg(feature = "engines")]
 mod rocksdb;
+mod row_cache;
 #[cfg(feature = "engines")]
 mod row_format;
 mod scan;

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::row_cache::CachingHost;
 
 /// RocksDB's settings while it is restored from the log, in the form of [`Peer::settings`].
 pub const RESTORE_SETTINGS: &str = include_str!("../settings/rocksdb-restore.toml");
@@ -36,6 +37,8 @@ pub struct Setup {
     pub buckets: Vec<String>,
     /// For the rows, filters and indexes of all the process's tasks.
     pub memory_bytes: u64,
+    /// The share of that memory which the job takes for a cache of its own, in front of the engine.
+    pub row_cache_share: Option<f64>,
 }
 
 impl Peer {
@@ -56,8 +59,16 @@ impl Peer {
 
 impl Setup {
     /// Starts what the process's tasks share.
-    #[cfg(feature = "engines")]
     pub fn start(&self) -> Result<Arc<dyn Host>> {
+        let Some(share) = self.row_cache_share else { return self.start_engine() };
+        let cache_bytes = (self.memory_bytes as f64 * share) as u64;
+        let memory_bytes = self.memory_bytes - cache_bytes;
+        let engine = Self { memory_bytes, ..self.clone() }.start_engine()?;
+        Ok(Arc::new(CachingHost::new(engine, cache_bytes)))
+    }
+
+    #[cfg(feature = "engines")]
+    fn start_engine(&self) -> Result<Arc<dyn Host>> {
         Ok(match self.peer {
             Peer::RocksDb => Arc::new(crate::rocksdb::RocksHost::new(self)?),
             Peer::SlateDb => Arc::new(crate::slatedb::SlateHost::new(self)?),
@@ -66,7 +77,7 @@ impl Setup {
 
     /// Fails: the engines are not in this program.
     #[cfg(not(feature = "engines"))]
-    pub fn start(&self) -> Result<Arc<dyn Host>> {
+    fn start_engine(&self) -> Result<Arc<dyn Host>> {
         anyhow::bail!(NOT_BUILT)
     }
 }

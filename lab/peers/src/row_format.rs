@@ -47,6 +47,11 @@ pub(crate) fn live_value(table: Table, stored: &[u8], oldest_ms: u64) -> Option<
     if table == Table::Profile {
         return Some(stored);
     }
+    live_row(stored, oldest_ms).map(|(value, _)| value)
+}
+
+/// An id's or an event's value and timestamp, unless it is from before `oldest_ms`.
+pub(crate) fn live_row(stored: &[u8], oldest_ms: u64) -> Option<(&[u8], u64)> {
     let (value, time_ms) = stored.split_last_chunk()?;
-    (u64::from_be_bytes(*time_ms) >= oldest_ms).then_some(value)
+    Some((value, u64::from_be_bytes(*time_ms))).filter(|&(_, time_ms)| time_ms >= oldest_ms)
 }

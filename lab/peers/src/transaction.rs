@@ -50,7 +50,7 @@ impl Transaction {
         let indexes = std::iter::successors(card.newest_event, |&index| self.events[index].1);
         let events = indexes.map(|index| self.at(Table::History, self.events[index].0));
         for event in events.take(lookup.events).take_while(|event| event.time_ms >= oldest_ms) {
-            found[Table::History].push(event.key, event.value);
+            found[Table::History].push(event.key, event.value, event.time_ms);
             lookup.events -= 1;
         }
         found[Table::History].end_answer();

@@ -96,6 +96,9 @@ struct PeerArgs {
     /// Try other settings for the peer, in the form of those in lab/peers/settings
     #[arg(long, value_name = "FILE", requires = "against")]
     peer_settings: Option<PathBuf>,
+    /// Give this share of the peer's memory to a row cache in the job
+    #[arg(long, value_name = "SHARE", requires = "against")]
+    peer_row_cache: Option<f64>,
 }
 
 #[derive(clap::Args)]
@@ -141,7 +144,12 @@ impl PeerArgs {
     fn comparison(self) -> Result<Option<PeerComparison>> {
         let Some(peer) = self.against else { return Ok(None) };
         let settings = peer_settings(self.peer_settings, peer.settings())?;
-        Ok(Some(PeerComparison { peer, settings, rounds: self.rounds }))
+        Ok(Some(PeerComparison {
+            peer,
+            settings,
+            row_cache_share: self.peer_row_cache,
+            rounds: self.rounds,
+        }))
     }
 }
 

@@ -144,6 +144,16 @@ async fn each_peer_gets_the_same_checks_and_is_reported_beside_tidemark() {
 
 #[cfg(feature = "peers")]
 #[tokio::test]
+async fn a_row_cache_in_front_of_a_peer_gives_no_wrong_answer() {
+    // So small that cards are evicted, and come back.
+    let args = ["--against=rocksdb", "--peer-row-cache=0.002", "--rounds=1", "--seconds=10"];
+    let ended = Bench::start(TINY, &args).end().await;
+    assert!(ended.success && ended.counts(["peer_reads_checked"]) != [0]);
+    assert_eq!(ended.number("peer_row_cache_share"), Some(0.002));
+}
+
+#[cfg(feature = "peers")]
+#[tokio::test]
 async fn a_restore_brings_back_every_row() {
     let output = Command::new(BINARY).args(["bench-restore", "10MB"]).output().await.unwrap();
     assert!(output.status.success() && String::from_utf8_lossy(&output.stdout).contains("checked"));

@@ -59,6 +59,7 @@ impl Fields {
         fields.strain(outcome, &span);
         if let Some(embedding) = &outcome.scenario.embedding {
             fields.set("memory_budget_bytes", embedding.memory_bytes);
+            fields.set("row_cache_share", embedding.row_cache_share);
             fields.peer_writes(&span);
         }
         let timeline = outcome.timeline;

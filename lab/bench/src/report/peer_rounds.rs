@@ -57,7 +57,7 @@ impl Report {
         report.fields.set("peer", peer.to_string());
         report.fields.set("peer_ratio", ratio);
         report.fields.set(&format!("{peer}_ratio"), ratio);
-        for name in COMPARED.into_iter().chain(["memory_budget_bytes"]) {
+        for name in COMPARED.into_iter().chain(["memory_budget_bytes", "row_cache_share"]) {
             report.fields.set(&format!("peer_{name}"), median.peer.fields.get(name).cloned());
         }
         for (name, list) in lists {

@@ -17,7 +17,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 pub(crate) use self::host::RocksHost;
 pub(crate) use self::shapes::ShapesHost;
 use crate::read_pool::ReadPool;
-use crate::row_format::{StoredKey, live_value, pack_value};
+use crate::row_format::{StoredKey, live_row, live_value, pack_value};
 use crate::{Database, Lookup, Rows, Tables, Update, Visitor};
 
 struct Rocks {
@@ -70,8 +70,8 @@ impl Rocks {
                     events.next()
                 }
                 let Some((key, stored)) = events.item() else { break };
-                let Some(value) = live_value(Table::History, stored, oldest_ms) else { break };
-                found.push(&StoredKey::new(Table::History, key), value);
+                let Some((value, time_ms)) = live_row(stored, oldest_ms) else { break };
+                found.push(&StoredKey::new(Table::History, key), value, time_ms);
             }
             events.status()?;
             found.end_answer();

@@ -16,7 +16,7 @@ use tidemark_payments::Table;
 
 pub(crate) use self::host::SlateHost;
 use crate::read_pool::ReadPool;
-use crate::row_format::{StoredKey, live_value, pack_value};
+use crate::row_format::{StoredKey, live_row, live_value, pack_value};
 use crate::{Database, Lookup, Rows, Tables, Update, Visitor};
 
 struct Slate {
@@ -55,8 +55,8 @@ impl Slate {
         for _ in 0..lookup.events {
             let Some(event) = events.next_entry().await? else { break };
             let ValueDeletable::Value(stored) = &event.value else { bail!("an event is deleted") };
-            let Some(value) = live_value(Table::History, stored, oldest_ms) else { break };
-            found.push(&StoredKey::new(Table::History, &event.key[1..]), value);
+            let Some((value, time_ms)) = live_row(stored, oldest_ms) else { break };
+            found.push(&StoredKey::new(Table::History, &event.key[1..]), value, time_ms);
         }
         Ok(())
     }
