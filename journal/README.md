@@ -63,6 +63,7 @@ either what was chosen or a target that was missed.
 | [tail](tail.md) | How does a task keep and find what it has written? | One index into the same bytes that go to the log and the node. |
 | [known-ranges](known-ranges.md) | How does a task answer any read of what it has lately read or written? | It keeps ranges of keys, and applies each write to them at once. |
 | [client-cache](client-cache.md) | What did a task cache at first, and how does that stay right? | Rows, absent keys and ranges, updated as records leave the tail. |
+| [assignor](assignor.md) | How does any job get its tasks onto workers that read from few nodes? | Whole workers are dedicated to each primary, by weight, and tasks stay while they fit. |
 | [future-timestamps](future-timestamps.md) | How is one bad timestamp kept from emptying a store? | Clients refuse it by their clocks. For one that is in the log, the manifest keeps a ceiling. |
 | [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? | It watches the producer, and learns which keys to prefetch. |
 | [scanned-pages](scanned-pages.md) | Why did a punctuator wait for a node on each delete? | A scan forgot its rows. Its pages are now cached, and keys that come in order are read ahead. |
@@ -116,7 +117,7 @@ either what was chosen or a target that was missed.
 | --- | --- | --- |
 | [baseline](baseline.md) | What did the first complete version do? | 7,500 payments a core-second on a real disk. Later versions are measured against it. |
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? | Workers send hashes to a model in another process. |
-| [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | Turning compression off was the one clear gain. |
+| [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | No compression, and fewer hand-overs between threads. A row cache in the job gains 30% more. |
 | [shapes](shapes.md) | How is the next cliff found before a user finds it? | By random workloads that are data, checked against a model and run on RocksDB too. |
 | [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB? | By a job whose output depends on its input alone. |
 | [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`, which the benchmarks use. |

@@ -77,3 +77,37 @@ One run each of 1 GB, one after the other, until the last record was written.
   the replay then took 24.8 s against 11.3 s, for the same CPU. It is back. Three of the five 1 GB runs behind
   the first table in the docs, and its 8 GB run, were made without it.
   **Later** that table was replaced by [new runs](../docs/peers.md#restoring-from-the-log).
+
+## RocksDB again, and a row cache
+
+**The decision.** RocksDB reads batches of up to 32 payments on the worker's own thread, and has hashed memtables and filters of 16 bits. It then does
+14 to 19% more for each core, so every ratio to it falls by that much. Its read p99 is 2.5 to 5 times as long. The main number is CPU, so we took the settings that are best for that.
+
+Five variants ran at once on 22 cores and a real disk: `peak` at scale 0.02 with 125 MB, for 50 s after 25. The load was 35 to 170, so this is
+**still not the quiet machine** that was wanted. The same settings twice gave 8,983 and 9,384. A profile had 37% in the kernel, 15% in switching
+threads alone, and 9% in the memtables' skip lists.
+
+| variant | payments a core-second, over the former settings in the same run |
+| --- | --- |
+| **up to 32 payments on the worker's thread** | 1.14, 1.09, 1.10, 1.09 |
+| up to 16, in parts of 16; parts of 32 | 1.10; 1.08 |
+| all on the worker's thread | 1.37, but it held only 95% of the rate |
+| **hashed memtables**; for `history` alone | 1.05, and 1.02 on top of the first row; 0.99 |
+| **filters of 16 bits**; with **none in the last level of `profile`**, and no consistency checks | 1.03; 1.01, and 1.02 on top of the first row |
+| aligned blocks with a hash index; 2 KiB blocks with interpolation search | 1.00; 0.95 |
+| memtables of 0.6 and 1.5 times the size; updates in place | 1.02, 0.96; 1.02 |
+| `profile` compacted at 2 new files; an LRU cache | 1.00; 0.97 |
+| **those in bold together** | 1.15, 1.19, 1.14 |
+
+A row cache in the job gains more than all of that. It takes a share of the same memory:
+
+| its share | over no row cache, with the same settings |
+| --- | --- |
+| 0.25 to 0.3 | 1.32, 1.28, 1.21, 1.27 |
+| **0.45** to 0.5 | 1.35, 1.28, 1.27, 1.26, 1.27, 1.33 |
+| 0.6 | 1.31 |
+
+At first the memtables shrank with RocksDB's share, and write amplification rose from 5.3 to 7.5. They now keep their sizes, which gains 1 to 2%.
+
+**What failed:** the first row cache gave one wrong answer in each of four runs of one seed, and the benchmark's check caught it. It had cached a card's events as they were at the
+stream time of a transaction that then aborted, and one that had expired was live again. An entry now records from when it is complete.
