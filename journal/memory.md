@@ -7,6 +7,8 @@ times the budget in `compaction-debt`, and ten times after all nodes were wiped.
 Holding the process to `--memory` itself was tried, and left a node no room to take over from another. A node
 still takes up to about twice its budget.
 
+**Later** `--memory` came to [bound the whole process](memory-bound.md), and the second limit went.
+
 Each figure is one run on 8 cores of a busy machine, with disk caches on tmpfs.
 
 ## Where it went

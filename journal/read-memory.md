@@ -21,7 +21,7 @@ that compress, whose blocks are small in the index and 255 times that in memory.
 
 The bound is the pool and one lookup. That is 16 MiB for a get, and for a range as much for each run. A block of the usual size takes no loan.
 
-**Measured,** by `reads_of_many_large_rows_keep_a_node_near_its_memory`: 80 rows of 8 MiB on a node with 128 MiB, in a debug build, one run each. Its
+**Measured,** by `reads_of_many_large_rows_keep_a_node_within_its_memory`: 80 rows of 8 MiB on a node with 128 MiB, in a debug build, one run each. Its
 peak was 1,076 MiB before. Now it is 162 MiB after the batches of gets and of ranges, and 418 MiB once 80 readers have asked at the same time. We had not
 expected that last step. It is finished replies, which count toward `--request-memory`, of 1 GiB by default. The test sets that to 128 MiB too.
 

@@ -14,8 +14,7 @@ data:
   node.toml: |
     storage = "s3://CHANGE-ME/tidemark"
     listen = "0.0.0.0:7400"
-    memory = "12GiB"
-    memory_limit = "14GiB"
+    memory = "14GiB"
     # The volume is the cache's alone, so it may be filled. Without a volume, say cache_dir = "none".
     cache_dir = "/cache/files"
     cache_size = "450GiB"

@@ -12,7 +12,8 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidemark_env::Env;
-use tidemark_protocol::Name;
+use tidemark_limits::MemoryLedger;
+use tidemark_protocol::{MAX_MESSAGE_BYTES, Name};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
@@ -59,6 +60,7 @@ pub struct ConnectionLimiter(Arc<Shared>);
 struct Shared {
     auth: Authenticator,
     capacity: ConnectionLimits,
+    ledger: MemoryLedger,
     all: Mutex<Connections>,
     buffer_bytes: AtomicU64,
     evicted: AtomicU64,
@@ -133,7 +135,9 @@ impl Shared {
             Some(principal) => all.authenticated.remove(principal, entry.id),
             None => all.unauthenticated.remove(&Principal::Host(entry.host), entry.id),
         };
-        self.buffer_bytes.fetch_sub(entry.buffer_bytes.lock().take().unwrap_or(0), Relaxed);
+        let held_bytes = entry.buffer_bytes.lock().take().unwrap_or(0);
+        self.buffer_bytes.fetch_sub(held_bytes, Relaxed);
+        self.ledger.give_back(held_bytes);
         entry.closed.notify_one();
     }
 
@@ -143,10 +147,17 @@ impl Shared {
         self.evicted.fetch_add(1, Relaxed);
     }
 
+    /// Whether buffers exceed their limit, or the process's. One message always fits.
+    fn are_buffers_full(&self) -> bool {
+        let used_bytes = self.buffer_bytes.load(Relaxed);
+        used_bytes > self.capacity.buffer_bytes
+            || used_bytes > MAX_MESSAGE_BYTES as u64 && self.ledger.free_bytes() < 0
+    }
+
     /// Evicts the connections with the largest buffers until the total is within the limit.
     fn evict_until_buffers_fit(&self) {
         let mut all = self.all.lock();
-        while self.buffer_bytes.load(Relaxed) > self.capacity.buffer_bytes
+        while self.are_buffers_full()
             && let Some(entry) = all.authenticated.heaviest()
         {
             self.evict(&mut all, &entry);
@@ -155,10 +166,10 @@ impl Shared {
 }
 
 impl ConnectionLimiter {
-    /// With no connections.
-    pub fn new(auth: Authenticator, capacity: ConnectionLimits) -> Self {
+    /// With no connections. Their buffers are entered in `ledger`.
+    pub fn new(auth: Authenticator, capacity: ConnectionLimits, ledger: MemoryLedger) -> Self {
         let (all, buffer_bytes, evicted, rejected) = Default::default();
-        Self(Arc::new(Shared { auth, capacity, all, buffer_bytes, evicted, rejected }))
+        Self(Arc::new(Shared { auth, capacity, ledger, all, buffer_bytes, evicted, rejected }))
     }
 
     /// Runs `serve` for each connection once its handshake is done, and drops it when the
@@ -331,11 +342,12 @@ impl Buffer {
             return;
         }
         let change = bytes.wrapping_sub(before);
-        let total = entry.buffer_bytes.lock().as_mut().map(|held| {
+        if let Some(held) = entry.buffer_bytes.lock().as_mut() {
             *held = held.wrapping_add(change);
-            limiter.buffer_bytes.fetch_add(change, Relaxed).wrapping_add(change)
-        });
-        if total.is_some_and(|total| total > limiter.capacity.buffer_bytes) {
+            limiter.buffer_bytes.fetch_add(change, Relaxed);
+            limiter.ledger.recharge(before, bytes);
+        }
+        if bytes > before && limiter.are_buffers_full() {
             limiter.evict_until_buffers_fit();
         }
     }

@@ -21,18 +21,29 @@ pub(crate) const MIN_KEY_SIMILARITY: f64 = 0.6;
 /// The same for environment variables: higher, since other programs set some with our prefix.
 pub(crate) const MIN_VARIABLE_SIMILARITY: f64 = 0.75;
 
-// Enforcing --memory-limit: see journal/memory.md
+// Keeping to --memory: see journal/memory-bound.md
 
-/// The default limit is at least this far above `--memory`. Memory that the trees do not count
-/// comes to nearly this, however small the budget.
-pub(crate) const MIN_MEMORY_HEADROOM: ByteSize = ByteSize::mib(256);
-/// One part in this many of the limit is left free for what is allocated between two checks.
-pub(crate) const MEMORY_MARGIN_DIVISOR: u64 = 16;
-/// How often the resident size is read.
-pub(crate) const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// The least time between two purges of jemalloc's free pages. Purged pages must be faulted in
-/// again, and huge pages are split.
-pub(crate) const MIN_PURGE_INTERVAL: Duration = Duration::from_millis(500);
+/// The program's code, its stacks, the allocator, the margin and the reserve take about 80 MiB even
+/// in a small node. With less than this, the rest could not flush a row of the largest size.
+pub(crate) const MIN_MEMORY: ByteSize = ByteSize::mib(128);
+/// One part in this many, and at least this much, is never granted. It takes what is allocated
+/// unasked between two measurements, and the error of the kernel's count.
+pub(crate) const MEMORY_MARGIN: (u64, ByteSize) = (32, ByteSize::mib(8));
+/// One part in this many, and at least this much, is kept from background work. So a message of the
+/// largest size can always come in.
+pub(crate) const MEMORY_RESERVE: (u64, ByteSize) = (16, ByteSize::mib(24));
+/// Callers' buffers and waiting requests may take one part in this many, as far as it is free.
+pub(crate) const REQUEST_MEMORY_PART: u64 = 4;
+/// But a small node allows this much: half is for buffers, which may hold two of the largest
+/// messages.
+pub(crate) const MIN_REQUEST_MEMORY: ByteSize = ByteSize::mib(64);
+/// The next measurement comes before the process could reach its reserve at this rate.
+pub(crate) const FASTEST_GROWTH_BYTES_PER_S: f64 = 4e9;
+/// The shortest and the longest time between two measurements.
+pub(crate) const MEASURE_INTERVALS: [Duration; 2] =
+    [Duration::from_millis(2), Duration::from_millis(50)];
+/// Fewer free pages are not worth a purge, after which they must be faulted in again.
+pub(crate) const MIN_PURGE_BYTES: u64 = 4 << 20;
 
 // Operators' commands
 

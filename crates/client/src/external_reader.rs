@@ -12,7 +12,7 @@ use tidemark_protocol::{MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason
 use tidemark_rpc::{CallError, Lane};
 
 use crate::client::Shared;
-use crate::constants::UNPIN_TIMEOUT;
+use crate::constants::{RETRIES, UNPIN_TIMEOUT};
 use crate::error::reason;
 use crate::read::checked_page;
 use crate::route::{Node, Router};
@@ -164,11 +164,20 @@ struct View {
 }
 
 impl View {
+    /// Waits out a busy primary, since starting over would only add to its load.
     async fn read(&self, read: wire::StoreRead) -> Result<wire::Answer, Error> {
         let Reader { router, timeout, .. } = &self.reader;
         let body = self.reader.request(wire::StoreRead { view: self.id, ..read }, Duration::ZERO);
-        let answer =
-            only_answer(router.nodes.call(&self.primary, self.lane, body, *timeout).await?)?;
+        let (env, mut backoff) = (router.env(), RETRIES);
+        let give_up = env.now() + *timeout;
+        let answer = loop {
+            match router.nodes.call(&self.primary, self.lane, body.clone(), *timeout).await {
+                Err(error) if reason(&error) == Some(Reason::Busy) && env.now() < give_up => {
+                    backoff.wait(env).await;
+                }
+                reply => break only_answer(reply?)?,
+            }
+        };
         if answer.offset != self.offset.0 {
             return Err(Error::Retry(
                 "the primary no longer has the state that was being read".into(),

@@ -52,10 +52,6 @@ pub trait Platform: Send + Sync + 'static {
     fn metrics(&self) -> Vec<(&'static str, u64)> {
         Vec::new()
     }
-    /// The process's resident memory, if that is known.
-    fn resident_bytes(&self) -> Option<u64> {
-        None
-    }
 }
 
 /// A cheap handle to a [`Platform`].
@@ -147,11 +143,6 @@ impl Env {
     /// What the process has used of the machine, each name ending in its unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         self.0.metrics()
-    }
-
-    /// The process's resident memory, if that is known.
-    pub fn resident_bytes(&self) -> Option<u64> {
-        self.0.resident_bytes()
     }
 
     /// A random duration between half of `limit` and all of it.

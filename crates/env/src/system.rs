@@ -73,14 +73,13 @@ impl Platform for System {
     fn metrics(&self) -> Vec<(&'static str, u64)> {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         let cpu_us = cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1000;
-        let rss = self.resident_bytes().map(|bytes| ("rss_bytes", bytes));
-        [("cpu_us", cpu_us)].into_iter().chain(rss).collect()
-    }
-
-    fn resident_bytes(&self) -> Option<u64> {
-        let statm = std::fs::read_to_string("/proc/self/statm").ok()?;
-        let pages: u64 = statm.split(' ').nth(1)?.parse().ok()?;
-        Some(pages * rustix::param::page_size() as u64)
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let size = |(name, field)| {
+            let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+            Some((name, line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10))
+        };
+        let sizes = [("rss_bytes", "VmRSS:"), ("peak_rss_bytes", "VmHWM:")].into_iter();
+        [("cpu_us", cpu_us)].into_iter().chain(sizes.filter_map(size)).collect()
     }
 }
 

@@ -3,6 +3,7 @@
 //! | to bound | use |
 //! | --- | --- |
 //! | a rate | [`TokenBucket`] |
+//! | the memory of the process | [`MemoryLedger`] |
 //! | the memory of work in progress | [`ByteSemaphore`] |
 //! | one user's part of a pool | [`FairShare`] |
 //! | one user's part of a queue | [`FairQueue`] |
@@ -11,11 +12,13 @@
 mod byte_semaphore;
 mod fair_queue;
 mod fair_share;
+mod memory_ledger;
 mod single_flight;
 mod token_bucket;
 
 pub use crate::byte_semaphore::{BytePermit, ByteSemaphore};
 pub use crate::fair_queue::{FairQueue, Front};
 pub use crate::fair_share::FairShare;
+pub use crate::memory_ledger::MemoryLedger;
 pub use crate::single_flight::SingleFlight;
 pub use crate::token_bucket::TokenBucket;

@@ -90,7 +90,9 @@ impl HttpServer {
     pub async fn serve(self, auth: Authenticator, listener: TcpListener) -> Infallible {
         let env = self.0.env.clone();
         let on_accept = move |socket, connection| self.clone().connection(socket, connection);
-        ConnectionLimiter::new(auth, HTTP_LIMITS).run(env, listener, on_accept).await
+        ConnectionLimiter::new(auth, HTTP_LIMITS, Default::default())
+            .run(env, listener, on_accept)
+            .await
     }
 
     async fn connection(self, socket: Socket, connection: ConnectionHandle) {

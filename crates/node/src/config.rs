@@ -9,6 +9,8 @@ pub struct Config {
     pub cluster: tidemark_cluster::Config,
     /// Its trees and their memory.
     pub tree: tidemark_tree::Config,
+    /// The bound on its resident size, which the trees' ledger keeps. The node only reports it.
+    pub memory_bytes: u64,
     /// The size of its disk cache, for the planner.
     pub disk_bytes: Option<u64>,
     /// A partition is flushed once this much is unflushed.
@@ -27,6 +29,7 @@ impl Config {
         Self {
             cluster: tidemark_cluster::Config::new(address),
             tree: tidemark_tree::Config::default(),
+            memory_bytes: 1 << 30,
             disk_bytes: None,
             flush_bytes: 16 << 20,
             flush_age: Duration::from_secs(60),

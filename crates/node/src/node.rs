@@ -49,9 +49,10 @@ impl Node {
         let _ = self.handlers.metrics.added.set(Box::new(more));
     }
 
-    /// Shrinks the caches, and then the writers' budget, so that the process takes `aim_bytes`.
-    pub fn fit_memory(&self, resident_bytes: u64, aim_bytes: u64) {
-        self.handlers.forest.fit_memory(resident_bytes, aim_bytes);
+    /// Fits the caches, background work and writers to the bytes that `measure` finds the whole
+    /// process to hold. Call it many times a second.
+    pub fn fit_memory(&self, measure: impl FnOnce() -> u64) {
+        self.handlers.forest.fit_memory(measure);
     }
 
     /// Starts to hand all its partitions over to other nodes.

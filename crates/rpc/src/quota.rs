@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidemark_access::Principal;
-use tidemark_limits::FairShare;
+use tidemark_limits::{FairShare, MemoryLedger};
 
 /// A principal may hold this many times what is left for all. So one alone gets three quarters, and
 /// however many are greedy, something is left for one that holds little.
@@ -14,6 +14,7 @@ const FAIR_SHARE_FACTOR: u64 = 3;
 
 pub(crate) struct Pool {
     capacity_bytes: u64,
+    ledger: MemoryLedger,
     used_bytes: AtomicU64,
     shares: Mutex<BTreeMap<Principal, Weak<Share>>>,
 }
@@ -31,8 +32,13 @@ pub(crate) struct Charge {
 }
 
 impl Pool {
-    pub fn new(capacity_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { capacity_bytes, used_bytes: AtomicU64::new(0), shares: Mutex::default() })
+    pub fn new(capacity_bytes: u64, ledger: MemoryLedger) -> Arc<Self> {
+        Arc::new(Self {
+            capacity_bytes,
+            ledger,
+            used_bytes: AtomicU64::new(0),
+            shares: Mutex::default(),
+        })
     }
 
     /// The principal's share, which outlasts its streams for as long as anything is charged to it.
@@ -54,12 +60,14 @@ impl Pool {
 impl Share {
     pub fn is_full(&self) -> bool {
         let left_bytes = self.pool.capacity_bytes.saturating_sub(self.pool.used_bytes());
+        let left_bytes = left_bytes.min(self.pool.ledger.free_bytes().max(0) as u64);
         self.used_bytes.load(Relaxed) > FairShare::new(FAIR_SHARE_FACTOR).limit(left_bytes)
     }
 
     pub fn charge(self: &Arc<Self>, bytes: u64) -> Charge {
         self.used_bytes.fetch_add(bytes, Relaxed);
         self.pool.used_bytes.fetch_add(bytes, Relaxed);
+        self.pool.ledger.take(bytes);
         Charge { share: self.clone(), bytes }
     }
 }
@@ -68,6 +76,7 @@ impl Drop for Charge {
     fn drop(&mut self) {
         self.share.used_bytes.fetch_sub(self.bytes, Relaxed);
         self.share.pool.used_bytes.fetch_sub(self.bytes, Relaxed);
+        self.share.pool.ledger.give_back(self.bytes);
     }
 }
 
@@ -77,7 +86,7 @@ mod tests {
 
     #[test]
     fn each_greedy_party_leaves_a_quarter_of_what_it_found() {
-        let pool = Pool::new(6400);
+        let pool = Pool::new(6400, MemoryLedger::default());
         let fill = |host: u8| {
             let share = pool.share(Principal::Host([host; 4].into()));
             std::iter::from_fn(|| (!share.is_full()).then(|| share.charge(1))).collect::<Vec<_>>()

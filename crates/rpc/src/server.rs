@@ -9,6 +9,7 @@ use tidemark_access::{
     Authenticator, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Socket,
 };
 use tidemark_env::Env;
+use tidemark_limits::MemoryLedger;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
@@ -22,12 +23,14 @@ use crate::serving_threads::Threads;
 use crate::{Service, frame_server, grpc_server};
 
 /// A node's limits, over all its callers.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Limits {
     /// Authenticated connections. A quarter as many unauthenticated ones are allowed on top.
     pub connections: usize,
     /// Half is for the buffers of connections, and half for requests and replies that wait.
     pub memory_bytes: u64,
+    /// The memory of the whole process. Callers get no more than is free there.
+    pub ledger: MemoryLedger,
     /// Threads that serve them. No more are used than the load needs. Without any, they are served on
     /// the present runtime.
     pub threads: Option<NonZeroUsize>,
@@ -35,7 +38,12 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 4096, memory_bytes: 1 << 30, threads: None }
+        Self {
+            connections: 4096,
+            memory_bytes: 1 << 30,
+            ledger: MemoryLedger::default(),
+            threads: None,
+        }
     }
 }
 
@@ -56,14 +64,14 @@ impl Server {
     /// # Panics
     /// If the system refuses to start threads.
     pub fn new(env: Env, auth: Authenticator, limits: Limits) -> Self {
-        let Limits { connections, memory_bytes, threads } = limits;
+        let Limits { connections, memory_bytes, ledger, threads } = limits;
         let threads = threads.map(|count| Threads::start(&env, count).map(Arc::new));
         let threads = threads.transpose().expect("the system refused to start threads");
         let unauthenticated = connections.div_ceil(4);
         let capacity =
             ConnectionLimits { connections, unauthenticated, buffer_bytes: memory_bytes / 2 };
-        let (limiter, waiting) =
-            (ConnectionLimiter::new(auth.clone(), capacity), Pool::new(memory_bytes / 2));
+        let limiter = ConnectionLimiter::new(auth.clone(), capacity, ledger.clone());
+        let waiting = Pool::new(memory_bytes / 2, ledger);
         Self { env, auth, limiter, waiting, refusals: Arc::default(), threads }
     }
 

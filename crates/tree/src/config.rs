@@ -1,10 +1,14 @@
 use std::time::Duration;
 
+use tidemark_limits::MemoryLedger;
+
 /// How a node's trees behave.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// One budget for all trees: unflushed batches, indexes and filters, buffers, and the caches.
     pub memory_bytes: u64,
+    /// The memory of the whole process. The budget shrinks to what that leaves.
+    pub ledger: MemoryLedger,
     /// An SST is closed once it is this large, or sooner where memory is too small for such
     /// buffers.
     pub file_bytes: usize,
@@ -27,6 +31,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             memory_bytes: 1 << 30,
+            ledger: MemoryLedger::default(),
             file_bytes: 32 << 20,
             block_bytes: 4 << 10,
             stage_files: 8,

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tidemark_limits::FairShare;
 use tidemark_protocol::TARGET_MESSAGE_BYTES;
 
 // The memory budget
@@ -14,8 +15,11 @@ use tidemark_protocol::TARGET_MESSAGE_BYTES;
 pub const UNFLUSHED_EIGHTHS: (u64, u64) = (2, 2);
 /// The same beside a disk cache, where the memory caches matter less.
 pub const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 3);
-/// The most of the budget that is given up for memory that the process uses and nothing counts.
-pub const OVERHEAD_PART: u64 = 3;
+/// The caches leave this part of the budget free in the ledger, so that work can start at once
+/// while they shrink. It is as large as the buffers of any one job.
+pub const HEADROOM_PART: u64 = 16;
+/// Whatever else the process holds, the budget keeps this part of its size, so that work goes on.
+pub const MIN_BUDGET_PART: u64 = 8;
 /// Past the first share of the budget, standbys lose their filters and indexes; past the second,
 /// any tree may. Lower than with a disk cache, since an evicted row costs a GET just as a missing
 /// filter does.
@@ -33,35 +37,17 @@ pub const ROW_CACHE_EIGHTHS_WITH_DISK: u64 = 2;
 /// With more dropped SSTs queued, their blocks are left for the block cache to evict.
 pub const PURGE_QUEUE_FILES: usize = 1 << 16;
 
-// Buffers, each a part of the memory budget
+// Buffers
 
-/// For flushes.
-pub const FLUSH_BUFFERS_PART: u64 = 8;
-/// For compactions within flushes. Separate, so that a tree at its cap delays no other tree's
-/// flush.
-pub const OVERFLOW_BUFFERS_PART: u64 = 8;
-/// For each size class of compactions, the smallest first.
-pub const COMPACTION_BUFFERS_PARTS: [u64; 4] = [8, 16, 16, 16];
-/// For loads of indexes and filters.
-pub const INDEX_FILTER_BUFFERS_PART: u64 = 32;
-/// For downloads that a standby or reads are waiting for.
-pub const AWAITED_DOWNLOAD_BUFFERS_PART: u64 = 16;
-/// For downloading whole trees that serve reads. Large, since those reads wait for little else.
-pub const REFILL_BUFFERS_PART: u64 = 4;
-/// For downloads that only fill the disk cache.
-pub const BACKGROUND_DOWNLOAD_BUFFERS_PART: u64 = 8;
-/// For hot sets, and the SSTs that bring them up to date.
-pub const ROW_CACHE_LOAD_BUFFERS_PART: u64 = 16;
-/// For hot sets on their way to object storage.
-pub const HOT_SET_UPLOAD_BUFFERS_PART: u64 = 64;
-/// For GETs that fetch several missed blocks at once.
+/// The most of the budget that one kind of work holds, unless it is a single job.
+pub const BUFFERS_PART: u64 = 8;
+/// A kind of background work also holds no more than this many times what is still spare, so that it
+/// leaves some for the other kinds.
+pub const BUFFERS_FAIR_SHARE: FairShare = FairShare::new(2);
+/// The part of the budget for GETs that fetch several missed blocks at once.
 pub const COALESCED_GET_BUFFERS_PART: u64 = 16;
-/// For the large blocks, read-ahead and pages that reads use.
-pub const READ_BUFFERS_PART: u64 = 8;
 /// Even the smallest job counts as this large, which bounds the number of jobs.
 pub const BUFFER_UNIT_BYTES: u64 = 64 << 10;
-/// While memory is short, a job counts as this many times its size.
-pub const SHORT_MEMORY_FACTOR: u64 = 3;
 /// The buffers of a compaction or a flush come to at most this many SSTs.
 pub const BUFFERED_FILES: u64 = 6;
 /// A small budget shrinks SSTs no further, since more requests would cost more than the memory is
@@ -72,8 +58,6 @@ pub const MIN_SST_BYTES: u64 = 1 << 20;
 pub const SMALL_READ_BYTES: u64 = 16 << 10;
 /// A request with this much has enough to fill its reply, so its other lookups get no more.
 pub const MAX_REQUEST_BUFFER_BYTES: u64 = 4 * TARGET_MESSAGE_BYTES as u64;
-/// Loans are rounded up to this.
-pub const READ_BUFFER_UNIT_BYTES: u64 = 1 << 10;
 
 // GETs
 
@@ -287,6 +271,8 @@ pub const RECLAIM_MAX_DEBT_PART: u64 = 64;
 
 // Running compactions and flushes
 
+/// Compactions queue by size, in this many classes.
+pub const COMPACTION_SIZE_CLASSES: usize = 4;
 /// Each size class takes compactions this many times as large as the one before.
 pub const COMPACTION_SIZE_CLASS_RATIO: u64 = 8;
 /// Compactions may write this many times the node's recent flushes, whatever their backlog. Most

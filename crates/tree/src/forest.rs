@@ -121,9 +121,9 @@ impl Forest {
         self.resources.disk_percent()
     }
 
-    /// Takes out of the budget what the process holds beside it, as far as `aim_bytes` calls for.
-    pub fn fit_memory(&self, resident_bytes: u64, aim_bytes: u64) {
-        self.resources.memory.fit(resident_bytes, aim_bytes);
+    /// Fits the budget to the bytes that `measure` finds the whole process to hold.
+    pub fn fit_memory(&self, measure: impl FnOnce() -> u64) {
+        self.resources.memory.fit(measure);
     }
 
     /// Holds compactions, but not flushes, to this rate. `None` lifts the limit.
@@ -166,7 +166,7 @@ impl Forest {
             ("unflushed_bytes", resources.memory.used_bytes(Purpose::Unflushed)),
             ("buffer_bytes", resources.memory.used_bytes(Purpose::Buffers)),
             ("read_buffer_bytes", resources.reads.lent_bytes()),
-            ("overhead_bytes", resources.memory.used_bytes(Purpose::Overhead)),
+            ("tree_budget_bytes", resources.memory.fitted_bytes()),
             ("cache_bytes", resources.memory.blocks.weight() + self.row_caches.size_bytes()),
             ("row_cache_bytes", self.row_caches.size_bytes()),
         ];

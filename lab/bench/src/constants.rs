@@ -35,7 +35,7 @@ pub(crate) const SETTLING_S: u64 = 60;
 // Sizes of a deployment.
 
 /// A node needs this much whatever the scale.
-pub(crate) const LEAST_NODE_MEMORY: ByteSize = ByteSize::mib(64);
+pub(crate) const LEAST_NODE_MEMORY: ByteSize = ByteSize::mib(128);
 /// One process of each stand-in is started for this much load.
 pub(crate) const PAYMENTS_PER_S_PER_STAND_IN: f64 = 130_000.0;
 
@@ -137,6 +137,9 @@ pub(crate) const RESTORE_READ_AHEAD: usize = 4;
 pub(crate) const STATE_TO_MEMORY: u64 = 8;
 /// Small scales get this much for each node, though state is then less than 8 times memory.
 pub(crate) const LEAST_SHAPES_NODE_BYTES: u64 = 24 << 20;
+/// What a node's `--memory` has on top, for the program and its reserves. A peer's cache counts none
+/// of those either.
+pub(crate) const SHAPES_PROGRAM_BYTES: u64 = 80 << 20;
 /// Without a disk, a minute's rows take at most this share of the nodes' memory. Each row has two
 /// replicas.
 pub(crate) const WORKING_SET_SHARE: f64 = 0.3;

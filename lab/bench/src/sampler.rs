@@ -56,7 +56,7 @@ impl Sampler {
             let answered = status.is_some();
             if let Some(status) = status {
                 let mut said: Metrics = status.metrics.into_iter().collect();
-                said.0.insert("max_rss_bytes".into(), said.get("rss_bytes"));
+                said.0.insert("max_rss_bytes".into(), said.get("peak_rss_bytes"));
                 if said.get("cpu_us") < known.get("cpu_us") {
                     self.past.add(known);
                 }

@@ -105,6 +105,9 @@ pub(crate) struct Nodes {
     pub keep_count: bool,
     /// Of all nodes together.
     pub memory: ByteSize,
+    /// What each node gets on top, at any scale, for the program itself.
+    #[serde(default)]
+    pub program_memory: ByteSize,
     /// Of all nodes together.
     pub disk_cache: Option<ByteSize>,
     /// `--storage-get-rate` of all nodes together, if it is not the default.
@@ -206,9 +209,10 @@ impl Scenario {
         self.duration = duration;
     }
 
-    /// The memory budget of each node.
+    /// The `--memory` of each node.
     pub(crate) fn node_memory_bytes(&self) -> u64 {
-        (self.nodes.memory.0 / u64::from(self.nodes.count)).max(LEAST_NODE_MEMORY.0)
+        let Nodes { memory, program_memory, count, .. } = self.nodes;
+        (memory.0 / u64::from(count) + program_memory.0).max(LEAST_NODE_MEMORY.0)
     }
 
     /// How many nodes run.

@@ -73,7 +73,7 @@ impl NodeVariant {
     fn args(self) -> String {
         let Self { memory_mib, disk_mib, standby } = self;
         let disk = disk_mib.map_or("none".into(), |mib| format!("{{dir}} --cache-size {mib}MiB"));
-        format!("--memory {memory_mib}MiB --standby {standby} --cache-dir {disk}")
+        format!("--tree-memory {memory_mib}MiB --standby {standby} --cache-dir {disk}")
     }
 }
 

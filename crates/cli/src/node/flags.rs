@@ -13,9 +13,9 @@ use tidemark_rpc::Limits;
 use tidemark_tree::Warmth;
 
 use super::auth_flags::AuthArgs;
-use super::{cores, rss_limiter};
-
-use crate::constants::FLUSHES_PER_HOT_SET;
+use super::cores;
+use super::memory::NodeMemory;
+use crate::constants::{FLUSHES_PER_HOT_SET, MIN_MEMORY};
 
 const DEFAULT_PORT: u16 = 7400;
 const DEFAULT_HTTP_PORT: u16 = 7480;
@@ -37,14 +37,13 @@ pub struct Args {
     /// port 7480 if that has 7400, or else any free one]
     #[arg(long, value_name = "ADDR")]
     http: Option<SocketAddr>,
-    /// The memory budget for unflushed segments (the memtables), indexes, filters, compactions and
-    /// caches. The program and its allocator take more on top
+    /// The most memory that the process has resident, with everything in it. Near that, caches
+    /// shrink, then background work waits, then writers are held back
     #[arg(long, default_value = "1GiB", value_name = "SIZE")]
     pub(super) memory: ByteSize,
-    /// The resident size at which the caches shrink, by up to a third of --memory. Set it below a
-    /// container's limit [default: twice --memory, and at least 256MiB above it]
-    #[arg(long, value_name = "SIZE")]
-    memory_limit: Option<ByteSize>,
+    /// For tests, whose state is tiny: holds the trees to less than --memory leaves for them
+    #[arg(long, hide = true, value_name = "SIZE")]
+    tree_memory: Option<ByteSize>,
     /// A folder for the disk cache, or `none` to run without one [default: tidemark/port-PORT in
     /// $XDG_CACHE_HOME or ~/.cache, with the port of --listen]
     #[arg(long, value_name = "DIR")]
@@ -88,10 +87,6 @@ pub struct Args {
     /// Connection limit. At the limit, the token with the most connections loses its oldest
     #[arg(long, default_value = "4096", value_name = "N")]
     max_connections: NonZeroUsize,
-    /// Memory limit for connection buffers and waiting requests. The caches shrink to make room for
-    /// it, as far as they can
-    #[arg(long, default_value = "1GiB", value_name = "SIZE")]
-    request_memory: ByteSize,
     #[command(flatten)]
     pub(super) auth: AuthArgs,
 }
@@ -108,9 +103,11 @@ enum Standby {
 
 impl Args {
     pub(super) fn check(&self) -> anyhow::Result<()> {
-        ensure!(self.memory >= ByteSize::mib(1), "--memory must be at least 1MiB");
+        ensure!(
+            self.memory >= MIN_MEMORY,
+            "--memory must be at least 128MiB, since it bounds the whole process, the program included"
+        );
         ensure!(self.memory <= ByteSize::tib(64), "--memory must be at most 64TiB");
-        ensure!(self.memory_limit() >= self.memory, "--memory-limit must be at least --memory");
         ensure!(self.file_size >= ByteSize::kib(4), "--file-size must be at least 4KiB");
         ensure!(self.flush_size.as_u64() > 0, "--flush-size must be above zero");
         ensure!(self.lease >= Duration::from_millis(100), "--lease must be at least 100ms");
@@ -118,10 +115,6 @@ impl Args {
             self.advertise.is_some() || !self.listen.ip().is_unspecified(),
             "nobody can connect to {}: give --advertise too",
             self.listen
-        );
-        ensure!(
-            self.request_memory >= ByteSize::mib(128),
-            "--request-memory must be at least 128MiB"
         );
         self.auth.check_exposure(self.listen).and(self.auth.check_exposure(self.http()))
     }
@@ -143,19 +136,16 @@ impl Args {
         format!("http{}://{address}/", if has_tls { "s" } else { "" })
     }
 
-    pub(super) fn memory_limit(&self) -> ByteSize {
-        self.memory_limit.unwrap_or_else(|| rss_limiter::default_limit(self.memory))
-    }
-
-    pub(super) fn limits(&self) -> Limits {
+    pub(super) fn limits(&self, memory: &NodeMemory) -> Limits {
         Limits {
             connections: self.max_connections.get(),
-            memory_bytes: self.request_memory.as_u64(),
+            memory_bytes: memory.request_bytes,
+            ledger: memory.ledger.clone(),
             threads: self.threads.or(NonZeroUsize::new(cores() - cores() / 4)),
         }
     }
 
-    pub(super) fn config(&self, listening: SocketAddr) -> Config {
+    pub(super) fn config(&self, listening: SocketAddr, memory: &NodeMemory) -> Config {
         let mut config =
             Config::new(self.advertise.clone().unwrap_or_else(|| listening.to_string()));
         config.flush_bytes = self.flush_size.as_u64();
@@ -164,7 +154,10 @@ impl Args {
         config.cluster.lease = self.lease;
         config.cluster.drain_timeout = self.drain_timeout;
         config.cluster.slots = self.slots;
-        config.tree.memory_bytes = self.memory.as_u64();
+        config.memory_bytes = self.memory.as_u64();
+        config.tree.memory_bytes =
+            self.tree_memory.unwrap_or(self.memory).min(self.memory).as_u64();
+        config.tree.ledger = memory.ledger.clone();
         config.tree.delete_grace = self.delete_grace;
         config.tree.gets_per_s = self.storage_get_rate;
         config.tree.hot_set_age = self.flush_age.saturating_mul(FLUSHES_PER_HOT_SET);

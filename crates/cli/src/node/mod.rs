@@ -4,7 +4,7 @@ mod auth_flags;
 pub mod config_sources;
 mod disk_cache;
 mod flags;
-mod rss_limiter;
+mod memory;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -23,6 +23,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use self::auth_flags::call_self;
 pub use self::flags::Args;
+use self::memory::NodeMemory;
 use crate::connect::buckets;
 use crate::constants::STARTUP_STORAGE_TIMEOUT;
 use crate::exit_code::Exit;
@@ -87,7 +88,8 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let (env, mut signals) = (Env::system(), Signals::new()?);
     let (auth, credentials) = args.auth.load()?;
     let _refresh = env.spawn(auth.clone().reload_loop(env.clone()));
-    let server = Server::new(env.clone(), auth.clone(), args.limits());
+    let memory = NodeMemory::new(args.memory.as_u64());
+    let server = Server::new(env.clone(), auth.clone(), args.limits(&memory));
     let network = Arc::new(Frames::new(credentials));
     let (listener, http) = (bind(args.listen).await?, bind(args.http()).await?);
     let (listening, page) = (listener.local_addr()?, args.page(http.local_addr()?, auth.has_tls()));
@@ -95,13 +97,14 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let _serving_http = env.spawn(http_server.clone().serve(auth.clone(), http));
     tracing::info!(%listening, page, version = env!("CARGO_PKG_VERSION"), "starting");
 
-    let config = Config { page, ..args.config(listening) };
+    let config = Config { page, ..args.config(listening, &memory) };
     let check = call_self(env.clone(), network.clone(), config.cluster.address.clone());
     let node = tokio::select! {
         biased;
         () = signals.next() => return Ok(()),
         node = start(&args, config, network, storage_env) => Arc::new(node?),
     };
+    memory.watch(Arc::downgrade(&node)).context("cannot start a thread")?;
     let _serving = env.spawn(server.clone().serve(node.clone(), listener));
     node.add_metrics(move || server.metrics());
     http_server.attach(node.clone());
@@ -122,7 +125,6 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         () = announce => {}
         () = node.drained() => {}
         () = on_signals => {}
-        never = rss_limiter::enforce_loop(args.memory, args.memory_limit(), &env, &node) => match never {},
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ use crate::raw_grpc::{Call, Connection, framed, header};
 use crate::raw_stream::Stream;
 use crate::{STORE, TIMEOUT, Transport, World, eventually, on_each_transport, read, write};
 
-/// Each half of the least that `--request-memory` may be.
+/// Each half of what callers may have of the node's memory.
 const HALF_BYTES: u64 = 64 << 20;
 const VALUE_BYTES: usize = 1 << 20;
 
@@ -32,7 +32,7 @@ struct Attack {
 
 impl Attack {
     async fn start(transport: Transport, node_args: &str) -> Self {
-        let world = World::start(1, &format!("--request-memory 128MiB {node_args}")).await;
+        let world = World::start(1, &format!("--memory 512MiB {node_args}")).await;
         let hostile = world.make_token("hostile", "hostile", "write").await;
         let honest = world.token("honest", "honest", "write").await;
         Self { world, transport, hostile, honest }

@@ -54,8 +54,8 @@ async fn the_largest_rows_come_back_by_every_kind_of_read() {
 
 #[tokio::test]
 async fn a_transaction_can_be_larger_than_the_tail_and_the_memory_of_the_node() {
-    const ROWS: u32 = 24_000;
-    let world = World::start(1, "--memory 64MiB").await;
+    const ROWS: u32 = 48_000;
+    let world = World::start(1, "--memory 128MiB").await;
     let client = Client::new(Config { tail_bytes: 1 << 20, ..world.config() });
     let mut task = world.open(&client, &[StoreSpec::new("bulk")]).await;
     for number in 0..ROWS {
@@ -75,10 +75,9 @@ async fn a_transaction_can_be_larger_than_the_tail_and_the_memory_of_the_node() 
 }
 
 /// The rows are five times the node's memory. Half of them compress, so that neither the keys that
-/// come first nor a block's size in its file tells how much a read will take. The node has as
-/// much again for replies that wait to be sent, and for itself.
+/// come first nor a block's size in its file tells how much a read will take.
 #[tokio::test]
-async fn reads_of_many_large_rows_keep_a_node_near_its_memory() {
+async fn reads_of_many_large_rows_keep_a_node_within_its_memory() {
     const ROWS: u32 = 80;
     const MEMORY_BYTES: u64 = 128 << 20;
     let mut world = World::start(1, "").await;
@@ -94,8 +93,7 @@ async fn reads_of_many_large_rows_keep_a_node_near_its_memory() {
     }
     task.flush().await.unwrap();
     world.cluster.nodes[0].kill().await;
-    world.cluster.spec.node_args =
-        ["memory", "request-memory"].map(|flag| format!("--{flag}={MEMORY_BYTES}")).into();
+    world.cluster.spec.node_args = vec![format!("--memory={MEMORY_BYTES}")];
     let node = world.cluster.add_node().await.unwrap();
     let client = Client::new(world.config());
     let mut task = world.open(&client, &[StoreSpec::new("large")]).await;
@@ -116,7 +114,7 @@ async fn reads_of_many_large_rows_keep_a_node_near_its_memory() {
     };
     futures::future::join_all((0..ROWS).map(read)).await;
     let peak_bytes = node.usage().peak_rss_bytes;
-    assert!(peak_bytes < 3 * MEMORY_BYTES, "the node took {} MiB", peak_bytes >> 20);
+    assert!(peak_bytes <= MEMORY_BYTES, "the node took {} MiB", peak_bytes >> 20);
 }
 
 #[track_caller]

@@ -138,7 +138,7 @@ async fn a_standby_that_does_not_fit_its_disk_is_told_of() {
 
 #[tokio::test]
 async fn reads_that_no_cache_holds_are_told_of_with_their_store() {
-    let world = World::start(1, "--memory 4MiB").await;
+    let world = World::start(1, "--tree-memory 4MiB").await;
     let client = Client::new(Config { cache_bytes: 0, ..world.config() });
     let mut task = world.open(&client, JOB, 0, &["cards", "rules"]).await;
     task.put(Store(1), &key(0), b"value", Timestamp::ZERO).unwrap();

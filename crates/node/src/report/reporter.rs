@@ -78,7 +78,7 @@ impl Reporter {
             address: self.config.cluster.address.clone(),
             page: self.config.page.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
-            memory_bytes: self.config.tree.memory_bytes,
+            memory_bytes: self.config.memory_bytes,
             memory_is_full: self.forest.unflushed_share() >= 1.0,
             storage_silence_ms: self.meter.silence().as_millis() as u64,
             deletes_failing_ms: self.forest.deletes_failing_for().as_millis() as u64,

@@ -13,7 +13,7 @@ use crate::constants::{
 use crate::error::Error;
 use crate::format::{BuiltSst, Entry, PartitionMeta, SstBuilder, SstId, abbreviated_key};
 use crate::manifest::ManifestWriter;
-use crate::resources::{Charge, Counter, Purpose, Resources};
+use crate::resources::{Counter, Resources};
 use crate::sst::Sst;
 use crate::version::Run;
 
@@ -73,7 +73,6 @@ pub struct Output<'a> {
     paced_bytes: usize,
     uploads: VecDeque<Spawned<Result<Arc<Sst>, Error>>>,
     files: Vec<Arc<Sst>>,
-    _buffers: Charge,
 }
 
 impl<'a> Output<'a> {
@@ -90,7 +89,6 @@ impl<'a> Output<'a> {
         cause: Cause,
         input_bytes: u64,
     ) -> Self {
-        let resources = &manifest.io.resources;
         Self {
             manifest,
             rules,
@@ -104,9 +102,6 @@ impl<'a> Output<'a> {
             paced_bytes: 0,
             uploads: VecDeque::new(),
             files: Vec::new(),
-            _buffers: resources
-                .memory
-                .charge(Purpose::Buffers, Self::buffer_bytes(resources, cause, input_bytes)),
         }
     }
 
@@ -228,7 +223,9 @@ impl<'a> Output<'a> {
         self.caches_hot_blocks = caches_hot_blocks(self.manifest);
         let is_flush = matches!(self.cause, Cause::Flush);
         let counter = if is_flush { Counter::FlushedBytes } else { Counter::CompactedBytes };
+        let filled = io.resources.memory.filled_buffer_bytes.add(bytes.len() as u64);
         self.uploads.push_back(io.resources.env.spawn_on(self.cause.pool(), async move {
+            let _filled = filled;
             let (put, cache) = (file.upload(bytes.clone()), file.cache_on_disk(bytes.clone()));
             futures::future::join(put, cache).await.0?;
             file.io.stats.count(counter, bytes.len() as u64);

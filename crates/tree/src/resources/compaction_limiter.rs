@@ -2,27 +2,27 @@
 
 use std::sync::Arc;
 
-use tidemark_limits::{BytePermit, FairQueue};
+use tidemark_limits::FairQueue;
 use tidemark_protocol::Name;
 
 use super::background_buffer_limits::BufferLimit;
-use super::memory_budget::MemoryBudget;
+use super::memory_budget::{Class, Grant, MemoryBudget};
 use super::metrics::Gauge;
 use crate::config::Config;
 use crate::constants::{
-    BUFFERED_FILES, COMPACTION_BUFFERS_PARTS, COMPACTION_SIZE_CLASS_RATIO, MIN_SST_BYTES,
+    BUFFERED_FILES, COMPACTION_SIZE_CLASS_RATIO, COMPACTION_SIZE_CLASSES, HEADROOM_PART,
+    MIN_SST_BYTES,
 };
 
-/// The SST size at which any compaction's buffers fit in the limit of its size class.
+/// The SST size at which any compaction's buffers fit in the budget's headroom.
 pub fn fitting_file_bytes(config: &Config) -> usize {
-    let lane_bytes =
-        config.memory_bytes / COMPACTION_BUFFERS_PARTS[COMPACTION_BUFFERS_PARTS.len() - 1];
-    config.file_bytes.min((lane_bytes / BUFFERED_FILES).max(MIN_SST_BYTES) as usize)
+    let job_bytes = config.memory_bytes / HEADROOM_PART;
+    config.file_bytes.min((job_bytes / BUFFERED_FILES).max(MIN_SST_BYTES) as usize)
 }
 
-/// Each size class has a limit of its own, so a small compaction never waits for a large one.
+/// Each size class has a queue of its own, so a small compaction never waits behind a large one.
 pub struct CompactionLimiter {
-    size_classes: [(FairQueue<Name>, BufferLimit); 4],
+    size_classes: [(FairQueue<Name>, BufferLimit); COMPACTION_SIZE_CLASSES],
     file_bytes: u64,
     /// The input of the compactions that are waiting or running.
     pub debt_bytes: Gauge,
@@ -32,15 +32,16 @@ pub struct CompactionLimiter {
 impl CompactionLimiter {
     pub fn new(config: &Config, memory: &Arc<MemoryBudget>) -> Self {
         Self {
-            size_classes: COMPACTION_BUFFERS_PARTS
-                .map(|part| (FairQueue::default(), BufferLimit::steady(memory, part))),
+            size_classes: std::array::from_fn(|_| {
+                (FairQueue::default(), BufferLimit::new(memory, Class::Background))
+            }),
             file_bytes: config.file_bytes as u64,
             debt_bytes: Gauge::default(),
             running: Gauge::default(),
         }
     }
 
-    pub async fn acquire(&self, job: &Name, input_bytes: u64, buffer_bytes: u64) -> BytePermit {
+    pub async fn acquire(&self, job: &Name, input_bytes: u64, buffer_bytes: u64) -> Grant {
         let files = input_bytes / self.file_bytes.max(1);
         let class =
             files.checked_ilog(COMPACTION_SIZE_CLASS_RATIO).map_or(0, |size| size as usize + 1);

@@ -1,5 +1,8 @@
-//! The one memory budget. Cached rows may have a share of what the other purposes leave, and the
-//! block cache has the rest.
+//! Shares a node's memory among its trees, and grants their buffers.
+//!
+//! The budget is what the process's [`MemoryLedger`] leaves for the trees. As it runs short, the
+//! caches shrink first, then background work waits, and last unflushed batches lose their room,
+//! which pushes writers back.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -9,12 +12,14 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use tidemark_limits::MemoryLedger;
 use tokio::sync::Notify;
 
+use super::metrics::Gauge;
 use crate::constants::{
-    BLOCK_CACHE_SHARD_BYTES, BLOCK_CACHE_STEPS, INDEX_FILTER_SHARES, INDEX_FILTER_SHARES_WITH_DISK,
-    OVERHEAD_PART, ROW_CACHE_EIGHTHS, ROW_CACHE_EIGHTHS_WITH_DISK, UNFLUSHED_EIGHTHS,
-    UNFLUSHED_EIGHTHS_WITH_DISK,
+    BLOCK_CACHE_SHARD_BYTES, BLOCK_CACHE_STEPS, BUFFERS_FAIR_SHARE, BUFFERS_PART, HEADROOM_PART,
+    INDEX_FILTER_SHARES, INDEX_FILTER_SHARES_WITH_DISK, MIN_BUDGET_PART, ROW_CACHE_EIGHTHS,
+    ROW_CACHE_EIGHTHS_WITH_DISK, UNFLUSHED_EIGHTHS, UNFLUSHED_EIGHTHS_WITH_DISK,
 };
 use crate::format::Block;
 
@@ -26,13 +31,21 @@ const BLOCK_OVERHEAD_BYTES: u64 = 128;
 pub enum Purpose {
     Unflushed,
     IndexFilter,
-    /// Files on their way to or from object storage.
+    /// The most that running reads, flushes, compactions and downloads may come to hold.
     Buffers,
-    /// What the process uses and nothing counts.
-    Overhead,
     /// Cached, and on probation.
     ProbationRows,
     ProtectedRows,
+}
+
+/// Who asks for buffers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    Read,
+    /// Frees more than it takes.
+    Flush,
+    /// Compactions and warming.
+    Background,
 }
 
 /// A file's serial number, and a block's number in it.
@@ -53,22 +66,31 @@ pub struct MemoryBudget {
     pub rows_crowded: Notify,
     /// Wakes the eviction of indexes and filters.
     pub index_filter_crowded: Notify,
+    /// Wakes work that waits for a grant.
+    pub(super) room_changed: Notify,
+    /// The part of [`Purpose::Buffers`] that is known to be allocated already.
+    pub filled_buffer_bytes: Gauge,
+    ledger: MemoryLedger,
     index_filter_shares: [f64; 2],
     unflushed_eighths: (u64, u64),
     has_disk: bool,
     row_eighths: u64,
+    /// The most that the budget can be.
     pub budget_bytes: u64,
-    used_bytes: [AtomicU64; 6],
+    /// What the ledger left for the trees at the last [`MemoryBudget::fit`].
+    offered_bytes: AtomicU64,
+    /// What the caches held then.
+    evictable_bytes: AtomicU64,
+    used_bytes: [AtomicU64; 5],
+    /// For each [`Class`].
+    granted_bytes: Mutex<[u64; 3]>,
     cache_bytes: AtomicU64,
-    /// Beside a disk cache, the uncounted memory that exceeds the overhead. Only blocks make way
-    /// for it.
-    ceded_bytes: AtomicU64,
     resizing: Mutex<()>,
     serials: AtomicU64,
 }
 
 impl MemoryBudget {
-    pub fn new(budget_bytes: u64, has_disk: bool) -> Self {
+    pub fn new(budget_bytes: u64, ledger: MemoryLedger, has_disk: bool) -> Self {
         let budget_bytes = budget_bytes.max(BLOCK_CACHE_STEPS);
         let options = OptionsBuilder::new()
             .shards((budget_bytes / BLOCK_CACHE_SHARD_BYTES).clamp(1, 256) as usize)
@@ -81,6 +103,9 @@ impl MemoryBudget {
             blocks: Cache::with_options(options, BySize, hasher, lifecycle),
             rows_crowded: Notify::new(),
             index_filter_crowded: Notify::new(),
+            room_changed: Notify::new(),
+            filled_buffer_bytes: Gauge::default(),
+            ledger,
             index_filter_shares: if has_disk {
                 INDEX_FILTER_SHARES_WITH_DISK
             } else {
@@ -94,9 +119,11 @@ impl MemoryBudget {
             has_disk,
             row_eighths: if has_disk { ROW_CACHE_EIGHTHS_WITH_DISK } else { ROW_CACHE_EIGHTHS },
             budget_bytes,
+            offered_bytes: u64::MAX.into(),
+            evictable_bytes: AtomicU64::default(),
             used_bytes: Default::default(),
+            granted_bytes: Mutex::default(),
             cache_bytes: budget_bytes.into(),
-            ceded_bytes: AtomicU64::default(),
             resizing: Mutex::default(),
             serials: AtomicU64::default(),
         }
@@ -107,19 +134,54 @@ impl MemoryBudget {
         self.serials.fetch_add(1, Relaxed)
     }
 
-    /// Counts `bytes` against the budget until the result is dropped.
+    /// Counts `bytes` until the result is dropped. The caller has checked for room.
     pub fn charge(self: &Arc<Self>, purpose: Purpose, bytes: u64) -> Charge {
+        self.ledger.take(bytes);
+        self.count(purpose, bytes)
+    }
+
+    /// Memory for a job of a kind that has `held_bytes`, or `None` if it has to wait.
+    ///
+    /// A class in which nothing runs always gets a job, so that nothing deadlocks. The ledger's
+    /// reserve is there for it.
+    pub(super) fn grant(
+        self: &Arc<Self>,
+        class: Class,
+        held_bytes: &Arc<AtomicU64>,
+        bytes: u64,
+    ) -> Option<Grant> {
+        let mut granted_bytes = self.granted_bytes.lock();
+        let (held, reserve_bytes) = (held_bytes.load(Relaxed), self.ledger.reserve_bytes());
+        let (share_bytes, leave_bytes) = match class {
+            Class::Read | Class::Flush => (u64::MAX, reserve_bytes / 2),
+            Class::Background => (BUFFERS_FAIR_SHARE.limit(self.spare_bytes()), reserve_bytes),
+        };
+        let is_fair =
+            held == 0 || held + bytes <= share_bytes.min(self.budget_bytes / BUFFERS_PART);
+        if granted_bytes[class as usize] == 0 {
+            self.ledger.take(bytes);
+        } else if !(is_fair && self.ledger.try_take(bytes, leave_bytes)) {
+            return None;
+        }
+        granted_bytes[class as usize] += bytes;
+        held_bytes.fetch_add(bytes, Relaxed);
+        drop(granted_bytes);
+        let charge = self.count(Purpose::Buffers, bytes);
+        Some(Grant { charge, class, held_bytes: held_bytes.clone() })
+    }
+
+    /// For bytes that are in the ledger already.
+    fn count(self: &Arc<Self>, purpose: Purpose, bytes: u64) -> Charge {
         self.used_bytes[purpose as usize].fetch_add(bytes, Relaxed);
         self.make_room();
-        if matches!(purpose, Purpose::IndexFilter)
-            && self.used_bytes(purpose) > self.index_filter_room_bytes(false)
-        {
-            self.index_filter_crowded.notify_one();
+        if matches!(purpose, Purpose::IndexFilter) {
+            self.check_index_filters();
         }
         Charge { memory: self.clone(), purpose, bytes }
     }
 
-    /// For something that changes its size too often to have a [`Charge`].
+    /// For a cache, which changes its size too often to have a [`Charge`]. Caches leave headroom, so
+    /// the ledger learns of them soon enough by measuring.
     pub fn recharge(&self, purpose: Purpose, before_bytes: u64, after_bytes: u64) {
         if before_bytes != after_bytes {
             let change_bytes = after_bytes.wrapping_sub(before_bytes);
@@ -128,21 +190,34 @@ impl MemoryBudget {
         }
     }
 
-    /// Sets the overhead so that what is counted may grow, or has to shrink, by the difference
-    /// between `resident_bytes` and `aim_bytes`. Beside a disk cache few reads find their block in
-    /// memory, so blocks, and nothing else, make way for all that is not counted.
-    pub fn fit(&self, resident_bytes: u64, aim_bytes: u64) {
-        let overhead = &self.used_bytes[Purpose::Overhead as usize];
-        let counted_bytes = self.all_used_bytes() + self.blocks.weight() - overhead.load(Relaxed);
-        let allowed_bytes = (counted_bytes + aim_bytes).saturating_sub(resident_bytes);
-        let overhead_bytes = self.budget_bytes.saturating_sub(allowed_bytes);
-        let overhead_bytes = overhead_bytes.min(self.budget_bytes / OVERHEAD_PART);
-        overhead.store(overhead_bytes, Relaxed);
-        if self.has_disk {
-            let ceded_bytes = resident_bytes.saturating_sub(counted_bytes + overhead_bytes);
-            self.ceded_bytes.store(ceded_bytes, Relaxed);
-        }
+    /// Reconciles the ledger with what `measure` finds the process to hold, and sets the budget to
+    /// what that leaves for the trees.
+    pub fn fit(&self, measure: impl FnOnce() -> u64) {
+        self.ledger.reconcile(|| {
+            let promised_bytes = self.used_bytes(Purpose::Buffers);
+            promised_bytes.saturating_sub(self.filled_buffer_bytes.value()) + measure()
+        });
+        let spare_bytes = self.ledger.free_bytes() - self.ledger.reserve_bytes() as i64;
+        let block_bytes = self.blocks.weight();
+        self.evictable_bytes.store(block_bytes + self.row_bytes(), Relaxed);
+        let used_bytes = self.all_used_bytes() + block_bytes;
+        self.offered_bytes.store(used_bytes.saturating_add_signed(spare_bytes), Relaxed);
         self.make_room();
+        self.check_index_filters();
+        self.room_changed.notify_waiters();
+    }
+
+    /// The budget for now.
+    pub fn fitted_bytes(&self) -> u64 {
+        self.offered_bytes
+            .load(Relaxed)
+            .clamp(self.budget_bytes / MIN_BUDGET_PART, self.budget_bytes)
+    }
+
+    /// How far the caches may fill the budget: they leave headroom in the ledger.
+    fn fill_bytes(&self) -> u64 {
+        let headroom_bytes = self.budget_bytes / HEADROOM_PART;
+        self.offered_bytes.load(Relaxed).saturating_sub(headroom_bytes).min(self.budget_bytes)
     }
 
     /// How much the block cache can take without evicting.
@@ -162,22 +237,28 @@ impl MemoryBudget {
         (self.cache_room_bytes() + buffer_bytes) / 8 * self.row_eighths
     }
 
-    /// Whether the caches have nothing left to give up, or little but rows that only GETs bring
-    /// back.
-    pub fn is_short(&self) -> bool {
+    /// What more buffers may take from the caches. It excludes the least room of unflushed batches,
+    /// and rows that only GETs would bring back.
+    fn spare_bytes(&self) -> u64 {
         let dear_bytes = if self.has_disk { 0 } else { self.used_bytes(Purpose::ProtectedRows) };
-        let margin_bytes = self.budget_bytes / BLOCK_CACHE_STEPS + dear_bytes / 2;
-        self.cache_room_bytes() < dear_bytes + margin_bytes
+        let least_bytes = self.fitted_bytes() / 8 * self.unflushed_eighths.0;
+        let unflushed_bytes = self.used_bytes(Purpose::Unflushed).max(least_bytes);
+        self.left_bytes().saturating_sub(unflushed_bytes + dear_bytes)
     }
 
     fn cache_room_bytes(&self) -> u64 {
-        self.left_bytes().saturating_sub(self.used_bytes(Purpose::Unflushed))
+        let others = [Purpose::Unflushed, Purpose::IndexFilter, Purpose::Buffers];
+        self.fill_bytes().saturating_sub(others.map(|it| self.used_bytes(it)).iter().sum())
     }
 
     /// What unflushed batches and the caches have between them.
     fn left_bytes(&self) -> u64 {
-        let others = [Purpose::Overhead, Purpose::IndexFilter, Purpose::Buffers];
-        self.budget_bytes.saturating_sub(others.map(|it| self.used_bytes(it)).iter().sum())
+        let others = [Purpose::IndexFilter, Purpose::Buffers];
+        self.fitted_bytes().saturating_sub(others.map(|it| self.used_bytes(it)).iter().sum())
+    }
+
+    fn row_bytes(&self) -> u64 {
+        self.used_bytes(Purpose::ProbationRows) + self.used_bytes(Purpose::ProtectedRows)
     }
 
     fn all_used_bytes(&self) -> u64 {
@@ -193,34 +274,42 @@ impl MemoryBudget {
     }
 
     pub fn unflushed_room_bytes(&self) -> u64 {
-        let (eighth_bytes, (least, most)) = (self.budget_bytes / 8, self.unflushed_eighths);
-        let left_bytes = self.left_bytes().saturating_sub(self.budget_bytes / BLOCK_CACHE_STEPS);
+        let (eighth_bytes, (least, most)) = (self.fitted_bytes() / 8, self.unflushed_eighths);
+        let left_bytes = self.left_bytes().saturating_sub(self.fitted_bytes() / BLOCK_CACHE_STEPS);
         // Reads come first, so only indexes and filters can push it below the minimum.
         let beside_index_filter =
             (7 * eighth_bytes).saturating_sub(self.used_bytes(Purpose::IndexFilter));
         let room_bytes = left_bytes.clamp(least * eighth_bytes, most * eighth_bytes);
-        room_bytes.min(beside_index_filter.max(eighth_bytes))
+        let spare_bytes = self.ledger.free_bytes() - self.ledger.reserve_bytes() as i64 / 2;
+        // Buffers that were granted earlier may hold what the budget would give it.
+        let in_ledger = (self.used_bytes(Purpose::Unflushed) + self.evictable_bytes.load(Relaxed))
+            .saturating_add_signed(spare_bytes);
+        room_bytes.min(beside_index_filter).min(in_ledger).max(eighth_bytes).max(1)
     }
 
     /// The most that all indexes and filters may take before eviction starts: that of standbys, or
     /// also of those that reads need if `is_needed`.
     pub fn index_filter_room_bytes(&self, is_needed: bool) -> u64 {
-        (self.budget_bytes as f64 * self.index_filter_shares[usize::from(is_needed)]) as u64
+        (self.fitted_bytes() as f64 * self.index_filter_shares[usize::from(is_needed)]) as u64
+    }
+
+    fn check_index_filters(&self) {
+        if self.used_bytes(Purpose::IndexFilter) > self.index_filter_room_bytes(false) {
+            self.index_filter_crowded.notify_one();
+        }
     }
 
     fn make_room(&self) {
         self.resize_cache();
-        let row_bytes =
-            self.used_bytes(Purpose::ProbationRows) + self.used_bytes(Purpose::ProtectedRows);
-        if row_bytes > self.row_room_bytes() {
+        if self.row_bytes() > self.row_room_bytes() {
             self.rows_crowded.notify_one();
         }
     }
 
     fn resize_cache(&self) {
-        let used_bytes = self.all_used_bytes() + self.ceded_bytes.load(Relaxed);
-        let step_bytes = self.budget_bytes / BLOCK_CACHE_STEPS;
-        let left_bytes = self.budget_bytes.saturating_sub(used_bytes).max(2 * step_bytes);
+        let step_bytes = self.fitted_bytes() / BLOCK_CACHE_STEPS;
+        let left_bytes =
+            self.fill_bytes().saturating_sub(self.all_used_bytes()).max(2 * step_bytes);
         let fitting = left_bytes - 2 * step_bytes..=left_bytes;
         if !fitting.contains(&self.cache_bytes.load(Relaxed))
             && let Some(_resizing) = self.resizing.try_lock()
@@ -243,11 +332,37 @@ impl Charge {
     pub fn more(&self, bytes: u64) -> Self {
         self.memory.charge(self.purpose, bytes)
     }
+
+    fn release(&mut self) {
+        let bytes = std::mem::take(&mut self.bytes);
+        self.memory.ledger.give_back(bytes);
+        self.memory.used_bytes[self.purpose as usize].fetch_sub(bytes, Relaxed);
+        self.memory.resize_cache();
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.memory.used_bytes[self.purpose as usize].fetch_sub(self.bytes, Relaxed);
-        self.memory.resize_cache();
+        self.release();
+    }
+}
+
+/// Memory for one job's buffers, until this is dropped.
+#[must_use]
+pub struct Grant {
+    charge: Charge,
+    class: Class,
+    /// What all jobs of its kind have.
+    held_bytes: Arc<AtomicU64>,
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        let mut granted_bytes = self.charge.memory.granted_bytes.lock();
+        granted_bytes[self.class as usize] -= self.charge.bytes;
+        self.held_bytes.fetch_sub(self.charge.bytes, Relaxed);
+        drop(granted_bytes);
+        self.charge.release();
+        self.charge.memory.room_changed.notify_waiters();
     }
 }

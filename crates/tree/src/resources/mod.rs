@@ -38,7 +38,7 @@ pub use self::file_cache::{FileCache, FileHint, FileRead};
 use self::get_scheduler::GetScheduler;
 pub(crate) use self::get_scheduler::Priority;
 use self::hedge_policy::HedgePolicy;
-pub(crate) use self::memory_budget::{Charge, MemoryBudget, Purpose};
+pub(crate) use self::memory_budget::{Charge, Grant, MemoryBudget, Purpose};
 pub use self::metrics::Hits;
 pub(crate) use self::metrics::{Counter, GaugeGuard};
 use self::metrics::{Gauge, JobCounters};
@@ -81,7 +81,8 @@ impl Resources {
         obsolete_files: ObsoleteFiles,
     ) -> Self {
         let config = Config { file_bytes: fitting_file_bytes(&config), ..config };
-        let memory = Arc::new(MemoryBudget::new(config.memory_bytes, disk.is_some()));
+        let memory =
+            Arc::new(MemoryBudget::new(config.memory_bytes, config.ledger.clone(), disk.is_some()));
         Self {
             storage: storage.with_circuit_breaker(),
             disk_usage: DiskUsage::default(),

@@ -10,19 +10,17 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use tidemark_limits::{BytePermit, ByteSemaphore};
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
-use super::memory_budget::{Charge, MemoryBudget, Purpose};
-use crate::constants::{
-    MAX_REQUEST_BUFFER_BYTES, READ_BUFFER_UNIT_BYTES, READ_BUFFERS_PART, SMALL_READ_BYTES,
-};
+use super::background_buffer_limits::BufferLimit;
+use super::memory_budget::{Charge, Class, Grant, MemoryBudget, Purpose};
+use crate::constants::{MAX_REQUEST_BUFFER_BYTES, SMALL_READ_BYTES};
 use crate::error::Error;
 
 /// What all reads of a node share.
 pub struct ReadPool {
     memory: Arc<MemoryBudget>,
-    bytes: ByteSemaphore,
+    bytes: BufferLimit,
     overdraft: Arc<Mutex<()>>,
     /// All loans together.
     lent_bytes: AtomicU64,
@@ -55,15 +53,14 @@ pub struct Loan(Option<Arc<Lent>>);
 struct Lent {
     account: Arc<Account>,
     bytes: u64,
-    /// `None` for an overdraft.
-    _permit: Option<BytePermit>,
-    _charge: Charge,
+    _grant: Option<Grant>,
+    /// Counts it if there is no grant.
+    _overdraft: Option<Charge>,
 }
 
 impl ReadPool {
     pub fn new(memory: &Arc<MemoryBudget>) -> Arc<Self> {
-        let bytes =
-            ByteSemaphore::new(memory.budget_bytes / READ_BUFFERS_PART, READ_BUFFER_UNIT_BYTES);
+        let bytes = BufferLimit::new(memory, Class::Read);
         let (overdraft, lent_bytes) = Default::default();
         Arc::new(Self { memory: memory.clone(), bytes, overdraft, lent_bytes })
     }
@@ -105,10 +102,10 @@ impl Allowance<'_> {
     async fn lend(self, bytes: u64) -> Result<Loan, Error> {
         let (account, pool) = (self.request.account(), self.request.pool);
 
-        let _permit = if self.is_first {
+        let _grant = if self.is_first {
             tokio::select! {
                 biased;
-                permit = pool.bytes.acquire(bytes) => Some(permit),
+                grant = pool.bytes.acquire(bytes) => Some(grant),
                 _ = account.overdraft.get_or_init(|| pool.overdraft.clone().lock_owned()) => None,
             }
         } else if account.lent_bytes.load(Relaxed) < MAX_REQUEST_BUFFER_BYTES {
@@ -118,8 +115,8 @@ impl Allowance<'_> {
         };
         account.lent_bytes.fetch_add(bytes, Relaxed);
         pool.lent_bytes.fetch_add(bytes, Relaxed);
-        let _charge = pool.memory.charge(Purpose::Buffers, bytes);
-        Ok(Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _permit, _charge }))))
+        let _overdraft = _grant.is_none().then(|| pool.memory.charge(Purpose::Buffers, bytes));
+        Ok(Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _grant, _overdraft }))))
     }
 }
 
@@ -146,6 +143,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+    use crate::constants::BUFFERS_PART;
 
     const MIB: u64 = 1 << 20;
 
@@ -155,7 +153,8 @@ mod tests {
 
     #[test]
     fn later_lookups_end_and_first_ones_wait_but_for_one_that_overdraws() {
-        let pool = ReadPool::new(&Arc::new(MemoryBudget::new(READ_BUFFERS_PART * 10 * MIB, false)));
+        let memory = MemoryBudget::new(BUFFERS_PART * 10 * MIB, Default::default(), false);
+        let pool = ReadPool::new(&Arc::new(memory));
         let [a, b, c] = [(); 3].map(|()| ReadMemory::new(&pool));
         let _held = borrow(&a, false, 8 * MIB).unwrap().unwrap();
         assert!(matches!(borrow(&a, false, MIB), Some(Err(Error::NoRoom))), "a has its share");

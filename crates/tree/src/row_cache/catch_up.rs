@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt};
 use tidemark_env::{Pool, yield_now};
-use tidemark_limits::BytePermit;
 use tidemark_protocol::{Settings, Timestamp};
 
 use super::cache::RowCache;
@@ -18,7 +17,7 @@ use crate::constants::{
 };
 use crate::error::{Error, Problem};
 use crate::format::{Entry, FlushId, IndexFilter, SstMeta};
-use crate::resources::{Charge, Counter, FillGuard, Priority, Purpose};
+use crate::resources::{Counter, FillGuard, Grant, Priority};
 use crate::sst::{PartitionIo, Sst};
 use crate::version::{Contents, UnflushedBatch, Version, latest_by_key};
 
@@ -185,19 +184,18 @@ async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Er
     Ok(())
 }
 
-/// Reads whole files, a few at a time. Each comes with the permit and the charge for its buffer.
+/// Reads whole files, a few at a time. Each comes with the grant for its buffer.
 pub(super) fn read_in_order<T: Send>(
     files: Vec<Arc<Sst>>,
     priority: Priority,
     parse: fn(&SstMeta, &Bytes) -> Result<T, Problem>,
-) -> impl Stream<Item = (Arc<Sst>, Result<T, Error>, (BytePermit, Charge))> {
+) -> impl Stream<Item = (Arc<Sst>, Result<T, Error>, Grant)> {
     let read = move |file: Arc<Sst>| async move {
         let (resources, size_bytes) = (&file.io.resources, file.meta.size_bytes());
-        let permit = resources.buffers.row_cache_loads.acquire(size_bytes).await;
-        let buffer = resources.memory.charge(Purpose::Buffers, size_bytes);
+        let grant = resources.buffers.row_cache_loads.acquire(size_bytes).await;
         let attempt = || file.read_whole(priority, |bytes| parse(&file.meta, &bytes));
         let read = file.io.retry_until_available(attempt).await;
-        (file, read, (permit, buffer))
+        (file, read, grant)
     };
     stream::iter(files).map(read).buffered(CATCH_UP_FILES_AT_ONCE)
 }

@@ -172,7 +172,6 @@ impl Sst {
 
     /// Loads its index, its filters and all its blocks into memory, with one request.
     pub async fn load_all_blocks(self: &Arc<Self>) -> Result<(), Error> {
-        let _buffer = self.io.resources.memory.charge(Purpose::Buffers, self.meta.size_bytes());
         let parse = |all: Bytes| Ok((IndexFilter::of_file(&self.meta, &all)?, all));
         let (index_filter, bytes) = self.read_whole(Priority::Background, parse).await?;
         let handles: Vec<_> = index_filter.index.handles(0).collect();

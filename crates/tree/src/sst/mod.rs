@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::prefetch;
-use tidemark_limits::{BytePermit, SingleFlight};
+use tidemark_limits::SingleFlight;
 
 use self::hedged_get::get_range;
 pub(crate) use self::index_eviction::index_eviction_loop;
@@ -31,7 +31,7 @@ pub(crate) use self::table::{LedKey, LedRange, Loaded, SstTable, TableFile, Tabl
 use crate::constants::{DOWNLOAD_BYTES_PER_MISS, DOWNLOAD_MIN_MISSES};
 use crate::error::{Error, Problem};
 use crate::format::{IndexFilter, SstMeta, verify_file};
-use crate::resources::{Counter, FileHint, FileRead, GaugeGuard, Priority, Purpose};
+use crate::resources::{Counter, FileHint, FileRead, GaugeGuard, Grant, Priority};
 
 /// A file takes a whole number of these on a disk.
 const PAGE_BYTES: u64 = 4 << 10;
@@ -201,18 +201,13 @@ impl Sst {
     }
 
     /// Copies the file to the disk cache, and caches its index and filters if there is room.
-    pub async fn download(
-        self: &Arc<Self>,
-        permit: BytePermit,
-        priority: Priority,
-    ) -> Result<(), Error> {
+    pub async fn download(self: &Arc<Self>, grant: Grant, priority: Priority) -> Result<(), Error> {
         let file = self.clone();
         let load = async move {
-            let (resources, meta, _permit) = (&file.io.resources, &file.meta, permit);
+            let (resources, meta, _grant) = (&file.io.resources, &file.meta, grant);
             if resources.disk.is_none() || file.is_on_disk() {
                 return Ok(());
             }
-            let _buffer = resources.memory.charge(Purpose::Buffers, meta.size_bytes());
             file.io.get_permit(priority).await?;
             let bytes = get_range(&file.io, &file.path, 0..meta.size_bytes(), priority).await?;
             if bytes.len() as u64 != meta.size_bytes() {
@@ -241,7 +236,7 @@ impl Sst {
     /// Checks the whole object, as it is in storage.
     pub async fn verify(&self) -> Result<(), Error> {
         let size_bytes = self.meta.size_bytes();
-        let _buffer = self.io.resources.memory.charge(Purpose::Buffers, size_bytes);
+        let _grant = self.io.resources.buffers.background_downloads.acquire(size_bytes).await;
         self.io.get_permit(Priority::Background).await?;
         // One byte more shows an object that is too long.
         let bytes =
@@ -301,10 +296,10 @@ impl Sst {
         }
         let (file, io) = (Arc::downgrade(self), self.io.clone());
         resources.env.detach(async move {
-            let permit = io.resources.buffers.awaited_downloads.acquire(size_bytes).await;
+            let grant = io.resources.buffers.awaited_downloads.acquire(size_bytes).await;
             if let Some(file) = file.upgrade() {
                 // After a failure, further misses bring another attempt.
-                let _ = file.download(permit, Priority::Warming).await;
+                let _ = file.download(grant, Priority::Warming).await;
                 file.misses.store(0, Relaxed);
             }
         });

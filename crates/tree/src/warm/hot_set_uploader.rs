@@ -10,7 +10,6 @@ use tokio::sync::Notify;
 use crate::constants::{HOT_SET_CHECKS, MOVE_HOT_SET_TIMEOUT};
 use crate::error::Error;
 use crate::manifest::ManifestWriter;
-use crate::resources::Purpose;
 use crate::row_cache::{HotSetDraft, note_hot_set_saved};
 use crate::sst::Sst;
 use crate::version::{HotSet, Version};
@@ -116,8 +115,7 @@ async fn upload(manifest: Arc<ManifestWriter>, is_urgent: bool) -> Result<(), Er
     let mut hot_set = HotSet { flush_id: draft.flush_id, parts: Vec::new() };
     for entries in draft.parts {
         let size_bytes = entries.iter().map(|entry| entry.size_bytes()).sum();
-        let _permit = resources.buffers.hot_set_uploads.acquire(size_bytes).await;
-        let _buffer = resources.memory.charge(Purpose::Buffers, size_bytes);
+        let _grant = resources.buffers.hot_set_uploads.acquire(size_bytes).await;
         let (meta, bytes) = HotSetDraft::build(io, manifest.generation, &entries);
         let part = Sst::open(io, meta);
         part.set_obsolete(true);

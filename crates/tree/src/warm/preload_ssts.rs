@@ -7,7 +7,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use tidemark_limits::BytePermit;
 
 use crate::config::Warmth;
 use crate::constants::{
@@ -15,7 +14,7 @@ use crate::constants::{
     NEW_STANDBY_GETS_PART, NEW_STANDBY_TIMEOUT, REFILL_DOWNLOADS_AT_ONCE,
 };
 use crate::error::Error;
-use crate::resources::{BufferLimit, Priority};
+use crate::resources::{BufferLimit, Grant, Priority};
 use crate::sst::{PartitionIo, Sst};
 
 /// Warming must not keep a obsolete file from being deleted.
@@ -70,9 +69,9 @@ pub async fn warm_standby(io: &PartitionIo, files: &[Weak<Sst>]) -> Result<(), E
             let first = limits.new_standby_download.lock().await;
             resources.env.sleep(pause).await;
             if downloads(&file) {
-                let permit = limits.background_downloads.acquire(file.meta.size_bytes()).await;
+                let grant = limits.background_downloads.acquire(file.meta.size_bytes()).await;
                 drop(first);
-                Box::pin(download_now(&file, permit, Priority::Background)).await?;
+                Box::pin(download_now(&file, grant, Priority::Background)).await?;
             }
         }
         load_index_filter(handle, Priority::Background).await
@@ -137,7 +136,7 @@ async fn load_young_blocks(io: &PartitionIo, files: &[Weak<Sst>]) -> Result<(), 
         room_bytes.checked_sub(file.meta.size_bytes()).map(|left| room_bytes = left).is_some()
     });
     let load = async |file: Arc<Sst>| {
-        let _permit =
+        let _grant =
             io.resources.buffers.background_downloads.acquire(file.meta.size_bytes()).await;
         if file.is_hot(0)
             || memory.spare_block_bytes() / MOVE_TARGET_BLOCKS_PART < file.meta.size_bytes()
@@ -181,7 +180,7 @@ where
 
 async fn load_index_filter(file: &Weak<Sst>, priority: Priority) -> Result<(), Error> {
     let Some(file) = file.upgrade().filter(|file| lacks_index_filter(file)) else { return Ok(()) };
-    let _permit =
+    let _grant =
         file.io.resources.buffers.index_filters.acquire(file.meta.index_filter_bytes.into()).await;
     if lacks_index_filter(&file) {
         Box::pin(file.load_filters(priority)).await?;
@@ -198,17 +197,13 @@ fn lacks_index_filter(file: &Sst) -> bool {
 async fn download(file: &Weak<Sst>, limit: &BufferLimit, priority: Priority) -> Result<(), Error> {
     let due = || file.upgrade().filter(|file| file.needs_download());
     let Some(size_bytes) = due().map(|file| file.meta.size_bytes()) else { return Ok(()) };
-    let permit = limit.acquire(size_bytes).await;
+    let grant = limit.acquire(size_bytes).await;
     let Some(file) = due() else { return Ok(()) };
-    Box::pin(download_now(&file, permit, priority)).await
+    Box::pin(download_now(&file, grant, priority)).await
 }
 
-async fn download_now(
-    file: &Arc<Sst>,
-    permit: BytePermit,
-    priority: Priority,
-) -> Result<(), Error> {
-    let outcome = file.download(permit, priority).await;
+async fn download_now(file: &Arc<Sst>, grant: Grant, priority: Priority) -> Result<(), Error> {
+    let outcome = file.download(grant, priority).await;
     file.is_corrupt.store(matches!(outcome, Err(Error::Corrupt { .. })), Relaxed);
     outcome
 }

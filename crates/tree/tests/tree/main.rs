@@ -5,6 +5,7 @@ mod compactions;
 mod corruption;
 mod fixture;
 mod late_uploads;
+mod memory;
 mod model;
 mod primaries;
 mod restore;

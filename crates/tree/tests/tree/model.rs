@@ -144,6 +144,7 @@ impl History {
             stage_files: 8,
             hot_set_age: Duration::from_millis(200),
             memory_bytes: dice.pick(&[20 << 10, 1 << 20, 1 << 30]),
+            ledger: Default::default(),
             file_bytes: dice.pick(&[700, 8 << 10, 1 << 20]),
             block_bytes: dice.pick(&[1, 200, 4096]),
             delete_grace: Duration::from_millis(dice.pick(&[0, 2000])),

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Prefix, Settings, Timestamp};
 use tidemark_tree::Config;
 
-use crate::world::{Disk, MANIFEST, World, all_rows, head, key, put, records};
+use crate::world::{MANIFEST, World, all_rows, head, records};
 
 #[tokio::test(start_paused = true)]
 async fn the_largest_rows_pass_through_compactions_and_keep_the_manifest_small() {
@@ -52,48 +52,4 @@ async fn indexes_and_filters_take_at_most_three_bytes_a_row() {
         let size_bytes = node.metric("index_filter_bytes");
         assert!(size_bytes <= 3 * ROWS, "{size_bytes} bytes for rows of {row_bytes}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_caches_give_way_to_what_the_process_holds_beside_them() {
-    const BUDGET: u64 = 6 << 20;
-    let world = World::new(1);
-    let node = world.node(&Config { memory_bytes: BUDGET, ..Config::default() }, None);
-    let writer = node.claim().await;
-    for first in (0..80_000).step_by(5000) {
-        put(&writer, first..first + 5000).await.unwrap();
-    }
-    world.settle().await;
-    for number in (0..80_000).step_by(10) {
-        writer.view().unwrap().get(&key(number)).await.unwrap();
-    }
-    let counted_bytes = || node.metric("cache_bytes") + node.metric("index_filter_bytes");
-    let uncounted_bytes = BUDGET / 4;
-    assert!(counted_bytes() + uncounted_bytes > BUDGET);
-    node.forest.fit_memory(counted_bytes() + uncounted_bytes, BUDGET);
-    world.settle().await;
-    assert!((BUDGET / 2..=BUDGET - uncounted_bytes).contains(&counted_bytes()));
-    node.forest.fit_memory(100 * BUDGET, BUDGET);
-    assert_eq!(node.metric("overhead_bytes"), BUDGET / 3);
-}
-
-#[tokio::test(start_paused = true)]
-async fn beside_a_disk_blocks_alone_make_way_for_it_well_below_the_limit() {
-    const BUDGET: u64 = 4 << 20;
-    let (world, config) = (World::new(1), Config { memory_bytes: BUDGET, ..Config::default() });
-    let node = world.node(&config, Some(Disk::new(1 << 30)));
-    let writer = node.claim().await;
-    for first in (0..40_000).step_by(5000) {
-        put(&writer, first..first + 5000).await.unwrap();
-    }
-    world.settle().await;
-    for number in (0..40_000).map(|number| number * 7919 % 40_000) {
-        writer.view().unwrap().get(&key(number)).await.unwrap();
-    }
-    let counted_bytes = || node.metric("cache_bytes") + node.metric("index_filter_bytes");
-    let room_bytes = node.forest.unflushed_room_bytes();
-    assert!(counted_bytes() > BUDGET * 3 / 4);
-    node.forest.fit_memory(counted_bytes() + BUDGET / 2, 2 * BUDGET);
-    assert!(counted_bytes() <= BUDGET / 2);
-    assert_eq!(node.forest.unflushed_room_bytes(), room_bytes);
 }

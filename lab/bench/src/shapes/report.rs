@@ -109,8 +109,8 @@ impl Draw {
                 ("miss_gets_per_read", STEADY_GETS_PER_READ),
             ],
         };
-        let over =
-            limits.iter().map(|(name, most)| (*name, self.figure(name).filter(|it| it > most)));
+        let limits = limits.iter().chain(&[("node_rss_to_budget", 1.0)]);
+        let over = limits.map(|(name, most)| (*name, self.figure(name).filter(|it| it > most)));
         let behind = ("rate_held", self.figure("rate_held").filter(|it| *it < LEAST_RATE_HELD));
         let missed = [behind].into_iter().chain(over);
         let missed = missed.filter_map(|(name, value)| Some(format!("{name} {}", short(value?))));

@@ -18,8 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::task_loop::TaskResult;
 use super::worker::{WorkerConfig, WorkerResult};
 use crate::constants::{
-    DISK_TO_STATE, FINISH_LIMIT, FOLLOW_EVERY, LEAST_DISK_BYTES, PHASE_LIMIT, POLL,
-    STORAGE_BYTES_PER_S, STORAGE_LATENCY,
+    DISK_TO_STATE, FINISH_LIMIT, FOLLOW_EVERY, LEAST_DISK_BYTES, LEAST_NODE_MEMORY, PHASE_LIMIT,
+    POLL, SHAPES_PROGRAM_BYTES, STORAGE_BYTES_PER_S, STORAGE_LATENCY,
 };
 use crate::deployment::Folders;
 use crate::latencies::Latencies;
@@ -39,6 +39,11 @@ pub(super) struct Memory {
 impl Memory {
     /// A primary and a standby for every task.
     pub const NODES: u64 = 2;
+
+    /// Each node's `--memory`.
+    fn resident_bytes(self) -> u64 {
+        (self.node_bytes + SHAPES_PROGRAM_BYTES).max(LEAST_NODE_MEMORY.0)
+    }
 
     pub fn nodes_bytes(self) -> u64 {
         self.node_bytes * Self::NODES
@@ -108,7 +113,7 @@ impl Trial<'_> {
         if let Side::Tidemark { memory, disk_cache } = self.side {
             let nodes = (0..Memory::NODES as usize).map(|index| {
                 let mut node = cluster.spec.node(index, &cluster.storage_url());
-                node.args.push(format!("--memory={}", memory.node_bytes));
+                node.args.push(format!("--memory={}", memory.resident_bytes()));
                 if disk_cache {
                     node.args.push(format!("--cache-dir={}", folders.cache_of(&node).display()));
                     node.args.push(format!("--cache-size={disk_bytes}"));
@@ -222,7 +227,7 @@ impl Trial<'_> {
             let row_bytes = now.get("cache_bytes") + now.get("unflushed_bytes");
             measured.row_memory_bytes = measured.row_memory_bytes.max(row_bytes);
             if let Side::Tidemark { memory, .. } = self.side {
-                let ratio = now.get("max_rss_bytes") as f64 / memory.node_bytes as f64;
+                let ratio = now.get("max_rss_bytes") as f64 / memory.resident_bytes() as f64;
                 measured.node_rss_to_budget = measured.node_rss_to_budget.max(ratio);
             }
         }
@@ -246,7 +251,7 @@ impl Nodes {
         let mut total = Metrics::default();
         for status in try_join_all(self.addresses.iter().map(|it| self.client.status(it))).await? {
             let mut metrics: Metrics = status.metrics.into_iter().collect();
-            metrics.0.insert("max_rss_bytes".into(), metrics.get("rss_bytes"));
+            metrics.0.insert("max_rss_bytes".into(), metrics.get("peak_rss_bytes"));
             total.add(&metrics);
         }
         Ok(total)

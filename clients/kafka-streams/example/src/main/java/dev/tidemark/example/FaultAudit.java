@@ -41,7 +41,7 @@ final class FaultAudit implements AutoCloseable {
 
   /** Small enough that flushes, compactions, evictions and deletions happen all the time. */
   private static final String NODE =
-      "--memory 4MiB --cache-dir {dir} --cache-size 16MiB --flush-size 256KiB --flush-age 2s"
+      "--tree-memory 4MiB --cache-dir {dir} --cache-size 16MiB --flush-size 256KiB --flush-age 2s"
           + " --file-size 16KiB --delete-grace 2s --lease 2s --threads 2";
 
   /** Tails fill within seconds, and caches evict. */

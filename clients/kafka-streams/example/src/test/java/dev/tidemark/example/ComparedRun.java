@@ -29,7 +29,7 @@ final class ComparedRun implements AutoCloseable {
 
   /** The nodes flush and compact all the time. */
   private static final String NODE =
-      "--memory 32MiB --flush-size 64KiB --flush-age 5s --lease 2s --threads 1";
+      "--tree-memory 32MiB --flush-size 64KiB --flush-age 5s --lease 2s --threads 1";
 
   final LocalCluster cluster;
   private final List<ChildProcess> instances = new ArrayList<>();

@@ -1,0 +1,84 @@
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// How much more memory a process may take. Clones share the one figure.
+///
+/// Whatever holds much enters it here first. No count can include every buffer of every library, so
+/// [`MemoryLedger::reconcile`] replaces the sum with a measurement many times a second.
+#[derive(Clone, Debug)]
+pub struct MemoryLedger {
+    free_bytes: Arc<AtomicI64>,
+    limit_bytes: i64,
+    reserve_bytes: u64,
+}
+
+/// One that never runs out.
+impl Default for MemoryLedger {
+    fn default() -> Self {
+        Self::new(i64::MAX as u64 / 2, 0)
+    }
+}
+
+impl MemoryLedger {
+    /// The last `reserve_bytes` below the limit are for what cannot wait.
+    pub fn new(limit_bytes: u64, reserve_bytes: u64) -> Self {
+        let limit_bytes = limit_bytes as i64;
+        Self { free_bytes: Arc::new(limit_bytes.into()), limit_bytes, reserve_bytes }
+    }
+
+    /// What work that can wait should leave free.
+    pub fn reserve_bytes(&self) -> u64 {
+        self.reserve_bytes
+    }
+
+    /// What is left below the limit, the reserve included. Negative while overdrawn.
+    pub fn free_bytes(&self) -> i64 {
+        self.free_bytes.load(Relaxed)
+    }
+
+    /// Enters `bytes`, unless less than `leave_bytes` would then be free.
+    pub fn try_take(&self, bytes: u64, leave_bytes: u64) -> bool {
+        let take = |free| Some(free - bytes as i64).filter(|&left| left >= leave_bytes as i64);
+        self.free_bytes.fetch_update(Relaxed, Relaxed, take).is_ok()
+    }
+
+    /// Enters `bytes`, even if that overdraws it.
+    pub fn take(&self, bytes: u64) {
+        self.free_bytes.fetch_sub(bytes as i64, Relaxed);
+    }
+
+    /// Undoes a take.
+    pub fn give_back(&self, bytes: u64) {
+        self.free_bytes.fetch_add(bytes as i64, Relaxed);
+    }
+
+    /// For something whose size has changed.
+    pub fn recharge(&self, before_bytes: u64, after_bytes: u64) {
+        self.free_bytes.fetch_add(before_bytes as i64 - after_bytes as i64, Relaxed);
+    }
+
+    /// Sets what is in use to the bytes that `measure` finds. Entries made meanwhile still count.
+    pub fn reconcile(&self, measure: impl FnOnce() -> u64) {
+        let before_bytes = self.free_bytes();
+        self.free_bytes.fetch_add(self.limit_bytes - measure() as i64 - before_bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_measurement_replaces_the_count_but_not_what_was_taken_during_it() {
+        let ledger = MemoryLedger::new(100, 10);
+        assert!(ledger.try_take(60, 10) && !ledger.try_take(31, 10));
+        ledger.reconcile(|| {
+            ledger.take(15);
+            90
+        });
+        assert_eq!(ledger.free_bytes(), -5);
+        ledger.give_back(60);
+        assert!(ledger.try_take(55, 0) && !ledger.try_take(1, 0));
+    }
+}
