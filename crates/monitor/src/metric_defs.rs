@@ -97,6 +97,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("index_filter_evictions", "SSTs of primary partitions whose index and filters were evicted from memory."),
     ("miss_gets", "GETs that a read waited for."),
     ("opens", "Partitions opened by their owners."),
+    ("spilled_bytes", "Bytes written to the disk cache because memory had no room for unflushed segments."),
     ("overlapped_flushes", "Pipelined flushes, which began before the last had ended, as in a replay."),
     ("reads", "Keys and ranges read."),
     ("reads_behind", "Owners' reads that waited for a manifest, since this replica was behind."),

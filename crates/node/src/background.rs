@@ -82,7 +82,7 @@ pub(crate) async fn early_flush_loop(
         pressure.high.notified().await;
         let (mut by_size, mut waiting_bytes) = (Vec::new(), 0);
         for primary in registry.primaries() {
-            let size_bytes = primary.state().schedule.waiting_bytes;
+            let size_bytes = primary.state().schedule.waiting_memory_bytes;
             waiting_bytes += size_bytes;
             by_size.push((size_bytes, primary));
         }

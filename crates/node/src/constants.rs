@@ -25,8 +25,18 @@ pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const MAX_WRITE_STALL: Duration = Duration::from_millis(500);
 /// The parts of a multipart segment are discarded if the next one takes longer than this.
 pub(crate) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-/// Under memory pressure, a multipart segment spills to object storage at this size.
+/// Under memory pressure, a multipart segment spills at this size, if it has to go to object storage.
 pub(crate) const MIN_SPILL_BYTES: u64 = 4 << 20;
+/// A partition whose last flush began within this time is a fast writer. When memory is short its
+/// segments spill to the disk cache, and those of others are flushed early.
+pub(crate) const FAST_WRITER_FLUSH_GAP: Duration = Duration::from_secs(2);
+/// A spill to the disk cache is of at least this size, or this part of the memory for unflushed
+/// segments if that is less.
+pub(crate) const MIN_DISK_SPILL: (u64, u64) = (1 << 20, 32);
+/// A segment waits no longer for such a spill. The disk cache gives up on a write after 1 s.
+pub(crate) const DISK_SPILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Spilled segments are flushed within this time. Only a flush repairs the loss of a spill.
+pub(crate) const MAX_SPILL_AGE: Duration = Duration::from_secs(5);
 /// Memory pressure begins when unflushed segments fill this fraction of their budget.
 pub(crate) const MEMORY_PRESSURE_FRACTION: f64 = 0.7;
 /// The pause between two rounds of early flushes. Each round visits every replica.

@@ -9,7 +9,7 @@ use tidemark_tree::Error;
 /// `CorruptionLog::refuse` does the same, and also reports corruption to operators.
 pub(crate) fn refusal(error: Error) -> Refusal {
     let reason = match error {
-        Error::Unavailable(_) | Error::Outdated => Reason::Unavailable,
+        Error::Unavailable(_) | Error::Outdated | Error::SpillLost => Reason::Unavailable,
         Error::NoRoom => Reason::Busy,
         Error::Corrupt { .. } => Reason::Corrupt,
         Error::Superseded => Reason::NotPrimary,

@@ -1,17 +1,21 @@
 //! One node, spoken to in the wire's own words, in virtual time.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Refusal, Timestamp};
 use tidemark_rpc::{Broken, Network, Service, Session};
 use tidemark_storage::{Cloud, Storage};
+use tidemark_tree::FileCache;
 
 struct NoNetwork;
 
@@ -22,6 +26,36 @@ impl Network for NoNetwork {
         _: BoxStream<'static, wire::Requests>,
     ) -> BoxStream<'static, Result<wire::Replies, Broken>> {
         futures::stream::empty().boxed()
+    }
+}
+
+#[derive(Default)]
+struct Disk(Mutex<BTreeMap<String, Bytes>>);
+
+#[async_trait::async_trait]
+impl FileCache for Disk {
+    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+        Some(self.0.lock().get(path)?.slice(range.start as usize..range.end as usize))
+    }
+
+    async fn insert(&self, path: &str, bytes: Bytes) {
+        self.0.lock().insert(path.into(), bytes);
+    }
+
+    fn contains(&self, path: &str) -> bool {
+        self.0.lock().contains_key(path)
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        1 << 30
+    }
+
+    fn free_bytes(&self) -> u64 {
+        1 << 30
+    }
+
+    fn remove(&self, path: &str) {
+        self.0.lock().remove(path);
     }
 }
 
@@ -73,9 +107,13 @@ impl Rig {
     }
 
     async fn start(env: Env, storage: Storage) -> Self {
+        Self::start_with_disk(env, storage, None).await
+    }
+
+    async fn start_with_disk(env: Env, storage: Storage, disk: Option<Arc<dyn FileCache>>) -> Self {
         let mut config = Config::new("node".into());
         (config.tree.memory_bytes, config.flush_bytes) = (32 << 20, 4 << 20);
-        let node = Node::start(env.clone(), storage.clone(), None, Arc::new(NoNetwork), config)
+        let node = Node::start(env.clone(), storage.clone(), disk, Arc::new(NoNetwork), config)
             .await
             .unwrap();
         let rig = Self { env, storage, session: node.session(), node };
@@ -286,4 +324,34 @@ async fn a_corrupt_manifest_is_named_and_a_drop_replaces_it_without_reusing_an_e
     );
     rig.drop_store(0).await;
     assert!(rig.open(2, 0).await.epoch > old.epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_primary_whose_disk_loses_a_spill_falls_back_to_durable_and_takes_the_segment_again() {
+    let (env, disk) = (Env::seeded(1), Arc::new(Disk::default()));
+    let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
+    let rig = Rig::start_with_disk(env, storage, Some(disk.clone())).await;
+    let epoch = rig.open(1, 0).await.epoch;
+    let send_part = async |index: u32, last| {
+        let part = Some(wire::Part { upload: 7, index, last });
+        let key = format!("{index:02}");
+        rig.append(wire::Append { part, ..segment(epoch, 0, 20, &[&key], 500 << 10) }).await
+    };
+    for loses in [true, false] {
+        for index in 0..19 {
+            assert_eq!(send_part(index, false).await, None);
+        }
+        if loses {
+            assert!(!std::mem::take(&mut *disk.0.lock()).is_empty(), "nothing was spilled");
+        }
+        assert_eq!(send_part(19, true).await, None);
+        rig.env.sleep(Duration::from_secs(20)).await;
+        if loses {
+            let next = segment(epoch, 20, 21, &["x"], 1);
+            assert_eq!(rig.append(next).await, Some(Reason::WrongOffset));
+        }
+        let found = rig.describe().await.unwrap();
+        assert_eq!((found.applied, found.durable), if loses { (0, 0) } else { (20, 20) });
+    }
+    assert_eq!(keys(&rig.read_at(20).await.unwrap())[0], "00");
 }

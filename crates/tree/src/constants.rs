@@ -48,8 +48,12 @@ pub const BUFFERS_FAIR_SHARE: FairShare = FairShare::new(2);
 pub const COALESCED_GET_BUFFERS_PART: u64 = 16;
 /// Even the smallest job counts as this large, which bounds the number of jobs.
 pub const BUFFER_UNIT_BYTES: u64 = 64 << 10;
-/// The buffers of a compaction or a flush come to at most this many SSTs.
+/// SSTs are so small that this many fit in the headroom: a compaction's buffers, and three uploads.
 pub const BUFFERED_FILES: u64 = 6;
+/// A compaction reads ahead by up to this many.
+pub const INPUT_FILES: u64 = 2;
+/// Where rows are large it holds one of each input, packed and unpacked: this many times its stored size.
+pub const INPUT_ROWS: u64 = 3;
 /// A small budget shrinks SSTs no further, since more requests would cost more than the memory is
 /// worth.
 pub const MIN_SST_BYTES: u64 = 1 << 20;
@@ -305,8 +309,8 @@ pub const MIN_CHUNK_GET_BYTES: u64 = 512 << 10;
 pub const DISK_CHUNKS_AHEAD: usize = 2;
 /// How many from object storage, which takes longer.
 pub const STORAGE_CHUNKS_AHEAD: usize = 5;
-/// How many SSTs of one run are uploaded while the next is built.
-pub const UPLOADS_AT_ONCE: usize = 3;
+/// A compaction uploads no more SSTs at once than its standby downloads, or it would outrun that.
+pub const COMPACTION_UPLOADS_AT_ONCE: usize = DOWNLOADS_AT_ONCE;
 /// A flush or a compaction lets other work run after this many bytes of rows.
 pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
 /// A compaction then offers its core to other threads too, about every 0.3 ms. A flush does so only
@@ -315,6 +319,12 @@ pub const FLUSH_SLICES_PER_CORE_YIELD: u32 = 4;
 /// A tree that nobody reads adds new blocks to the cache only while that takes less than this part
 /// of the budget.
 pub const UNREAD_BLOCKS_PART: u64 = 8;
+/// Spilled SSTs may take this part of the disk cache.
+pub const SPILL_DISK_PART: u64 = 4;
+/// Reads of one that time out are tried this often, since no other copy can stand in for it.
+pub const SPILL_READ_ATTEMPTS: usize = 4;
+/// After the disk cache has lost one, it gets no more for this long.
+pub const SPILL_PAUSE_AFTER_LOSS: Duration = Duration::from_secs(60);
 /// How many spilled runs are merged at once.
 pub const SPILL_FAN_IN: usize = 16;
 /// A large flush is split by key into subflushes of at least this size, or of enough to fill an
@@ -322,6 +332,12 @@ pub const SPILL_FAN_IN: usize = 16;
 pub const MIN_SUBFLUSH_BYTES: u64 = 16 << 20;
 /// They run in parallel, so this is the most threads that one flush takes.
 pub const MAX_SUBFLUSHES: u64 = 8;
+/// The memory that a flush takes to sort each record, and to build its filters.
+pub const SORT_BYTES_PER_RECORD: usize = 80;
+/// A flush prefetches the record this far ahead in key order. They lie in log order.
+pub const FLUSH_PREFETCH_RECORDS: usize = 8;
+/// It prefetches this much of a value. The processor sees the rest coming.
+pub const FLUSH_PREFETCH_VALUE_BYTES: usize = 512;
 /// How many keys are sampled to find each boundary.
 pub const SAMPLES_PER_SUBFLUSH: usize = 64;
 

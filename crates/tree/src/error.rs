@@ -18,6 +18,10 @@ pub enum Error {
     /// The lookup needs more memory than its request may have now. Ask for it in another.
     #[error("the node has no memory to spare for the result")]
     NoRoom,
+    /// The disk cache has lost applied records that were spilled to it. The owner still has them.
+    /// Drop the writer.
+    #[error("the disk cache has lost records that were not flushed yet")]
+    SpillLost,
     /// Another primary has claimed the tree, or this node may no longer claim it. Drop the writer.
     #[error("another primary has claimed the partition")]
     Superseded,

@@ -57,11 +57,17 @@ impl Writer {
     }
 
     /// Moves consecutive batches, oldest first, out of memory into files that no manifest names
-    /// yet, so that a segment may be larger than memory. If the result is dropped unpublished, its
-    /// files are deleted.
+    /// yet, so that a segment or a flush may be larger than memory. If the result is dropped
+    /// unpublished, its files are deleted. They go to the disk cache alone if it has room, and
+    /// whatever reads them may then fail with [`Error::SpillLost`].
     pub async fn spill(&self, batches: Vec<UnflushedBatch>) -> Result<UnflushedBatch, Error> {
-        let spill = flush::spill(self.manifest.clone(), batches, false);
+        let spill = flush::spill(self.manifest.clone(), batches);
         self.manifest.io.resources.env.spawn_on(Pool::Flush, spill).await
+    }
+
+    /// Whether a [`Writer::spill`] of `size_bytes` would go to the disk cache, and so be quick.
+    pub fn can_spill_to_disk(&self, size_bytes: u64) -> bool {
+        self.manifest.io.can_spill_to_disk(size_bytes)
     }
 
     /// Starts to write the run of a later [`Writer::publish`], which then has only to commit it.
@@ -74,7 +80,7 @@ impl Writer {
             .io
             .resources
             .env
-            .spawn_on(Pool::Flush, flush::spill(self.manifest.clone(), batches, true))
+            .spawn_on(Pool::Flush, flush::write_pipelined(self.manifest.clone(), batches))
     }
 
     /// Whether two more runs would leave it below its cap, where a flush is merged into the last

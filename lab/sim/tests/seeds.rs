@@ -55,6 +55,7 @@ const SITUATIONS: &[&str] = &[
     "request carried out late",
     "segment sent again",
     "silent stream given up",
+    "spill to disk",
     "stale segment at an old primary",
     "stale segment at the right offset",
     "standby still downloading",

@@ -18,6 +18,7 @@ struct Flush {
     pipelined: Option<Spawned<Result<UnflushedBatch, Error>>>,
     meta: PartitionMeta,
     size_bytes: u64,
+    memory_bytes: u64,
     began: Instant,
 }
 
@@ -64,11 +65,13 @@ impl Flusher<'_> {
 
     fn start(&self, state: &mut State) -> Option<Flush> {
         let size_bytes = std::mem::take(&mut state.schedule.waiting_bytes);
+        let memory_bytes = std::mem::take(&mut state.schedule.waiting_memory_bytes);
         let began = self.env.now();
         (state.schedule.due, state.schedule.began) = (None, Some(began));
         let (batches, meta) = state.offsets.start_flush()?;
         *state.schedule.flushing_bytes.get_or_insert(0) += size_bytes;
-        Some(Flush { batches, pipelined: None, meta, size_bytes, began })
+        state.schedule.flushing_memory_bytes += memory_bytes;
+        Some(Flush { batches, pipelined: None, meta, size_bytes, memory_bytes, began })
     }
 
     /// Starts the next flush while one runs, if it grows large. The owner would otherwise block on a
@@ -95,7 +98,7 @@ impl Flusher<'_> {
 
     async fn finish(&self, flush: Flush) -> Result<(), Error> {
         let Self { env, counters, primary } = self;
-        let Flush { mut batches, pipelined, meta, size_bytes, began } = flush;
+        let Flush { mut batches, pipelined, meta, size_bytes, memory_bytes, began } = flush;
         let was_pipelined = pipelined.is_some();
         if let Some(run) = pipelined {
             batches = vec![run.await?];
@@ -112,6 +115,7 @@ impl Flusher<'_> {
             state.floor.standby_lost();
         }
         state.offsets.finish_flush(meta);
+        state.schedule.flushing_memory_bytes -= memory_bytes;
         let all_bytes = state.schedule.flushing_bytes.take();
         state.schedule.flushing_bytes = all_bytes.map(|all| all - size_bytes).filter(|&it| it > 0);
         primary.floor_waits.notify_one();

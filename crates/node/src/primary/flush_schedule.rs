@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_env::{Env, Instant};
 
-use crate::constants::PIPELINED_FLUSH_RATIO;
+use crate::constants::{FAST_WRITER_FLUSH_GAP, MAX_SPILL_AGE, PIPELINED_FLUSH_RATIO};
 
 #[derive(Debug, Default)]
 pub(crate) struct FlushSchedule {
@@ -13,7 +13,11 @@ pub(crate) struct FlushSchedule {
     /// When the next flush starts. `None` while there is nothing new.
     pub(super) due: Option<Instant>,
     /// Applied, and waiting for the next flush.
-    pub waiting_bytes: u64,
+    pub(super) waiting_bytes: u64,
+    /// The part of that which has not been spilled.
+    pub waiting_memory_bytes: u64,
+    /// What the flushes that are under way hold in memory.
+    pub(super) flushing_memory_bytes: u64,
     /// The size of the flushes that are under way.
     pub(super) flushing_bytes: Option<u64>,
     /// When the last flush started.
@@ -30,16 +34,32 @@ impl FlushSchedule {
     }
 
     /// Notes an applied segment. Returns whether the flush loop must look at the schedule again.
-    pub(super) fn add(&mut self, env: &Env, size_bytes: u64) -> bool {
+    pub(super) fn add(&mut self, env: &Env, size_bytes: u64, memory_bytes: u64) -> bool {
         self.waiting_bytes += size_bytes;
+        self.waiting_memory_bytes += memory_bytes;
         if self.waiting_bytes >= self.flush_bytes {
             self.make_due();
+        } else if memory_bytes < size_bytes {
+            self.note_spill(env.now(), 0);
         } else if self.due.is_none() {
             self.due = Some(self.deadline(env.now(), env.jitter(self.flush_age)));
         } else {
             return false;
         }
         true
+    }
+
+    /// Notes that waiting batches have been spilled, which freed `memory_bytes`.
+    pub(super) fn note_spill(&mut self, now: Instant, memory_bytes: u64) {
+        self.waiting_memory_bytes -= memory_bytes;
+        let latest = now + MAX_SPILL_AGE.min(self.flush_age);
+        self.due = Some(self.due.map_or(latest, |due| due.min(latest)));
+    }
+
+    /// Whether it writes so fast that to flush whenever memory is short would make many tiny runs.
+    pub(super) fn is_fast(&self, now: Instant) -> bool {
+        self.waiting_memory_bytes < self.waiting_bytes
+            || self.began.is_some_and(|began| now - began < FAST_WRITER_FLUSH_GAP)
     }
 
     pub(super) fn make_due(&mut self) {
@@ -64,8 +84,8 @@ impl FlushSchedule {
         self.flushing_bytes.is_some()
     }
 
-    pub(super) fn unflushed_bytes(&self) -> u64 {
-        self.waiting_bytes + self.flushing_bytes.unwrap_or(0)
+    pub(super) fn memory_bytes(&self) -> u64 {
+        self.waiting_memory_bytes + self.flushing_memory_bytes
     }
 }
 

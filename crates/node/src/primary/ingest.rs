@@ -11,8 +11,8 @@ use tokio::sync::Notify;
 
 use super::{PrimaryPartition, State};
 use crate::constants::{
-    MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_SPILL_BYTES, UNFLUSHED_FAIR_SHARE,
-    UPLOAD_TIMEOUT,
+    DISK_SPILL_TIMEOUT, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_DISK_SPILL, MIN_SPILL_BYTES,
+    UNFLUSHED_FAIR_SHARE, UPLOAD_TIMEOUT,
 };
 use crate::counters::Counters;
 use crate::refusals::{refusal, with_storage_timeout};
@@ -118,9 +118,10 @@ impl Ingest {
         primary: &PrimaryPartition,
         append: &CheckedAppend,
     ) -> Result<(), Refusal> {
+        self.spill_waiting(primary, append).await?;
         let (stall, own_bytes) = {
             let state = state_for(primary, append)?;
-            (state.stalled_until - self.env.now(), state.schedule.unflushed_bytes())
+            (state.stalled_until - self.env.now(), state.schedule.memory_bytes())
         };
         if !stall.is_zero() {
             self.env.sleep(stall.min(MAX_WRITE_STALL)).await;
@@ -141,7 +142,49 @@ impl Ingest {
         Ok(())
     }
 
-    /// Writes an upload's parts to object storage, so that a segment may be larger than memory.
+    /// Whether `size_bytes` of a partition's batches should leave memory for the disk cache: once they
+    /// are as large as what is left before memory pressure. So the largest go first.
+    fn should_spill_to_disk(&self, primary: &PrimaryPartition, size_bytes: u64) -> bool {
+        let room_bytes = self.forest.unflushed_room_bytes();
+        let left_share = MEMORY_PRESSURE_FRACTION - self.forest.unflushed_share();
+        let least_bytes = MIN_DISK_SPILL.0.min(room_bytes / MIN_DISK_SPILL.1).max(1);
+        size_bytes >= least_bytes.max((left_share * room_bytes as f64) as u64)
+            && primary.writer.can_spill_to_disk(size_bytes)
+    }
+
+    /// Moves a fast writer's applied batches to the disk cache. In memory they would have to stay for
+    /// two requests to object storage, which bounds a small node's intake.
+    async fn spill_waiting(
+        &self,
+        primary: &PrimaryPartition,
+        append: &CheckedAppend,
+    ) -> Result<(), Refusal> {
+        let batches: Vec<_> = {
+            let State { schedule, offsets, .. } = &*state_for(primary, append)?;
+            if !schedule.is_fast(self.env.now())
+                || !self.should_spill_to_disk(primary, schedule.waiting_memory_bytes)
+            {
+                return Ok(());
+            }
+            offsets.waiting().iter().skip_while(|it| it.memory_bytes() == 0).cloned().collect()
+        };
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let spill = Box::pin(primary.writer.spill(batches.clone()));
+        // If it fails the batches stay in memory, and if a flush has taken them it was in vain.
+        if let Ok(Ok(spilled)) = self.env.timeout(DISK_SPILL_TIMEOUT, spill).await
+            && let mut state = primary.state()
+            && state.offsets.replace_waiting(&batches, spilled)
+        {
+            let memory_bytes = batches.iter().map(UnflushedBatch::memory_bytes).sum();
+            state.schedule.note_spill(self.env.now(), memory_bytes);
+            primary.flush_wanted.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Spills an upload's parts, so that a segment may be larger than memory.
     async fn spill_if_large(
         &self,
         primary: &PrimaryPartition,
@@ -149,7 +192,10 @@ impl Ingest {
     ) -> Result<(), Refusal> {
         let size_bytes = upload.memory_bytes();
         let is_pressed = self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION;
-        if size_bytes >= self.flush_bytes || (is_pressed && size_bytes >= MIN_SPILL_BYTES) {
+        if size_bytes >= self.flush_bytes
+            || (is_pressed && size_bytes >= MIN_SPILL_BYTES)
+            || self.should_spill_to_disk(primary, size_bytes)
+        {
             let spill = async {
                 primary.writer.spill(std::mem::take(&mut upload.in_memory)).await.map_err(refusal)
             };
@@ -170,7 +216,7 @@ impl Ingest {
         let size_bytes = batches().map(UnflushedBatch::size_bytes).sum();
         state.offsets.apply(batches().cloned(), append.end, upload.stream_time);
         state.stalled_until = self.env.now() + primary.writer.delay(size_bytes);
-        if state.schedule.add(&self.env, size_bytes) {
+        if state.schedule.add(&self.env, size_bytes, upload.memory_bytes()) {
             primary.flush_wanted.notify_one();
         }
         if append.flush {

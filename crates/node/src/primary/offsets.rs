@@ -38,6 +38,24 @@ impl<B: Clone> Offsets<B> {
         &self.unflushed
     }
 
+    /// The batches that no flush has taken yet.
+    pub fn waiting(&self) -> &[B] {
+        &self.unflushed[self.flushing.iter().sum()..]
+    }
+
+    /// Puts `new` in place of `old`, unless those are no longer waiting. Returns whether it did.
+    pub fn replace_waiting(&mut self, old: &[B], new: B) -> bool
+    where
+        B: PartialEq,
+    {
+        let found = self.waiting().windows(old.len()).position(|batches| batches == old);
+        let Some(start) = found.map(|it| it + self.flushing.iter().sum::<usize>()) else {
+            return false;
+        };
+        self.unflushed.splice(start..start + old.len(), [new]);
+        true
+    }
+
     /// Whether no open or drop is waiting for its manifest.
     pub fn is_settled(&self) -> bool {
         let ownership = |meta: &PartitionMeta| (meta.epoch, meta.incarnation, meta.ready_at);
@@ -110,7 +128,7 @@ impl<B: Clone> Offsets<B> {
             "an open or a drop overlaps a flush"
         );
         (self.applied != self.durable).then(|| {
-            let batches = self.unflushed[self.flushing.iter().sum()..].to_vec();
+            let batches = self.waiting().to_vec();
             self.flushing.push_back(batches.len());
             (batches, self.applied.clone())
         })
@@ -206,5 +224,18 @@ mod tests {
         offsets.finish_flush(meta);
         assert_eq!(verdict(&offsets, 3, 15), Some(Reason::Fenced));
         assert!(offsets.start_flush().unwrap().0.is_empty());
+    }
+
+    #[test]
+    fn a_spill_replaces_its_batches_unless_a_flush_has_taken_them() {
+        let mut offsets = Offsets::new(PartitionMeta::default());
+        offsets.apply(["a", "b"], Offset(2), Timestamp::ZERO);
+        let (_, meta) = offsets.start_flush().unwrap();
+        offsets.apply(["c", "d", "e"], Offset(5), Timestamp::ZERO);
+        assert!(!offsets.replace_waiting(&["a", "b"], "ab"));
+        assert!(offsets.replace_waiting(&["c", "d"], "cd"));
+        assert!(!offsets.replace_waiting(&["c", "d", "e"], "cde"));
+        offsets.finish_flush(meta);
+        assert_eq!(offsets.unflushed(), ["cd", "e"]);
     }
 }

@@ -108,7 +108,9 @@ impl Input {
                 continue;
             };
             let is_near = self.files[self.opened - 1].is_on_disk();
-            if is_near && self.reads.len() > DISK_CHUNKS_AHEAD {
+            // A block that is larger than a chunk counts as several.
+            let chunks = u64::from(next.end - next.start).div_ceil(self.chunk_bytes) as usize;
+            if is_near && self.reads.len() * chunks > DISK_CHUNKS_AHEAD {
                 break;
             }
             let chunk_bytes = match is_near {

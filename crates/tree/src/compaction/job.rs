@@ -10,15 +10,26 @@ use std::sync::Arc;
 
 use super::input::Input;
 use super::output::{Cause, DropRules, Output};
-use crate::constants::{MAX_CHUNKS_PER_SST, MAX_COMPACTION_STAGES, MIN_CHUNK_BYTES};
+use crate::constants::{
+    INPUT_FILES, INPUT_ROWS, MAX_CHUNKS_PER_SST, MAX_COMPACTION_STAGES, MIN_CHUNK_BYTES,
+};
 use crate::error::Error;
 use crate::format::{Block, abbreviated_key};
 use crate::manifest::ManifestWriter;
+use crate::resources::{Grant, Resources};
 use crate::sst::Sst;
 use crate::version::Run;
 
 pub fn input_bytes(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.shape.bytes).sum()
+}
+
+/// The memory that it takes to [`compact`] `runs`.
+pub fn compaction_buffer_bytes(resources: &Resources, runs: &[Arc<Run>]) -> u64 {
+    let total_bytes = input_bytes(runs);
+    let read_ahead_bytes = total_bytes.min(INPUT_FILES * resources.config.file_bytes as u64);
+    let row_bytes: u64 = runs.iter().map(|run| run.shape.bytes / run.shape.rows.max(1)).sum();
+    read_ahead_bytes.max(INPUT_ROWS * row_bytes) + Output::buffer_bytes(resources, total_bytes)
 }
 
 /// An input at its next row.
@@ -70,11 +81,12 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
     runs: Vec<Arc<Run>>,
     rules: &DropRules,
     cause: Cause,
+    grant: Grant,
     commit_stage: impl Fn(Vec<Arc<Sst>>) -> F,
 ) -> Result<Option<Arc<Run>>, Error> {
     let config = &manifest.io.resources.config;
     let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
-    let mut output = Output::new(manifest, rules, cause, total_bytes);
+    let mut output = Output::new(manifest, rules, cause, total_bytes, grant);
     let mut inputs = open(runs, rules, file_bytes, cause).await?;
     let mut cursors = Vec::with_capacity(inputs.len());
     for (rank, input) in inputs.iter_mut().enumerate() {
@@ -121,6 +133,7 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
         }
         settle(&mut cursors);
     }
+    drop(inputs);
     output.finish(replaced_rows).await
 }
 

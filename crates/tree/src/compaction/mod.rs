@@ -10,7 +10,7 @@ mod picker;
 mod scheduler;
 mod stats;
 
-pub(crate) use self::job::{compact, input_bytes};
+pub(crate) use self::job::{compact, compaction_buffer_bytes, input_bytes};
 pub(crate) use self::output::{Cause, DropRules, Output};
 pub(crate) use self::picker::write_stall;
 pub(crate) use self::scheduler::CompactionScheduler;

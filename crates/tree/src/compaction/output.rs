@@ -3,17 +3,21 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join;
 use tidemark_env::{Pool, Spawned, yield_now};
 use tidemark_protocol::{Settings, Timestamp};
+use tokio::sync::oneshot;
 
 use crate::constants::{
-    BUFFERED_FILES, FLUSH_SLICES_PER_CORE_YIELD, OUTPUT_BYTES_PER_YIELD, UNREAD_BLOCKS_PART,
-    UPLOADS_AT_ONCE,
+    COMPACTION_UPLOADS_AT_ONCE, FLUSH_SLICES_PER_CORE_YIELD, OUTPUT_BYTES_PER_YIELD,
+    UNREAD_BLOCKS_PART,
 };
 use crate::error::Error;
 use crate::format::{BuiltSst, Entry, PartitionMeta, SstBuilder, SstId, abbreviated_key};
 use crate::manifest::ManifestWriter;
-use crate::resources::{Counter, Resources};
+use crate::resources::{Counter, Grant, Resources};
 use crate::sst::Sst;
 use crate::version::Run;
 
@@ -47,6 +51,8 @@ impl DropRules {
 #[derive(Clone, Copy)]
 pub enum Cause {
     Flush,
+    /// Unflushed records leave memory for the disk cache, or for storage if that declines them.
+    Spill,
     /// A flush has to merge runs: spilled ones, or the youngest of a tree that is at its cap.
     Overflow,
     /// The compaction that has this number.
@@ -73,14 +79,14 @@ pub struct Output<'a> {
     paced_bytes: usize,
     uploads: VecDeque<Spawned<Result<Arc<Sst>, Error>>>,
     files: Vec<Arc<Sst>>,
+    /// The job's memory, for its inputs and the SST that it builds.
+    grant: Option<Grant>,
 }
 
 impl<'a> Output<'a> {
-    /// The memory that it takes to write a run from `input_bytes`: three files that are being
-    /// uploaded, up to two for reading, and the one that is being built. A flush reads nothing.
-    pub fn buffer_bytes(resources: &Resources, cause: Cause, input_bytes: u64) -> u64 {
-        let copies = if let Cause::Flush = cause { 1 } else { 2 };
-        (copies * input_bytes).min(BUFFERED_FILES * resources.config.file_bytes as u64)
+    /// The memory that it takes to build the SSTs of a run of `size_bytes`, one at a time.
+    pub fn buffer_bytes(resources: &Resources, size_bytes: u64) -> u64 {
+        size_bytes.min(resources.config.file_bytes as u64)
     }
 
     pub fn new(
@@ -88,6 +94,7 @@ impl<'a> Output<'a> {
         rules: &'a DropRules,
         cause: Cause,
         input_bytes: u64,
+        grant: Grant,
     ) -> Self {
         Self {
             manifest,
@@ -102,6 +109,7 @@ impl<'a> Output<'a> {
             paced_bytes: 0,
             uploads: VecDeque::new(),
             files: Vec::new(),
+            grant: Some(grant),
         }
     }
 
@@ -149,6 +157,7 @@ impl<'a> Output<'a> {
     /// pile up.
     pub fn can_adopt(&self, file: &Sst) -> bool {
         file.meta.tombstones == 0
+            && (!file.is_local() || matches!(self.cause, Cause::Spill))
             && !self.rules.settings.expired(Timestamp(file.meta.oldest), self.rules.now)
             && file.meta.size_bytes() >= self.manifest.io.resources.config.file_bytes as u64 / 4
     }
@@ -173,30 +182,37 @@ impl<'a> Output<'a> {
 
     /// The run, once all of it is in storage and in the caches. `None` if it has no rows.
     pub async fn finish(mut self, replaced_rows: u64) -> Result<Option<Arc<Run>>, Error> {
+        self.upload_rest().await?;
+        self.grant = None;
         self.drain().await?;
         Ok(Run::new(self.files, replaced_rows))
     }
 
-    async fn drain(&mut self) -> Result<(), Error> {
-        if let Some(builder) = self.builder.take() {
-            self.upload(builder).await?;
+    async fn upload_rest(&mut self) -> Result<(), Error> {
+        match self.builder.take() {
+            Some(builder) => self.upload(builder).await,
+            None => Ok(()),
         }
-        while !self.uploads.is_empty() {
-            self.end_upload().await?;
+    }
+
+    async fn drain(&mut self) -> Result<(), Error> {
+        self.upload_rest().await?;
+        while let Some(upload) = self.uploads.front_mut() {
+            let file = upload.await?;
+            self.end_upload(file);
         }
         Ok(())
     }
 
-    /// Waits for the oldest upload, and announces it to standbys unless it is the run's only SST.
-    async fn end_upload(&mut self) -> Result<(), Error> {
-        let file = self.uploads.pop_front().expect("there are uploads").await?;
+    /// Takes the oldest upload's `file`, and announces it to standbys unless it is the run's only SST.
+    fn end_upload(&mut self, file: Arc<Sst>) {
+        self.uploads.pop_front();
         if let Cause::Compaction(number) = self.cause
             && self.files.len() + self.uploads.len() > 0
         {
             self.manifest.updates.announce_upload(number, &file.meta);
         }
         self.files.push(file);
-        Ok(())
     }
 
     async fn pace(&mut self, size_bytes: usize) {
@@ -213,26 +229,47 @@ impl<'a> Output<'a> {
         self.pace(bytes.len()).await;
         self.paced_bytes = 0;
         self.written_bytes += meta.size_bytes();
-        if self.uploads.len() == UPLOADS_AT_ONCE {
-            self.end_upload().await?;
+        while let Some(file) = self.uploads.front_mut().and_then(FutureExt::now_or_never) {
+            self.end_upload(file?);
+        }
+        if self.cause.pool() == Pool::Compaction && self.uploads.len() == COMPACTION_UPLOADS_AT_ONCE
+        {
+            let file = (&mut self.uploads[0]).await?;
+            self.end_upload(file);
         }
         let file = Sst::open(io, meta);
         file.set_obsolete(true);
         file.cache_index_filter(index_filter);
         hot.into_iter().for_each(|(number, block)| file.cache_block(number, block));
         self.caches_hot_blocks = caches_hot_blocks(self.manifest);
-        let is_flush = matches!(self.cause, Cause::Flush);
-        let counter = if is_flush { Counter::FlushedBytes } else { Counter::CompactedBytes };
-        let filled = io.resources.memory.filled_buffer_bytes.add(bytes.len() as u64);
-        self.uploads.push_back(io.resources.env.spawn_on(self.cause.pool(), async move {
-            let _filled = filled;
-            let (put, cache) = (file.upload(bytes.clone()), file.cache_on_disk(bytes.clone()));
-            futures::future::join(put, cache).await.0?;
-            file.io.stats.count(counter, bytes.len() as u64);
-            Ok(file)
-        }));
+        let size_bytes = bytes.len() as u64;
+        let filled = io.resources.memory.filled_buffer_bytes.add(size_bytes);
+        let (mut hand_over, grant) = oneshot::channel();
+        let store = store(file, bytes, self.cause).inspect(|_| drop((filled, grant)));
+        self.uploads.push_back(io.resources.env.spawn_on(self.cause.pool(), store));
+        // The job's memory is free for the next SST once this one is stored, or has a grant of its
+        // own. So a job has as many uploads under way as the node has memory for, and at least one.
+        tokio::select! {
+            biased;
+            () = hand_over.closed() => {}
+            grant = io.resources.buffers.uploads.acquire(size_bytes) => drop(hand_over.send(grant)),
+        }
         Ok(())
     }
+}
+
+/// Sends a new SST to storage and the disk cache, or a spilled one to the disk cache alone.
+async fn store(file: Arc<Sst>, bytes: Bytes, cause: Cause) -> Result<Arc<Sst>, Error> {
+    let counter = match cause {
+        Cause::Spill if file.spill_to_disk(bytes.clone()).await => Counter::SpilledBytes,
+        Cause::Flush | Cause::Spill => Counter::FlushedBytes,
+        Cause::Overflow | Cause::Compaction(_) => Counter::CompactedBytes,
+    };
+    if !file.is_local() {
+        join(file.upload(bytes.clone()), file.cache_on_disk(bytes)).await.0?;
+    }
+    file.io.stats.count(counter, file.meta.size_bytes());
+    Ok(file)
 }
 
 /// With a disk cache, a new block is cheap to read when it is wanted. And a bulk load's blocks,

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tidemark_env::{Instant, Pool, Spawned};
 
 use super::disk_pressure::ReclaimThreshold;
-use super::job::{compact, input_bytes};
-use super::output::{Cause, DropRules, Output};
+use super::job::{compact, compaction_buffer_bytes, input_bytes};
+use super::output::{Cause, DropRules};
 use super::picker;
 use super::stats::CompactionStats;
 use crate::constants::{CORRUPT_RUN_QUARANTINE, READ_TRIGGER_INTERVAL, TARGET_RUNS};
@@ -218,8 +218,8 @@ impl CompactionScheduler {
         if !inputs.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()) {
             resources.gets.wait_for_background_queue().await;
         }
-        let buffer_bytes = Output::buffer_bytes(resources, cause, input_bytes);
-        let permit = resources
+        let buffer_bytes = compaction_buffer_bytes(resources, &inputs);
+        let grant = resources
             .compactions
             .acquire(&io.paths.partition.task.job, input_bytes, buffer_bytes)
             .await;
@@ -228,10 +228,10 @@ impl CompactionScheduler {
         let files = inputs.iter().flat_map(|run| &run.files);
         let files: Vec<_> = files.map(|file| (file.meta.id(), file.meta.rows)).collect();
         let commit_stage = |files| self.commit_stage(number, files);
-        let compacted = compact(manifest, inputs, &rules, cause, commit_stage).await?;
+        let compacted = compact(manifest, inputs, &rules, cause, grant, commit_stage).await?;
         let is_purge = rules.older.as_ref().is_some_and(Vec::is_empty);
         let read_rows = rewritten_rows(&files, compacted.as_deref());
-        drop((permit, rules));
+        drop(rules);
         let change = |base: &Version| {
             replace(base, &self.state.lock().compaction(number)?.inputs, compacted)
         };

@@ -53,6 +53,11 @@ pub struct BufferLimits {
     pub flushes: BufferLimit,
     /// Compactions that a flush has to do itself, as when its tree is at the cap of runs.
     pub overflows: BufferLimit,
+    /// Spills to the disk cache, which are quick, and which segments wait for.
+    pub spills: BufferLimit,
+    /// New SSTs on their way to storage. Flushes and compactions take turns, or a fast writer's
+    /// flushes would starve the compactions that they are going to wait for.
+    pub uploads: BufferLimit,
     pub index_filters: BufferLimit,
     /// Downloads that a standby or reads are waiting for.
     pub awaited_downloads: BufferLimit,
@@ -75,6 +80,8 @@ impl BufferLimits {
         Self {
             flushes: limit(Class::Flush),
             overflows: limit(Class::Flush),
+            spills: limit(Class::Flush),
+            uploads: limit(Class::Flush),
             index_filters: limit(Class::Background),
             awaited_downloads: limit(Class::Background),
             refills: limit(Class::Background),

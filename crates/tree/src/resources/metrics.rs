@@ -14,6 +14,7 @@ const STRIPES: usize = 32;
 pub enum Counter {
     FlushedBytes,
     CompactedBytes,
+    SpilledBytes,
     CacheHits,
     CacheMisses,
     DiskHits,
@@ -34,9 +35,10 @@ pub enum Counter {
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 17] = [
+const NAMES: [&str; 18] = [
     "flushed_bytes",
     "compacted_bytes",
+    "spilled_bytes",
     "block_cache_hits",
     "block_cache_misses",
     "disk_hits",

@@ -19,6 +19,7 @@ mod metrics;
 mod partition_stats;
 mod read_memory;
 mod skipped_tombstones;
+mod spill_space;
 mod weak_registry;
 
 use std::sync::{Arc, OnceLock};
@@ -46,6 +47,7 @@ pub(crate) use self::partition_stats::{FillGuard, PartitionStats, WarmUp};
 pub use self::read_memory::ReadMemory;
 use self::read_memory::ReadPool;
 pub(crate) use self::read_memory::{Allowance, Loan};
+use self::spill_space::SpillSpace;
 pub(crate) use self::weak_registry::WeakRegistry;
 use crate::config::Config;
 
@@ -57,6 +59,7 @@ pub struct Resources {
     pub config: Config,
     pub memory: Arc<MemoryBudget>,
     pub disk_usage: DiskUsage,
+    pub spills: SpillSpace,
     background_tasks: OnceLock<Vec<Spawned<()>>>,
     pub gets: GetScheduler,
     pub hedges: HedgePolicy,
@@ -86,6 +89,7 @@ impl Resources {
         Self {
             storage: storage.with_circuit_breaker(),
             disk_usage: DiskUsage::default(),
+            spills: SpillSpace::default(),
             background_tasks: OnceLock::new(),
             gets: GetScheduler::new(env.clone(), config.gets_per_s),
             hedges: HedgePolicy::new(config.gets_per_s),

@@ -28,7 +28,7 @@ pub(crate) use self::index_slot::LoadedIndex;
 pub(crate) use self::partition_io::{OpenSsts, PartitionIo};
 use self::read_coalescer::ReadCoalescer;
 pub(crate) use self::table::{LedKey, LedRange, Loaded, SstTable, TableFile, TableRun, TableSlot};
-use crate::constants::{DOWNLOAD_BYTES_PER_MISS, DOWNLOAD_MIN_MISSES};
+use crate::constants::{DOWNLOAD_BYTES_PER_MISS, DOWNLOAD_MIN_MISSES, SPILL_READ_ATTEMPTS};
 use crate::error::{Error, Problem};
 use crate::format::{IndexFilter, SstMeta, verify_file};
 use crate::resources::{Counter, FileHint, FileRead, GaugeGuard, Grant, Priority};
@@ -64,6 +64,8 @@ pub struct Sst {
     is_obsolete: AtomicBool,
     /// A PUT of it has had no response, and may still land.
     in_doubt: AtomicBool,
+    /// Set if it is only in the disk cache, where it counts as spilled.
+    local: OnceLock<GaugeGuard>,
     block_loads: Mutex<ReadCoalescer>,
     download: SingleFlight<Result<(), Error>>,
 }
@@ -95,6 +97,7 @@ impl Sst {
             is_evictable: AtomicBool::default(),
             is_obsolete: AtomicBool::default(),
             in_doubt: AtomicBool::default(),
+            local: OnceLock::new(),
             block_loads: Mutex::default(),
             download: SingleFlight::default(),
         })
@@ -118,6 +121,24 @@ impl Sst {
             Ok(())
         };
         self.io.retry_until_available(put).await
+    }
+
+    /// Writes it to the disk cache alone. Returns false if that declines it.
+    pub async fn spill_to_disk(&self, bytes: Bytes) -> bool {
+        self.cache_on_disk(bytes).await;
+        let is_taken = self.is_on_disk();
+        if is_taken {
+            self.local
+                .get_or_init(|| self.io.resources.spills.used_bytes.add(self.meta.size_bytes()));
+            self.set_evictable(true);
+            self.set_obsolete(false);
+        }
+        is_taken
+    }
+
+    /// Whether it was spilled to the disk cache, and is not in storage. No manifest may name it.
+    pub fn is_local(&self) -> bool {
+        self.local.get().is_some()
     }
 
     pub fn corrupt(&self, problem: Problem) -> Error {
@@ -173,6 +194,7 @@ impl Sst {
         disk.is_some_and(|disk| !disk.contains(&self.path) && disk.free_bytes() >= size_bytes)
             && self.io.stats.demand.is_admitted()
             && !self.is_corrupt.load(Relaxed)
+            && !self.is_local()
     }
 
     /// Offers the file to the disk cache.
@@ -277,6 +299,9 @@ impl Sst {
         priority: Priority,
         parse: impl Fn(Bytes) -> Result<T, Problem>,
     ) -> Result<T, Error> {
+        if self.is_local() {
+            return Box::pin(self.read_spilled(range, parse)).await;
+        }
         let bytes = get_range(&self.io, &self.path, range.clone(), priority).await?;
         let parsed =
             whole(bytes, &range).and_then(parse).map_err(|problem| self.corrupt(problem))?;
@@ -284,6 +309,20 @@ impl Sst {
             self.note_miss();
         }
         Ok(parsed)
+    }
+
+    async fn read_spilled<T>(
+        &self,
+        range: Range<u64>,
+        parse: impl Fn(Bytes) -> Result<T, Problem>,
+    ) -> Result<T, Error> {
+        for _ in 0..SPILL_READ_ATTEMPTS {
+            if let Some(parsed) = self.read_disk(range.clone(), &parse).await {
+                return Ok(parsed);
+            }
+        }
+        self.io.resources.spills.note_loss(self.io.resources.env.now());
+        Err(Error::SpillLost)
     }
 
     /// A file that misses often enters the disk cache, even at the cost of another.

@@ -38,6 +38,13 @@ impl PartitionIo {
         self.open_ssts.get(&(self.paths.hash, id))
     }
 
+    /// Whether the disk cache has room for `size_bytes` of spilled SSTs.
+    pub fn can_spill_to_disk(&self, size_bytes: u64) -> bool {
+        let Resources { env, disk, spills, .. } = &*self.resources;
+        self.stats.demand.is_admitted()
+            && disk.as_deref().is_some_and(|disk| spills.has_room(disk, size_bytes, env.now()))
+    }
+
     /// Waits until the GET scheduler allows one GET. While the row cache is filling, a read first
     /// waits a little for that, and then has a lower priority.
     pub async fn get_permit(&self, priority: Priority) -> Result<(), Error> {

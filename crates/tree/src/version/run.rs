@@ -34,6 +34,11 @@ impl Run {
         Arc::new(Self { files: self.files.clone(), flush_id, ..*self })
     }
 
+    /// Whether some of it is only in the disk cache.
+    pub fn is_local(&self) -> bool {
+        self.files.iter().any(|file| file.is_local())
+    }
+
     /// The SSTs that may contain `key`: one at most, unless keys differ only after their first 64
     /// bytes.
     pub fn files_for(&self, key: &[u8]) -> impl Iterator<Item = &Arc<Sst>> {

@@ -38,12 +38,30 @@ impl UnflushedBatch {
         }
     }
 
+    /// How much of that is in memory.
+    pub fn memory_bytes(&self) -> u64 {
+        let in_memory = self.nearest().iter().filter(|it| matches!(*it.0, Contents::InMemory(_)));
+        in_memory.map(Self::size_bytes).sum()
+    }
+
+    /// Whether some of it is only in the disk cache.
+    pub(crate) fn is_local(&self) -> bool {
+        matches!(&*self.0, Contents::Spilled { runs, .. } if runs.iter().any(|run| run.is_local()))
+    }
+
     /// The batches that it was spilled from, if those are still in memory, or else itself.
     pub(crate) fn nearest(&self) -> &[Self] {
         match &*self.0 {
             Contents::Spilled { kept: Some(kept), .. } => kept,
             _ => std::slice::from_ref(self),
         }
+    }
+}
+
+/// A batch equals only its clones.
+impl PartialEq for UnflushedBatch {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 }
 

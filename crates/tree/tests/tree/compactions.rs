@@ -187,11 +187,17 @@ async fn a_standby_has_all_of_a_long_compaction_on_disk_when_it_switches() {
     let world = World::new(1);
     let config = Config { file_bytes: 4 << 10, ..Config::default() };
     let standby = world.node(&config, Some(Disk::new(u64::MAX)));
-    let writer = world.node(&config, None).claim().await;
+    let primary = world.node(&config, None);
+    let writer = primary.claim().await;
+    primary.forest.limit_compactions(Some(1));
     let mut manifest_update = writer.manifest_update();
     for first in 0..2 {
         put(&writer, (first..40_000).step_by(2)).await.unwrap();
     }
+    // The compaction would otherwise end before a new standby has its first manifest.
+    let bytes = manifest_update.borrow_and_update().bytes.clone();
+    standby.tree.follow(bytes).await.unwrap();
+    primary.forest.limit_compactions(None);
     let mut runs = 0;
     while runs != 1 {
         manifest_update.changed().await.unwrap();

@@ -12,4 +12,5 @@ mod restore;
 mod row_cache;
 mod sizes;
 mod small_caches;
+mod spills;
 mod world;

@@ -15,7 +15,8 @@ use crate::plan::address;
 use crate::world::World;
 
 /// A node's metric, and the situation in which it rises.
-const CACHE_METRICS: [(&str, &str); 8] = [
+const CACHE_METRICS: [(&str, &str); 9] = [
+    ("spilled_bytes", "spill to disk"),
     ("overlapped_flushes", "flush beside another"),
     ("hedged_gets", "GET hedged"),
     ("hot_sets_loaded", "hot set loaded"),

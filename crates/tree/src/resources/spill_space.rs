@@ -1,0 +1,28 @@
+//! The part of the disk cache that holds spilled SSTs, which are not in object storage.
+
+use parking_lot::Mutex;
+use tidemark_env::Instant;
+
+use super::file_cache::FileCache;
+use super::metrics::Gauge;
+use crate::constants::{SPILL_DISK_PART, SPILL_PAUSE_AFTER_LOSS};
+
+#[derive(Default)]
+pub struct SpillSpace {
+    pub used_bytes: Gauge,
+    paused_until: Mutex<Instant>,
+}
+
+impl SpillSpace {
+    /// Whether `disk` can take `size_bytes` more without evicting a file that is wanted.
+    pub fn has_room(&self, disk: &dyn FileCache, size_bytes: u64, now: Instant) -> bool {
+        now >= *self.paused_until.lock()
+            && self.used_bytes.value() + size_bytes <= disk.capacity_bytes() / SPILL_DISK_PART
+            && size_bytes <= disk.free_bytes()
+    }
+
+    /// A loss ends a primary's term, so a disk that keeps losing files must not get more.
+    pub fn note_loss(&self, now: Instant) {
+        *self.paused_until.lock() = now + SPILL_PAUSE_AFTER_LOSS;
+    }
+}
