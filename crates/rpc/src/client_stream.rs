@@ -1,16 +1,20 @@
-//! The client's side of one stream: batches waiting requests, and matches replies by id.
+//! The client's side of one stream: batches waiting requests, matches replies by id, and times calls out.
+//!
+//! A call takes a slot of a table, and allocates nothing. The stream has one timer, for the earliest deadline.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidemark_env::{Env, Spawned};
+use tidemark_env::{Env, Instant, Spawned};
 use tidemark_protocol::TARGET_MESSAGE_BYTES;
-use tidemark_protocol::wire::{Replies, Request, Requests, reply};
-use tokio::sync::oneshot;
+use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply};
 
 use crate::constants::MAX_BATCH_LEN;
 use crate::{Broken, Network};
@@ -20,14 +24,49 @@ pub(crate) struct Connection {
     _receiver: Spawned<()>,
 }
 
+/// `None` if the deadline passed first.
+type Outcome = Option<Result<reply::Body, Broken>>;
+
 /// Holds one entry for each caller that is still waiting, which bounds it.
 #[derive(Default)]
 struct Calls {
-    next_id: u64,
-    unsent: BTreeMap<u64, (Request, usize)>,
-    waiting: BTreeMap<u64, oneshot::Sender<reply::Body>>,
+    slots: Vec<Slot>,
+    vacant: Vec<u32>,
+    /// With their sizes.
+    unsent: VecDeque<(Request, usize)>,
+    /// No later than any deadline.
+    alarm: Option<Instant>,
+    /// Takes `unsent`.
     sender: Option<Waker>,
+    /// Waits for `alarm`.
+    receiver: Option<Waker>,
     broken: Option<Broken>,
+}
+
+/// A request's id is its slot's generation, and the slot's index in the lower half.
+#[derive(Default)]
+struct Slot {
+    /// Rises with each call, so that a late reply to one is not taken for the next's.
+    generation: u32,
+    state: State,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Vacant,
+    Waiting {
+        deadline: Instant,
+        caller: Option<Waker>,
+    },
+    Ended(Outcome),
+}
+
+/// A call under way. Dropping it cancels the request, if that has not been sent yet.
+pub(crate) struct Call {
+    calls: Arc<Mutex<Calls>>,
+    id: u64,
+    is_answered: bool,
 }
 
 impl Connection {
@@ -36,103 +75,208 @@ impl Connection {
         let source = calls.clone();
         let requests = stream::poll_fn(move |cx| source.lock().poll_batch(cx));
         let replies = network.connect(address, requests.boxed());
-        Self { calls: calls.clone(), _receiver: env.spawn(receive(calls, replies)) }
+        let mut receiver =
+            Receiver { env: env.clone(), calls: calls.clone(), replies, timer: None };
+        Self { calls, _receiver: env.spawn(poll_fn(move |cx| receiver.poll(cx))) }
     }
 
     pub(crate) fn is_open(&self) -> bool {
         self.calls.lock().broken.is_none()
     }
 
-    pub(crate) async fn call(
-        &self,
-        mut request: Request,
-        size_bytes: usize,
-    ) -> Result<reply::Body, Broken> {
-        let (sender, reply) = oneshot::channel();
-        let (id, waker) = {
-            let mut calls = self.calls.lock();
-            if let Some(why) = &calls.broken {
-                return Err(why.clone());
-            }
-            calls.next_id += 1;
-            let id = calls.next_id;
-            request.id = id;
-            calls.unsent.insert(id, (request, size_bytes));
-            calls.waiting.insert(id, sender);
-            (id, calls.sender.take())
-        };
-        let _cancel = CancelOnDrop { calls: &self.calls, id };
-        waker.into_iter().for_each(Waker::wake);
-        reply.await.map_err(|_| self.calls.lock().broken.clone().unwrap_or_else(closed))
+    pub(crate) fn call(&self, mut request: Request, size_bytes: usize, deadline: Instant) -> Call {
+        let mut calls = self.calls.lock();
+        let id = calls.occupy(deadline);
+        request.id = id;
+        calls.unsent.push_back((request, size_bytes));
+        let mut wakers = [calls.sender.take(), None];
+        if calls.alarm.is_none_or(|alarm| deadline < alarm) {
+            (calls.alarm, wakers[1]) = (Some(deadline), calls.receiver.take());
+        }
+        drop(calls);
+        wakers.into_iter().flatten().for_each(Waker::wake);
+        Call { calls: self.calls.clone(), id, is_answered: false }
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        close(&self.calls, closed());
+        close(&self.calls, Broken::Lost("closed".into()));
     }
 }
 
-struct CancelOnDrop<'a> {
-    calls: &'a Mutex<Calls>,
-    id: u64,
+impl Future for Call {
+    type Output = Outcome;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Outcome> {
+        let Self { calls, id, is_answered } = &mut *self;
+        let Calls { slots, broken, .. } = &mut *calls.lock();
+        match (&mut slots[*id as u32 as usize].state, broken) {
+            (State::Ended(outcome), _) => {
+                *is_answered = outcome.is_some();
+                Poll::Ready(outcome.take())
+            }
+            (_, Some(why)) => Poll::Ready(Some(Err(why.clone()))),
+            (State::Waiting { caller, .. }, None) => {
+                set_waker(caller, cx);
+                Poll::Pending
+            }
+            (State::Vacant, None) => unreachable!("a call keeps its slot until it is dropped"),
+        }
+    }
 }
 
-impl Drop for CancelOnDrop<'_> {
+impl Drop for Call {
     fn drop(&mut self) {
         let mut calls = self.calls.lock();
-        calls.unsent.remove(&self.id);
-        calls.waiting.remove(&self.id);
+        if !self.is_answered
+            && let Some(index) = calls.unsent.iter().position(|(request, _)| request.id == self.id)
+        {
+            calls.unsent.remove(index);
+        }
+        calls.slots[self.id as u32 as usize].state = State::Vacant;
+        calls.vacant.push(self.id as u32);
     }
 }
 
 impl Calls {
+    /// Gives the new call's id.
+    fn occupy(&mut self, deadline: Instant) -> u64 {
+        let index = self.vacant.pop().unwrap_or_else(|| {
+            self.slots.push(Slot::default());
+            self.slots.len() as u32 - 1
+        });
+        let slot = &mut self.slots[index as usize];
+        slot.generation = slot.generation.wrapping_add(1);
+        slot.state = State::Waiting { deadline, caller: None };
+        u64::from(slot.generation) << 32 | u64::from(index)
+    }
+
     fn poll_batch(&mut self, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
         if self.broken.is_some() {
             return Poll::Ready(None);
         }
-        let (mut requests, mut batch_bytes) = (Vec::new(), 0);
+        if self.unsent.is_empty() {
+            set_waker(&mut self.sender, cx);
+            return Poll::Pending;
+        }
+        let mut requests = Vec::with_capacity(self.unsent.len().min(MAX_BATCH_LEN));
+        let mut batch_bytes = 0;
         while batch_bytes < TARGET_MESSAGE_BYTES
             && requests.len() < MAX_BATCH_LEN
-            && let Some((_, (request, size_bytes))) = self.unsent.pop_first()
+            && let Some((request, size_bytes)) = self.unsent.pop_front()
         {
             requests.push(request);
             batch_bytes += size_bytes;
         }
-        if requests.is_empty() {
-            self.sender = Some(cx.waker().clone());
-            return Poll::Pending;
-        }
         Poll::Ready(Some(Requests { requests }))
+    }
+
+    /// Gives the caller to wake, if one still waits for this reply.
+    fn deliver(&mut self, Reply { id, body }: Reply) -> Option<Waker> {
+        let unknown = || Broken::Lost("its reply is empty, or of an unknown kind".into());
+        let slot = self.slots.get_mut(id as u32 as usize)?;
+        (u64::from(slot.generation) == id >> 32)
+            .then(|| slot.state.end(Some(body.ok_or_else(unknown))))?
+    }
+
+    /// Ends the calls whose deadlines have come, and sets the alarm for the others.
+    fn expire(&mut self, now: Instant) -> Vec<Waker> {
+        let is_due = |slot: &&mut Slot| slot.state.deadline().is_some_and(|it| it <= now);
+        let due = self.slots.iter_mut().filter(is_due);
+        let callers = due.filter_map(|slot| slot.state.end(None)).collect();
+        self.alarm = self.slots.iter().filter_map(|slot| slot.state.deadline()).min();
+        callers
     }
 }
 
-async fn receive(
-    calls: Arc<Mutex<Calls>>,
-    mut replies: BoxStream<'static, Result<Replies, Broken>>,
-) {
-    let why = loop {
-        let batch = match replies.next().await {
-            Some(Ok(batch)) => batch,
-            Some(Err(why)) => break why,
-            None => break Broken::Lost("it closed the stream".into()),
-        };
-        for reply in batch.replies {
-            let caller = calls.lock().waiting.remove(&reply.id);
-            if let (Some(caller), Some(body)) = (caller, reply.body) {
-                let _ = caller.send(body);
-            }
-        }
-    };
-    close(&calls, why);
+impl State {
+    fn deadline(&self) -> Option<Instant> {
+        let Self::Waiting { deadline, .. } = self else { return None };
+        Some(*deadline)
+    }
+
+    fn take_caller(&mut self) -> Option<Waker> {
+        let Self::Waiting { caller, .. } = self else { return None };
+        caller.take()
+    }
+
+    /// Does nothing unless the call is waiting.
+    fn end(&mut self, outcome: Outcome) -> Option<Waker> {
+        let Self::Waiting { caller, .. } = self else { return None };
+        let caller = caller.take();
+        *self = Self::Ended(outcome);
+        caller
+    }
 }
 
-fn closed() -> Broken {
-    Broken::Lost("closed".into())
+/// The stream's task.
+struct Receiver {
+    env: Env,
+    calls: Arc<Mutex<Calls>>,
+    replies: BoxStream<'static, Result<Replies, Broken>>,
+    /// With the alarm that it was set for.
+    timer: Option<(Instant, BoxFuture<'static, ()>)>,
+}
+
+impl Receiver {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let why = loop {
+            match self.replies.poll_next_unpin(cx) {
+                Poll::Ready(Some(Ok(batch))) => self.deliver(batch),
+                Poll::Ready(Some(Err(why))) => break why,
+                Poll::Ready(None) => break Broken::Lost("it closed the stream".into()),
+                Poll::Pending => {
+                    self.poll_alarm(cx);
+                    return Poll::Pending;
+                }
+            }
+        };
+        close(&self.calls, why);
+        Poll::Ready(())
+    }
+
+    fn deliver(&self, batch: Replies) {
+        for reply in batch.replies {
+            let caller = self.calls.lock().deliver(reply);
+            caller.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    fn poll_alarm(&mut self, cx: &mut Context<'_>) {
+        loop {
+            let alarm = {
+                let mut calls = self.calls.lock();
+                set_waker(&mut calls.receiver, cx);
+                calls.alarm
+            };
+            self.timer.take_if(|(set_for, _)| Some(*set_for) != alarm);
+            let Some(alarm) = alarm else { return };
+            let (_, timer) = self.timer.get_or_insert_with(|| (alarm, self.env.sleep_until(alarm)));
+            if timer.poll_unpin(cx).is_pending() {
+                return;
+            }
+            self.timer = None;
+            let callers = self.calls.lock().expire(self.env.now().max(alarm));
+            callers.into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+fn set_waker(waker: &mut Option<Waker>, cx: &Context<'_>) {
+    match waker {
+        Some(waker) => waker.clone_from(cx.waker()),
+        None => *waker = Some(cx.waker().clone()),
+    }
 }
 
 fn close(calls: &Mutex<Calls>, why: Broken) {
-    let ended =
-        std::mem::replace(&mut *calls.lock(), Calls { broken: Some(why), ..Calls::default() });
-    ended.sender.into_iter().for_each(Waker::wake);
+    let wakers: Vec<_> = {
+        let Calls { slots, unsent, sender, receiver, broken, .. } = &mut *calls.lock();
+        broken.get_or_insert(why);
+        unsent.clear();
+        let callers = slots.iter_mut().filter_map(|slot| slot.state.take_caller());
+        callers.chain(sender.take()).chain(receiver.take()).collect()
+    };
+    wakers.into_iter().for_each(Waker::wake);
 }

@@ -85,18 +85,18 @@ impl Peers {
                 format!("a request of {size_bytes} bytes is over the limit of {MAX_REQUEST_BYTES}");
             return Err(CallError::Refused(Refusal::new(Reason::Invalid, message).into()));
         }
-        let connection = self.connection(address, lane);
-        match self.env.timeout(limit, connection.call(request, size_bytes)).await {
-            Ok(Ok(reply::Body::Refusal(refusal))) => Err(CallError::Refused(refusal.into())),
-            Ok(Ok(body)) => Ok(body),
-            Ok(Err(Broken::Denied(why))) => {
+        let call = self.connection(address, lane).call(request, size_bytes, self.env.now() + limit);
+        match call.await {
+            Some(Ok(reply::Body::Refusal(refusal))) => Err(CallError::Refused(refusal.into())),
+            Some(Ok(body)) => Ok(body),
+            Some(Err(Broken::Denied(why))) => {
                 let message = format!("cannot call the node at {address}: {why}");
                 Err(CallError::Refused(Refusal::new(Reason::Denied, message).into()))
             }
-            Ok(Err(Broken::Lost(why))) => {
+            Some(Err(Broken::Lost(why))) => {
                 Err(CallError::Unreachable(format!("cannot reach the node at {address}: {why}")))
             }
-            Err(_) => Err(CallError::TimedOut),
+            None => Err(CallError::TimedOut),
         }
     }
 

@@ -116,7 +116,9 @@ impl Exchange {
         requests: &mut impl PollRequests,
     ) -> Option<Reply> {
         loop {
-            if let Poll::Ready(Some((reply, _))) = self.finished.poll_recv(cx) {
+            if self.unanswered > 0
+                && let Poll::Ready(Some((reply, _))) = self.finished.poll_recv(cx)
+            {
                 self.unanswered -= 1;
                 return Some(reply);
             }

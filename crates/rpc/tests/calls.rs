@@ -4,14 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{MAX_MESSAGE_BYTES, Reason, Refusal};
-use tidemark_rpc::{CallError, Frames, Grpc, Lane, Peers, Service, Session, exchange, serve};
+use tidemark_rpc::{
+    Broken, CallError, Frames, Grpc, Lane, Network, Peers, Service, Session, exchange, serve,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// The service never answers a call for this task.
@@ -236,4 +239,65 @@ async fn reads_that_came_together_leave_together_unless_one_is_slow() {
     };
     assert_eq!(first_reply_len([0, 5, 500]).await, 3);
     assert_eq!(first_reply_len([0, 5, SILENT]).await, 2);
+}
+
+/// A node that the test plays by hand.
+struct Manual(
+    parking_lot::Mutex<Option<(oneshot::Sender<Sent>, mpsc::UnboundedReceiver<wire::Replies>)>>,
+);
+
+type Sent = BoxStream<'static, wire::Requests>;
+
+impl Network for Manual {
+    fn connect(
+        &self,
+        _: &str,
+        requests: Sent,
+    ) -> BoxStream<'static, Result<wire::Replies, Broken>> {
+        let (tell, mut replies) = self.0.lock().take().expect("it connects once");
+        drop(tell.send(requests));
+        stream::poll_fn(move |cx| replies.poll_recv(cx)).map(Ok).boxed()
+    }
+}
+
+fn manual() -> (Env, Peers, oneshot::Receiver<Sent>, mpsc::UnboundedSender<wire::Replies>) {
+    let (env, (tell, sent), (reply, replies)) =
+        (Env::seeded(1), oneshot::channel(), mpsc::unbounded_channel());
+    let network = Manual(Some((tell, replies)).into());
+    (env.clone(), Peers::new(env, Arc::new(network)), sent, reply)
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_call_times_out_at_its_own_deadline() {
+    let (env, peers, _sent, _reply) = manual();
+    let began = env.now();
+    let call = async |(after_s, limit_s)| {
+        env.sleep(Duration::from_secs(after_s)).await;
+        let reply =
+            peers.call("node", Lane::Quick, locate(0, "".into()), Duration::from_secs(limit_s));
+        assert_eq!(reply.await, Err(CallError::TimedOut));
+        (env.now() - began).as_secs()
+    };
+    let ended_s = join_all([(0, 30), (1, 5), (2, 1), (4, 40), (50, 2)].map(call)).await;
+    assert_eq!(ended_s, [30, 6, 3, 44, 52]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_call_is_not_sent_and_a_late_reply_reaches_no_other() {
+    let (_, peers, sent, reply) = manual();
+    let call = |task| peers.call("node", Lane::Quick, locate(task, "".into()), TIMEOUT).boxed();
+    let (mut first, mut cancelled) = (call(1), call(2));
+    assert!((&mut first).now_or_never().is_none() && (&mut cancelled).now_or_never().is_none());
+    drop(cancelled);
+    let mut sent = sent.await.unwrap();
+    let [late] = &sent.next().await.unwrap().requests[..] else { panic!("not one request") };
+    drop(first);
+
+    let mut next = call(3);
+    assert!((&mut next).now_or_never().is_none());
+    let id = sent.next().await.unwrap().requests[0].id;
+    let replies = [(late.id, 1), (id + 7, 7), (id, 3), (id, 4)];
+    let replies = replies.map(|(id, task)| wire::Reply { id, body: Some(route(task, "".into())) });
+    reply.send(wire::Replies { replies: replies.into() }).unwrap();
+    assert_eq!(next.await, Ok(route(3, "".into())));
 }
