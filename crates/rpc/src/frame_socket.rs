@@ -5,7 +5,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
@@ -61,21 +61,21 @@ impl FrameSocket {
 
     /// Queues a frame, for [`FrameSocket::poll_flush`] to write.
     pub fn send(&mut self, kind: FrameKind, payload: &[u8]) {
-        self.send_with(kind, |output| output.extend_from_slice(payload));
+        self.start_frame(kind, payload.len()).extend_from_slice(payload);
     }
 
     pub fn send_message(&mut self, message: &impl Message) {
-        self.send_with(FrameKind::Message, |output| message.encode_raw(output));
+        message.encode_raw(self.start_frame(FrameKind::Message, message.encoded_len()));
     }
 
-    fn send_with(&mut self, kind: FrameKind, encode: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.output.len();
-        self.output.extend_from_slice(&[kind as u8, 0, 0, 0, 0]);
-        encode(&mut self.output);
-        let (header, payload) = self.output[start..].split_at_mut(HEADER_BYTES);
-        let len = u32::try_from(payload.len()).expect("a message is far below 4 GiB");
-        header[1..].copy_from_slice(&len.to_be_bytes());
+    /// Gives the buffer to put the payload in. It grows once and exactly: doubling would copy a
+    /// large message, and take twice its size.
+    fn start_frame(&mut self, kind: FrameKind, len: usize) -> &mut Vec<u8> {
+        self.output.reserve_exact(HEADER_BYTES + len);
+        self.output.put_u8(kind as u8);
+        self.output.put_u32(len.try_into().expect("a message is far below 4 GiB"));
         self.has_sent = true;
+        &mut self.output
     }
 
     pub fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -141,5 +141,25 @@ impl FrameSocket {
             self.silent_intervals += 1;
         }
         Poll::Ready(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_protocol::wire::{Replies, Reply, Route, reply};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_large_message_takes_its_own_size_and_no_more() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut socket = FrameSocket::new(Env::system(), Box::new(socket), &[]);
+        let route = Route { primary: "x".repeat(8 << 20), version: 1, ..Default::default() };
+        let reply = Reply { id: 1, body: Some(reply::Body::Route(route)) };
+        let message = Replies { replies: vec![reply] };
+        socket.send_message(&message);
+        assert_eq!(socket.held_bytes(), (HEADER_BYTES + message.encoded_len()) as u64);
     }
 }
