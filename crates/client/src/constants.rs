@@ -13,12 +13,17 @@ pub(crate) const MAX_SPAN_BYTES: usize = 16 << 10;
 pub(crate) const WARMED_SPAN_BYTES: usize = 4 << 10;
 /// The same for a single row.
 pub(crate) const WARMED_ROW_BYTES: usize = 512;
+/// A store's filter of the prefixes in its ordered spans has this many words. It is of use up to a few
+/// hundred such prefixes.
+pub(crate) const ORDERED_FILTER_WORDS: usize = 16;
 /// No row or page may take more than this part of the cache.
 pub(crate) const LARGEST_ENTRY_PART: usize = 2;
 /// The cache is full once less than this part of it is free.
 pub(crate) const FULL_CACHE_PART: usize = 20;
 /// With less than this part free, a span that is appended to drops the rows that no read reaches.
 pub(crate) const SCARCE_CACHE_PART: usize = 4;
+/// With no more such rows than this, it writes over the lowest. With more, it shrinks.
+pub(crate) const MAX_RING_SLACK_ROWS: usize = 2;
 /// An eviction frees this part of the cache, so that not every insert needs one.
 pub(crate) const EVICTION_STEP_PART: usize = 512;
 /// What a round trip saved is worth, in bytes kept for one pass of the CLOCK's hand.
@@ -74,14 +79,18 @@ pub(crate) const BLOCKED_TICK: Duration = Duration::from_millis(250);
 
 /// How much of a record is fetched from memory ahead of a range that will copy it.
 pub(crate) const WARMED_RECORD_BYTES: usize = 256;
-/// The same for a lookup, which compares its key.
-pub(crate) const WARMED_KEY_BYTES: usize = 32;
+/// How much of a growing batch is fetched from memory ahead of the writes that will fill it.
+pub(crate) const WARMED_BATCH_BYTES: usize = 512;
 /// A trim takes at most the first number of steps, or the second if another trim is waiting.
 pub(crate) const MAX_TRIM_STEPS: [usize; 2] = [128, 8];
 /// What one record takes of an index, with the table's spare room.
 pub(crate) const INDEX_BYTES_PER_RECORD: u64 = 48;
-/// A prefix is crowded once an insert would move more slots than this.
-pub(crate) const MAX_SHIFTED_SLOTS: usize = 2048;
+/// An index that has any records has at least this many buckets.
+pub(crate) const MIN_INDEX_BUCKETS: usize = 16;
+/// A walk along this many records costs about as much as a search of an ordered map.
+pub(crate) const SHORT_CHAIN_RECORDS: usize = 32;
+/// To build that map and keep it until the next trim costs as much as walking all records this often.
+pub(crate) const WALKS_PER_ORDERING: usize = 8;
 /// What a segment takes beside its records. It makes even empty ones fill a tail in the end.
 pub(crate) const SEGMENT_BYTES: u64 = 192;
 
@@ -95,8 +104,10 @@ pub(crate) const MAX_QUICK_ROWS: usize = 256;
 pub(crate) const STAGED_KEYS: usize = 32;
 /// A request of up to this many queries is checked without an allocation.
 pub(crate) const USUAL_REQUEST_QUERIES: usize = 16;
-/// What a cleared `ReadBatch` keeps for its next use. Its documentation names this size.
-pub(crate) const MAX_KEPT_BATCH_BYTES: usize = 256 << 10;
+/// A cleared `ReadBatch` keeps the buffers of this many answers for its next use,
+pub(crate) const MAX_KEPT_ANSWERS: usize = 128;
+/// each up to this size.
+pub(crate) const MAX_KEPT_BUFFER_BYTES: usize = 8 << 10;
 /// A round trip this long has used up half of the 10 ms that a read may take. The metrics say where.
 pub(crate) const SLOW_READ: Duration = Duration::from_millis(5);
 /// A read that needs a node for this many queries is large.

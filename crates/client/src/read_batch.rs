@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidemark_protocol::{Direction, KeyRangeRef, QueryRef, RangeRef};
 
 use crate::cache::InlineRange;
-use crate::constants::MAX_KEPT_BATCH_BYTES;
+use crate::constants::{MAX_KEPT_ANSWERS, MAX_KEPT_BUFFER_BYTES};
 use crate::{Answer, Query, Rows, Store};
 
 /// Gets and ranges for [`Task::read_batch`](crate::Task::read_batch), which fills in their answers.
@@ -50,20 +50,19 @@ impl ReadBatch {
         self.len == 0
     }
 
-    /// Removes all queries and answers, and keeps up to 256 KiB of their memory.
+    /// Removes all queries and answers, and keeps their buffers unless those are large or many.
     pub fn clear(&mut self) {
-        let mut kept_bytes = self.queries.capacity();
-        let fits = |answer: &Pending| {
-            kept_bytes += size_of::<Pending>() + answer.rows.capacity_bytes();
-            kept_bytes <= MAX_KEPT_BATCH_BYTES
-        };
-        let kept = self.answers.iter().map(fits).take_while(|&fits| fits).count();
-        if kept < self.answers.len() {
-            self.answers.truncate(kept);
-            self.answers.shrink_to(2 * kept);
+        if self.answers.len() > MAX_KEPT_ANSWERS {
+            self.answers.truncate(MAX_KEPT_ANSWERS);
+            self.answers.shrink_to_fit();
+        }
+        for answer in self.answers.iter_mut().take(self.len) {
+            if answer.rows.capacity_bytes() > MAX_KEPT_BUFFER_BYTES {
+                answer.rows = Rows::default();
+            }
         }
         self.queries.clear();
-        self.queries.shrink_to(MAX_KEPT_BATCH_BYTES / 2);
+        self.queries.shrink_to(MAX_KEPT_BUFFER_BYTES);
         self.len = 0;
     }
 

@@ -112,9 +112,11 @@ impl Credit {
         self.0.checked_sub(size_bytes as u32).map(|left| self.0 = left).is_some()
     }
 
-    /// What goes to a part of the entry.
+    /// What goes to a part of the entry. It may not be the part that earned the credit, so it gets
+    /// enough for one pass at most.
     pub(super) fn part(self, part_bytes: usize, whole_bytes: usize) -> Self {
-        Self((u64::from(self.0) * part_bytes as u64).div_ceil(whole_bytes as u64) as u32)
+        let share = (u64::from(self.0) * part_bytes as u64).div_ceil(whole_bytes as u64);
+        Self(share.min(part_bytes as u64) as u32)
     }
 }
 

@@ -38,12 +38,18 @@ pub(super) fn first(bytes: &[u8]) -> Record<'_> {
 
 /// Replaces the row at the start of `bytes`, which has the same key, if `row` has the same size.
 pub(super) fn overwrite(bytes: &mut [u8], row: &Record<'_>) -> bool {
-    let size_bytes = size_bytes(row);
-    let fits = self::size_bytes(&first(bytes)) == size_bytes;
+    let fits = size_bytes(&first(bytes)) == size_bytes(row);
     if fits {
-        bytes[..HEADER_BYTES].copy_from_slice(&header(row));
-        bytes[HEADER_BYTES + row.key.len()..size_bytes]
-            .copy_from_slice(row.value.unwrap_or_default());
+        replace(bytes, row);
     }
     fits
+}
+
+/// Writes `row` over the one at the start of `bytes`, which has the same size.
+pub(super) fn replace(bytes: &mut [u8], row: &Record<'_>) {
+    let (header_bytes, rest) = bytes[..size_bytes(row)].split_at_mut(HEADER_BYTES);
+    let (key, value) = rest.split_at_mut(row.key.len());
+    header_bytes.copy_from_slice(&header(row));
+    key.copy_from_slice(row.key);
+    value.copy_from_slice(row.value.unwrap_or_default());
 }

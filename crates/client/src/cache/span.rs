@@ -3,13 +3,13 @@
 use std::cmp::Ordering;
 
 use tidemark_env::prefetch;
-use tidemark_protocol::{Direction, RangeRef, Record, compare_keys};
+use tidemark_protocol::{Direction, KeyRangeRef, RangeRef, Record, compare_keys};
 
 use super::budget::Credit;
 use super::inline_range::successor;
 use super::{Expiry, Key, packed_row};
 use crate::Rows;
-use crate::constants::{MAX_SPAN_BYTES, WARMED_SPAN_BYTES};
+use crate::constants::{MAX_RING_SLACK_ROWS, MAX_SPAN_BYTES, WARMED_SPAN_BYTES};
 
 /// What a span takes beside its rows: itself, its share of its table, and its allocations' headers.
 const OVERHEAD_BYTES: usize = size_of::<Span>() * 3 / 2 + 32;
@@ -67,6 +67,10 @@ impl Span {
         let spilled = |key: &Key| if key.spilled() { 2 * key.len() } else { 0 };
         let bounds_bytes = spilled(&self.start) + self.end.as_ref().map_or(0, spilled);
         OVERHEAD_BYTES + bounds_bytes + self.heap.capacity() + 4 * self.slots.capacity()
+    }
+
+    pub(super) fn keys(&self) -> KeyRangeRef<'_> {
+        KeyRangeRef { start: &self.start, end: self.end.as_deref() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -219,12 +223,27 @@ impl Span {
         if self.heap.len() + size_bytes > self.heap.capacity() {
             let may_drop = is_scarce && index == self.slots.len() && self.unread != NO_READ;
             let dropped = if may_drop { index.min(self.unread.into()) } else { 0 };
+            if (1..=MAX_RING_SLACK_ROWS).contains(&dropped) && self.replace_lowest(row) {
+                return;
+            }
             self.repack(dropped, size_bytes);
             index -= dropped;
         }
         self.slots.insert(index, self.heap.len() as u32);
         packed_row::append(&mut self.heap, row);
         self.live_bytes += size_bytes as u32;
+    }
+
+    /// Appends `row` in the place of its lowest, as in a ring buffer, if they are of one size.
+    fn replace_lowest(&mut self, row: &Record<'_>) -> bool {
+        let (slot, lowest) = (self.slots[0], self.row(self.slots[0]));
+        if packed_row::size_bytes(&lowest) != packed_row::size_bytes(row) {
+            return false;
+        }
+        (self.start, self.unread) = (successor(lowest.key), NO_READ);
+        packed_row::replace(&mut self.heap[slot as usize..], row);
+        self.slots.rotate_left(1);
+        true
     }
 
     fn shrink_if_sparse(&mut self) {

@@ -22,13 +22,13 @@ impl Step {
 }
 
 /// A table takes its bucket from the low bits, and a tag from the high ones.
-pub(crate) fn widen(hash: u32) -> u64 {
+pub(super) fn widen(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 
 /// Takes the first step. At the later ones, gives the entry that is most likely to have `hash`.
 #[inline]
-pub(crate) fn prefetch_bucket<T>(table: &HashTable<T>, hash: u32, step: Step) -> Option<&T> {
+pub(super) fn prefetch_bucket<T>(table: &HashTable<T>, hash: u32, step: Step) -> Option<&T> {
     if table.is_empty() {
         return None;
     }

@@ -19,7 +19,7 @@ use super::budget::Credit;
 use super::span::Span;
 use super::{Expiry, InlineRange, Key, Step, packed_row, prefetch_bucket, widen};
 use crate::Rows;
-use crate::constants::WARMED_ROW_BYTES;
+use crate::constants::{ORDERED_FILTER_WORDS, WARMED_ROW_BYTES};
 
 /// What a single row takes beside its bytes: its share of the table, and its allocation's header.
 const ROW_OVERHEAD_BYTES: usize = 2 * size_of::<RowEntry>() + 16;
@@ -31,9 +31,13 @@ pub(crate) struct StoreIndex {
     by_prefix: HashTable<Span>,
     /// By their starts.
     ordered: BTreeMap<Key, Span>,
+    /// A Bloom filter of the prefixes that those have keys of. It spares most other keys the B-tree.
+    ordered_prefixes: Filter,
     size_bytes: usize,
     hand: Hand,
 }
+
+type Filter = [u64; ORDERED_FILTER_WORDS];
 
 /// Where a key would be among the single rows, and among the spans of prefixes.
 #[derive(Clone, Copy)]
@@ -82,9 +86,18 @@ fn resizing<T>(size_bytes: &mut usize, span: &mut Span, change: impl FnOnce(&mut
 
 impl StoreIndex {
     pub(super) fn new(prefix: Prefix, seed: u64) -> Self {
-        let (rows, by_prefix, ordered) = Default::default();
+        let (rows, by_prefix, ordered, ordered_prefixes) = Default::default();
         let hasher = FixedState::with_seed(seed);
-        Self { prefix, hasher, rows, by_prefix, ordered, size_bytes: 0, hand: Hand::Rows(0) }
+        Self {
+            prefix,
+            hasher,
+            rows,
+            by_prefix,
+            ordered,
+            ordered_prefixes,
+            size_bytes: 0,
+            hand: Hand::Rows(0),
+        }
     }
 
     pub(super) fn size_bytes(&self) -> usize {
@@ -140,11 +153,33 @@ impl StoreIndex {
         self.by_prefix.find_bucket_index(widen(self.hash(prefix)), is_same)
     }
 
+    /// False if no ordered span has keys of `prefix`.
+    fn may_be_ordered(&self, prefix: Option<&[u8]>) -> bool {
+        let has = |(word, bit): (usize, u64)| self.ordered_prefixes[word] & bit != 0;
+        !self.ordered.is_empty() && prefix.is_none_or(|prefix| has(self.filter_bit(prefix)))
+    }
+
+    fn filter_bit(&self, prefix: &[u8]) -> (usize, u64) {
+        let hash = self.hash(prefix);
+        ((hash / u64::BITS) as usize % ORDERED_FILTER_WORDS, 1 << (hash % u64::BITS))
+    }
+
+    /// `filter` with the prefixes of `span` added.
+    fn with_prefixes_of(&self, mut filter: Filter, span: &Span) -> Filter {
+        match self.prefix.of_range(span.keys()).map(|prefix| self.filter_bit(prefix)) {
+            Some((word, bit)) => filter[word] |= bit,
+            None => filter.fill(u64::MAX),
+        }
+        filter
+    }
+
     /// The span that has `key`.
     pub(super) fn span_of(&mut self, key: &[u8]) -> Option<&mut Span> {
-        let bucket = self.bucket_of(self.prefix.of(key));
+        let prefix = self.prefix.of(key);
+        let (bucket, may_be_ordered) = (self.bucket_of(prefix), self.may_be_ordered(prefix));
         let hashed = bucket.and_then(|bucket| self.by_prefix.get_bucket_mut(bucket));
-        hashed.filter(|span| span.contains(key)).or_else(|| ordered_at(&mut self.ordered, key))
+        let ordered = may_be_ordered.then_some(&mut self.ordered);
+        hashed.filter(|span| span.contains(key)).or_else(|| ordered_at(ordered?, key))
     }
 
     /// The spans that may have some of `keys` or border on them, nearest to their start first.
@@ -153,12 +188,14 @@ impl StoreIndex {
         keys: KeyRangeRef<'a>,
         direction: Direction,
     ) -> impl Iterator<Item = &'a Span> {
-        let bucket = self.bucket_of(self.prefix.of_range(keys));
-        let KeyRangeRef { start, end } = keys;
-        let below = self.ordered.range::<[u8], _>((Unbounded, Excluded(start))).next_back();
-        let within =
-            self.ordered.range::<[u8], _>((Included(start), end.map_or(Unbounded, Included)));
-        let ordered = direction.arrange(below.into_iter().chain(within)).map(|(_, span)| span);
+        let (prefix, KeyRangeRef { start, end }) = (self.prefix.of_range(keys), keys);
+        let (bucket, ordered) =
+            (self.bucket_of(prefix), self.may_be_ordered(prefix).then_some(&self.ordered));
+        let ordered = ordered.into_iter().flat_map(move |spans| {
+            let below = spans.range::<[u8], _>((Unbounded, Excluded(start))).next_back();
+            let within = spans.range::<[u8], _>((Included(start), end.map_or(Unbounded, Included)));
+            direction.arrange(below.into_iter().chain(within)).map(|(_, span)| span)
+        });
         let hashed = bucket.and_then(|bucket| self.by_prefix.get_bucket(bucket));
         hashed.into_iter().chain(ordered).filter(move |span| span.touches(start, end))
     }
@@ -175,7 +212,8 @@ impl StoreIndex {
         rows: &mut Rows,
     ) -> Option<InlineRange> {
         let (mut rest, mut empty_spans) = (None::<InlineRange>, 0);
-        let bucket = self.bucket_of(self.prefix.of_range(range.keys));
+        let prefix = self.prefix.of_range(range.keys);
+        let (bucket, may_be_ordered) = (self.bucket_of(prefix), self.may_be_ordered(prefix));
         let is_whole = loop {
             let left = rest.as_ref().map_or(range, InlineRange::as_ref);
             let KeyRangeRef { start, end } = left.keys;
@@ -183,10 +221,10 @@ impl StoreIndex {
             let span = match range.direction {
                 Direction::Forward => hashed
                     .filter(|it| it.contains(start))
-                    .or_else(|| ordered_at(&mut self.ordered, start)),
+                    .or_else(|| may_be_ordered.then(|| ordered_at(&mut self.ordered, start))?),
                 Direction::Reverse => hashed
                     .filter(|it| it.is_just_below(end))
-                    .or_else(|| ordered_below(&mut self.ordered, end)),
+                    .or_else(|| may_be_ordered.then(|| ordered_below(&mut self.ordered, end))?),
             };
             let (Some(span), len_before) = (span, rows.len()) else { break false };
             if resizing(&mut self.size_bytes, span, |span| span.read(left, expiry, rows)) {
@@ -238,7 +276,9 @@ impl StoreIndex {
             }
         }
         let write = |span: &mut Span| span.write(&row, is_scarce);
-        if let Some(span) = ordered_at(&mut self.ordered, row.key) {
+        if self.may_be_ordered(self.prefix.of(row.key))
+            && let Some(span) = ordered_at(&mut self.ordered, row.key)
+        {
             let start = span.start.clone();
             resizing(&mut self.size_bytes, span, write);
             if span.start != start || span.is_too_large() {
@@ -278,8 +318,9 @@ impl StoreIndex {
 
     /// Adds a span, in place of whatever was known of its keys.
     pub(super) fn insert_span(&mut self, mut span: Span) {
-        let keys = KeyRangeRef { start: &span.start, end: span.end.as_deref() };
-        let Some(prefix) = self.prefix.of_range(keys) else { return self.insert_ordered(span) };
+        let Some(prefix) = self.prefix.of_range(span.keys()) else {
+            return self.insert_ordered(span);
+        };
         match self.bucket_of(Some(prefix)).map(|bucket| self.take_hashed(bucket)) {
             Some(old) if old.touches(&span.start, span.end.as_deref()) => {
                 let [below, above] = old.without(&span);
@@ -349,6 +390,7 @@ impl StoreIndex {
             return span.split().into_iter().for_each(|part| self.put_ordered(part));
         }
         self.size_bytes += span.size_bytes();
+        self.ordered_prefixes = self.with_prefixes_of(self.ordered_prefixes, &span);
         let replaced = self.ordered.insert(span.start.clone(), span);
         assert!(replaced.is_none(), "two spans start at one key");
     }
@@ -396,6 +438,8 @@ impl StoreIndex {
         }
         let came_round = self.size_bytes > aim_bytes || self.size_bytes == 0;
         if came_round {
+            let add = |filter, span| self.with_prefixes_of(filter, span);
+            self.ordered_prefixes = self.ordered.values().fold(Filter::default(), add);
             self.hand = Hand::Rows(0);
         }
         came_round

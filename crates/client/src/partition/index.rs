@@ -1,276 +1,288 @@
 //! Finds the newest record of each key in the overlay. It points into the packed records.
 //!
-//! Keys are hashed by their prefix, or whole if the store has none, and only the keys of one prefix
-//! are kept in order. A range across prefixes, or a crowded prefix, turns the index into an ordered
-//! map for as long as it is needed.
+//! Records are in hash chains, as in an LZ77 compressor: a bucket names its newest record, and each
+//! record the one before. So a write touches one cache line and compares no key, and old records
+//! leave without a visit to their buckets. Keys are hashed by their prefix, or whole if the store has
+//! none. A range across prefixes, or much walking of long chains, adds an ordered map for as long as
+//! it is needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::Bound;
 
 use foldhash::fast::FixedState;
 use futures::future::Either;
-use hashbrown::HashTable;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use tidemark_env::prefetch;
-use tidemark_protocol::{Direction, KeyRangeRef, Prefix, compare_keys};
+use tidemark_protocol::{Direction, KeyRangeRef, Prefix, RangeRef, compare_keys};
 
 use super::overlay::{Batches, RecordHandle};
-use crate::cache::{Key, Step, prefetch_bucket, widen};
-use crate::constants::{MAX_SHIFTED_SLOTS, WARMED_KEY_BYTES};
+use crate::cache::Key;
+use crate::constants::{
+    MIN_INDEX_BUCKETS, SHORT_CHAIN_RECORDS, WALKS_PER_ORDERING, WARMED_RECORD_BYTES,
+};
+use crate::rows::USUAL_ROWS;
 
 pub(crate) struct Index {
     prefix: Prefix,
     hasher: FixedState,
-    shape: Shape,
+    /// A power of two of them, and at least as many as links.
+    buckets: Vec<Bucket>,
+    /// One for each record, oldest first.
+    links: VecDeque<Link>,
+    /// The number of the first. Numbers wrap around.
+    first: u32,
+    /// How many of the last are of the open transaction.
+    open: usize,
+    /// Steps along long chains since the last trim.
+    walked: usize,
+    ordered: Option<Box<Ordered>>,
 }
 
-/// How far the removal of the oldest batches has come. It is only a hint: what it passes over is
-/// left for [`Index::remove_before`].
-#[derive(Default)]
-pub(crate) struct TrimCursor {
-    bucket: usize,
-    key: Key,
-    /// The most groups that it has seen.
-    groups: usize,
+#[derive(Clone, Copy, Default)]
+struct Bucket {
+    /// The number of its newest link, which may have left.
+    newest: u32,
+    /// A Bloom filter of the hashes in its chain, which spares most absent keys the walk.
+    hashes: u32,
 }
 
-enum Shape {
-    Hashed(HashTable<Group>),
-    Ordered {
-        handles: BTreeMap<Key, RecordHandle>,
-        /// Whether anything has needed the order since the last trim.
-        needed: bool,
-    },
-}
-
-/// The keys of one prefix, ascending. Never empty.
-struct Group {
-    hash: u32,
-    handles: SmallVec<[RecordHandle; 1]>,
-}
-
-/// A prefix that is being looked for.
 #[derive(Clone, Copy)]
-struct Probe<'a> {
+struct Link {
+    handle: RecordHandle,
     hash: u32,
-    prefix: &'a [u8],
-    rule: Prefix,
+    /// The number of the link before it in its chain, or its own if there was none.
+    previous: u32,
 }
 
-impl Probe<'_> {
-    fn matches(self, group: &Group, batches: &Batches) -> bool {
-        let last = group.handles[group.handles.len() - 1];
-        group.hash == self.hash && prefix_of(batches.key(last), self.rule) == self.prefix
-    }
+#[derive(Default)]
+struct Ordered {
+    handles: BTreeMap<Key, RecordHandle>,
+    /// The earlier records that the open transaction hides.
+    hidden: Vec<RecordHandle>,
+    /// Whether anything has needed it since the last trim.
+    is_needed: bool,
+    /// How far the present trim has come.
+    trimmed_to: Key,
 }
 
-fn prefix_of(key: &[u8], prefix: Prefix) -> &[u8] {
-    prefix.of(key).unwrap_or(key)
-}
+type Handles = SmallVec<[RecordHandle; USUAL_ROWS]>;
 
-impl Group {
-    /// Keys mostly arrive in order, so the last handle is tried first.
-    fn search(&self, key: &[u8], batches: &Batches) -> Result<usize, usize> {
-        let last = self.handles.len() - 1;
-        match compare_keys(batches.key(self.handles[last]), key) {
-            std::cmp::Ordering::Less => Err(last + 1),
-            std::cmp::Ordering::Equal => Ok(last),
-            std::cmp::Ordering::Greater => self.handles[..last]
-                .binary_search_by(|&handle| compare_keys(batches.key(handle), key)),
-        }
-    }
-
-    /// Says whether any handle is left.
-    fn remove_before(&mut self, batch: u32) -> bool {
-        self.handles.retain(|handle| !handle.is_before(batch));
-        !self.handles.is_empty()
-    }
-
-    fn within(&self, keys: KeyRangeRef<'_>, prefix: &[u8], batches: &Batches) -> &[RecordHandle] {
-        let bound = |key| self.search(key, batches).unwrap_or_else(|index| index);
-        let start = if keys.start == prefix { 0 } else { bound(keys.start) };
-        &self.handles[start..keys.end.map_or(self.handles.len(), bound)]
-    }
+/// Two of a bucket's 32 bits, by those of the hash that are the last to choose a bucket.
+fn filter_bits(hash: u32) -> u32 {
+    1 << (hash >> 27) | 1 << (hash >> 22 & 31)
 }
 
 impl Index {
     pub(crate) fn new(prefix: Prefix, seed: u64) -> Self {
-        Self { prefix, hasher: FixedState::with_seed(seed), shape: Shape::Hashed(HashTable::new()) }
-    }
-
-    fn probe<'a>(&self, key: &'a [u8]) -> Probe<'a> {
-        let prefix = prefix_of(key, self.prefix);
-        Probe { hash: self.hasher.hash_one(prefix) as u32, prefix, rule: self.prefix }
+        let (hasher, (buckets, links, ordered)) = (FixedState::with_seed(seed), Default::default());
+        // The numbers wrap around early on, so that the tests see it happen.
+        Self { prefix, hasher, buckets, links, first: u32::MAX - 20, open: 0, walked: 0, ordered }
     }
 
     pub(crate) fn hash(&self, key: &[u8]) -> u32 {
-        self.probe(key).hash
+        self.hasher.hash_one(self.prefix.of(key).unwrap_or(key)) as u32
     }
 
-    /// Takes one step toward the last record in the group with this `hash`.
-    pub(crate) fn prefetch(&self, hash: u32, step: Step, batches: &Batches) {
-        let Shape::Hashed(groups) = &self.shape else { return };
-        let Some(group) = prefetch_bucket(groups, hash, step) else { return };
-        let last = &group.handles[group.handles.len() - 1];
-        if step == Step::Entry && group.handles.spilled() {
-            prefetch(last);
-        } else if step == Step::Entry || group.handles.spilled() {
-            batches.prefetch(*last, WARMED_KEY_BYTES);
+    fn bucket(&self, hash: u32) -> Option<&Bucket> {
+        self.buckets.get(hash as usize & self.buckets.len().wrapping_sub(1))
+    }
+
+    pub(crate) fn prefetch(&self, hash: u32) {
+        self.bucket(hash).inspect(|bucket| prefetch(*bucket));
+    }
+
+    /// Adds a record of the open transaction, as the newest of `key`.
+    pub(crate) fn insert(&mut self, key: &[u8], handle: RecordHandle) {
+        if self.links.len() == self.buckets.len() {
+            self.resize(MIN_INDEX_BUCKETS.max(2 * self.buckets.len()));
+        }
+        self.links.push_back(Link { handle, hash: self.hash(key), previous: 0 });
+        self.chain(self.links.len() - 1);
+        self.open += 1;
+        if let Some(ordered) = &mut self.ordered {
+            ordered.insert(key, handle, self.links[self.links.len() - self.open].handle);
         }
     }
 
-    pub(crate) fn get(&self, key: &[u8], batches: &Batches) -> Option<RecordHandle> {
-        match &self.shape {
-            Shape::Hashed(groups) => {
-                let probe = self.probe(key);
-                let group =
-                    groups.find(widen(probe.hash), |group| probe.matches(group, batches))?;
-                Some(group.handles[group.search(key, batches).ok()?])
-            }
-            Shape::Ordered { handles, .. } => handles.get(key).copied(),
-        }
+    /// Makes the link at `position` the newest of its bucket.
+    fn chain(&mut self, position: usize) {
+        let (link, mask) = (&mut self.links[position], self.buckets.len() - 1);
+        let (bucket, number) = (
+            &mut self.buckets[link.hash as usize & mask],
+            self.first.wrapping_add(position as u32),
+        );
+        let is_live =
+            bucket.hashes != 0 && (bucket.newest.wrapping_sub(self.first) as usize) < position;
+        let before = if is_live { *bucket } else { Bucket { newest: number, hashes: 0 } };
+        link.previous = before.newest;
+        *bucket = Bucket { newest: number, hashes: before.hashes | filter_bits(link.hash) };
     }
 
-    /// Makes `handle` the newest record of `key`, and gives the one that was.
-    pub(crate) fn insert(
-        &mut self,
-        key: &[u8],
-        handle: RecordHandle,
-        batches: &Batches,
-    ) -> Option<RecordHandle> {
-        let probe = self.probe(key);
-        let groups = match &mut self.shape {
-            Shape::Hashed(groups) => groups,
-            Shape::Ordered { handles, .. } => return handles.insert(key.into(), handle),
-        };
-        let Some(group) = groups.find_mut(widen(probe.hash), |group| probe.matches(group, batches))
-        else {
-            let group = Group { hash: probe.hash, handles: smallvec![handle] };
-            groups.insert_unique(widen(probe.hash), group, |group| widen(group.hash));
-            return None;
-        };
-        let index = match group.search(key, batches) {
-            Ok(index) => return Some(std::mem::replace(&mut group.handles[index], handle)),
-            Err(index) => index,
-        };
-        group.handles.insert(index, handle);
-        if group.handles.len() - index > MAX_SHIFTED_SLOTS {
-            self.order(batches);
-        }
-        None
+    fn resize(&mut self, buckets: usize) {
+        self.buckets = vec![Bucket::default(); buckets];
+        (0..self.links.len()).for_each(|position| self.chain(position));
     }
 
-    pub(crate) fn remove(&mut self, key: &[u8], batches: &Batches) {
-        let probe = self.probe(key);
-        match &mut self.shape {
-            Shape::Hashed(groups) => {
-                let found =
-                    groups.find_entry(widen(probe.hash), |group| probe.matches(group, batches));
-                if let Ok(mut entry) = found
-                    && let Ok(index) = entry.get().search(key, batches)
-                {
-                    entry.get_mut().handles.remove(index);
-                    if entry.get().handles.is_empty() {
-                        entry.remove();
-                    }
-                }
-            }
-            Shape::Ordered { handles, .. } => drop(handles.remove(key)),
-        }
-    }
-
-    /// The handles of `keys`, which is not empty, in `direction`.
-    pub(crate) fn range<'a>(
-        &'a mut self,
-        keys: KeyRangeRef<'_>,
-        direction: Direction,
-        batches: &Batches,
-    ) -> impl Iterator<Item = RecordHandle> + Clone + use<'a> {
-        let probe = self.prefix.of_range(keys).map(|prefix| self.probe(prefix));
-        if probe.is_none() {
-            self.order(batches);
-        }
-        let mut handles = match &self.shape {
-            Shape::Hashed(groups) => {
-                let probe = probe.expect("a range across prefixes has ordered the index");
-                let group = groups.find(widen(probe.hash), |group| probe.matches(group, batches));
-                let handles = group.map(|group| group.within(keys, probe.prefix, batches));
-                Either::Left(direction.arrange(handles.unwrap_or_default().iter()))
-            }
-            Shape::Ordered { handles, .. } => {
-                let end = keys.end.map_or(Bound::Unbounded, Bound::Excluded);
-                let handles = handles.range::<[u8], _>((Bound::Included(keys.start), end));
-                Either::Right(direction.arrange(handles.map(|(_, handle)| handle)))
-            }
-        };
-        std::iter::from_fn(move || match &mut handles {
-            Either::Left(handles) => handles.next().copied(),
-            Either::Right(handles) => handles.next().copied(),
+    /// Each link in the bucket of `hash`, newest first, unless none has that hash.
+    fn walk(&self, hash: u32) -> impl Iterator<Item = &Link> {
+        let passes = |bucket: &&Bucket| bucket.hashes & filter_bits(hash) == filter_bits(hash);
+        let mut next = self.bucket(hash).filter(passes).map(|bucket| bucket.newest);
+        let mut end = self.links.len();
+        std::iter::from_fn(move || {
+            end =
+                Some(next?.wrapping_sub(self.first) as usize).filter(|&position| position < end)?;
+            next = Some(self.links[end].previous);
+            Some(&self.links[end])
         })
     }
 
-    fn order(&mut self, batches: &Batches) {
-        match &mut self.shape {
-            Shape::Hashed(groups) => {
-                let handles = groups.iter().flat_map(|group| &group.handles);
-                let handles = handles.map(|&handle| (batches.key(handle).into(), handle)).collect();
-                self.shape = Shape::Ordered { handles, needed: true };
+    /// Applies `search` to the records with this `hash`, newest first. `None` if their chain is long,
+    /// and the ordered map should be asked: it is there, or has been paid for by earlier walks.
+    fn search<T>(
+        &mut self,
+        hash: u32,
+        search: impl FnOnce(&mut dyn Iterator<Item = RecordHandle>) -> T,
+    ) -> Option<T> {
+        let credit = if self.ordered.is_some() {
+            0
+        } else {
+            (WALKS_PER_ORDERING * self.links.len()).saturating_sub(self.walked)
+        };
+        let (most, mut steps) = (SHORT_CHAIN_RECORDS + credit, 0);
+        let links = self.walk(hash).take_while(|_| {
+            steps += 1;
+            steps <= most
+        });
+        let found = search(&mut links.filter(|link| link.hash == hash).map(|link| link.handle));
+        self.walked += steps.saturating_sub(SHORT_CHAIN_RECORDS);
+        (steps <= most).then_some(found)
+    }
+
+    pub(crate) fn get(&mut self, key: &[u8], batches: &Batches) -> Option<RecordHandle> {
+        let is_same = |handle: &RecordHandle| batches.key(*handle) == key;
+        self.search(self.hash(key), |mut handles| (&mut handles).find(is_same))
+            .unwrap_or_else(|| self.ordered(batches).get(key).copied())
+    }
+
+    /// The handles of `range`, which is not empty, whatever its limit.
+    pub(crate) fn range<'a>(
+        &'a mut self,
+        RangeRef { keys, direction, limit }: RangeRef<'_>,
+        batches: &Batches,
+    ) -> impl Iterator<Item = RecordHandle> + use<'a> {
+        let hash = self.prefix.of_range(keys).map(|prefix| self.hash(prefix));
+        let chained = hash.and_then(|hash| self.search(hash, |handles| handles.collect()));
+        let mut handles = match chained {
+            Some(handles) => {
+                Either::Left(newest_in_order(handles, keys, direction, batches).into_iter())
             }
-            Shape::Ordered { needed, .. } => *needed = true,
+            None => {
+                let end = keys.end.map_or(Bound::Unbounded, Bound::Excluded);
+                let handles =
+                    self.ordered(batches).range::<[u8], _>((Bound::Included(keys.start), end));
+                let handles = direction.arrange(handles.map(|(_, handle)| *handle));
+                let first = handles.clone().take(limit.min(USUAL_ROWS));
+                first.for_each(|handle| batches.prefetch(handle, WARMED_RECORD_BYTES));
+                Either::Right(handles)
+            }
+        };
+        std::iter::from_fn(move || match &mut handles {
+            Either::Left(handles) => handles.next(),
+            Either::Right(handles) => handles.next(),
+        })
+    }
+
+    fn ordered(&mut self, batches: &Batches) -> &BTreeMap<Key, RecordHandle> {
+        let ordered = self.ordered.get_or_insert_with(|| {
+            let settled = self.links.len() - self.open;
+            let keyed = |link: &Link| (Key::from_slice(batches.key(link.handle)), link.handle);
+            let mut ordered = Ordered::default();
+            // Of equal keys, the map takes the last.
+            ordered.handles = self.links.range(..settled).map(keyed).collect();
+            for link in self.links.range(settled..) {
+                ordered.insert(batches.key(link.handle), link.handle, self.links[settled].handle);
+            }
+            ordered.into()
+        });
+        ordered.is_needed = true;
+        &ordered.handles
+    }
+
+    /// Puts the open transaction beyond the reach of an abort.
+    pub(crate) fn settle(&mut self) {
+        self.open = 0;
+        self.ordered.iter_mut().for_each(|ordered| ordered.hidden.clear());
+    }
+
+    /// Removes the open transaction's records, which `batches` still has.
+    pub(crate) fn abort(&mut self, batches: &Batches) {
+        for _ in 0..std::mem::take(&mut self.open) {
+            let link =
+                self.links.pop_back().expect("the open transaction has a link for each record");
+            let mask = self.buckets.len() - 1;
+            let bucket = &mut self.buckets[link.hash as usize & mask];
+            *bucket = match link.previous == bucket.newest {
+                true => Bucket::default(),
+                false => Bucket { newest: link.previous, ..*bucket },
+            };
+            self.ordered.as_mut().map(|ordered| ordered.handles.remove(batches.key(link.handle)));
+        }
+        if let Some(Ordered { handles, hidden, .. }) = self.ordered.as_deref_mut() {
+            handles.extend(hidden.drain(..).map(|handle| (batches.key(handle).into(), handle)));
         }
     }
 
-    /// Removes about `count` more of the handles of the batches before `batch`, and says whether the
-    /// trim goes on. A trim takes most of a tail, so one pass beats a lookup for each.
-    pub(crate) fn trim_step(&mut self, cursor: &mut TrimCursor, batch: u32, count: usize) -> bool {
-        let mut removed = 0;
-        match &mut self.shape {
-            Shape::Hashed(groups) => {
-                cursor.groups = cursor.groups.max(groups.len());
-                while removed < count && cursor.bucket < groups.num_buckets() {
-                    if let Ok(mut entry) = groups.get_bucket_entry(cursor.bucket) {
-                        let len_before = entry.get().handles.len();
-                        let has_handles = entry.get_mut().remove_before(batch);
-                        removed += len_before - entry.get().handles.len();
-                        if !has_handles {
-                            entry.remove();
-                        }
-                    }
-                    cursor.bucket += 1;
-                }
-            }
-            Shape::Ordered { handles, .. } => {
-                let old =
-                    handles.extract_if(cursor.key.clone().., |_, handle| handle.is_before(batch));
-                for (key, _) in old.take(count) {
-                    (cursor.key, removed) = (key, removed + 1);
-                }
-            }
-        }
-        removed >= count
+    /// Removes about `count` more of the ordered map's handles of the batches before `batch`, and says
+    /// whether that goes on. A trim takes most of a tail, so one pass beats a lookup for each.
+    pub(crate) fn trim_step(&mut self, batch: u32, count: usize) -> bool {
+        let Some(Ordered { handles, trimmed_to, .. }) = self.ordered.as_deref_mut() else {
+            return false;
+        };
+        let old = handles.extract_if(trimmed_to.clone().., |_, handle| handle.is_before(batch));
+        old.take(count).map(|(key, _)| *trimmed_to = key).count() == count
     }
 
-    /// Ends the trim at `cursor`, by removing all handles that are left of the batches before `batch`.
-    pub(crate) fn remove_before(&mut self, cursor: &TrimCursor, batch: u32, batches: &Batches) {
-        match &mut self.shape {
-            Shape::Hashed(groups) => {
-                let len_before = groups.len().max(cursor.groups);
-                groups.retain(|group| group.remove_before(batch));
-                // A busy store will fill the same room again; an idle one gives it all back.
-                let room = if groups.is_empty() { 0 } else { len_before };
-                groups.shrink_to(room, |group| widen(group.hash));
-            }
-            Shape::Ordered { handles, needed } => {
-                handles.retain(|_, handle| !handle.is_before(batch));
-                if !std::mem::take(needed) {
-                    let handles = std::mem::take(handles);
-                    self.shape = Shape::Hashed(HashTable::new());
-                    for (key, handle) in handles {
-                        self.insert(&key, handle, batches);
-                    }
-                }
-            }
+    /// Ends a trim, by removing all that is left of the `records` in the batches before `batch`.
+    pub(crate) fn remove_before(&mut self, batch: u32, records: usize) {
+        let len_before = self.links.len();
+        self.links.drain(..records);
+        (self.first, self.walked) = (self.first.wrapping_add(records as u32), 0);
+        // A busy store will fill the same room again; an idle one gives it all back.
+        let room = if self.links.is_empty() { 0 } else { len_before.next_power_of_two() };
+        if 2 * room < self.buckets.len() {
+            self.links.shrink_to(room);
+            self.resize(room);
+        }
+        self.ordered.take_if(|ordered| !std::mem::take(&mut ordered.is_needed));
+        if let Some(Ordered { handles, hidden, trimmed_to, .. }) = self.ordered.as_deref_mut() {
+            handles.retain(|_, handle| !handle.is_before(batch));
+            hidden.retain(|handle| !handle.is_before(batch));
+            trimmed_to.clear();
         }
     }
+}
+
+impl Ordered {
+    /// For a record of the transaction that begins with `first`.
+    fn insert(&mut self, key: &[u8], handle: RecordHandle, first: RecordHandle) {
+        let hidden = self.handles.insert(Key::from_slice(key), handle);
+        self.hidden.extend(hidden.filter(|hidden| hidden.is_before(first.batch())));
+    }
+}
+
+/// Of `handles`, which are newest first, the newest of each key in `keys`.
+fn newest_in_order(
+    handles: Handles,
+    keys: KeyRangeRef<'_>,
+    direction: Direction,
+    batches: &Batches,
+) -> Handles {
+    handles.iter().take(USUAL_ROWS).for_each(|&it| batches.prefetch(it, WARMED_RECORD_BYTES));
+    let keyed = handles.into_iter().map(|handle| (batches.key(handle), handle));
+    let mut keyed: SmallVec<[_; USUAL_ROWS]> =
+        keyed.filter(|(key, _)| keys.contains(key)).collect();
+    keyed.sort_by(|left, right| direction.order(left.0, right.0));
+    keyed.dedup_by(|older, newer| compare_keys(older.0, newer.0).is_eq());
+    keyed.into_iter().map(|(_, handle)| handle).collect()
 }

@@ -105,37 +105,33 @@ impl Partition {
         }
     }
 
-    /// Prefetches the records that will be laid over the pages of `queries`.
-    pub(crate) fn prepare_for_pages<'a>(
+    /// Prefetches what the results of `queries` will touch, and the writes that are likely to follow.
+    pub(crate) fn prepare_for_results<'a>(
         partitions: &[Self],
         queries: impl Iterator<Item = QueryRef<'a>>,
     ) {
-        let ranges = queries.filter(|query| matches!(query, QueryRef::Range(..)));
-        let probe = |query: QueryRef<'_>| {
-            let overlay = &partitions[query.store()].overlay;
-            (overlay, overlay.hash(query.key()))
-        };
-        let probes: SmallVec<[_; STAGED_KEYS]> = ranges.map(probe).collect();
-        for step in Step::ALL.into_iter().filter(|_| probes.len() > 1) {
-            probes.iter().for_each(|&(overlay, hash)| overlay.prefetch(hash, step));
+        for query in queries.filter(|query| matches!(query, QueryRef::Range(..))) {
+            partitions[query.store()].overlay.prefetch(query.key());
         }
+        partitions.iter().take(STAGED_KEYS).for_each(|partition| partition.overlay.prefetch_end());
     }
 
     fn prefetch<'a>(&self, queries: impl Iterator<Item = QueryRef<'a>>) {
         let cache = self.cache.index();
-        let hashes =
-            |key: &[u8], is_row| (self.overlay.hash(key), cache.hashes(key, is_row), is_row);
+        let hashes = |key: &[u8], is_row| {
+            // A range needs the overlay only once a node has answered.
+            if is_row {
+                self.overlay.prefetch(key);
+            }
+            cache.hashes(key, is_row)
+        };
         let mut probes = SmallVec::<[_; 2 * STAGED_KEYS]>::new();
-        probes.extend(self.overlay.unindexed().map(|row| hashes(row.key, true)));
+        self.overlay.unindexed().for_each(|row| probes.push(hashes(row.key, true)));
         let writes = probes.len();
-        probes.extend(queries.map(|query| hashes(query.key(), matches!(query, QueryRef::Get(..)))));
+        queries.for_each(|it| probes.push(hashes(it.key(), matches!(it, QueryRef::Get(..)))));
         for step in Step::ALL {
-            for (number, &(in_overlay, in_cache, is_row)) in probes.iter().enumerate() {
-                // A read needs the overlay only if the cache misses, and then mostly finds nothing.
-                if number < writes || step == Step::Bucket && is_row {
-                    self.overlay.prefetch(in_overlay, step);
-                }
-                cache.prefetch(in_cache, step, number >= writes);
+            for (number, &hashes) in probes.iter().enumerate() {
+                cache.prefetch(hashes, step, number >= writes);
             }
         }
     }

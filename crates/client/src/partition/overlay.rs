@@ -3,13 +3,11 @@
 
 use std::collections::VecDeque;
 
-use tidemark_env::prefetch;
+use tidemark_env::{prefetch, prefetch_at};
 use tidemark_protocol::{Invalid, RangeRef, Record, Records, RecordsBuilder, Settings, Timestamp};
 
-use super::index::{Index, TrimCursor};
-use crate::cache::Step;
-use crate::constants::{MAX_TRIM_STEPS, WARMED_RECORD_BYTES};
-use crate::rows::USUAL_ROWS;
+use super::index::Index;
+use crate::constants::{MAX_TRIM_STEPS, WARMED_BATCH_BYTES};
 
 /// Where a record lies, and when it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +22,10 @@ impl RecordHandle {
     fn new(batch: u32, position: usize, written: Timestamp) -> Self {
         let position = position.try_into().expect("a batch is a few megabytes at most");
         Self { batch, position, written }
+    }
+
+    pub(crate) fn batch(self) -> u32 {
+        self.batch
     }
 
     pub(crate) fn is_before(self, batch: u32) -> bool {
@@ -90,29 +92,19 @@ pub(crate) struct Overlay {
 struct Trim {
     count: usize,
     records: usize,
-    cursor: TrimCursor,
 }
 
 struct Undo {
     /// The open transaction's first batch.
     batch: u32,
     time: Timestamp,
-    /// The earlier records that the open transaction hides.
-    hidden: Vec<RecordHandle>,
-}
-
-impl Undo {
-    /// A write has hidden this record, if any.
-    fn note(&mut self, hidden: Option<RecordHandle>) {
-        self.hidden.extend(hidden.filter(|handle| handle.is_before(self.batch)));
-    }
 }
 
 impl Overlay {
     pub(crate) fn new(settings: Settings, time: Timestamp, seed: u64) -> Self {
         // The numbers wrap around early on, so that the tests see it happen.
         let batches = Batches { first: u32::MAX - 2, ..Batches::default() };
-        let undo = Undo { batch: batches.first, time, hidden: Vec::new() };
+        let undo = Undo { batch: batches.first, time };
         Self {
             batches,
             index: Index::new(settings.prefix, seed),
@@ -159,19 +151,20 @@ impl Overlay {
     pub(crate) fn index_writes(&mut self, mut written: impl FnMut(Record<'_>)) {
         for handle in self.unindexed.drain(..) {
             let row = self.batches.row(handle);
-            self.undo.note(self.index.insert(row.key, handle, &self.batches));
+            self.index.insert(row.key, handle);
             written(row);
         }
     }
 
-    /// For [`Overlay::prefetch`].
-    pub(crate) fn hash(&self, key: &[u8]) -> u32 {
-        self.index.hash(key)
+    /// Prefetches the bucket of `key`.
+    pub(crate) fn prefetch(&self, key: &[u8]) {
+        self.index.prefetch(self.index.hash(key));
     }
 
-    /// Takes one step toward the newest record of a key.
-    pub(crate) fn prefetch(&self, hash: u32, step: Step) {
-        self.index.prefetch(hash, step, &self.batches);
+    /// Prefetches where the next writes will go.
+    pub(crate) fn prefetch_end(&self) {
+        let end = self.batches.growing.bytes().as_ptr_range().end;
+        prefetch_at(end.cast::<[u8; WARMED_BATCH_BYTES]>());
     }
 
     /// Adds a batch from the log, while no transaction is open. `written` sees each of its rows.
@@ -181,7 +174,7 @@ impl Overlay {
         for (position, record) in records.positioned() {
             self.time = self.time.max(record.timestamp);
             let handle = RecordHandle::new(batch, position, self.time);
-            self.index.insert(record.key, handle, &self.batches);
+            self.index.insert(record.key, handle);
             written(Record { timestamp: self.time, ..record });
         }
         self.settle();
@@ -204,27 +197,21 @@ impl Overlay {
         assert_eq!(self.batches.growing.len_bytes(), 0, "a transaction is sealed before it ends");
         self.undo.batch = self.batches.growing_number();
         self.undo.time = self.time;
-        self.undo.hidden.clear();
+        self.index.settle();
     }
 
     /// Forgets the open transaction, all sealed. `undone` sees each key that it wrote.
     pub(super) fn abort(&mut self, undone: impl FnOnce(Vec<&[u8]>)) {
         let settled = self.undo.batch.wrapping_sub(self.batches.first) as usize;
         let records = self.batches.sealed.range(settled..).flat_map(Records::iter);
-        let keys: Vec<_> = records.map(|record| record.key).collect();
-        for key in &keys {
-            self.index.remove(key, &self.batches);
-        }
-        undone(keys);
+        self.index.abort(&self.batches);
+        undone(records.map(|record| record.key).collect());
         self.batches.sealed.truncate(settled);
-        for handle in self.undo.hidden.drain(..) {
-            self.index.insert(self.batches.key(handle), handle, &self.batches);
-        }
         self.time = self.undo.time;
     }
 
     /// The newest record of `key`.
-    pub(super) fn get(&self, key: &[u8]) -> Option<Record<'_>> {
+    pub(super) fn get(&mut self, key: &[u8]) -> Option<Record<'_>> {
         Some(self.batches.row(self.index.get(key, &self.batches)?))
     }
 
@@ -234,10 +221,7 @@ impl Overlay {
         range: RangeRef<'_>,
     ) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let batches = &self.batches;
-        let handles = self.index.range(range.keys, range.direction, batches);
-        let first = handles.clone().take(range.limit.min(USUAL_ROWS));
-        first.for_each(|handle| batches.prefetch(handle, WARMED_RECORD_BYTES));
-        handles.map(|handle| batches.row(handle))
+        self.index.range(range, batches).map(|handle| batches.row(handle))
     }
 
     /// The next `count` batches are below the floor.
@@ -247,19 +231,18 @@ impl Overlay {
 
     /// Forgets `records` or more of those below the floor, and says whether any are left.
     pub(crate) fn trim(&mut self, records: usize) -> bool {
-        let mut trim = self.trim.take().unwrap_or_else(|| {
+        let trim = self.trim.take().unwrap_or_else(|| {
             let count = std::mem::take(&mut self.due);
             let records = self.batches.sealed.range(..count).map(Records::len).sum();
-            Trim { count, records, cursor: TrimCursor::default() }
+            Trim { count, records }
         });
         let cut = self.batches.first.wrapping_add(trim.count as u32);
         let step = records.max(trim.records / MAX_TRIM_STEPS[usize::from(self.due > 0)]);
-        if step < trim.records && self.index.trim_step(&mut trim.cursor, cut, step) {
+        if step < trim.records && self.index.trim_step(cut, step) {
             self.trim = Some(trim);
             return true;
         }
-        self.index.remove_before(&trim.cursor, cut, &self.batches);
-        self.undo.hidden.retain(|handle| !handle.is_before(cut));
+        self.index.remove_before(cut, trim.records);
         self.batches.sealed.drain(..trim.count);
         self.batches.first = cut;
         self.due > 0

@@ -204,7 +204,7 @@ impl<'a> Read<'a> {
         let asked = self.wants.iter().map(Want::query).chain(ahead.iter().map(ReadAhead::query));
         let reply = Request::new(asked).send(self.owner, false).await?;
         let partitions = &mut self.owner.lock()?.partitions;
-        Partition::prepare_for_pages(
+        Partition::prepare_for_results(
             partitions,
             self.wants.iter().take(STAGED_KEYS).map(Want::query),
         );
