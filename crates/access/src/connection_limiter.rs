@@ -19,6 +19,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::constants::{
     ACCEPT_RETRY_DELAY, AUTHENTICATION_TIMEOUT, MAX_ANONYMOUS_CALLS, REVOCATION_GRACE,
+    SMALL_GROWTH_BYTES,
 };
 use crate::{Authenticator, Login, Socket, Unauthenticated};
 
@@ -63,6 +64,8 @@ struct Shared {
     ledger: MemoryLedger,
     all: Mutex<Connections>,
     buffer_bytes: AtomicU64,
+    /// The same with those of evicted connections, which are freed only when their tasks next run.
+    live_buffer_bytes: AtomicU64,
     evicted: AtomicU64,
     rejected: AtomicU64,
 }
@@ -135,9 +138,7 @@ impl Shared {
             Some(principal) => all.authenticated.remove(principal, entry.id),
             None => all.unauthenticated.remove(&Principal::Host(entry.host), entry.id),
         };
-        let held_bytes = entry.buffer_bytes.lock().take().unwrap_or(0);
-        self.buffer_bytes.fetch_sub(held_bytes, Relaxed);
-        self.ledger.give_back(held_bytes);
+        self.buffer_bytes.fetch_sub(entry.buffer_bytes.lock().take().unwrap_or(0), Relaxed);
         entry.closed.notify_one();
     }
 
@@ -147,11 +148,14 @@ impl Shared {
         self.evicted.fetch_add(1, Relaxed);
     }
 
-    /// Whether buffers exceed their limit, or the process's. One message always fits.
+    /// Whether the process has no memory left for `buffer_bytes`. One message always fits.
+    fn is_out_of_memory(&self, buffer_bytes: &AtomicU64) -> bool {
+        self.ledger.free_bytes() < 0 && buffer_bytes.load(Relaxed) > MAX_MESSAGE_BYTES as u64
+    }
+
     fn are_buffers_full(&self) -> bool {
-        let used_bytes = self.buffer_bytes.load(Relaxed);
-        used_bytes > self.capacity.buffer_bytes
-            || used_bytes > MAX_MESSAGE_BYTES as u64 && self.ledger.free_bytes() < 0
+        self.buffer_bytes.load(Relaxed) > self.capacity.buffer_bytes
+            || self.is_out_of_memory(&self.buffer_bytes)
     }
 
     /// Evicts the connections with the largest buffers until the total is within the limit.
@@ -168,8 +172,17 @@ impl Shared {
 impl ConnectionLimiter {
     /// With no connections. Their buffers are entered in `ledger`.
     pub fn new(auth: Authenticator, capacity: ConnectionLimits, ledger: MemoryLedger) -> Self {
-        let (all, buffer_bytes, evicted, rejected) = Default::default();
-        Self(Arc::new(Shared { auth, capacity, ledger, all, buffer_bytes, evicted, rejected }))
+        let (all, buffer_bytes, live_buffer_bytes, evicted, rejected) = Default::default();
+        Self(Arc::new(Shared {
+            auth,
+            capacity,
+            ledger,
+            all,
+            buffer_bytes,
+            live_buffer_bytes,
+            evicted,
+            rejected,
+        }))
     }
 
     /// Runs `serve` for each connection once its handshake is done, and drops it when the
@@ -214,10 +227,11 @@ impl ConnectionLimiter {
         ConnectionHandle { limiter: self.0.clone(), entry }
     }
 
-    /// How many connections are open, unauthenticated ones included.
-    pub fn connections(&self) -> usize {
+    /// The limit on buffers, divided among the open connections, unauthenticated ones included.
+    pub fn even_share_bytes(&self) -> u64 {
         let all = self.0.all.lock();
-        all.unauthenticated.len + all.authenticated.len
+        self.0.capacity.buffer_bytes
+            / (all.unauthenticated.len + all.authenticated.len).max(1) as u64
     }
 
     /// Counters and gauges, each name ending in its unit.
@@ -313,6 +327,11 @@ impl ConnectionHandle {
         login.name().map_or(Principal::Host(self.entry.host), |name| Principal::Token(name.clone()))
     }
 
+    /// Whether it has been closed or evicted. If so, its tasks should allocate no more.
+    pub fn is_closed(&self) -> bool {
+        self.entry.buffer_bytes.lock().is_none()
+    }
+
     /// Counts memory that is held for this connection, which must have been admitted.
     pub fn buffer(&self, bytes: u64) -> Buffer {
         let mut buffer = Buffer { connection: self.clone(), bytes: 0 };
@@ -345,10 +364,18 @@ impl Buffer {
         if let Some(held) = entry.buffer_bytes.lock().as_mut() {
             *held = held.wrapping_add(change);
             limiter.buffer_bytes.fetch_add(change, Relaxed);
-            limiter.ledger.recharge(before, bytes);
         }
+        limiter.live_buffer_bytes.fetch_add(change, Relaxed);
+        limiter.ledger.recharge(before, bytes);
         if bytes > before && limiter.are_buffers_full() {
             limiter.evict_until_buffers_fit();
+        }
+        // Evicting others frees nothing yet, so a flood would go on growing meanwhile.
+        if bytes > before + SMALL_GROWTH_BYTES
+            && limiter.is_out_of_memory(&limiter.live_buffer_bytes)
+            && !self.connection.is_closed()
+        {
+            limiter.evict(&mut limiter.all.lock(), entry);
         }
     }
 }

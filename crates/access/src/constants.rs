@@ -27,3 +27,6 @@ pub(crate) const TLS_READ_BYTES: usize = 32 << 10;
 pub(crate) const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest token. A generated one has 73 bytes; the rest is for tokens made elsewhere.
 pub(crate) const MAX_TOKEN_BYTES: usize = 512;
+/// Out of memory, a connection whose buffers grow by more than this at once is evicted, whoever's it
+/// is. Reads and the usual segments are smaller.
+pub(crate) const SMALL_GROWTH_BYTES: u64 = 256 << 10;

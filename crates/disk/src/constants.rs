@@ -32,6 +32,9 @@ pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_QUEUED_WRITES: usize = 1024;
 /// The same limit in bytes, since each is in memory until it is written.
 pub(crate) const MAX_QUEUED_WRITE_BYTES: u64 = 256 << 20;
+/// The limit once callers give up waiting. They then release the memory that was granted for their
+/// files, so nothing else bounds it.
+pub(crate) const MAX_OVERDUE_WRITE_BYTES: u64 = 8 << 20;
 /// Evicted files are deleted before the next write, or after this long.
 pub(crate) const DELETE_INTERVAL: Duration = Duration::from_millis(200);
 /// After a write has failed, the cache does not try to grow for this long.

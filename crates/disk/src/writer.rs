@@ -2,8 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Instant;
 
@@ -12,7 +12,8 @@ use tokio::sync::oneshot;
 
 use crate::cache::{Shared, start_thread};
 use crate::constants::{
-    DELETE_INTERVAL, DISK_FULL_BACKOFF, MAX_QUEUED_WRITE_BYTES, MAX_QUEUED_WRITES, WRITE_TIMEOUT,
+    DELETE_INTERVAL, DISK_FULL_BACKOFF, MAX_OVERDUE_WRITE_BYTES, MAX_QUEUED_WRITE_BYTES,
+    MAX_QUEUED_WRITES, WRITE_TIMEOUT,
 };
 use crate::file_name::{Key, Name};
 use crate::index::footprint_bytes;
@@ -36,15 +37,24 @@ struct WriterState {
     /// The capacity, or less while the disk is full or down to its reserve.
     limit_bytes: AtomicU64,
     queued_bytes: AtomicU64,
+    /// Whether the last caller gave up waiting for its write.
+    is_behind: AtomicBool,
     watchdog: Watchdog,
 }
 
 impl Writer {
     pub fn start(shared: Arc<Shared>, capacity_bytes: u64) -> io::Result<Self> {
-        let (limit_bytes, queued_bytes) = (capacity_bytes.into(), 0.into());
+        let (limit_bytes, queued_bytes, is_behind) =
+            (capacity_bytes.into(), 0.into(), false.into());
         let watchdog = Watchdog::new(WRITE_TIMEOUT);
-        let state =
-            Arc::new(WriterState { shared, capacity_bytes, limit_bytes, queued_bytes, watchdog });
+        let state = Arc::new(WriterState {
+            shared,
+            capacity_bytes,
+            limit_bytes,
+            queued_bytes,
+            is_behind,
+            watchdog,
+        });
         state.update_limit();
         let (queue, offers) = sync_channel(MAX_QUEUED_WRITES);
         let writer = Self { state: state.clone(), queue };
@@ -53,15 +63,16 @@ impl Writer {
 
     /// Returns once the file is readable, declined or overdue.
     pub async fn offer(&self, key: Key, bytes: Bytes) {
-        let WriterState { queued_bytes, watchdog, .. } = &*self.state;
+        let WriterState { queued_bytes, is_behind, watchdog, .. } = &*self.state;
         let size_bytes = footprint_bytes(bytes.len() as u64);
-        let admit = |queued| (queued < MAX_QUEUED_WRITE_BYTES).then_some(queued + size_bytes);
+        let most_bytes = self.state.queue_limit_bytes();
+        let admit = |queued| (queued < most_bytes).then_some(queued + size_bytes);
         if watchdog.is_hung() || queued_bytes.fetch_update(Relaxed, Relaxed, admit).is_err() {
             return;
         }
         let (done, written) = oneshot::channel();
         if self.queue.try_send(Offer { key, bytes, done }).is_ok() {
-            watchdog.wait(size_bytes, written).await;
+            is_behind.store(watchdog.wait(size_bytes, written).await.is_none(), Relaxed);
         } else {
             queued_bytes.fetch_sub(size_bytes, Relaxed);
         }
@@ -75,7 +86,7 @@ impl Writer {
     pub fn free_bytes(&self) -> u64 {
         let WriterState { shared, limit_bytes, queued_bytes, watchdog, .. } = &*self.state;
         let queued_bytes = queued_bytes.load(Relaxed);
-        if watchdog.is_hung() || queued_bytes >= MAX_QUEUED_WRITE_BYTES {
+        if watchdog.is_hung() || queued_bytes >= self.state.queue_limit_bytes() {
             return 0;
         }
         let index = shared.index.read();
@@ -86,6 +97,10 @@ impl Writer {
 }
 
 impl WriterState {
+    fn queue_limit_bytes(&self) -> u64 {
+        if self.is_behind.load(Relaxed) { MAX_OVERDUE_WRITE_BYTES } else { MAX_QUEUED_WRITE_BYTES }
+    }
+
     fn run(&self, offers: &Receiver<Offer>) {
         let mut full_until = Instant::now();
         loop {

@@ -51,9 +51,9 @@ pub(crate) const FRAME_BYTES: u32 = 1 << 20;
 /// A node's keepalive interval and timeout. It is long, since a JVM may pause for garbage
 /// collection.
 pub(crate) const SERVER_KEEPALIVE: Duration = Duration::from_secs(30);
-/// A new connection's window is this, divided by the number of open connections. A caller can fill
-/// its window at will, so the sum must grow slowly.
-pub(crate) const WINDOW_BUDGET_BYTES: u32 = 64 << 20;
+/// A new connection's window is this part of its even share of the memory for buffers. A caller can
+/// fill its window at will, so the sum must grow slowly.
+pub(crate) const WINDOW_PART: u64 = 4;
 /// The smallest window, however many connections there are.
 pub(crate) const MIN_WINDOW_BYTES: u32 = 128 << 10;
 /// The most unsent bytes that HTTP/2 buffers for one stream.
@@ -73,6 +73,9 @@ pub(crate) const CALL_BYTES: u64 = 64 << 10;
 pub(crate) const WAITING_REQUEST_BYTES: u64 = 4 << 10;
 /// A decoded request without its entries, at most.
 pub(crate) const DECODED_REQUEST_BYTES: u64 = 512;
+/// A message up to this size is charged only if its requests have to wait. Decoded, it takes a
+/// megabyte or two at worst.
+pub(crate) const SMALL_MESSAGE_BYTES: u64 = 16 << 10;
 /// Each decoded store, key or range of a request, at most.
 pub(crate) const DECODED_ENTRY_BYTES: u64 = 256;
 

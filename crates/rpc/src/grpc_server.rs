@@ -19,7 +19,7 @@ use tower::ServiceExt;
 use crate::body_buffer_limit::{Inbound, Outbound};
 use crate::constants::{
     CALL_BYTES, FRAME_BYTES, MAX_CALLS_PER_CONNECTION, MIN_WINDOW_BYTES, SEND_BUFFER_BYTES,
-    SERVER_KEEPALIVE, WINDOW_BUDGET_BYTES, WINDOW_BYTES,
+    SERVER_KEEPALIVE, WINDOW_BYTES, WINDOW_PART,
 };
 use crate::grpc_services::HEALTH_PATH;
 use crate::principal::Admission;
@@ -35,15 +35,15 @@ impl<F: Future<Output = ()> + Send + 'static> Executor<F> for SameThreadExecutor
     }
 }
 
-/// Its windows are the smaller, the more `connections` the node has.
+/// `share_bytes` is its even share of the memory for connections' buffers.
 pub(crate) async fn serve(
     admission: Admission,
     routes: Routes,
     socket: Rewound,
-    connections: usize,
+    share_bytes: u64,
 ) -> hyper::Result<()> {
-    let window_bytes = WINDOW_BUDGET_BYTES / connections.max(1) as u32;
-    let window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, WINDOW_BYTES);
+    let window_bytes =
+        (share_bytes / WINDOW_PART).clamp(MIN_WINDOW_BYTES.into(), WINDOW_BYTES.into()) as u32;
     let executor = SameThreadExecutor(admission.env.clone());
     let call = move |request| call(admission.clone(), routes.clone(), request);
     http2::Builder::new(executor)

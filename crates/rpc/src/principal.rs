@@ -11,7 +11,9 @@ use tidemark_protocol::wire::{Request, reply, request};
 use tidemark_protocol::{Reason, Refusal};
 use tonic::Status;
 
-use crate::constants::{DECODED_ENTRY_BYTES, DECODED_REQUEST_BYTES, WAITING_REQUEST_BYTES};
+use crate::constants::{
+    DECODED_ENTRY_BYTES, DECODED_REQUEST_BYTES, SMALL_MESSAGE_BYTES, WAITING_REQUEST_BYTES,
+};
 use crate::quota::{Charge, Pool, Share};
 
 pub(crate) type ReplyResult = Result<reply::Body, Refusal>;
@@ -94,6 +96,11 @@ impl PrincipalStream {
             Reason::Busy,
             "this caller is over its memory quota for waiting requests and replies",
         ))
+    }
+
+    /// Whether the last message could be megabytes once it is decoded.
+    pub fn has_large_message(&self) -> bool {
+        self.message_bytes.load(Relaxed) > SMALL_MESSAGE_BYTES
     }
 
     pub fn charge_message(&self) -> Charge {

@@ -115,7 +115,7 @@ impl Server {
             frame_server::serve(admission, service, socket).await.err().map(|it| it.to_string())
         } else {
             let socket = Rewound::new(first, socket);
-            let served = grpc_server::serve(admission, routes, socket, limiter.connections());
+            let served = grpc_server::serve(admission, routes, socket, limiter.even_share_bytes());
             served.await.err().map(|it| it.to_string())
         };
         failure.inspect(|why| tracing::debug!("a connection has ended: {why}"));

@@ -52,7 +52,7 @@ pub(crate) struct Exchange {
     have_requests_ended: bool,
     /// What is left of the last message.
     unread: std::vec::IntoIter<Request>,
-    /// Counts `unread` while the caller takes no replies.
+    /// Counts `unread` if its message is large, or while the caller takes no replies.
     held: Option<Buffer>,
     /// Counts the last message's bytes, while any of its requests waits.
     message: Weak<Charge>,
@@ -142,11 +142,17 @@ impl Exchange {
                 return Some(request);
             }
             (self.unread, self.held) = Default::default();
-            if self.have_requests_ended {
+            if self.have_requests_ended || self.is_evicted() {
                 return None;
             }
             match requests(cx) {
                 Poll::Ready(Some(batch)) => {
+                    let large = self.caller.as_ref().filter(|caller| caller.has_large_message());
+                    self.held = large.map(|caller| caller.charge_unread(&batch.requests));
+                    if self.is_evicted() {
+                        self.held = None;
+                        return None;
+                    }
                     self.batcher.expect(&batch.requests);
                     (self.unread, self.message) = (batch.requests.into_iter(), Weak::new());
                 }
@@ -154,6 +160,11 @@ impl Exchange {
                 Poll::Pending => return None,
             }
         }
+    }
+
+    /// Small messages skip the check, which takes a lock.
+    fn is_evicted(&self) -> bool {
+        self.caller.as_ref().is_some_and(|it| it.has_large_message() && it.connection.is_closed())
     }
 
     /// Most requests are answered from memory on the first poll, and never cost a task.

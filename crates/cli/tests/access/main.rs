@@ -1,6 +1,7 @@
 //! Real nodes with TLS and tokens, and callers who do not belong or do not behave.
 
 mod hostile_callers;
+mod memory_bound;
 mod raw_frames;
 mod raw_grpc;
 mod raw_stream;

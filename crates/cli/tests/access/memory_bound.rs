@@ -1,0 +1,108 @@
+//! Every kind of greedy caller at once against a small node, whose resident size the kernel watches.
+
+use std::iter::repeat_n;
+
+use bytes::Bytes;
+use tidemark_access::Credentials;
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{MAX_ENTRIES_PER_MESSAGE, MAX_VALUE_BYTES, Timestamp};
+
+use crate::raw_grpc::{framed_requests, header};
+use crate::raw_stream::Stream;
+use crate::{STORE, Transport, World, eventually, on_each_transport, read};
+
+const MEMORY_BYTES: u64 = 256 << 20;
+const LARGE_ROWS: u8 = 40;
+
+struct Siege {
+    world: World,
+    transport: Transport,
+    hostile: Credentials,
+    honest: Credentials,
+}
+
+impl Siege {
+    /// Opens `count` connections, and then sends `bytes` on all at once. None reads a reply.
+    async fn flood(&self, what: &str, count: usize, bytes: &[Bytes]) {
+        let (address, mut streams) = (self.world.address(), Vec::new());
+        for _ in 0..count {
+            let stream =
+                streams.push_mut(Stream::open(self.transport, &address, &self.hostile).await);
+            let _ = stream.admitted().await;
+        }
+        for stream in &mut streams {
+            bytes.iter().for_each(|bytes| stream.send(bytes.clone()));
+        }
+        for _ in 0..3 {
+            self.world.expect_served(&self.honest, "honest").await;
+        }
+        drop(streams);
+        let is_over = async || self.world.metric("connection_buffer_bytes").await < 1 << 20;
+        eventually("the connections are closed", is_over).await;
+        self.expect_within_memory(what);
+    }
+
+    fn expect_within_memory(&self, what: &str) {
+        let peak_bytes = self.world.cluster.nodes[0].usage().peak_rss_bytes;
+        assert!(peak_bytes <= MEMORY_BYTES, "{what} took the node to {} MiB", peak_bytes >> 20);
+    }
+
+    /// Rows of the largest size that do not compress, and a transaction of very many tiny ones.
+    async fn write_rows(&self) {
+        let mut task = self.world.open(&self.hostile, "hostile").await;
+        let mut value = vec![0; MAX_VALUE_BYTES];
+        for key in 0..LARGE_ROWS {
+            fastrand::Rng::with_seed(key.into()).fill(&mut value);
+            task.put(STORE, &[key], &value, Timestamp::ZERO).unwrap();
+            task.commit(0).await.unwrap();
+        }
+        task.flush().await.unwrap();
+        self.expect_within_memory("large rows");
+        for key in 0..3_000_000_u32 {
+            task.put(STORE, &key.to_le_bytes()[..3], b"", Timestamp::ZERO).unwrap();
+        }
+        task.commit(0).await.unwrap();
+        task.flush().await.unwrap();
+        self.expect_within_memory("tiny rows");
+    }
+}
+
+fn gets(keys: impl IntoIterator<Item = u8>, at_least: u64) -> request::Body {
+    let keys = keys.into_iter().map(|key| vec![key].into()).collect();
+    read("hostile", wire::StoreRead { keys, at_least, ..Default::default() }, 5000)
+}
+
+async fn no_caller_takes_a_node_above_its_memory(transport: Transport) {
+    let world = World::start(1, &format!("--memory {MEMORY_BYTES}")).await;
+    let hostile = world.make_token("hostile", "hostile", "write").await;
+    let honest = world.token("honest", "honest", "write").await;
+    let siege = Siege { world, transport, hostile, honest };
+    siege.write_rows().await;
+
+    let large_reads = framed_requests((0..LARGE_ROWS).map(|key| gets(key..LARGE_ROWS, 0)));
+    siege.flood("unread large rows", 60, &[large_reads]).await;
+    let ranges = vec![wire::Range::default(); 4000];
+    let scan = read("hostile", wire::StoreRead { ranges, ..Default::default() }, 0);
+    siege.flood("unread scans", 60, &[framed_requests(repeat_n(scan, 10))]).await;
+    let waiting = framed_requests(repeat_n(gets([0], u64::MAX), 10_000));
+    siege.flood("waiting reads", 60, &[waiting]).await;
+
+    let most = Bytes::from(vec![0; 15 << 20]);
+    let unfinished = [header(most.len() as u32 + 1), most.clone()];
+    siege.flood("unfinished messages", 60, &unfinished).await;
+    let partition = Some(wire::Partition { job: "hostile".into(), store: "rows".into(), task: 0 });
+    let append = wire::Append { partition, records: most, ..Default::default() };
+    let segments = vec![framed_requests([request::Body::Append(append)]); 3];
+    siege.flood("huge segments", 60, &segments).await;
+    let empty = request::Body::Follow(Default::default());
+    let dense = framed_requests(repeat_n(empty, MAX_ENTRIES_PER_MESSAGE));
+    siege.flood("dense messages", 60, &[dense]).await;
+    let stuffing = vec![framed_requests(repeat_n(gets([0], 0), 20_000)); 4];
+    siege.flood("many connections", 900, &stuffing).await;
+
+    siege.world.expect_served(&siege.world.admin(), "hostile").await;
+}
+
+on_each_transport! {
+    no_caller_takes_a_node_above_its_memory,
+}
