@@ -27,6 +27,7 @@ mod scenario;
 mod schedule;
 mod second_job;
 mod shapes;
+mod slow_reads;
 mod stores;
 mod timeline;
 mod transport;

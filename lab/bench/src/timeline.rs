@@ -9,6 +9,7 @@ use tidemark_s3::Counts;
 use crate::control::Pings;
 use crate::event::Action;
 use crate::latencies::Latencies;
+use crate::slow_reads::LateReads;
 
 /// Counters and gauges by name, over several processes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,6 +44,7 @@ pub(crate) struct Work {
     pub node_reads: Latencies,
     /// For each payment, from when its task issued its reads until they were answered.
     pub issued_reads: Latencies,
+    pub late_reads: LateReads,
     /// For each payment, from when it was due until its commit was confirmed.
     pub commits: Latencies,
     /// Committed.
@@ -65,6 +67,7 @@ impl Work {
         self.reads.add(&other.reads);
         self.node_reads.add(&other.node_reads);
         self.issued_reads.add(&other.issued_reads);
+        self.late_reads.add(&other.late_reads);
         self.commits.add(&other.commits);
         self.updates += other.updates;
         self.aborts += other.aborts;

@@ -1,5 +1,7 @@
 //! The figures of a run. All but the checks cover only the seconds after the warm-up.
 
+use std::time::Duration;
+
 use serde_json::{Map, Value};
 use tidemark_s3::Counts;
 
@@ -7,6 +9,7 @@ use super::{Outcome, recovery};
 use crate::checker::Checked;
 use crate::constants::{DEBT_WINDOW_S, SETTLING_S, WORST_WINDOW_S};
 use crate::latencies::Latencies;
+use crate::slow_reads;
 use crate::timeline::{Sample, Second, Timeline, Work};
 
 const GET_USD: f64 = 0.40 / 1e6;
@@ -52,6 +55,7 @@ impl Fields {
         fields.set_up(outcome);
         fields.speed(outcome, &span);
         fields.worst_seconds(seconds);
+        fields.slow_reads(outcome.timeline, &span);
         fields.cpu(&span);
         fields.checks(&outcome.checked);
         fields.trees(&outcome.checked, &span);
@@ -156,6 +160,22 @@ impl Fields {
         };
         let most = windows.zip(&works).map(gets_per_read).reduce(f64::max);
         self.set("worst_5s_miss_gets_per_read", most);
+    }
+
+    /// Workers count at the end of each second.
+    fn slow_reads(&mut self, timeline: &Timeline, span: &Span<'_>) {
+        let late = span.work.late_reads;
+        let mean_ms = |time: Duration| time.as_secs_f64() * 1000.0 / late.count as f64;
+        self.set("late_reads", late.count);
+        self.set("late_read_before_issue_ms", mean_ms(late.before_issue));
+        self.set("late_read_after_issue_ms", mean_ms(late.after_issue));
+        let before = timeline.seconds[..timeline.warm_up_s].last().map(|it| &it.work.client);
+        let rise = |name: &str| {
+            let last = span.peak(|second| second.work.client.get(name)).unwrap_or(0);
+            last.saturating_sub(before.map_or(0, |counters| counters.get(name)))
+        };
+        self.set("slow_reads", rise("slow_reads"));
+        slow_reads::mean_parts(rise).for_each(|(name, ms)| self.set(name, ms));
     }
 
     /// Pauses, recovery times and peak memory around the events.
@@ -302,8 +322,6 @@ pub(super) fn gets(counts: &Counts) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

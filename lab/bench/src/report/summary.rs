@@ -37,6 +37,14 @@ const DETAIL: &[Line] = &[
         "{worst_5s_rate_held} of the rate; read p99 {worst_5s_read_p99_ms} ms, commit p99 {worst_5s_commit_p99_ms} ms",
     ),
     (
+        "late",
+        "{late_reads} reads took 10 ms or more: on average {late_read_before_issue_ms} ms until they were issued, and {late_read_after_issue_ms} after",
+    ),
+    (
+        "slow",
+        "{slow_reads} round trips: on average {slow_read_transit_ms} ms in transit, {slow_read_node_ms} in the node, {slow_read_disk_ms} for its disk, {slow_read_storage_ms} for storage",
+    ),
+    (
         "control",
         "a bare echo took p50 {control_p50_ms} ms, p99 {control_p99_ms} ms, p99.9 {control_p999_ms} ms",
     ),

@@ -12,6 +12,7 @@ use crate::constants::{
     STEADY_MAX_RUNS, STEADY_READ_P99_MS, WORST_SHOWN,
 };
 use crate::latencies::Latencies;
+use crate::slow_reads;
 
 /// One workload's results.
 pub(super) struct Draw {
@@ -53,6 +54,7 @@ impl Draw {
             ("read_p99_ms", tasks.reads.ms(0.99)),
             ("read_p999_ms", tasks.reads.ms(0.999)),
             ("control_p99_ms", ours.control.ms(0.99)),
+            ("slow_reads", Some(ours.client_rises.get("slow_reads") as f64)),
             ("node_read_p99_ms", tasks.node_reads.ms(0.99)),
             ("warm_read_p99_ms", tasks.warm_reads.ms(0.99)),
             ("cold_read_p99_ms", tasks.cold_reads.ms(0.99)),
@@ -74,7 +76,8 @@ impl Draw {
             ("peer_ratio", peer.map(|it| ours.records_per_core_s() / it.records_per_core_s())),
         ];
         let figures = figures.into_iter().filter_map(|(name, value)| Some((name, value?)));
-        figures.filter(|(_, value)| value.is_finite()).collect()
+        let slow = slow_reads::mean_parts(|name| ours.client_rises.get(name));
+        figures.chain(slow).filter(|(_, value)| value.is_finite()).collect()
     }
 
     fn figure(&self, name: &str) -> Option<f64> {

@@ -78,6 +78,8 @@ pub(super) struct Trial<'a> {
 pub(super) struct Measured {
     pub tasks: TaskResult,
     pub control: Latencies,
+    /// How far the clients' counters rose.
+    pub client_rises: Metrics,
     pub seconds: f64,
     pub worker_cpu_s: f64,
     pub node_cpu_s: f64,
@@ -201,6 +203,7 @@ impl Trial<'_> {
             let add = if config.job == JOBS[0] { TaskResult::add } else { TaskResult::add_checks };
             add(&mut measured.tasks, &result.tasks);
             measured.control.add(&result.control.latencies);
+            measured.client_rises.add(&result.rises);
             measured.worker_cpu_s += result.cpu.as_secs_f64();
             measured.tail_bytes += result.tail_bytes;
             measured.row_memory_bytes += result.tail_bytes + result.cache_bytes;

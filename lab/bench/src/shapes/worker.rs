@@ -58,6 +58,8 @@ pub(super) struct WorkerResult {
     /// The most that the tails held, and the cache.
     pub tail_bytes: u64,
     pub cache_bytes: u64,
+    /// How far the client's counters rose.
+    pub rises: Metrics,
 }
 
 /// Works for the trial at the other end of stdin and stdout.
@@ -186,7 +188,7 @@ async fn sample(
     sleep_until((load.start + at).into()).await;
     let ticks = Ticker::staggered(TICK, load.worker.0, load.worker.1);
     let pinger = echo.map(|echo| echo.start_pinging(load.start, ticks)).unwrap_or_default();
-    let cpu_before = sampler::process_cpu();
+    let (before, cpu_before) = (metrics(), sampler::process_cpu());
     while at < load.end {
         at = load.end.min(at + Duration::from_secs(1));
         sleep_until((load.start + at).into()).await;
@@ -196,5 +198,7 @@ async fn sample(
     }
     let control = pinger.take();
     let cpu = (sampler::process_cpu() - cpu_before).saturating_sub(control.cpu);
-    WorkerResult { control, cpu, ..result }
+    let rise =
+        |(name, value): (String, u64)| (name.clone(), value.saturating_sub(before.get(&name)));
+    WorkerResult { control, cpu, rises: metrics().0.into_iter().map(rise).collect(), ..result }
 }

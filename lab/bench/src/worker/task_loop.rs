@@ -154,6 +154,7 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
         for position in self.answered..end {
             let latency = now.saturating_sub(self.arrivals.due_at(position));
             work.reads.record(latency);
+            work.late_reads.record(latency.saturating_sub(now - issued), now - issued);
             if reached_node {
                 work.node_reads.record(latency);
             }
