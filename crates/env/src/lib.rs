@@ -20,7 +20,7 @@ use futures::future::BoxFuture;
 
 pub use crate::backoff::Backoff;
 pub use crate::instant::Instant;
-pub use crate::prefetch::{prefetch, prefetch_at};
+pub use crate::prefetch::{Prefetches, prefetch};
 pub use crate::task::{Spawned, yield_now};
 
 /// Which threads a task runs on.

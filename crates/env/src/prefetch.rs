@@ -2,25 +2,60 @@
 #![expect(unsafe_code, reason = "it overlaps a batch's cache misses: see journal/read-engine.md")]
 
 const CACHE_LINE_BYTES: usize = 64;
+const GATHERED_LINES: usize = 128;
 
 /// Prefetches all of `value`. It is only a hint, and changes nothing.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    lines(std::ptr::from_ref(value).cast(), size_of_val(value)).for_each(prefetch_line);
 }
 
-/// As [`prefetch`], for any address, even a null one.
-#[inline]
-pub fn prefetch_at<T>(value: *const T) {
-    prefetch_bytes(value.cast(), size_of::<T>());
+/// Gathers prefetches, and issues them back to back.
+///
+/// One that misses the TLB holds up the instructions behind it. With other work between them, too few
+/// of their page walks overlap, and each costs twice as much.
+pub struct Prefetches {
+    lines: [*const u8; GATHERED_LINES],
+    len: usize,
 }
 
-#[inline]
-fn prefetch_bytes(start: *const u8, size_bytes: usize) {
-    let skipped_bytes = start.addr() % CACHE_LINE_BYTES;
-    for line in 0..(skipped_bytes + size_bytes).div_ceil(CACHE_LINE_BYTES) {
-        prefetch_line(start.wrapping_add(line * CACHE_LINE_BYTES));
+impl Default for Prefetches {
+    #[inline]
+    fn default() -> Self {
+        Self { lines: [std::ptr::null(); GATHERED_LINES], len: 0 }
     }
+}
+
+impl Prefetches {
+    /// Adds all of `value`.
+    #[inline]
+    pub fn add<T: ?Sized>(&mut self, value: &T) {
+        self.add_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    }
+
+    /// Adds memory that need not be initialized, or even be there.
+    #[inline]
+    pub fn add_bytes(&mut self, start: *const u8, size_bytes: usize) {
+        for line in lines(start, size_bytes) {
+            if self.len == GATHERED_LINES {
+                self.issue();
+            }
+            self.lines[self.len] = line;
+            self.len += 1;
+        }
+    }
+
+    /// Issues those that have been added.
+    #[inline]
+    pub fn issue(&mut self) {
+        self.lines[..std::mem::take(&mut self.len)].iter().copied().for_each(prefetch_line);
+    }
+}
+
+#[inline]
+fn lines(start: *const u8, size_bytes: usize) -> impl Iterator<Item = *const u8> {
+    let count = (start.addr() % CACHE_LINE_BYTES + size_bytes).div_ceil(CACHE_LINE_BYTES);
+    (0..count).map(move |line| start.wrapping_add(line * CACHE_LINE_BYTES))
 }
 
 #[inline(always)]

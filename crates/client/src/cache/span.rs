@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use tidemark_env::prefetch;
+use tidemark_env::{Prefetches, prefetch};
 use tidemark_protocol::{Direction, KeyRangeRef, RangeRef, Record, compare_keys};
 
 use super::budget::Credit;
@@ -131,22 +131,16 @@ impl Span {
     }
 
     /// Prefetches its slots, and the rows too if it `is_read`. A write mostly appends.
-    pub(super) fn prefetch(&self, is_read: bool) {
-        self.slots.last().inspect(|last| prefetch(*last));
-        if is_read {
-            self.prefetch_rows();
+    pub(super) fn prefetch(&self, is_read: bool, hints: &mut Prefetches) {
+        self.slots.last().inspect(|last| hints.add(*last));
+        if is_read && self.heap.len() <= WARMED_SPAN_BYTES {
+            hints.add(&self.heap[..]);
         }
     }
 
     /// Prefetches the key that a write compares first. Its slots have been prefetched.
-    pub(super) fn prefetch_last_row(&self) {
-        self.slots.last().inspect(|&&last| prefetch(&self.heap[last as usize]));
-    }
-
-    fn prefetch_rows(&self) {
-        if self.heap.len() <= WARMED_SPAN_BYTES {
-            prefetch(&self.heap[..]);
-        }
+    pub(super) fn prefetch_last_row(&self, hints: &mut Prefetches) {
+        self.slots.last().inspect(|&&last| hints.add(&self.heap[last as usize]));
     }
 
     /// The row of a key that it contains.
@@ -159,7 +153,9 @@ impl Span {
 
     /// Adds its live rows of `range` to `rows`, and says whether that is the end of the read.
     pub(super) fn read(&mut self, range: RangeRef<'_>, expiry: Expiry, rows: &mut Rows) -> bool {
-        self.prefetch_rows();
+        if self.heap.len() <= WARMED_SPAN_BYTES {
+            prefetch(&self.heap[..]);
+        }
         let (start, end) = (range.keys.start, range.keys.end);
         let is_own_end = |end: &&[u8]| self.end.as_ref().is_some_and(|own| **own <= **end);
         let high =

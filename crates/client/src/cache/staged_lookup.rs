@@ -4,7 +4,7 @@
 //! misses overlap. These are only hints: the lookups themselves follow.
 
 use hashbrown::HashTable;
-use tidemark_env::prefetch_at;
+use tidemark_env::Prefetches;
 
 /// What is prefetched.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,17 +28,19 @@ pub(super) fn widen(hash: u32) -> u64 {
 
 /// Takes the first step. At the later ones, gives the entry that is most likely to have `hash`.
 #[inline]
-pub(super) fn prefetch_bucket<T>(table: &HashTable<T>, hash: u32, step: Step) -> Option<&T> {
-    if table.is_empty() {
-        return None;
-    }
+pub(super) fn prefetch_bucket<'a, T>(
+    table: &'a HashTable<T>,
+    hash: u32,
+    step: Step,
+    hints: &mut Prefetches,
+) -> Option<&'a T> {
     if step != Step::Bucket {
         return table.iter_hash(widen(hash)).next();
     }
     // The table hands out no address of its control bytes, so they are loaded. Which address is then
     // prefetched takes no branch.
     let home = table.get_bucket(hash as usize & (table.num_buckets() - 1));
-    let address = home.map_or(std::ptr::null(), std::ptr::from_ref);
-    prefetch_at(address);
+    let home = home.map_or(std::ptr::from_ref(table).cast(), |it| std::ptr::from_ref(it).cast());
+    hints.add_bytes(home, 1);
     None
 }

@@ -12,7 +12,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use tidemark_env::prefetch;
+use tidemark_env::Prefetches;
 use tidemark_protocol::{Direction, KeyRangeRef, Prefix, RangeRef, Record};
 
 use super::budget::Credit;
@@ -116,15 +116,21 @@ impl StoreIndex {
     }
 
     /// Takes one step toward what a write needs, or a key that `is_read`.
-    pub(crate) fn prefetch(&self, hashes: Hashes, step: Step, is_read: bool) {
+    pub(crate) fn prefetch(
+        &self,
+        hashes: Hashes,
+        step: Step,
+        is_read: bool,
+        hints: &mut Prefetches,
+    ) {
         let row = hashes.row.filter(|_| step != Step::Row);
-        if let Some(entry) = row.and_then(|hash| prefetch_bucket(&self.rows, hash, step)) {
-            prefetch(&entry.packed[..entry.packed.len().min(WARMED_ROW_BYTES)]);
+        if let Some(entry) = row.and_then(|hash| prefetch_bucket(&self.rows, hash, step, hints)) {
+            hints.add(&entry.packed[..entry.packed.len().min(WARMED_ROW_BYTES)]);
         }
         let prefix = hashes.prefix.filter(|_| step != Step::Row || !is_read);
-        match prefix.and_then(|hash| prefetch_bucket(&self.by_prefix, hash, step)) {
-            Some(span) if step == Step::Entry => span.prefetch(is_read),
-            Some(span) => span.prefetch_last_row(),
+        match prefix.and_then(|hash| prefetch_bucket(&self.by_prefix, hash, step, hints)) {
+            Some(span) if step == Step::Entry => span.prefetch(is_read, hints),
+            Some(span) => span.prefetch_last_row(hints),
             None => {}
         }
     }

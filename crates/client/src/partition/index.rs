@@ -13,7 +13,7 @@ use std::ops::Bound;
 use foldhash::fast::FixedState;
 use futures::future::Either;
 use smallvec::SmallVec;
-use tidemark_env::prefetch;
+use tidemark_env::Prefetches;
 use tidemark_protocol::{Direction, KeyRangeRef, Prefix, RangeRef, compare_keys};
 
 use super::overlay::{Batches, RecordHandle};
@@ -88,8 +88,14 @@ impl Index {
         self.buckets.get(hash as usize & self.buckets.len().wrapping_sub(1))
     }
 
-    pub(crate) fn prefetch(&self, hash: u32) {
-        self.bucket(hash).inspect(|bucket| prefetch(*bucket));
+    pub(crate) fn prefetch(&self, hash: u32, hints: &mut Prefetches) {
+        self.bucket(hash).inspect(|bucket| hints.add(*bucket));
+    }
+
+    /// Prefetches where the next link will go.
+    pub(crate) fn prefetch_end(&self, hints: &mut Prefetches) {
+        let end = self.links.back().map(|last| std::ptr::from_ref(last).wrapping_add(1));
+        end.inspect(|end| hints.add_bytes(end.cast(), 4 * size_of::<Link>()));
     }
 
     /// Adds a record of the open transaction, as the newest of `key`.

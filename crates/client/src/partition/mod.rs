@@ -18,6 +18,7 @@ mod tests;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tidemark_env::Prefetches;
 use tidemark_protocol::{
     Invalid, Offset, QueryRef, RangeRef, Record, Records, ResultRef, Settings,
     TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
@@ -85,7 +86,9 @@ impl Partition {
     #[inline]
     fn index_writes(&mut self) {
         if self.overlay.unindexed_len() > 0 {
-            self.prefetch(std::iter::empty());
+            if self.overlay.unindexed_len() > 1 {
+                self.prefetch(std::iter::empty());
+            }
             self.overlay.index_writes(|row| self.cache.write(row));
         }
     }
@@ -110,18 +113,21 @@ impl Partition {
         partitions: &[Self],
         queries: impl Iterator<Item = QueryRef<'a>>,
     ) {
+        let hints = &mut Prefetches::default();
         for query in queries.filter(|query| matches!(query, QueryRef::Range(..))) {
-            partitions[query.store()].overlay.prefetch(query.key());
+            partitions[query.store()].overlay.prefetch(query.key(), hints);
         }
-        partitions.iter().take(STAGED_KEYS).for_each(|partition| partition.overlay.prefetch_end());
+        partitions.iter().take(STAGED_KEYS).for_each(|it| it.overlay.prefetch_end(hints));
+        hints.issue();
     }
 
     fn prefetch<'a>(&self, queries: impl Iterator<Item = QueryRef<'a>>) {
-        let cache = self.cache.index();
-        let hashes = |key: &[u8], is_row| {
+        let (cache, hints) = (self.cache.index(), &mut Prefetches::default());
+        self.overlay.prefetch_links(hints);
+        let mut hashes = |key: &[u8], is_row| {
             // A range needs the overlay only once a node has answered.
             if is_row {
-                self.overlay.prefetch(key);
+                self.overlay.prefetch(key, hints);
             }
             cache.hashes(key, is_row)
         };
@@ -130,10 +136,12 @@ impl Partition {
         let writes = probes.len();
         queries.for_each(|it| probes.push(hashes(it.key(), matches!(it, QueryRef::Get(..)))));
         for step in Step::ALL {
+            hints.issue();
             for (number, &hashes) in probes.iter().enumerate() {
-                cache.prefetch(hashes, step, number >= writes);
+                cache.prefetch(hashes, step, number >= writes, hints);
             }
         }
+        hints.issue();
     }
 
     /// Takes in the committed records up to `end`, read back from the log.

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_env::{prefetch, prefetch_at};
+use tidemark_env::{Prefetches, prefetch};
 use tidemark_protocol::{Invalid, RangeRef, Record, Records, RecordsBuilder, Settings, Timestamp};
 
 use super::index::Index;
@@ -157,14 +157,19 @@ impl Overlay {
     }
 
     /// Prefetches the bucket of `key`.
-    pub(crate) fn prefetch(&self, key: &[u8]) {
-        self.index.prefetch(self.index.hash(key));
+    pub(crate) fn prefetch(&self, key: &[u8], hints: &mut Prefetches) {
+        self.index.prefetch(self.index.hash(key), hints);
+    }
+
+    /// Prefetches what indexing the latest writes will touch, but for their buckets.
+    pub(crate) fn prefetch_links(&self, hints: &mut Prefetches) {
+        self.index.prefetch_end(hints);
     }
 
     /// Prefetches where the next writes will go.
-    pub(crate) fn prefetch_end(&self) {
+    pub(crate) fn prefetch_end(&self, hints: &mut Prefetches) {
         let end = self.batches.growing.bytes().as_ptr_range().end;
-        prefetch_at(end.cast::<[u8; WARMED_BATCH_BYTES]>());
+        hints.add_bytes(end, WARMED_BATCH_BYTES);
     }
 
     /// Adds a batch from the log, while no transaction is open. `written` sees each of its rows.

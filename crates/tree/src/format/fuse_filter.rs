@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_env::prefetch;
+use tidemark_env::Prefetches;
 use xorf::{BinaryFuse8, BinaryFuse16, Descriptor};
 
 use crate::error::Problem;
@@ -101,9 +101,9 @@ impl Filter {
 
     /// Prefetches the three cache lines that [`Filter::may_hold`] will read.
     #[inline]
-    pub fn prefetch(&self, hash: u64) {
+    pub fn prefetch(&self, hash: u64, hints: &mut Prefetches) {
         for position in self.positions(hash).1 {
-            self.fingerprints.get(position).inspect(|byte| prefetch(*byte));
+            hints.add_bytes(self.fingerprints.as_ptr().wrapping_add(position), 1);
         }
     }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use prost::encoding::{decode_varint, encode_varint};
 use smallvec::SmallVec;
-use tidemark_env::prefetch;
+use tidemark_env::Prefetches;
 use tidemark_protocol::compare_keys;
 
 use super::abbreviated_key::{shared_bytes, suffix};
@@ -153,21 +153,21 @@ impl Index {
 
     /// Prefetches what a search will read first.
     #[inline]
-    pub fn prefetch_groups(&self) {
+    pub fn prefetch_groups(&self, hints: &mut Prefetches) {
         let count = self.groups.len();
         if count <= 8 * PREFETCHED_PARTS {
-            return prefetch(&*self.groups);
+            return hints.add(&*self.groups);
         }
         (1..PREFETCHED_PARTS)
-            .for_each(|part| prefetch(&self.groups[count * part / PREFETCHED_PARTS]));
+            .for_each(|part| hints.add(&self.groups[count * part / PREFETCHED_PARTS]));
     }
 
     /// Prefetches what a search for `key` will read after that.
     #[inline]
-    pub fn prefetch_entries(&self, key: &[u8]) {
+    pub fn prefetch_entries(&self, key: &[u8], hints: &mut Prefetches) {
         let entries =
             &self.entries[self.groups[self.group_of(key, Ordering::is_le)].entry as usize..];
-        prefetch(&entries[..entries.len().min(USUAL_GROUP_BYTES)]);
+        hints.add(&entries[..entries.len().min(USUAL_GROUP_BYTES)]);
     }
 
     #[inline]

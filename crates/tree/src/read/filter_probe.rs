@@ -3,7 +3,7 @@
 //! Each step waits for memory, so it is taken for all lookups before the next: their misses overlap.
 
 use smallvec::SmallVec;
-use tidemark_env::prefetch;
+use tidemark_env::Prefetches;
 use tidemark_protocol::{Direction, QueryRef};
 
 use super::range_query::RangeQuery;
@@ -33,9 +33,11 @@ struct Candidate<'a> {
 
 /// Prefetches the table of each of `sources`.
 pub fn prefetch_tables(sources: &[Source<'_>]) {
+    let hints = &mut Prefetches::default();
     for files in sources.iter().map(|source| &source.table.files) {
-        prefetch(&files[..files.len().min(MAX_PREFETCHED_TABLE_FILES)]);
+        hints.add(&files[..files.len().min(MAX_PREFETCHED_TABLE_FILES)]);
     }
+    hints.issue();
 }
 
 pub fn probe_filters<'a>(
@@ -44,11 +46,12 @@ pub fn probe_filters<'a>(
     probes: &mut Probes<'a>,
 ) {
     let mut candidates = SmallVec::<[Candidate<'a>; 4 * STAGED_LOOKUPS]>::new();
+    let hints = &mut Prefetches::default();
     for query in queries {
         let (source, number) = (&sources[query.store()], probes.len() as u16);
         let mut probe = Probe { query, hash: 0, runs: RunSet::default() };
         let mut add = |run: usize, file, filter: Option<(&'a Filter, u64)>| {
-            filter.inspect(|(filter, hash)| filter.prefetch(*hash));
+            filter.inspect(|(filter, hash)| filter.prefetch(*hash, hints));
             candidates.push(Candidate { probe: number, run: run as u16, file, filter });
         };
         match query {
@@ -82,6 +85,7 @@ pub fn probe_filters<'a>(
         }
         probes.push(probe);
     }
+    hints.issue();
     let mut likely = SmallVec::<[_; STAGED_LOOKUPS]>::new();
     for Candidate { probe, run, file, filter } in candidates {
         if filter.is_none_or(|(filter, hash)| filter.may_hold(hash)) {
@@ -93,23 +97,26 @@ pub fn probe_filters<'a>(
             probe.runs.add_if(run.into(), true);
         }
     }
-    prefetch_indexes(&likely);
+    prefetch_indexes(&likely, hints);
 }
 
-fn prefetch_indexes(likely: &[(&TableFile, &Loaded, QueryRef<'_>)]) {
+fn prefetch_indexes(likely: &[(&TableFile, &Loaded, QueryRef<'_>)], hints: &mut Prefetches) {
     for (file, loaded, _) in likely {
-        prefetch(&loaded.index_filter.index);
-        file.sst.prefetch();
+        hints.add(&loaded.index_filter.index);
+        file.sst.prefetch(hints);
     }
+    hints.issue();
     for (file, loaded, _) in likely {
-        loaded.index_filter.index.prefetch_groups();
-        file.sst.prefetch_block_state();
+        loaded.index_filter.index.prefetch_groups(hints);
+        file.sst.prefetch_block_state(hints);
     }
+    hints.issue();
     for &(_, loaded, query) in likely {
         let key = match query {
             QueryRef::Range(_, range) if range.direction == Direction::Reverse => range.keys.end,
             _ => Some(query.key()),
         };
-        key.inspect(|key| loaded.index_filter.index.prefetch_entries(key));
+        key.inspect(|key| loaded.index_filter.index.prefetch_entries(key, hints));
     }
+    hints.issue();
 }

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use tidemark_env::prefetch;
+use tidemark_env::Prefetches;
 
 /// One read of a [batch](FileCache::read_batch).
 pub struct FileRead<'a> {
@@ -28,8 +28,8 @@ pub struct FileHint(pub Mutex<Option<Arc<dyn Any + Send + Sync>>>);
 
 impl FileHint {
     #[inline]
-    pub(crate) fn prefetch(&self) {
-        self.0.lock().as_deref().inspect(|hint| prefetch(*hint));
+    pub(crate) fn prefetch(&self, hints: &mut Prefetches) {
+        self.0.lock().as_deref().inspect(|hint| hints.add(*hint));
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use tidemark_env::{prefetch, yield_now};
+use tidemark_env::{Prefetches, yield_now};
 
 use super::Sst;
 use crate::constants::{
@@ -37,9 +37,9 @@ impl Sst {
 
     /// Prefetches what [`Sst::block`] and a read of the disk cache will need.
     #[inline]
-    pub fn prefetch_block_state(&self) {
-        self.cached.get().inspect(|bits| prefetch(&bits[..bits.len().min(MAX_PREFETCHED_WORDS)]));
-        self.disk_hint.prefetch();
+    pub fn prefetch_block_state(&self, hints: &mut Prefetches) {
+        self.cached.get().inspect(|bits| hints.add(&bits[..bits.len().min(MAX_PREFETCHED_WORDS)]));
+        self.disk_hint.prefetch(hints);
     }
 
     /// Counts a block that a read has had from the disk cache, and says whether it should enter the

@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_env::prefetch;
+use tidemark_env::Prefetches;
 use tidemark_limits::SingleFlight;
 
 use self::hedged_get::get_range;
@@ -182,10 +182,10 @@ impl Sst {
 
     /// Prefetches the fields that a block's read touches.
     #[inline]
-    pub fn prefetch(&self) {
-        prefetch(&self.io);
-        prefetch(&self.path);
-        prefetch(&self.meta.nonce);
+    pub fn prefetch(&self, hints: &mut Prefetches) {
+        hints.add(&self.io);
+        hints.add(&self.path);
+        hints.add(&self.meta.nonce);
     }
 
     /// Whether it belongs in the disk cache, fits there, and is not there yet.
