@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use tidemark_client::{Client, Config, Store, Task};
+use tidemark_client::{Client, Config, ReadBatch, Store, Task};
 use tidemark_env::Env;
 use tidemark_protocol::{LogEpoch, Offset, PartitionId, Timestamp};
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
@@ -189,4 +189,42 @@ async fn a_standbys_late_answer_from_before_a_drop_does_not_become_the_floor() {
     let mut new = open(client, "job", 0, LogEpoch(2)).await;
     write(&mut new, 20).await;
     assert_eq!(new.flush().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_goes_on_with_its_warm_reads_while_a_cold_one_waits_for_storage() {
+    let (env, delay) = (Env::seeded(1), Duration::from_millis(800));
+    let cloud = Arc::new(Cloud::in_memory(env.clone()));
+    let mut network = PerfectNetwork::new(&env, 1);
+    // The rows are many times its memory.
+    Arc::get_mut(&mut network).unwrap().config.tree.memory_bytes = 4 << 20;
+    let slow = Arc::new(SlowFiles { env: env.clone(), delay, cloud });
+    network.start(NODES[0], &Storage::new(env.clone(), slow)).await;
+    let client =
+        Client::on(env.clone(), network, Config { cache_bytes: 0, ..Config::new([NODES[0]]) });
+    let (mut task, key) = (open(&client, "job", 0, LogEpoch(0)).await, u32::to_be_bytes);
+    for number in 0..20_000 {
+        task.put(Store(0), &key(number), &key(number).repeat(250), Timestamp(1)).unwrap();
+        if number % 500 == 499 {
+            task.commit(0).await.unwrap();
+            task.flush().await.unwrap();
+        }
+    }
+    env.sleep(Duration::from_secs(60)).await;
+    task.get(Store(0), &key(19_999)).await.unwrap();
+
+    let mut batch = ReadBatch::default();
+    let [cold, overwritten, warm] = [7000, 9000, 19_999].map(|it| batch.get(Store(0), &key(it)));
+    task.read_some(&mut batch).await.unwrap();
+    assert_eq!([cold, overwritten, warm].map(|it| batch.is_answered(it)), [false, false, true]);
+    assert_eq!(batch.value(warm).unwrap(), key(19_999).repeat(250));
+
+    task.put(Store(0), &key(9000), b"new", Timestamp(1)).unwrap();
+    let later = batch.get(Store(0), &key(19_998));
+    while !batch.is_answered(later) {
+        task.read_some(&mut batch).await.unwrap();
+    }
+    assert_eq!((batch.is_answered(cold), batch.value(overwritten)), (false, Some(&b"new"[..])));
+    task.read_some(&mut batch).await.unwrap();
+    assert_eq!(batch.value(cold).unwrap(), key(7000).repeat(250));
 }

@@ -352,6 +352,28 @@ fn a_crowded_prefix_stays_in_order() {
 }
 
 #[test]
+fn a_long_chain_gives_the_same_answers_once_it_is_ordered_in_the_middle_of_a_transaction() {
+    let mut rig = Rig::new(PREFIXED, 0);
+    let newest = Query::Range(Store(0), Range::prefix(&[0]).reverse().limit(50));
+    for round in 0..12u8 {
+        (0..100).for_each(|number| rig.write(&[0, number, round % 3], number % 7 != round, 0));
+        for number in 0..4 * round {
+            rig.check(&newest, 1);
+            rig.get(&[0, number, 0]);
+        }
+        if round % 3 == 2 {
+            rig.abort()
+        } else {
+            rig.commit()
+        }
+        rig.check(&newest, 1);
+        if round % 4 == 3 {
+            rig.flush(1);
+        }
+    }
+}
+
+#[test]
 fn the_newest_rows_of_a_prefix_need_a_node_only_once_and_do_not_pile_up() {
     let mut rig = Rig::new(PREFIXED, 2000);
     let newest = Query::Range(Store(0), Range::prefix(&[0]).reverse().limit(10));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tempfile::{TempDir, tempdir};
+use tidemark_tree::FileHint;
 
 use super::*;
 
@@ -239,4 +240,42 @@ async fn a_cache_gives_its_space_up_to_the_reserve() {
     let cache = DiskCache::start(locked, folder.path(), 100 * PAGE, ReadMethod::Pool).unwrap();
     cache.insert("b", contents(PAGE)).await;
     assert_eq!((cache.capacity_bytes(), cache.free_bytes(), files(&folder)), (0, 0, vec![]));
+}
+
+#[tokio::test]
+async fn batches_read_back_in_every_way_and_a_hint_does_not_outlive_its_file() {
+    for method in WAYS {
+        let folder = tempdir().unwrap();
+        let cache = &open(&folder, 1 << 30, method);
+        let (paths, hints) = (["a", "gone", "b"], &[(); 3].map(|()| FileHint::default()));
+        for size in [30_000, 20_000] {
+            let mut files = Vec::new();
+            for (number, path) in paths.into_iter().enumerate() {
+                cache.remove(path);
+                files.push(insert(cache, path, size + number as u64).await);
+            }
+            cache.remove("gone");
+            // More at once than a ring holds.
+            let batch = async |seed: u64| {
+                let wanted = |number: usize| {
+                    let (file, start) = (number % 3, seed * 31 + number as u64 * 300);
+                    let (path, hint, buffer) = (paths[file], &hints[file], vec![7; number * 100]);
+                    FileRead { path, hint, range: start..start + 2000, buffer, found: None }
+                };
+                let reads = cache.read_batch((0..40).map(wanted).collect()).await;
+                reads.into_iter().enumerate().all(
+                    |(number, FileRead { range, buffer, found, .. })| {
+                        let expected = &files[number % 3][range.start as usize..range.end as usize];
+                        assert!(
+                            found
+                                .clone()
+                                .is_none_or(|it| number % 3 != 1 && buffer[it] == *expected)
+                        );
+                        found.is_some() || number % 3 == 1
+                    },
+                )
+            };
+            join_all((0..20).map(|seed| until(async move || batch(seed).await))).await;
+        }
+    }
 }

@@ -7,6 +7,7 @@ mod fixture;
 mod late_uploads;
 mod memory;
 mod model;
+mod multi_reads;
 mod primaries;
 mod restore;
 mod row_cache;

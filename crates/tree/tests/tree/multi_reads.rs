@@ -1,0 +1,123 @@
+//! Many lookups in one request, which are parked and resumed in any order.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use tidemark_protocol::{
+    Direction, KeyRange, Prefix, QueryRef, RangeRef, ResultRef, Settings, Timestamp,
+};
+use tidemark_tree::{Config, ReadLimits, ReadOutput, multi_read};
+
+use crate::world::{Disk, Node, World, head, key, put, records, value};
+
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+/// The rows of each query that has a result, by its number. A get's have no key.
+async fn read(
+    node: &Node,
+    queries: &[QueryRef<'_>],
+    max_bytes: usize,
+    skip_cold: bool,
+) -> BTreeMap<usize, Rows> {
+    let (view, memory) = (node.tree.view().unwrap(), &node.forest.read_memory());
+    let limits = ReadLimits { page_rows: usize::MAX, page_bytes: usize::MAX, memory, skip_cold };
+    let mut output = ReadOutput::new(max_bytes);
+    multi_read([&view].into_iter(), queries.iter().copied(), limits, &mut output).await.unwrap();
+    let (results, mut found) = (output.finish(), BTreeMap::new());
+    let mut rest = &results[..];
+    while let Some(result) = ResultRef::take(&mut rest) {
+        assert!(result.fits(queries[result.query]));
+        let rows = result.records().map(|row| (row.key.to_vec(), row.value.unwrap().to_vec()));
+        assert!(found.insert(result.query, rows.collect()).is_none());
+    }
+    found
+}
+
+fn expected(model: &BTreeMap<Vec<u8>, Vec<u8>>, query: QueryRef<'_>) -> Rows {
+    match query {
+        QueryRef::Get(_, key) => Vec::from_iter(model.get(key).map(|it| (Vec::new(), it.clone()))),
+        QueryRef::Range(_, RangeRef { keys, direction, limit }) => {
+            let rows = direction.arrange(model.iter()).filter(|(key, _)| keys.contains(key));
+            rows.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect()
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_result_agrees_with_a_map_wherever_its_blocks_are() {
+    for seed in 0..12 {
+        let (world, rng, disk) = (World::new(seed), &mut Rng::with_seed(seed), Disk::new(1 << 30));
+        let config = Config { file_bytes: 32 << 10, memory_bytes: 64 << 20, ..Config::default() };
+        let node = world.node(&config, Some(disk.clone()));
+        node.forest.limit_compactions(Some(0));
+        let (writer, mut model) = (node.claim().await, BTreeMap::new());
+        let random_key = |rng: &mut Rng| vec![rng.u8(..30), rng.u8(..60)];
+        for _ in 0..6 {
+            let mut updates = Vec::new();
+            for _ in 0..400 {
+                // Some blocks are large, and some are so only once they are unpacked.
+                let len = if rng.u8(..60) == 0 { 40_000 } else { rng.usize(..200) };
+                let top = if rng.bool() { 0 } else { u8::MAX };
+                let value: Vec<_> = (0..len).map(|_| rng.u8(..=top)).collect();
+                let (key, value) = (random_key(rng), (rng.u8(..5) > 0).then_some(value));
+                match value.clone() {
+                    Some(value) => model.insert(key.clone(), value),
+                    None => model.remove(&key),
+                };
+                updates.push((key, value, 0));
+            }
+            let settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(seed as u32 % 2) };
+            let batch = writer.batch(records(updates), Timestamp::ZERO);
+            writer.publish(vec![batch], head(settings)).await.unwrap();
+        }
+        // Each node starts with no index, and of the disk's files some are gone and some are spoiled.
+        for round in 0..6 {
+            let node = world.node(&config, (round % 3 > 0).then(|| disk.clone()));
+            node.refresh().await;
+            disk.files.lock().retain(|_, _| rng.u8(..10) > 0);
+            let spoiled = disk.files.lock().keys().nth(rng.usize(..8)).cloned();
+            spoiled.map(|path| disk.files.lock().insert(path, vec![0; 50_000].into()));
+            let keys: Vec<_> = (0..150).map(|_| random_key(rng)).collect();
+            let range = |key: &Vec<u8>| match rng.u8(..3) {
+                0 => KeyRange::between(key, &random_key(rng)),
+                _ => KeyRange::prefix(&key[..1]),
+            };
+            let ranges: Vec<_> = keys.iter().map(range).collect();
+            let query = |(key, keys): (_, _)| {
+                let direction = if rng.bool() { Direction::Forward } else { Direction::Reverse };
+                let (keys, limit) = (From::from(keys), [1, 10, 300][rng.usize(..3)]);
+                let range = QueryRef::Range(0, RangeRef { keys, direction, limit });
+                if rng.bool() { QueryRef::Get(0, Vec::as_slice(key)) } else { range }
+            };
+            let mut queries: Vec<_> = keys.iter().zip(&ranges).map(query).collect();
+            let (max_bytes, skip_cold) = ([50_000, usize::MAX][rng.usize(..2)], rng.bool());
+            while !queries.is_empty() {
+                let found = read(&node, &queries, max_bytes, skip_cold).await;
+                assert!(found.contains_key(&0) || skip_cold && !found.is_empty());
+                for (number, rows) in found.into_iter().rev() {
+                    assert!(rows == expected(&model, queries.remove(number)), "seed {seed}");
+                }
+            }
+            assert_eq!(node.metric("read_buffer_bytes"), 0);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn warm_lookups_need_not_wait_for_cold_ones_which_then_cost_no_get() {
+    let world = World::new(1);
+    put(&world.node(&Config::default(), None).claim().await, 0..20_000).await.unwrap();
+    let node = world.node(&Config::default(), None);
+    node.refresh().await;
+    world.settle().await;
+    let keys = [key(19_000), key(5), key(30_000)];
+    let [cold, warm, absent] = [0, 1, 2].map(|index| QueryRef::Get(0, &keys[index]));
+    read(&node, &[warm], usize::MAX, false).await;
+    let gets = node.metric("miss_gets");
+
+    let found = read(&node, &[cold, warm, absent], usize::MAX, true).await;
+    assert_eq!(found, [(1, vec![(Vec::new(), value(5))]), (2, Vec::new())].into());
+    assert_eq!(node.metric("miss_gets"), gets);
+    let found = read(&node, &[cold], usize::MAX, true).await;
+    assert_eq!(found, [(0, vec![(Vec::new(), value(19_000))])].into());
+}
