@@ -23,6 +23,8 @@ The index hashes a key's prefix, and keeps only that prefix's keys in order. A s
 hashes whole keys. A range across prefixes, or an insert that would move over 2,048 slots, turns it
 into an ordered map until a flush passes without one. A trim goes through the table once and hashes nothing.
 
+**Later** [hash chains replaced this index](client-batches.md).
+
 In `peak` at scale 0.03 the workers took 0.55 cores for 15,152 payments a second. Of their samples,
 the overlay, its index and the record codec had 13%, the cache 6%, the allocator 6%, reference counts
 5%, the runtime, gRPC and protobuf 20%, and the kernel 27%. The largest single function of the client, at

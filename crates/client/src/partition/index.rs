@@ -203,9 +203,9 @@ impl Index {
         let ordered = self.ordered.get_or_insert_with(|| {
             let settled = self.links.len() - self.open;
             let keyed = |link: &Link| (Key::from_slice(batches.key(link.handle)), link.handle);
-            let mut ordered = Ordered::default();
             // Of equal keys, the map takes the last.
-            ordered.handles = self.links.range(..settled).map(keyed).collect();
+            let handles = self.links.range(..settled).map(keyed).collect();
+            let mut ordered = Ordered { handles, ..Ordered::default() };
             for link in self.links.range(settled..) {
                 ordered.insert(batches.key(link.handle), link.handle, self.links[settled].handle);
             }

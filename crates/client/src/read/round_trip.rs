@@ -106,8 +106,13 @@ impl Request {
     /// Matches a reply with the request's `queries`.
     fn check(&self, owner: &Owner, queries: &[u8], answers: wire::Answers) -> Result<Reply, Error> {
         let wire::Answers { stores: answers, results, .. } = answers;
-        if answers.len() != self.stores.len() || results.is_empty() {
-            return Err(Error::malformed("it does not answer what was asked"));
+        if answers.len() != self.stores.len() {
+            return Err(Error::malformed("it is not of the stores that were asked"));
+        }
+        if results.is_empty() {
+            return Err(Error::malformed(
+                "it answers nothing; is the node older than this client?",
+            ));
         }
         let state = owner.lock()?;
         for (answer, &store) in answers.iter().zip(&self.stores) {
