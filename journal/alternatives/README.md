@@ -22,6 +22,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [bounded-line](bounded-line.patch) | `7b6e20f` | Turns large reads away sooner on a cold node. | [It saved no memory](../memory.md#the-line-for-a-turn). |
 | [proven-heir](proven-heir.patch) | `f57151d` | Has the floor wait only for an heir that has just answered quickly. | [No slot moved to a slow node](../move-target.md#the-options). |
 | [earned-hedges](earned-hedges.patch) | `eea3e77` | Has each GET pay for half a hedge, so that most GETs are not hedges. | [Reads that miss took up to twice as long](../cold-cache.md#fewer-hedges). |
+| [riding-segments](riding-segments.patch) | `b477773` | Sends small segments behind the next reads, in the same write. | [It saved half a percent](../frames.md#not-kept-segments-that-ride-behind-reads). |
 
 ## Programs
 
