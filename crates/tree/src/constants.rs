@@ -287,8 +287,12 @@ pub const FLUSH_RATE_WINDOW: Duration = Duration::from_secs(5);
 /// They may always write this much, which takes about a twentieth of a core.
 pub const MIN_COMPACTION_BYTES_PER_S: u64 = 16 << 20;
 /// A compaction has as long as its tree's next flushes take to fill the free run slots. Those count
-/// as at least and at most this far apart, and as the least until two have been seen.
-pub const FLUSH_GAPS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(10)];
+/// as at most this far apart.
+pub const MAX_FLUSH_GAP: Duration = Duration::from_secs(10);
+/// Its first GET, its last PUT and its commit take up to this much of that time.
+pub const COMPACTION_REQUESTS_TIME: Duration = Duration::from_secs(1);
+/// A compaction that has less time left than this asks for a rate that amounts to no pacing.
+pub const MIN_COMPACTION_TIME: Duration = Duration::from_millis(25);
 /// With no free run slot, or when the disk is filling up, it has this share of one gap.
 pub const URGENT_GAP_SHARE: f64 = 0.25;
 /// The burst of the token bucket that paces compactions. It makes up for timers that fire late.

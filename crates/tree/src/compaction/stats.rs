@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidemark_env::Instant;
 
 use crate::constants::{
-    COMPACTION_STATS_SAMPLES, FIRST_PURGE_PART, FLUSH_GAPS, MIN_PURGE_ROWS,
-    SKIPS_PER_COMPACTED_ROW, URGENT_GAP_SHARE,
+    COMPACTION_REQUESTS_TIME, COMPACTION_STATS_SAMPLES, FIRST_PURGE_PART, MAX_FLUSH_GAP,
+    MIN_COMPACTION_TIME, MIN_PURGE_ROWS, SKIPS_PER_COMPACTED_ROW, URGENT_GAP_SHARE,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,8 +53,9 @@ impl CompactionStats {
 
     /// How long a compaction may take, if its tree has `free_run_slots`.
     pub fn time_to_compact(&self, free_run_slots: usize) -> Duration {
-        let gap = self.flush_gap.clamp(FLUSH_GAPS[0], FLUSH_GAPS[1]);
-        gap.mul_f64((free_run_slots as f64).max(URGENT_GAP_SHARE))
+        let gaps = (free_run_slots as f64).max(URGENT_GAP_SHARE);
+        let until_cap = self.flush_gap.min(MAX_FLUSH_GAP).mul_f64(gaps);
+        until_cap.saturating_sub(COMPACTION_REQUESTS_TIME).max(MIN_COMPACTION_TIME)
     }
 
     /// Notes the end of a compaction that was chosen at `flushed_bytes`.
@@ -77,5 +78,23 @@ impl CompactionStats {
     pub fn pays_for_purge(&self, rows: u64) -> bool {
         let price_rows = self.purged_rows.unwrap_or(rows / FIRST_PURGE_PART);
         self.skipped_rows / SKIPS_PER_COMPACTED_ROW >= price_rows.max(MIN_PURGE_ROWS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compaction_has_less_time_as_flushes_come_faster_and_run_slots_fill() {
+        let seconds = |gap_ms, free_run_slots| {
+            let mut stats = CompactionStats::default();
+            for at_ms in [1000, 1000 + gap_ms] {
+                stats.note_flush_time(Instant::at(Duration::from_millis(at_ms)));
+            }
+            stats.time_to_compact(free_run_slots).as_secs_f64()
+        };
+        let cases = [seconds(60_000, 3), seconds(5000, 3), seconds(5000, 0), seconds(300, 3)];
+        assert_eq!(cases, [29.0, 14.0, 0.25, 0.025]);
     }
 }
