@@ -27,7 +27,7 @@ pub(crate) const MAX_WRITE_STALL: Duration = Duration::from_millis(500);
 pub(crate) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// Under memory pressure, a multipart segment spills at this size, if it has to go to object storage.
 pub(crate) const MIN_SPILL_BYTES: u64 = 4 << 20;
-/// A partition whose last flush began within this time is a fast writer. When memory is short its
+/// A partition whose flushes begin closer together than this is a fast writer. When memory is short its
 /// segments spill to the disk cache, and those of others are flushed early.
 pub(crate) const FAST_WRITER_FLUSH_GAP: Duration = Duration::from_secs(2);
 /// A spill to the disk cache is of at least this size, or this part of the memory for unflushed

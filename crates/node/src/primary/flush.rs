@@ -67,7 +67,7 @@ impl Flusher<'_> {
         let size_bytes = std::mem::take(&mut state.schedule.waiting_bytes);
         let memory_bytes = std::mem::take(&mut state.schedule.waiting_memory_bytes);
         let began = self.env.now();
-        (state.schedule.due, state.schedule.began) = (None, Some(began));
+        state.schedule.note_start(began);
         let (batches, meta) = state.offsets.start_flush()?;
         *state.schedule.flushing_bytes.get_or_insert(0) += size_bytes;
         state.schedule.flushing_memory_bytes += memory_bytes;

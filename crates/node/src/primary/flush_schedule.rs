@@ -21,7 +21,9 @@ pub(crate) struct FlushSchedule {
     /// The size of the flushes that are under way.
     pub(super) flushing_bytes: Option<u64>,
     /// When the last flush started.
-    pub(super) began: Option<Instant>,
+    began: Option<Instant>,
+    /// It started soon after the one before.
+    came_fast: bool,
     /// Where in each period of `flush_age` the partition flushes, from 0 to 1. It is random, so that
     /// partitions do not flush together.
     phase: f64,
@@ -58,8 +60,16 @@ impl FlushSchedule {
 
     /// Whether it writes so fast that to flush whenever memory is short would make many tiny runs.
     pub(super) fn is_fast(&self, now: Instant) -> bool {
-        self.waiting_memory_bytes < self.waiting_bytes
-            || self.began.is_some_and(|began| now - began < FAST_WRITER_FLUSH_GAP)
+        self.waiting_memory_bytes < self.waiting_bytes || self.came_fast && self.began_lately(now)
+    }
+
+    fn began_lately(&self, now: Instant) -> bool {
+        self.began.is_some_and(|began| now - began < FAST_WRITER_FLUSH_GAP)
+    }
+
+    pub(super) fn note_start(&mut self, now: Instant) {
+        self.came_fast = self.began_lately(now);
+        (self.due, self.began) = (None, Some(now));
     }
 
     pub(super) fn make_due(&mut self) {
@@ -110,5 +120,17 @@ mod tests {
             tenths[(now - Instant::default()).as_secs() as usize % 60 / 6] += 1;
         }
         assert!(tenths.iter().all(|count| (60..140).contains(count)), "{tenths:?}");
+    }
+
+    #[tokio::test]
+    async fn a_writer_is_fast_only_while_its_flushes_come_close_together() {
+        let mut schedule = FlushSchedule::new(&Env::seeded(1), u64::MAX, AGE);
+        let at = |seconds| Instant::at(Duration::from_secs(seconds));
+        let is_fast = [10, 15, 16, 17, 22].map(|second| {
+            schedule.note_start(at(second));
+            [0, 3].map(|later| schedule.is_fast(at(second + later)))
+        });
+        assert_eq!(is_fast.map(|it| it[0]), [false, false, true, true, false]);
+        assert_eq!(is_fast.map(|it| it[1]), [false; 5]);
     }
 }
