@@ -58,5 +58,5 @@ Three things are left, and a better cache in the client mends none of them.
   the kernel, and no function of ours has over 3%.
 - **Fast writers fall behind.** 23 draws missed their rate or did not finish, and in 18 of them the tails grew until state was at most 2.2 times memory. The four that
   we looked at (0, 5, 8 and 16) offer from about 50 to 260 MB a second to nodes of about 50 MB. We suspect that flushes are bound by that memory and storage's latency, and have not
-  proved it. `large-overwrites` is the scenario.
+  proved it. `large-overwrites` is the scenario. **Later** it was [proved, and mostly mended](fast-writers.md).
 - **An open transaction has no bound.** Draw 89 writes about 90 MB a second and commits every 30 s. The kernel killed a worker at 4.7 GB.

@@ -64,6 +64,7 @@ fix could be tried: `peak --cache-on-tmpfs --series FILE`, with `compacted_bytes
 
 Trees do drift apart under load. The large wave seems to need the full scale's preload, which we did not prove.
 So **nothing was built**: it would have been a second limit on compactions, tuned to the start of one benchmark.
+**Later** compactions came to be [paced by their backlog](pacing.md).
 
 ## Wrong guesses
 

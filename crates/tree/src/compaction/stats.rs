@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn a_compaction_has_less_time_as_flushes_come_faster_and_run_slots_fill() {
-        let seconds = |gap_ms, free_run_slots| {
+        let seconds = |gap_ms: u64, free_run_slots| {
             let mut stats = CompactionStats::default();
             for at_ms in [1000, 1000 + gap_ms] {
                 stats.note_flush_time(Instant::at(Duration::from_millis(at_ms)));

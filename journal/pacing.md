@@ -1,0 +1,41 @@
+# Pacing background work
+
+**Decision.** A node's compactions write at three times its recent flushes, or faster if one of them would otherwise end after its tree is out of run slots.
+Jobs take turns. Flushes and compactions offer their core to other threads between slices. **The effect on read latency at full scale is not measured yet.**
+
+## The problem
+
+Slow seconds coincided with [waves of compactions](stalls.md#waves-of-compactions) at 3.7 times the mean. Each compaction ran as fast as its thread could.
+
+## The rate
+
+| option | |
+| --- | --- |
+| a fixed limit | It must be tuned for each load, and one that is too low is never caught up. |
+| each compaction at a multiple of its own tree's flushes | Trees that fall due together still add up to a wave. |
+| the backlog over a fixed time, as ScyllaDB's shares follow its backlog | By Little's law every compaction then takes that time, also when there is no wave, and reads see its inputs for longer. |
+| **the higher of three times the node's flushes, and each compaction's input over the time that its tree can wait** | Chosen. `peak` needs about twice its flushes, so a wave is cut to about 1.5 times the mean until its backlog asks for more. |
+
+These were compared on paper. Waves need the full scale: at a twentieth of it a node compacts less than the least rate of 16 MiB a second.
+A fast writer's compactions ask for so much that the node is not paced at all. At first they had the whole time until their cap, and a replay's took 1.9 s for 27 MB.
+
+On the disk, a compaction now reads at most 1 MiB at once, where it was up to a third of an SST. Writes were of that size already.
+
+## The core
+
+A thread that sleeps for about a millisecond and then works for 0.4 ms shared one core with a background thread, whose slices were 0.3 ms. Linux 7.3,
+2,000 wake-ups each, in turn. The last column is the background thread's work when the other never sleeps.
+
+| the background thread | the other's delay: p90, p99, µs | slices done |
+| --- | --- | --- |
+| none | 48, 109 | |
+| as it is | 703, 2,433 | 5,286 |
+| nice 10, as compactions were | 41, 2,266 | 675 |
+| `SCHED_IDLE` | 190, 1,295 | 245 |
+| nice 10, with a time slice of 0.3 ms | 255, 1,613 | 674 |
+| **nice 10, and `sched_yield` after each slice** | 155, **309** | 415 |
+| as it is, and `sched_yield` | 46, 346 | 582 |
+
+**Wrong guess:** that a low priority lets a woken thread in at once. It does nine times in ten, and otherwise waits for a tick.
+
+Yielding costs the yielder most of its share of a full machine. So a flush, which writers wait for, yields only after every fourth slice. A sort and the building of a filter are not sliced.
