@@ -31,3 +31,6 @@ prefetching, flushes fell from 2.43 to 1.94 µs, side by side.
 
 What is left goes by the number of flushes, and `peak` flushes twelve times as often as the default. Not built: sending a small SST to the standby with its manifest,
 and committing a compaction with the next flush. Each would save about one request in four.
+
+**With [the memory bound](memory-bound.md)** the same scenario, whose nodes then have 128 MiB and too little for their filters, spends 12 to 15 µs. About 2 are the thread that measures memory. Much of the rest comes of the
+shortage: partitions are flushed early, and most rows [spill](fast-writers.md).

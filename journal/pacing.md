@@ -39,3 +39,9 @@ A thread that sleeps for about a millisecond and then works for 0.4 ms shared on
 **Wrong guess:** that a low priority lets a woken thread in at once. It does nine times in ten, and otherwise waits for a tick.
 
 Yielding costs the yielder most of its share of a full machine. So a flush, which writers wait for, yields only after every fourth slice. A sort and the building of a filter are not sliced.
+
+## Where it still goes wrong
+
+`peak --scale 0.05` ran on 18 cores with a load of 170, with nodes of 128 MiB whose trees had about 32 MB. One node had memory for only one compaction at a time, and that one,
+of 155 MB, got too little CPU to end in 30 s. Trees reached their cap, flushes rewrote their youngest runs, and write amplification was 8.9. The build before pacing and the memory bound had 2.5 beside it, and held 96% of the rate
+where this held all. At a load of 125 it was 3.0. Small compactions should not wait for a large one's memory, and **that is not mended**.

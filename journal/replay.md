@@ -74,3 +74,9 @@ kept.
 rows over all its output, and now a tree that nobody reads displaces nothing. But the misses went on. The
 planner was moving the neighbours off the busy node, and a hot set has only rows that were read twice. A move target
 without a disk cache now loads young files whole, while it has memory to spare.
+
+## The aim of a million
+
+**Missed, and not measured on a quiet machine.** A compaction now has eight uploads under way where it had three, and [a replay's are not paced](pacing.md). With a load of 100 to 160, and before that exemption,
+replays ran at 375,000 and 285,000 records a second, and at 463,000 with a tail of 512 MiB. There the tail was seldom full: a replay reads the log, asks for its extent and sends a segment one round trip after another, for under 1 MiB each.
+On a quiet machine the tail would be the next bound: a million records a second turn over 128 MiB in about 0.6 s, and a record waits about 0.15 s for its flush to begin and 0.5 s for it to end.
