@@ -29,22 +29,29 @@ pub struct Pages {
 
 /// Over all arenas, which jemalloc numbers 4096.
 pub fn pages() -> Pages {
-    let mut epoch = 1_u64;
-    // SAFETY: the name ends in a zero, and `epoch` takes a `u64`. Writing it refreshes the counts.
-    unsafe {
-        let new = (&raw mut epoch).cast();
-        tikv_jemalloc_sys::mallctl(
-            c"epoch".as_ptr(),
-            null_mut(),
-            null_mut(),
-            new,
-            size_of::<u64>(),
-        );
-    }
+    // This refreshes the counts.
+    write(c"epoch", 1);
     let bytes = |pages| read(pages) * read(c"arenas.page");
     Pages {
         active_bytes: bytes(c"stats.arenas.4096.pactive"),
         free_bytes: bytes(c"stats.arenas.4096.pdirty"),
+    }
+}
+
+/// Keeps free pages until the next [`purge`], and not for ten seconds. Giving them back splits huge
+/// pages, and they have to be faulted in again.
+pub fn keep_free_pages() {
+    // The first is for an arena that is not in use yet.
+    for name in [c"arenas.dirty_decay_ms", c"arena.0.dirty_decay_ms", c"arena.1.dirty_decay_ms"] {
+        write(name, -1);
+    }
+}
+
+fn write(name: &CStr, mut value: i64) {
+    // SAFETY: the name ends in a zero, and jemalloc reads the value only if it has the right size.
+    unsafe {
+        let new = (&raw mut value).cast();
+        tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), new, size_of::<i64>());
     }
 }
 

@@ -38,6 +38,7 @@ impl NodeMemory {
     /// Measures until `node` is dropped, on a thread of its own so that no other work delays it.
     pub fn watch(&self, node: Weak<Node>) -> std::io::Result<()> {
         let (statm, purge_bytes) = (File::open("/proc/self/statm").ok(), self.purge_bytes);
+        allocator::keep_free_pages();
         let watch = move || {
             while let Some(node) = node.upgrade() {
                 let mut usage = Usage::default();
