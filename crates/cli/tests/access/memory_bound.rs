@@ -44,6 +44,7 @@ impl Siege {
 
     fn expect_within_memory(&self, what: &str) {
         let peak_bytes = self.world.cluster.nodes[0].usage().peak_rss_bytes;
+        println!("after {what}: {} MiB", peak_bytes >> 20);
         assert!(peak_bytes <= MEMORY_BYTES, "{what} took the node to {} MiB", peak_bytes >> 20);
     }
 

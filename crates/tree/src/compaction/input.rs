@@ -108,15 +108,17 @@ impl Input {
                 continue;
             };
             let is_near = self.files[self.opened - 1].is_on_disk();
+            let (chunk_bytes, ahead) = match is_near {
+                true => (self.chunk_bytes, DISK_CHUNKS_AHEAD),
+                false => (self.chunk_bytes.max(MIN_CHUNK_GET_BYTES), STORAGE_CHUNKS_AHEAD),
+            };
             // A block that is larger than a chunk counts as several.
-            let chunks = u64::from(next.end - next.start).div_ceil(self.chunk_bytes) as usize;
-            if is_near && self.reads.len() * chunks > DISK_CHUNKS_AHEAD {
+            let chunks = u64::from(next.end - next.start).div_ceil(chunk_bytes) as usize;
+            if self.reads.len() * chunks > ahead {
                 break;
             }
-            let chunk_bytes = match is_near {
-                true => self.chunk_bytes.min(MAX_DISK_CHUNK_BYTES),
-                false => self.chunk_bytes.max(MIN_CHUNK_GET_BYTES),
-            };
+            let chunk_bytes =
+                if is_near { chunk_bytes.min(MAX_DISK_CHUNK_BYTES) } else { chunk_bytes };
             let limit = u64::from(next.start) + chunk_bytes;
             let count = self.unread.partition_point(|handle| u64::from(handle.start) < limit);
             let (position, handles) = (self.opened - 1, Vec::from_iter(self.unread.drain(..count)));
