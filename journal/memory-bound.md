@@ -68,6 +68,9 @@ Only nodes have the change. A node that is short of memory purges often, and gai
 **Reads that wait for storage** were counted at 4 KiB a lookup, and take about 15. After the wipe in `outage` they held 220 MB of a node's
 375. Measuring saw that, and took it from the trees: filters were evicted, so reads missed more, and no payment was committed in the
 remaining minute. A ledger makes a wrong estimate cost speed and not memory, but it still costs. They now count as 16 KiB.
+The next run, with nodes of 225 MB, reached **1.08** times its memory as they started cold, and had not recovered 30 s later: refills, as background work,
+got one download at a time. They now rank with reads, and waiting reads get an eighth and not a quarter. A third run stayed at 0.88 and was
+steady 8 s after the wipe, but its outage was shorter and the machine far quieter, so it does not show that the first burst is cured.
 
 **Wrong guess:** an overloaded `compaction-debt` had reached 1.10 times its memory with the same signs, and we blamed overdue writes to the disk cache.
 Their queue is now short, but nothing showed that it had been long.
@@ -79,6 +82,6 @@ Their queue is now short, but nothing showed that it had been long.
 - What libraries allocate unasked is seen only by the next measurement, and the margin has to take it. gRPC decodes a message before it
   is charged, up to 30 MB on each serving thread.
 - The job that may always run can be larger than the reserve, such as a compaction of twelve runs of 8 MiB rows on the smallest node.
-- Waiting reads are bounded by an estimate, and are not in the ledger. Nor are partitions: enough of them squeeze the trees to an eighth, and then pass the bound.
+- Waiting reads are bounded by an estimate, small ones only after 50 ms, and they are not in the ledger. Nor are partitions: enough of them squeeze the trees to an eighth, and then pass the bound.
 - A small node pays most. Of 145 MB, the margin and the reserve are 34 and the program about 65, so `peak` at scale 0.05 keeps no filters for
   standbys, and its write amplification is 3.6 where it was 2.7.

@@ -110,7 +110,7 @@ pub(crate) const MAX_MISS_GRACES: u32 = 40;
 /// Roughly the memory that one lookup takes while it waits: a range has a block or a load for each run.
 pub(crate) const WAITING_LOOKUP_BYTES: u64 = 16 << 10;
 /// Waiting lookups may take 1/n of the node's memory.
-pub(crate) const MISS_MEMORY_DIVISOR: u64 = 4;
+pub(crate) const MISS_MEMORY_DIVISOR: u64 = 8;
 /// A wave of this many lookups needs start permits, or nothing would bound those that are still
 /// in their grace period.
 pub(crate) const LARGE_WAVE_LOOKUPS: usize = 48;

@@ -84,7 +84,7 @@ impl BufferLimits {
             uploads: limit(Class::Flush),
             index_filters: limit(Class::Background),
             awaited_downloads: limit(Class::Background),
-            refills: limit(Class::Background),
+            refills: limit(Class::Read),
             background_downloads: limit(Class::Background),
             row_cache_loads: limit(Class::Background),
             hot_set_uploads: limit(Class::Background),

@@ -41,6 +41,7 @@ pub enum Purpose {
 /// Who asks for buffers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Class {
+    /// Reads, and the downloads that end their misses.
     Read,
     /// Frees more than it takes.
     Flush,
