@@ -78,6 +78,8 @@ either what was chosen or a target that was missed.
 
 | entry | the question | the answer |
 | --- | --- | --- |
+| [read-engine](read-engine.md) | How does a node run a request's lookups? | As one batch, in stages, with no I/O. It gained far less than the prototype promised. |
+| [client-batches](client-batches.md) | What does a read cost a task? | Batches are reused, and writes go into hash chains. The worker is still the largest part. |
 | [node-cpu](node-cpu.md) | Where does a node's time go? | Into serving reads, with no one hot spot. Compactions are a tenth. |
 | [serving-threads](serving-threads.md) | Which thread answers a request? | Its connection's, and connections are packed onto as few threads as the load needs. |
 | [worker-cpu](worker-cpu.md) | Where does a worker's time go? | Into transport, and probably waiting for memory. One change of many saved 9%. |

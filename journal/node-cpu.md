@@ -5,6 +5,8 @@ payment. At the baseline, nodes alone spent 53 µs with their disk caches on tmp
 real disk. The first pass found no large gain. The second found one, in
 [which thread answers](serving-threads.md).
 
+**Later** [one engine](read-engine.md) replaced the read path that this entry tunes.
+
 ## Where the time goes
 
 `peak` at scale 0.1 on tmpfs, 8 cores of a busy machine, at the baseline. Microseconds a payment, from

@@ -1,6 +1,6 @@
 # Alternatives
 
-Designs that were built, measured and not kept, and two small programs that compared several ways at once.
+Designs that were built, measured and not kept, and three small programs that compared several ways at once.
 None is part of the build.
 
 ## Patches
@@ -21,6 +21,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [read-ahead](read-ahead.patch) | `b49c2e0` | Has the benchmark's job send its next batch's reads before it processes the one at hand. | [A better median, the same p99, and a third more of the worker's CPU](../stalls.md#reading-ahead). |
 | [bounded-line](bounded-line.patch) | `7b6e20f` | Turns large reads away sooner on a cold node. | [It saved no memory](../memory.md#the-line-for-a-turn). |
 | [proven-heir](proven-heir.patch) | `f57151d` | Has the floor wait only for an heir that has just answered quickly. | [No slot moved to a slow node](../move-target.md#the-options). |
+| [no-blocks-beside-disk](no-blocks-beside-disk.patch) | `f7b13fb` | Caches no block that came from the disk cache. | [It gained about 1%](../read-engine.md#what-it-gained). |
 | [earned-hedges](earned-hedges.patch) | `eea3e77` | Has each GET pay for half a hedge, so that most GETs are not hedges. | [Reads that miss took up to twice as long](../cold-cache.md#fewer-hedges). |
 | [riding-segments](riding-segments.patch) | `b477773` | Sends small segments behind the next reads, in the same write. | [It saved half a percent](../frames.md#not-kept-segments-that-ride-behind-reads). |
 
@@ -31,6 +32,7 @@ Run each in its own folder.
 | program | what it compares | command |
 | --- | --- | --- |
 | [codecs](codecs) | lz4_flex, liblz4 and zstd on blocks, for [node-cpu](../node-cpu.md#kept) | `cargo run --release` |
+| [page-walks](page-walks) | ways to prefetch, for [read-engine](../read-engine.md#wrong-guess-that-a-prefetch-is-free) | `cc -O2 main.c && ./a.out` |
 | [disk-reads](disk-reads) | ways to read 3 KB from a disk, for [disk-cache](../disk-cache.md) | `cargo run --release -- DIR write 1048576` makes the files. Then `cargo run --release -- DIR WAY 20000 8`, where the way is `pool`, `inline`, `ring-task`, `ring-thread`, `ring-deferred` or `crate` |
 
 `disk-reads` links the store's own disk cache, for the way `crate`. Its figures are from commit `226526d`, and
