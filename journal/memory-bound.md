@@ -77,6 +77,16 @@ Their queue is now short, but nothing showed that it had been long.
 
 **Scans** ended with an error when a busy node refused a later page. That was rare with 1 GiB for requests. They now wait and ask again.
 
+## Results
+
+| | `--memory`, MB | resident over it | |
+| --- | --- | --- | --- |
+| `peak`, scale 0.05 | 145 | 0.80 | held its rate |
+| `compaction-debt`, scale 0.25, 60 s | 375 | 0.92 | held its rate; backlog gone in 15 s; read p99 6.9 ms |
+| `cold-cache`, scale 0.1 | 190 | 0.82 on the two nodes that we looked at | **collapsed before any fault.** `e916ed7` held its rate in 198 MB |
+
+In `cold-cache` the trees had 53 to 85 MB, and one node's cached rows only 4.
+
 ## What is left
 
 - What libraries allocate unasked is seen only by the next measurement, and the margin has to take it. gRPC decodes a message before it
