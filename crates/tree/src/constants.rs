@@ -30,6 +30,11 @@ pub const INDEX_FILTER_SHARES_WITH_DISK: [f64; 2] = [0.5, 0.75];
 pub const BLOCK_CACHE_STEPS: u64 = 32;
 /// The block cache has a shard, and so a lock, for each this much of the budget.
 pub const BLOCK_CACHE_SHARD_BYTES: u64 = 16 << 20;
+/// The share of the block cache that is kept for blocks that are read again. The rest is first in,
+/// first out, so that a block that has just been written lasts until a range wants it.
+pub const HOT_BLOCKS_SHARE: f64 = 0.25;
+/// The same beside a disk cache, which has those blocks.
+pub const HOT_BLOCKS_SHARE_WITH_DISK: f64 = 0.97;
 /// The eighths of the caches' memory that rows may take. Blocks get the rest.
 pub const ROW_CACHE_EIGHTHS: u64 = 7;
 /// The same beside a disk cache, where a cached row saves far less.
@@ -120,27 +125,30 @@ pub const STALE_FILTER_PASSES: u8 = 40;
 // The row cache and the hot set
 
 /// A longer page is part of a scan, and is not cached.
-pub const MAX_CACHED_PAGE_ROWS: usize = 128;
-/// A larger row is not cached, and a page is cut off here.
-pub const MAX_CACHE_ENTRY_BYTES: usize = 64 << 10;
-/// One in this many results from the disk cache enters the row cache. Inserting one costs more than
-/// reading it again, and the hottest are picked in time.
-pub const DISK_READS_PER_CACHED_ROW: u32 = 64;
-/// An entry moves to the protected tier once it has been read or rewritten this often.
+pub const MAX_CACHED_PAGE_ROWS: usize = 512;
+/// No row or page may take more than this part of the row cache.
+pub const MAX_CACHE_ENTRY_PART: u64 = 4;
+/// A span of several rows is no larger. It is searched row by row, and copied whole by each flush
+/// that changes it.
+pub const MAX_SPAN_BYTES: usize = 8 << 10;
+/// A span moves to the protected tier once it has been read or rewritten this often.
 pub const USES_TO_PROTECT: u8 = 2;
-/// Far more rows are written than are read again. So an entry that was read goes through probation
-/// this many more times than one that was only written.
-pub const EXTRA_PROBATION_ROUNDS: u8 = 7;
+/// Far more rows are written than are read again. So a span that was read stays on probation this
+/// many times as long as one that was only written.
+pub const READ_ROW_LIFETIMES: u32 = 8;
 /// The part of the row cache that protected entries cannot take from probation.
 pub const MIN_PROBATION_PART: u64 = 8;
-/// The most of the row cache that probation gets.
-pub const MAX_PROBATION_PART: u64 = 2;
+/// The most of the whole budget that probation gets, so that blocks have room. It does not shrink
+/// with what is free, since blocks give way for that already.
+pub const MAX_PROBATION_PART: u64 = 3;
 /// Eviction begins when less than this part is free, and frees as much again.
 pub const ROW_EVICTION_SLACK_PART: u64 = 32;
 /// The LRU clock counts inserted bytes. It ticks this often while they add up to the memory budget.
 pub const LRU_TICKS: u64 = 256;
+/// Eviction tells ages apart by this many bits after their first, so to within 3%.
+pub const AGE_CLASS_BITS: u32 = 5;
 /// Bounds the time for which eviction locks a table, and so blocks its reads.
-pub const EVICTIONS_PER_LOCK: usize = 128;
+pub const SPANS_PER_LOCK: usize = 256;
 /// The same for applying a flush.
 pub const CHANGES_PER_LOCK: usize = 256;
 /// The same for loading a hot set.
@@ -320,9 +328,6 @@ pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
 /// A compaction then offers its core to other threads too, about every 0.3 ms. A flush does so only
 /// after this many slices, since Linux charges for a whole time slice each time and writers wait.
 pub const FLUSH_SLICES_PER_CORE_YIELD: u32 = 4;
-/// A tree that nobody reads adds new blocks to the cache only while that takes less than this part
-/// of the budget.
-pub const UNREAD_BLOCKS_PART: u64 = 8;
 /// Spilled SSTs may take this part of the disk cache.
 pub const SPILL_DISK_PART: u64 = 4;
 /// Reads of one that time out are tried this often, since no other copy can stand in for it.

@@ -18,7 +18,7 @@ use crate::error::Error;
 use crate::format::{FlushId, PartitionMeta};
 use crate::manifest::ManifestWriter;
 use crate::resources::{BufferLimit, Priority};
-use crate::row_cache::apply_flush;
+use crate::row_cache::{FlushBase, apply_flush};
 use crate::version::{Contents, MemoryBatch, Run, UnflushedBatch, Version, latest_by_key};
 
 /// Moves `batches` out of memory: to the disk cache if that has room, or else to storage.
@@ -60,7 +60,7 @@ pub async fn publish(
     batches: Vec<UnflushedBatch>,
     meta: PartitionMeta,
 ) -> Result<(), Error> {
-    let (old, before) = (manifest.version().meta.clone(), manifest.version().flush_id);
+    let (old, before) = (manifest.version().meta.clone(), FlushBase::of(&manifest.version()));
     let starts_empty = meta.dropped || old.is_none_or(|old| old.incarnation != meta.incarnation);
     let (mut absorbed, mut run) = (None, None);
     if !meta.dropped && batches.iter().any(|batch| batch.size_bytes() > 0) {

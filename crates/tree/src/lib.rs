@@ -10,7 +10,7 @@
 //! - `resources`: memory, the GET scheduler, metrics.
 //! - `sst`: a file's handle, its index and filters, block reads.
 //! - `version`: sorted runs, and unflushed batches.
-//! - `row_cache`: cached rows and pages, and the hot set.
+//! - `row_cache`: known ranges, and the hot set.
 //! - `read`: gets and ranges.
 //! - `manifest`: the current version, claims and commits.
 //! - `gc`, `compaction`, `flush`, `warm`: the background work.

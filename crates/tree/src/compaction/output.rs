@@ -12,7 +12,6 @@ use tokio::sync::oneshot;
 
 use crate::constants::{
     COMPACTION_UPLOADS_AT_ONCE, FLUSH_SLICES_PER_CORE_YIELD, OUTPUT_BYTES_PER_YIELD,
-    UNREAD_BLOCKS_PART,
 };
 use crate::error::Error;
 use crate::format::{BuiltSst, Entry, PartitionMeta, SstBuilder, SstId, abbreviated_key};
@@ -272,12 +271,8 @@ async fn store(file: Arc<Sst>, bytes: Bytes, cause: Cause) -> Result<Arc<Sst>, E
     Ok(file)
 }
 
-/// With a disk cache, a new block is cheap to read when it is wanted. And a bulk load's blocks,
-/// which its compactions would spread to all their output, must not push out those that other trees
-/// read.
+/// With a disk cache, a new block is cheap to read when it is wanted. And for gets, the row cache
+/// keeps what is written.
 fn caches_hot_blocks(manifest: &ManifestWriter) -> bool {
-    let Resources { memory, disk, .. } = &*manifest.io.resources;
-    disk.is_none()
-        && (manifest.versions.rows().is_read()
-            || memory.blocks.weight() < memory.budget_bytes / UNREAD_BLOCKS_PART)
+    manifest.io.resources.disk.is_none() && !manifest.versions.rows().has_only_gets()
 }

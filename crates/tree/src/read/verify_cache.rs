@@ -1,50 +1,40 @@
 //! Compares the row cache with the SSTs, by a scan that bypasses that cache.
 
-use std::iter::Peekable;
-use std::vec;
-
-use tidemark_protocol::{Direction, KeyRange, TARGET_MESSAGE_BYTES};
+use tidemark_protocol::{Direction, KeyRange, Page, Record, TARGET_MESSAGE_BYTES, Timestamp};
 
 use super::view::View;
 use crate::error::Error;
-use crate::format::Row;
+use crate::row_cache::KnownRange;
 
-/// A range, and those of the rows that the cache has for it that the scan has yet to meet.
-type Expected = (KeyRange, Peekable<vec::IntoIter<Row>>);
-
-/// One scan in key order serves all entries.
+/// One scan in key order serves all known ranges.
 pub(super) async fn cache_agrees(view: &View) -> Result<bool, Error> {
-    let (version, settings) = (&*view.version, view.meta().settings);
-    let mut entries = version.rows.entries(version.flush_id);
-    entries.sort_by_cached_key(|entry| entry.known().0.start);
-    let mut ahead = entries
-        .into_iter()
-        .map(|entry| {
-            let (keys, mut rows) = entry.known();
-            rows.retain(|row| !settings.expired(row.written, view.now));
-            (keys, rows.into_iter().peekable())
-        })
-        .peekable();
-    let mut open: Vec<Expected> = Vec::new();
+    // The row cache answers ranges only at the manifest's own stream time.
+    let (settings, now) =
+        (view.meta().settings, Timestamp(view.meta().stream_time.0.saturating_add(1)));
+    let files = view.with_unflushed(Vec::new(), now);
+    let is_live = |row: &Record<'_>| !settings.expired(row.timestamp, now);
+    let known = view.version.rows.known_ranges(view.version.flush_id);
+    let mut cached = known.iter().flat_map(KnownRange::rows);
+    let mut ranges = known.iter().map(KnownRange::keys).peekable();
     let mut rest = KeyRange::all();
-    while !open.is_empty() || ahead.peek().is_some() {
-        if let Some((keys, _)) = ahead.peek().filter(|_| open.is_empty()) {
-            rest.start = keys.start.clone();
-        }
-        let page = view.page(&rest, Direction::Forward, usize::MAX, TARGET_MESSAGE_BYTES).await?;
-        for row in Row::all_of(&page) {
-            open.extend(std::iter::from_fn(|| ahead.next_if(|it| it.0.start <= row.key)));
-            open.retain_mut(|(keys, rows)| keys.contains(&row.key) || rows.peek().is_some());
-            if !open.iter_mut().all(|(_, rows)| rows.next().as_ref() == Some(&row)) {
+    while let Some(range) = ranges.peek() {
+        rest.start = rest.start.max(range.start.clone());
+        let Page { rows, more } =
+            files.page(&rest, Direction::Forward, usize::MAX, TARGET_MESSAGE_BYTES).await?;
+        for row in rows.iter() {
+            let is_passed =
+                |range: &KeyRange| range.end.as_ref().is_some_and(|end| **end <= *row.key);
+            while ranges.next_if(is_passed).is_some() {}
+            if ranges.peek().is_some_and(|it| it.contains(row.key))
+                && cached.find(is_live) != Some(row)
+            {
                 return Ok(false);
             }
-            rest = rest.after(&row.key, Direction::Forward);
         }
-        if !page.more {
-            break;
-        }
+        let Some(last) = rows.iter().last().filter(|_| more) else { break };
+        rest = rest.after(last.key, Direction::Forward);
     }
-    Ok(open.into_iter().chain(ahead).all(|(_, mut rows)| rows.next().is_none()))
+    Ok(cached.find(is_live).is_none())
 }
 
 #[cfg(test)]
@@ -52,19 +42,21 @@ mod tests {
     use std::sync::Arc;
 
     use tidemark_env::Env;
-    use tidemark_protocol::{Incarnation, Page, PartitionId, Record, RecordsBuilder, Timestamp};
+    use tidemark_protocol::{Incarnation, PartitionId, RecordsBuilder};
     use tidemark_storage::{Cloud, Storage};
 
     use super::*;
 
     use crate::format::{Entry, PageBuilder, abbreviated_key};
-    use crate::row_cache::{CacheEntry, CacheKey};
+    use crate::row_cache::SuperVersion;
     use crate::{Config, Forest, PartitionMeta};
 
     const NOW: Timestamp = Timestamp::ZERO;
 
-    /// Whether the check passes with `entry` cached, in a tree whose keys `b` and `d` are `v`.
-    async fn passes(entry: Option<CacheEntry>) -> bool {
+    type Offer = Box<dyn Fn(&SuperVersion)>;
+
+    /// Whether the check passes with `offer` cached, in a tree whose keys `b` and `d` are `v`.
+    async fn passes(offer: Offer) -> bool {
         let env = Env::seeded(1);
         let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
         let forest = Forest::new(env, storage, None, Config::default());
@@ -79,23 +71,23 @@ mod tests {
         let view = writer.view().unwrap();
         let version = &view.version;
         version.rows.warm_up.filled().await;
-        version
-            .rows
-            .admit(CacheKey::row(abbreviated_key::hash(b"any")), version.flush_id, || entry);
+        offer(version);
         let passes = view.verify_cache().await.is_ok();
-        assert_eq!(version.rows.entries(version.flush_id).len(), usize::from(passes));
+        assert_eq!(version.rows.known_ranges(version.flush_id).len(), usize::from(passes));
         passes
     }
 
-    fn row(key: &[u8], value: Option<&[u8]>) -> Option<CacheEntry> {
-        CacheEntry::of_row(Entry { key, value, written: NOW })
+    fn row(key: &'static [u8], value: Option<&'static [u8]>) -> Offer {
+        Box::new(move |it| {
+            it.offer_row(abbreviated_key::hash(key), Entry { key, value, written: NOW })
+        })
     }
 
-    fn page(direction: Direction, keys: &[u8], more: bool) -> Option<CacheEntry> {
+    fn page(direction: Direction, keys: &[u8], more: bool) -> Offer {
         let mut page = PageBuilder::new(9, 999);
         keys.iter().for_each(|&key| _ = page.push(&[key], b"v", NOW));
         let page: Page = page.finish(more);
-        CacheEntry::of_page(&KeyRange::between(b"a", b"z"), direction, 9, &page)
+        Box::new(move |it| it.offer_page(&KeyRange::between(b"a", b"z"), direction, 9, &page))
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,8 +18,9 @@ use tokio::sync::Notify;
 use super::metrics::Gauge;
 use crate::constants::{
     BLOCK_CACHE_SHARD_BYTES, BLOCK_CACHE_STEPS, BUFFERS_FAIR_SHARE, BUFFERS_PART, HEADROOM_PART,
-    INDEX_FILTER_SHARES, INDEX_FILTER_SHARES_WITH_DISK, MIN_BUDGET_PART, ROW_CACHE_EIGHTHS,
-    ROW_CACHE_EIGHTHS_WITH_DISK, UNFLUSHED_EIGHTHS, UNFLUSHED_EIGHTHS_WITH_DISK,
+    HOT_BLOCKS_SHARE, HOT_BLOCKS_SHARE_WITH_DISK, INDEX_FILTER_SHARES,
+    INDEX_FILTER_SHARES_WITH_DISK, MIN_BUDGET_PART, ROW_CACHE_EIGHTHS, ROW_CACHE_EIGHTHS_WITH_DISK,
+    UNFLUSHED_EIGHTHS, UNFLUSHED_EIGHTHS_WITH_DISK,
 };
 use crate::format::Block;
 
@@ -97,6 +98,7 @@ impl MemoryBudget {
             .shards((budget_bytes / BLOCK_CACHE_SHARD_BYTES).clamp(1, 256) as usize)
             .estimated_items_capacity((budget_bytes >> 13).max(64) as usize)
             .weight_capacity(budget_bytes)
+            .hot_allocation(if has_disk { HOT_BLOCKS_SHARE_WITH_DISK } else { HOT_BLOCKS_SHARE })
             .build()
             .expect("the cache's options are complete");
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());

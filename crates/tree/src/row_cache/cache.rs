@@ -1,23 +1,25 @@
-//! A tree's row cache: its LRU table behind a lock, with admission and memory accounting.
+//! A tree's row cache: its table of spans behind a lock, with admission and memory accounting.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use parking_lot::Mutex;
+use tidemark_protocol::PartitionId;
 use tokio::sync::Notify;
 
-use super::entry::{CacheEntry, CacheKey};
 use super::eviction::RowCaches;
-use super::lru_table::{LruTable, Origin};
-use crate::constants::DISK_READS_PER_CACHED_ROW;
+use super::span::KnownRange;
+use super::span_table::SpanTable;
+use crate::constants::MAX_CACHE_ENTRY_PART;
 use crate::format::{FlushId, SstId};
 use crate::resources::WarmUp;
 
 pub struct RowCache {
     pub(super) all: Arc<RowCaches>,
     serial: u64,
-    table: Mutex<LruTable>,
+    pub(super) partition: PartitionId,
+    table: Mutex<SpanTable>,
     is_empty: AtomicBool,
     /// Held by whoever advances the table to another flush. It names the hot set that this replica
     /// has loaded, saved or given up on.
@@ -26,26 +28,23 @@ pub struct RowCache {
     /// Keys are looked up, so one that is written may well be read soon.
     pub(super) has_gets: AtomicBool,
     has_pages: AtomicBool,
-
-    offers: AtomicU32,
     /// The hot set may be worth saving.
     pub changed: Notify,
 }
 
 impl RowCache {
-    pub fn new(all: &Arc<RowCaches>) -> Arc<Self> {
+    pub fn new(all: &Arc<RowCaches>, partition: &PartitionId) -> Arc<Self> {
         let serial = all.memory.serial();
         all.caches.get_or_insert(serial, || Self {
             all: all.clone(),
             serial,
+            partition: partition.clone(),
             table: Mutex::default(),
             is_empty: true.into(),
             catch_up_lock: tokio::sync::Mutex::default(),
             warm_up: Arc::default(),
             has_gets: AtomicBool::default(),
             has_pages: AtomicBool::default(),
-
-            offers: AtomicU32::default(),
             changed: Notify::new(),
         })
     }
@@ -62,9 +61,9 @@ impl RowCache {
         }
     }
 
-    /// Whether anybody has read this replica.
-    pub fn is_read(&self) -> bool {
-        self.has_gets.load(Relaxed) || self.has_pages.load(Relaxed)
+    /// Whether this replica has been read, and never by range.
+    pub fn has_only_gets(&self) -> bool {
+        self.has_gets.load(Relaxed) && !self.has_pages.load(Relaxed)
     }
 
     /// Whether it knows nothing, so that no lookup is worth making.
@@ -72,28 +71,38 @@ impl RowCache {
         self.is_empty.load(Relaxed)
     }
 
-    /// An entry that is valid for `flush_id`.
-    pub fn find(&self, cache_key: CacheKey, flush_id: FlushId) -> Option<CacheEntry> {
-        self.with_table(|table| table.find(cache_key, flush_id).cloned())
-    }
-
-    /// All that are valid for `flush_id`.
-    pub fn entries(&self, flush_id: FlushId) -> Vec<CacheEntry> {
-        self.with_table(|table| table.entries(flush_id).cloned().collect())
-    }
-
-    /// Caches what a read as of `flush_id` has found, unless the table has moved on or there is no
-    /// room.
-    pub fn admit(
+    /// What `find` makes of the table, if that is at `flush_id`.
+    pub(super) fn find<T>(
         &self,
-        cache_key: CacheKey,
         flush_id: FlushId,
-        make: impl FnOnce() -> Option<CacheEntry>,
+        find: impl FnOnce(&mut SpanTable) -> Option<T>,
+    ) -> Option<T> {
+        self.with_table(|table| table.is_at(flush_id).then(|| find(table))?)
+    }
+
+    /// All that a read as of `flush_id` could be given, in key order.
+    pub fn known_ranges(&self, flush_id: FlushId) -> Vec<KnownRange> {
+        let all = |table: &mut SpanTable| Some(table.ranges().map(|(range, _)| range).collect());
+        self.find(flush_id, all).unwrap_or_default()
+    }
+
+    /// The largest row or page that is worth what it would evict.
+    pub(super) fn max_entry_bytes(&self) -> usize {
+        (self.all.memory.calm_row_room_bytes() / MAX_CACHE_ENTRY_PART) as usize
+    }
+
+    /// Has `learn` add what a read as of `flush_id` has found, unless the table has moved on or there
+    /// is no room.
+    pub(super) fn admit(
+        &self,
+        flush_id: FlushId,
+        size_bytes: usize,
+        learn: impl FnOnce(&mut SpanTable),
     ) {
-        let is_wanted = !self.all.has_disk
-            || self.warm_up.has_missed.load(Relaxed)
-            || self.offers.fetch_add(1, Relaxed).is_multiple_of(DISK_READS_PER_CACHED_ROW);
-        let Some(entry) = (is_wanted && self.all.has_room()).then(make).flatten() else { return };
+        let is_wanted = !self.all.has_disk || self.warm_up.has_missed.load(Relaxed);
+        if !is_wanted || !self.all.has_room() || size_bytes > self.max_entry_bytes() {
+            return;
+        }
         // Nobody keeps this table up to date.
         if self.with_table(|table| table.target < flush_id)
             && !self.warm_up.is_filling()
@@ -103,7 +112,7 @@ impl RowCache {
         }
         self.with_table(|table| {
             if table.target == flush_id {
-                table.insert(cache_key, entry, Origin::Read);
+                learn(table);
             }
         });
     }
@@ -123,21 +132,22 @@ impl RowCache {
     }
 
     pub(super) fn start_over(&self, flush_id: FlushId) {
-        let old = self.with_table(|table| std::mem::replace(table, LruTable::at(flush_id)));
+        let old = self.with_table(|table| std::mem::replace(table, SpanTable::at(flush_id)));
         drop(old);
     }
 
     /// All changes go through here, so that the budget learns of them.
-    pub(super) fn with_table<T>(&self, work: impl FnOnce(&mut LruTable) -> T) -> T {
+    pub(super) fn with_table<T>(&self, work: impl FnOnce(&mut SpanTable) -> T) -> T {
         let mut table = self.table.lock();
-        let (before, protected_before) = (table.tier_bytes, table.newly_protected_bytes);
+        let (before, protected_before) =
+            (table.sizes.tier_bytes, table.sizes.newly_protected_bytes);
         table.now = self.all.now();
         let result = work(&mut table);
-        if table.tier_bytes != before {
-            self.all.resized(before, table.tier_bytes);
-            self.is_empty.store(table.size_bytes() == 0, Relaxed);
+        if table.sizes.tier_bytes != before {
+            self.all.resized(before, table.sizes.tier_bytes);
+            self.is_empty.store(table.sizes.all_bytes() == 0, Relaxed);
         }
-        if table.newly_protected_bytes > protected_before {
+        if table.sizes.newly_protected_bytes > protected_before {
             self.changed.notify_one();
         }
         result
@@ -146,7 +156,7 @@ impl RowCache {
 
 impl Drop for RowCache {
     fn drop(&mut self) {
-        self.all.resized(self.table.get_mut().tier_bytes, [0; 2]);
+        self.all.resized(self.table.get_mut().sizes.tier_bytes, [0; 2]);
         self.all.caches.forget(&self.serial);
     }
 }

@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt};
 use tidemark_env::{Pool, yield_now};
-use tidemark_protocol::{Settings, Timestamp};
+use tidemark_protocol::{KeyRange, Timestamp};
 
-use super::cache::RowCache;
 use super::hot_set::load_hot_set;
+use super::span_table::{Keep, Origin};
 use super::version_with_cache::SuperVersion;
 use crate::constants::{
     CATCH_UP_FILES_AT_ONCE, CHANGES_PER_LOCK, MAX_CATCH_UP_RATIO, SMALL_FLUSH_BYTES,
@@ -19,7 +19,7 @@ use crate::error::{Error, Problem};
 use crate::format::{Entry, FlushId, IndexFilter, SstMeta};
 use crate::resources::{Counter, FillGuard, Grant, Priority};
 use crate::sst::{PartitionIo, Sst};
-use crate::version::{Contents, UnflushedBatch, Version, latest_by_key};
+use crate::version::{Contents, MemoryBatch, UnflushedBatch, Version, latest_by_key};
 
 /// Whether `size_bytes` of entries as of `flush_id` are worth reading the runs that they lack.
 fn is_worth_catching_up(version: &Version, flush_id: FlushId, size_bytes: u64) -> bool {
@@ -29,64 +29,88 @@ fn is_worth_catching_up(version: &Version, flush_id: FlushId, size_bytes: u64) -
 }
 
 /// A table on its way to its target. If it never gets there, it is emptied.
-struct Advance<'a> {
-    rows: &'a RowCache,
-    settings: Settings,
-}
+struct Advance<'a>(&'a SuperVersion);
 
 impl<'a> Advance<'a> {
     fn to(version: &'a SuperVersion) -> Self {
         version.rows.with_table(|table| table.target = version.flush_id);
-        Self { rows: &version.rows, settings: version.settings() }
+        Self(version)
     }
 
-    fn apply(&self, changes: &[Entry<'_>], adds_rows: bool) {
-        self.rows.with_table(|table| table.apply(changes, self.settings, adds_rows));
+    fn apply(&self, changes: &[Entry<'_>], keep: Keep) {
+        self.0.rows.with_table(|table| table.apply(changes, keep, |row| self.0.is_live(row)));
     }
 
     fn arrive(self) {
-        self.rows.with_table(|table| table.through = table.target);
+        self.0.rows.with_table(|table| table.through = table.target);
     }
 }
 
 impl Drop for Advance<'_> {
     fn drop(&mut self) {
-        let (through, target) = self.rows.with_table(|table| (table.through, table.target));
+        let (through, target) = self.0.rows.with_table(|table| (table.through, table.target));
         if through != target {
-            self.rows.start_over(target);
+            self.0.rows.start_over(target);
         }
     }
 }
 
-/// Applies the `batches` that made `version` out of the flush `before`. Returns whether it could.
+/// What [`apply_flush`] needs to know of the version that a flush starts from.
+pub struct FlushBase {
+    flush_id: FlushId,
+    /// From this key on it has no rows.
+    empty_from: Option<Bytes>,
+}
+
+impl FlushBase {
+    pub fn of(version: &Version) -> Self {
+        // A manifest may have only the beginning of a file's last key.
+        let lasts = version.runs.iter().filter_map(|run| run.files.last());
+        let mut ends = lasts.map(|file| KeyRange::prefix(&file.meta.last).end);
+        let empty_from = ends.try_fold(Bytes::new(), |highest, end| Some(highest.max(end?)));
+        Self { flush_id: version.flush_id, empty_from }
+    }
+}
+
+/// Applies the `batches` that made `version` out of `base`. Returns whether it could.
+///
+/// Without a disk cache, what is written is kept, since it is likely to be read soon. A node cannot
+/// wait for a read to show that: it sees none for as long as the owner knows the rows. So a store is
+/// wholly known from its start until something is evicted, and keys that rise always are.
 pub async fn apply_flush(
     version: Arc<SuperVersion>,
-    before: FlushId,
+    base: FlushBase,
     batches: Vec<UnflushedBatch>,
 ) -> bool {
     let env = version.io.resources.env.clone();
     let is_small = batches.iter().map(UnflushedBatch::size_bytes).sum::<u64>() <= SMALL_FLUSH_BYTES;
+    if !batches.iter().all(|batch| in_memory(batch).is_some()) {
+        return false;
+    }
     let Some(filling) = version.rows.warm_up.start_filling() else { return false };
     let apply_flush = async move {
-        let (_filling, resources, rows) = (filling, &version.io.resources, &version.rows);
+        let (_filling, rows) = (filling, &version.rows);
         let _catch_up_lock = rows.catch_up_lock.lock().await;
         rows.warm_up.has_missed.store(false, Relaxed);
         let through = rows.with_table(|table| table.through);
-        // With a disk cache, a row that was just written is cheap to read when it is wanted.
-        let adds_rows = resources.disk.is_none() && rows.has_gets.load(Relaxed);
-        if through != before {
+        if through != base.flush_id {
             return through == version.flush_id;
         }
+        if let Some(start) = base.empty_from.filter(|_| !rows.all.has_disk) {
+            rows.with_table(|table| table.learn((&start, None), &[], Origin::Write, 0));
+        }
+        let keep = match (rows.all.has_disk, rows.has_gets.load(Relaxed)) {
+            (true, _) => Keep::Known,
+            (false, false) => Keep::Ranges,
+            (false, true) => Keep::Rows { max_bytes: rows.max_entry_bytes() },
+        };
         let advance = Advance::to(&version);
-        if adds_rows || rows.with_table(|table| table.size_bytes()) > 0 {
-            let mut entries = Vec::new();
-            for batch in &batches {
-                let Contents::InMemory(unflushed) = &*batch.0 else { return false };
-                entries.extend(unflushed.entries().map(|(_, entry)| entry));
-            }
-            let changes: Vec<_> = latest_by_key(&entries).map(|index| entries[index]).collect();
-            for some in changes.chunks(CHANGES_PER_LOCK) {
-                advance.apply(some, adds_rows && version.rows.all.has_room());
+        if keep != Keep::Known || !rows.is_empty() {
+            for some in in_steps(&changes_in(&batches)) {
+                if !rows.all.has_room() {
+                    rows.all.make_room().await;
+                }
+                advance.apply(some, keep);
                 if !is_small {
                     yield_now().await;
                 }
@@ -96,6 +120,31 @@ pub async fn apply_flush(
         true
     };
     if is_small { apply_flush.await } else { env.spawn_on(Pool::Flush, apply_flush).await }
+}
+
+/// Each key's last entry, in key order.
+fn changes_in(batches: &[UnflushedBatch]) -> Vec<Entry<'_>> {
+    let entries = batches.iter().filter_map(in_memory).flat_map(MemoryBatch::entries);
+    let entries: Vec<_> = entries.map(|(_, entry)| entry).collect();
+    latest_by_key(&entries).map(|index| entries[index]).collect()
+}
+
+fn in_memory(batch: &UnflushedBatch) -> Option<&MemoryBatch> {
+    if let Contents::InMemory(batch) = &*batch.0 { Some(batch) } else { None }
+}
+
+/// As many at a time as may be applied under the table's lock.
+fn in_steps<'a>(mut changes: &'a [Entry<'a>]) -> impl Iterator<Item = &'a [Entry<'a>]> {
+    std::iter::from_fn(move || {
+        let mut size_bytes = 0;
+        let fits = |change: &&Entry<'_>| {
+            let fits = size_bytes < SMALL_FLUSH_BYTES;
+            size_bytes += change.value.map_or(0, <[u8]>::len) as u64;
+            fits
+        };
+        let count = changes.iter().take(CHANGES_PER_LOCK).take_while(fits).count();
+        changes.split_off(..count).filter(|some| !some.is_empty())
+    })
 }
 
 /// Loads the tree's hot set if it is a new one, and brings the table up to the current version.
@@ -147,7 +196,7 @@ fn log_failure(io: &PartitionIo, outcome: Result<(), Error>) {
 async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Error> {
     let io = &version.io;
     let (through, size_bytes) =
-        version.rows.with_table(|table| (table.through, table.size_bytes()));
+        version.rows.with_table(|table| (table.through, table.sizes.all_bytes()));
     if through >= version.flush_id {
         return Ok(());
     }
@@ -160,6 +209,8 @@ async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Er
     if newest_older.is_none() || version.purged > through {
         version.rows.with_table(|table| table.doubt_rows_from(newest_older));
     }
+    let keeps_writes = io.resources.disk.is_none() && io.stats.demand.is_served();
+    let keep = if keeps_writes { Keep::Ranges } else { Keep::Known };
     let parse =
         |meta: &SstMeta, bytes: &Bytes| Ok((IndexFilter::of_file(meta, bytes)?, bytes.clone()));
     let files = runs.iter().flat_map(|run| &run.files).cloned().collect();
@@ -170,11 +221,9 @@ async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Er
         file.offer_index_filter(index_filter);
         for handle in handles {
             let block = file.cut_block(handle, &bytes, 0)?;
-            advance
-                .apply(&(0..block.rows()).map(|row| block.entry(row)).collect::<Vec<_>>(), false);
+            advance.apply(&Vec::from_iter((0..block.rows()).map(|row| block.entry(row))), keep);
             // They hold what has become hot since the entries were saved.
-            if io.resources.disk.is_none() && io.stats.demand.is_served() && file.has_index_filter()
-            {
+            if keeps_writes && file.has_index_filter() {
                 file.cache_block(handle.number, block);
             }
             yield_now().await;

@@ -1,16 +1,23 @@
 //! LRU eviction across the row caches of all trees, to keep them within their share of memory.
+//!
+//! Spans are in no list. One pass counts their bytes by age, and a second evicts the oldest. Jobs
+//! share each tier by max-min fairness, and so do the stores of a job. So one that writes much
+//! evicts only its own rows.
 
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_env::yield_now;
+use tidemark_protocol::PartitionId;
 
 use super::cache::RowCache;
-use super::lru_table::{LruTable, LruTier};
+use super::span::Key;
+use super::span_table::{LruTier, Usage};
 use crate::constants::{
-    EVICTIONS_PER_LOCK, LRU_TICKS, MAX_PROBATION_PART, MIN_PROBATION_PART, ROW_EVICTION_SLACK_PART,
+    AGE_CLASS_BITS, LRU_TICKS, MAX_PROBATION_PART, MIN_PROBATION_PART, READ_ROW_LIFETIMES,
+    ROW_EVICTION_SLACK_PART,
 };
 use crate::resources::{MemoryBudget, Purpose, WeakRegistry};
 
@@ -24,6 +31,8 @@ pub struct RowCaches {
     pub(super) has_disk: bool,
     entered_bytes: AtomicU64,
     tick_shift: u32,
+    /// Two passes at once would each evict the whole excess.
+    evicting: tokio::sync::Mutex<()>,
 }
 
 impl RowCaches {
@@ -35,6 +44,7 @@ impl RowCaches {
             has_disk,
             entered_bytes: 0.into(),
             tick_shift,
+            evicting: tokio::sync::Mutex::default(),
         }
     }
 
@@ -80,12 +90,15 @@ impl RowCaches {
 
     /// How much of each tier may stay, with this many times the slack. What buffers take comes out
     /// of probation first.
-    fn limits(&self, held: [u64; 2], slacks: u64) -> [u64; 2] {
-        let rooms = [self.memory.calm_row_room_bytes(), self.memory.row_room_bytes()];
-        let [calm_bytes, room_bytes] =
-            rooms.map(|bytes| bytes - slacks * bytes / ROW_EVICTION_SLACK_PART);
-        let [probation, protected] = limits(held, calm_bytes);
-        let protected = protected.min(room_bytes);
+    fn limits(&self, [probation, protected]: [u64; 2], slacks: u64) -> [u64; 2] {
+        let memory = &self.memory;
+        let most_bytes = memory.budget_bytes / MAX_PROBATION_PART;
+        let [most_bytes, calm_bytes, room_bytes] =
+            [most_bytes, memory.calm_row_room_bytes(), memory.row_room_bytes()]
+                .map(|bytes| bytes - slacks * bytes / ROW_EVICTION_SLACK_PART);
+        let left_bytes = calm_bytes.saturating_sub(protected).max(calm_bytes / MIN_PROBATION_PART);
+        let probation = probation.min(left_bytes).min(most_bytes);
+        let protected = protected.min(calm_bytes - probation).min(room_bytes);
         [probation.min(room_bytes - protected), protected]
     }
 
@@ -93,36 +106,100 @@ impl RowCaches {
         if !self.is_crowded() {
             return;
         }
-        let limits = self.limits(self.used_bytes(), 2);
-        for (tier, purpose) in TIERS {
-            let excess_bytes =
-                self.memory.used_bytes(purpose).saturating_sub(limits[tier as usize]);
-            if excess_bytes > 0 {
-                self.evict(tier, excess_bytes).await;
+        let _evicting = self.evicting.lock().await;
+        if !self.is_crowded() {
+            return;
+        }
+        let mut jobs = BTreeMap::<_, BTreeMap<_, StoreCaches>>::new();
+        for cache in self.caches.all().into_iter().filter(|cache| !cache.is_empty()) {
+            let PartitionId { task, store } = cache.partition.clone();
+            let store = jobs.entry(task.job).or_default().entry(store).or_default();
+            store.tier_bytes = sum([store.tier_bytes, cache.with_table(|it| it.sizes.tier_bytes)]);
+            store.caches.push(cache);
+        }
+        let job_bytes =
+            Vec::from_iter(jobs.values().map(|job| sum(job.values().map(|it| it.tier_bytes))));
+        let job_share = fair_shares(&job_bytes, self.limits(self.used_bytes(), 2));
+        for stores in jobs.values() {
+            let store_bytes = Vec::from_iter(stores.values().map(|store| store.tier_bytes));
+            let share = fair_shares(&store_bytes, job_share);
+            for StoreCaches { caches, tier_bytes } in stores.values() {
+                let excess_bytes = [0, 1].map(|tier| tier_bytes[tier].saturating_sub(share[tier]));
+                if excess_bytes != [0; 2] {
+                    evict_oldest(caches, excess_bytes, self.now()).await;
+                }
             }
         }
     }
+}
 
-    async fn evict(&self, tier: LruTier, mut excess_bytes: u64) {
-        let caches = self.caches.all();
-        let age = |(index, cache): (usize, &Arc<RowCache>)| {
-            Some((cache.with_table(|table| table.oldest_age(tier))?, index))
-        };
-        let mut oldest: BinaryHeap<_> = caches.iter().enumerate().filter_map(age).collect();
-        while let Some((_, index)) = oldest.pop().filter(|_| excess_bytes > 0) {
-            let evict = |table: &mut LruTable| {
-                let (age, before) = (table.oldest_age(tier)?, table.size_bytes());
-                for _ in 0..EVICTIONS_PER_LOCK {
-                    table.evict_oldest(tier);
-                    let is_enough = before - table.size_bytes() >= excess_bytes;
-                    if is_enough || table.oldest_age(tier) != Some(age) {
-                        break;
-                    }
-                }
-                excess_bytes = excess_bytes.saturating_sub(before - table.size_bytes());
-                table.oldest_age(tier)
-            };
-            oldest.extend(caches[index].with_table(evict).map(|age| (age, index)));
+/// Those of one store's partitions.
+#[derive(Default)]
+struct StoreCaches {
+    caches: Vec<Arc<RowCache>>,
+    tier_bytes: [u64; 2],
+}
+
+fn sum(tier_bytes: impl IntoIterator<Item = [u64; 2]>) -> [u64; 2] {
+    tier_bytes.into_iter().fold([0; 2], |sum, bytes| [sum[0] + bytes[0], sum[1] + bytes[1]])
+}
+
+fn fair_shares(tier_bytes: &[[u64; 2]], limits: [u64; 2]) -> [u64; 2] {
+    [0, 1].map(|tier| fair_share(tier_bytes.iter().map(|bytes| bytes[tier]), limits[tier]))
+}
+
+/// The most that each may keep, so that all of `sizes` fit in `room`.
+fn fair_share(sizes: impl Iterator<Item = u64>, mut room: u64) -> u64 {
+    let mut sizes: Vec<_> = sizes.collect();
+    sizes.sort_unstable();
+    for (index, &size) in sizes.iter().enumerate() {
+        let share = room / (sizes.len() - index) as u64;
+        if size > share {
+            return share;
+        }
+        room -= size;
+    }
+    u64::MAX
+}
+
+/// Evicts `excess_bytes` from each tier.
+async fn evict_oldest(caches: &[Arc<RowCache>], excess_bytes: [u64; 2], now: u32) {
+    let mut class_bytes = [(); 2].map(|()| vec![0; age_class(u32::MAX) + 1]);
+    let class = |usage: Usage| {
+        // One that has been used since the pass began is ahead of `now`.
+        let age = now.wrapping_sub(usage.used_at).cast_signed().max(0).cast_unsigned();
+        age_class(if usage.uses == 0 { age.saturating_mul(READ_ROW_LIFETIMES) } else { age })
+    };
+    sweep(caches, |usage, size_bytes| {
+        class_bytes[usage.tier() as usize][class(usage)] += size_bytes;
+        false
+    })
+    .await;
+    // From here on they say how much of each class is to go.
+    for (class_bytes, mut excess_bytes) in class_bytes.iter_mut().zip(excess_bytes) {
+        for bytes in class_bytes.iter_mut().rev() {
+            *bytes = excess_bytes.min(*bytes);
+            excess_bytes -= *bytes;
+        }
+    }
+    sweep(caches, |usage, size_bytes| {
+        let bytes = &mut class_bytes[usage.tier() as usize][class(usage)];
+        std::mem::replace(bytes, bytes.saturating_sub(size_bytes)) > 0
+    })
+    .await;
+}
+
+/// Rises with `age`, by its logarithm.
+fn age_class(age: u32) -> usize {
+    let shift = age.checked_ilog2().unwrap_or(0).saturating_sub(AGE_CLASS_BITS);
+    ((shift << AGE_CLASS_BITS) + (age >> shift)) as usize
+}
+
+async fn sweep(caches: &[Arc<RowCache>], mut evicts: impl FnMut(Usage, u64) -> bool) {
+    for cache in caches {
+        let mut next = Some(Key::new());
+        while let Some(from) = next {
+            next = cache.with_table(|table| table.sweep(from, &mut evicts));
             yield_now().await;
         }
     }
@@ -134,10 +211,4 @@ pub async fn row_eviction_loop(caches: Arc<RowCaches>) {
         caches.memory.rows_crowded.notified().await;
         caches.make_room().await;
     }
-}
-
-fn limits([probation, protected]: [u64; 2], room_bytes: u64) -> [u64; 2] {
-    let (least, most) = (room_bytes / MIN_PROBATION_PART, room_bytes / MAX_PROBATION_PART);
-    let probation = probation.min(room_bytes.saturating_sub(protected).clamp(least, most));
-    [probation, protected.min(room_bytes - probation)]
 }

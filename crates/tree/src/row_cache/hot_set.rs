@@ -1,4 +1,4 @@
-//! Drafts and loads hot sets: a row cache's protected entries, in files that the manifest names.
+//! Drafts and loads hot sets: a row cache's protected spans, in files that the manifest names.
 //!
 //! So a hot set is fenced and deleted like any other file. It is only ever a cache: one that is
 //! corrupt, missing or too far behind causes a cold start, and nothing worse.
@@ -12,8 +12,8 @@ use tidemark_protocol::Generation;
 
 use super::cache::RowCache;
 use super::catch_up::read_in_order;
-use super::entry::CacheEntry;
-use super::lru_table::{LruTable, LruTier, Origin};
+use super::span::KnownRange;
+use super::span_table::{LruTier, Origin, SpanTable};
 use super::version_with_cache::SuperVersion;
 use crate::constants::{
     HOT_SET_BEHIND_RATIO, HOT_SET_ENTRIES_PER_LOCK, HOT_SET_GROWTH_PART, HOT_SET_NEW_PART,
@@ -28,16 +28,17 @@ use crate::version::HotSet;
 /// The entries of a hot set that is yet to be written. With none, the old one is only dropped.
 pub struct HotSetDraft {
     pub flush_id: FlushId,
-    pub parts: Vec<Vec<CacheEntry>>,
+    pub parts: Vec<Vec<KnownRange>>,
 }
 
 impl HotSetDraft {
     /// Whether the table has much that no hot set has, as after a start. Growth ends, so to save it
     /// early costs few PUTs. Beside a disk cache it can wait.
     pub fn is_outgrown(rows: &RowCache) -> bool {
-        let has_grown = |table: &mut LruTable| {
-            let least_bytes = table.saved_bytes + table.saved_bytes / HOT_SET_GROWTH_PART;
-            table.tier_bytes[LruTier::Protected as usize] > least_bytes
+        let has_grown = |table: &mut SpanTable| {
+            let least_bytes =
+                table.sizes.saved_bytes + table.sizes.saved_bytes / HOT_SET_GROWTH_PART;
+            table.sizes.protected_bytes() > least_bytes
         };
         !rows.all.has_disk && rows.with_table(has_grown)
     }
@@ -51,33 +52,39 @@ impl HotSetDraft {
             version.bytes_after(old.flush_id) < HOT_SET_BEHIND_RATIO * old.size_bytes()
         };
         let recent_bytes = version.hot_set.as_ref().filter(is_recent).map(HotSet::size_bytes);
-        rows.with_table(|table| {
-            let protected_bytes = table.tier_bytes[LruTier::Protected as usize];
+        let mut ranges = rows.with_table(|table| {
+            let protected_bytes = table.sizes.protected_bytes();
             // A node that is still cold must not replace what a warm one has saved.
             let is_better = |recent_bytes| {
                 let least_new_bytes =
                     if is_urgent { 1 } else { protected_bytes / HOT_SET_NEW_PART };
-                table.newly_protected_bytes >= least_new_bytes && protected_bytes >= recent_bytes
+                table.sizes.newly_protected_bytes >= least_new_bytes
+                    && protected_bytes >= recent_bytes
             };
             // Anything under a block costs no more to miss than to load.
             let is_tiny = protected_bytes < config.block_bytes as u64;
             let is_due = recent_bytes.is_none_or(is_better) && table.through == version.flush_id;
             (is_due && (!is_tiny || version.hot_set.is_some())).then(|| {
-                (table.newly_protected_bytes, table.saved_bytes) = (0, protected_bytes);
-                let entries = table.protected().filter(|_| !is_tiny);
-                Self { flush_id: table.through, parts: cut(entries, config.file_bytes / 4 + 1) }
+                (table.sizes.newly_protected_bytes, table.sizes.saved_bytes) = (0, protected_bytes);
+                let all = table.ranges().filter(|_| !is_tiny);
+                Vec::from_iter(all.filter(|(_, usage)| usage.tier() == LruTier::Protected))
             })
-        })
+        })?;
+        // The last used come first, since a node with less room loads only the first.
+        let now = rows.all.now();
+        ranges.sort_by_key(|(_, usage)| now.wrapping_sub(usage.used_at));
+        let parts = cut(ranges.into_iter().map(|(range, _)| range), config.file_bytes / 4 + 1);
+        Some(Self { flush_id: version.flush_id, parts })
     }
 
     /// What the manifest is to say of a part, and its bytes.
     pub fn build(
         io: &PartitionIo,
         generation: Generation,
-        entries: &[CacheEntry],
+        entries: &[KnownRange],
     ) -> (SstMeta, Bytes) {
         let id = SstId { generation, nonce: io.resources.env.random() };
-        HotSetPart::build(id, entries.iter().map(CacheEntry::to_stored).collect())
+        HotSetPart::build(id, entries.iter().filter_map(KnownRange::to_stored).collect())
     }
 }
 
@@ -93,7 +100,6 @@ pub(super) async fn load_hot_set(
     version: &SuperVersion,
     priority: Priority,
 ) -> Result<(), Error> {
-    let settings = version.settings();
     let parts = read_in_order(hot_set.parts.clone(), priority, HotSetPart::parse);
     let mut parts = pin!(parts.enumerate());
     while let Some((number, (part, stored, _permit))) = parts.next().await {
@@ -102,17 +108,18 @@ pub(super) async fn load_hot_set(
             version.rows.start_over(hot_set.flush_id);
         }
         for some in stored.entries.chunks(HOT_SET_ENTRIES_PER_LOCK) {
-            let entries = some.iter().map(|stored| CacheEntry::parse(stored, settings));
+            let entries = some.iter().map(KnownRange::parse);
             let entries = entries.collect::<Result<Vec<_>, _>>();
             let entries = entries.map_err(|problem| part.corrupt(problem))?;
             if version.rows.all.protected_room_bytes() == 0 {
                 return Ok(());
             }
             version.rows.with_table(|table| {
-                for (cache_key, entry) in entries {
-                    table.insert(cache_key, entry, Origin::HotSet);
+                for KnownRange { start, span, newest_rows } in &entries {
+                    let rows = Vec::from_iter(span.rows());
+                    table.learn((start, span.end()), &rows, Origin::HotSet, *newest_rows);
                 }
-                table.saved_bytes = table.tier_bytes[LruTier::Protected as usize];
+                table.sizes.saved_bytes = table.sizes.protected_bytes();
             });
             version.rows.all.make_room().await;
             yield_now().await;
@@ -121,11 +128,8 @@ pub(super) async fn load_hot_set(
     Ok(())
 }
 
-fn cut<'a>(
-    entries: impl Iterator<Item = &'a CacheEntry>,
-    part_bytes: usize,
-) -> Vec<Vec<CacheEntry>> {
-    let (mut parts, mut room_bytes) = (Vec::<Vec<CacheEntry>>::new(), 0);
+fn cut(entries: impl Iterator<Item = KnownRange>, part_bytes: usize) -> Vec<Vec<KnownRange>> {
+    let (mut parts, mut room_bytes) = (Vec::<Vec<KnownRange>>::new(), 0);
     for entry in entries {
         if room_bytes == 0 {
             if parts.len() == MAX_HOT_SET_PARTS {
@@ -134,8 +138,8 @@ fn cut<'a>(
             parts.push(Vec::new());
             room_bytes = part_bytes as u64;
         }
-        room_bytes = room_bytes.saturating_sub(entry.size_bytes());
-        parts.last_mut().expect("one was pushed").push(entry.clone());
+        room_bytes = room_bytes.saturating_sub(entry.span.size_bytes());
+        parts.last_mut().expect("one was pushed").push(entry);
     }
     parts
 }

@@ -1,11 +1,13 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use tidemark_protocol::{Direction, KeyRange, Page};
+use tidemark_protocol::{Direction, KeyRange, Page, Record};
 
 use super::cache::RowCache;
-use super::entry::{CacheEntry, CacheKey};
-use crate::format::{Entry, abbreviated_key};
+use super::span::{Key, just_after};
+use super::span_table::{Origin, record};
+use crate::constants::MAX_CACHED_PAGE_ROWS;
+use crate::format::{Entry, PageBuilder};
 use crate::sst::TableSlot;
 use crate::version::Version;
 
@@ -28,19 +30,18 @@ impl SuperVersion {
 /// None of these waits.
 impl SuperVersion {
     /// Applies `found` to the key's row, or to `None` if it is known to have none. The row may have
-    /// expired. Returns `None` if the cache does not know. `hash` is the key's.
+    /// expired. Returns `None` if the cache does not know.
     pub fn cached_row<T>(
         &self,
         key: &[u8],
-        hash: u64,
+        _hash: u64,
         found: impl FnOnce(Option<Entry<'_>>) -> T,
     ) -> Option<T> {
-        let cached = self.rows.find(CacheKey::row(hash), self.flush_id)?;
-        cached.is_of(key).then(|| found(Some(cached.row()).filter(|row| row.value.is_some())))
+        let span = self.rows.find(self.flush_id, |table| table.get(key))?;
+        Some(found(span.find(key)))
     }
 
-    /// The first live rows of `range` at this version's stream time, if the cache knows them. The
-    /// page may stop short of its limits and have `more`, but then it is not empty.
+    /// The page that the runs would give at this version's stream time, if all of it is known.
     pub fn cached_page(
         &self,
         range: &KeyRange,
@@ -48,33 +49,82 @@ impl SuperVersion {
         max_rows: usize,
         max_bytes: usize,
     ) -> Option<Page> {
-        let meta = self.meta.as_ref()?;
-        let cached = self.rows.find(self.page_key(range, direction)?, self.flush_id)?;
-        cached.page((range, direction), (max_rows, max_bytes), (meta.settings, meta.stream_time))
+        self.rows.find(self.flush_id, |table| {
+            let page = (max_rows > 0 && !range.is_empty())
+                .then(|| PageBuilder::new(max_rows, max_bytes))?;
+            let page = table.page((range, direction), page, |row| self.is_live(row))?;
+            if page.rows.len() <= MAX_CACHED_PAGE_ROWS {
+                let last = page.rows.iter().filter(|_| page.more).last();
+                let (start, end) = covered(range, direction, last);
+                table.note_read((start, end.as_deref()), newest_rows(direction, max_rows));
+            }
+            Some(page)
+        })
     }
 
     /// Offers the youngest row or tombstone that a get has found in this version's runs. One that
     /// has expired at a later stream time than the version's must not be offered.
-    pub fn offer_row(&self, hash: u64, entry: Entry<'_>) {
+    pub fn offer_row(&self, _hash: u64, entry: Entry<'_>) {
         // An expired row may not be the youngest: files that have expired are passed over.
-        if self.meta.as_ref().is_some_and(|it| !it.settings.expired(entry.written, it.stream_time))
-        {
-            self.rows.admit(CacheKey::row(hash), self.flush_id, || CacheEntry::of_row(entry));
+        let row = record(&entry);
+        if self.has_expired(&row) {
+            return;
         }
+        self.rows.admit(self.flush_id, row.size_bytes(), |table| {
+            let bounds = (row.key, Some(&just_after(row.key)[..]));
+            table.learn(bounds, row.value.map(|_| row).as_slice(), Origin::Read, 0);
+        });
     }
 
     /// Offers a page that was read from this version's runs alone, at its own stream time.
     pub fn offer_page(&self, range: &KeyRange, direction: Direction, max_rows: usize, page: &Page) {
-        if let Some(cache_key) = self.page_key(range, direction) {
-            let entry = || CacheEntry::of_page(range, direction, max_rows, page);
-            self.rows.admit(cache_key, self.flush_id, entry);
+        // Of a scan only the way to its first row is kept, which may have been over many dead rows.
+        let is_cut_by_size = page.more && page.rows.len() < max_rows;
+        let is_scan = is_cut_by_size || page.rows.len() > MAX_CACHED_PAGE_ROWS;
+        let is_long = is_scan || page.rows.bytes().len() > self.rows.max_entry_bytes();
+        let mut rows: Vec<_> =
+            page.rows.iter().take(if is_long { 1 } else { usize::MAX }).collect();
+        let last = rows.last().copied().filter(|_| page.more || is_long);
+        let (start, end) = covered(range, direction, last);
+        if direction == Direction::Reverse {
+            rows.reverse();
         }
+        self.rows.admit(self.flush_id, rows.iter().map(Record::size_bytes).sum(), |table| {
+            table.learn(
+                (start, end.as_deref()),
+                &rows,
+                Origin::Read,
+                newest_rows(direction, max_rows),
+            );
+        });
     }
 
-    fn page_key(&self, range: &KeyRange, direction: Direction) -> Option<CacheKey> {
-        let prefix = self.settings().prefix.of_range(range)?;
-        Some(CacheKey::page(abbreviated_key::hash(prefix), direction))
+    pub(super) fn is_live(&self, row: &Record<'_>) -> bool {
+        row.value.is_some() && !self.has_expired(row)
     }
+
+    fn has_expired(&self, row: &Record<'_>) -> bool {
+        self.meta.as_ref().is_some_and(|it| self.settings().expired(row.timestamp, it.stream_time))
+    }
+}
+
+/// The bounds of what a page tells of `range`, if a limit has ended it at `last`.
+fn covered<'a>(
+    range: &'a KeyRange,
+    direction: Direction,
+    last: Option<Record<'a>>,
+) -> (&'a [u8], Option<Key>) {
+    let end = range.end.as_deref().map(Key::from_slice);
+    match (last, direction) {
+        (Some(last), Direction::Forward) => (&range.start, Some(just_after(last.key))),
+        (Some(last), Direction::Reverse) => (last.key, end),
+        (None, _) => (&range.start, end),
+    }
+}
+
+/// [`Usage::newest_rows`](super::span_table::Usage::newest_rows) for a read.
+fn newest_rows(direction: Direction, max_rows: usize) -> u8 {
+    if direction == Direction::Reverse { max_rows.try_into().unwrap_or(0) } else { 0 }
 }
 
 impl Deref for SuperVersion {

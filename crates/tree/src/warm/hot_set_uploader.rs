@@ -114,7 +114,7 @@ async fn upload(manifest: Arc<ManifestWriter>, is_urgent: bool) -> Result<(), Er
     drop(version);
     let mut hot_set = HotSet { flush_id: draft.flush_id, parts: Vec::new() };
     for entries in draft.parts {
-        let size_bytes = entries.iter().map(|entry| entry.size_bytes()).sum();
+        let size_bytes = entries.iter().map(|entry| entry.span.size_bytes()).sum();
         let _grant = resources.buffers.hot_set_uploads.acquire(size_bytes).await;
         let (meta, bytes) = HotSetDraft::build(io, manifest.generation, &entries);
         let part = Sst::open(io, meta);

@@ -191,7 +191,8 @@ async fn compactions_cool_neither_the_primary_nor_its_standby() {
         world.settle().await;
         assert!(primary.metric("compacted_bytes") > 0);
         for disk in &disks[usize::from(!has_disk)..] {
-            let live = world.files().await;
+            let (mut live, view) = (world.files().await, writer.view().unwrap());
+            live.retain(|file| view.hot_set_files().all(|path| path != file.path));
             assert!(disk.files.lock().keys().eq(live.iter().map(|file| &file.path)));
         }
     }

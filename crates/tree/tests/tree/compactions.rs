@@ -152,7 +152,8 @@ async fn a_tombstone_that_hides_nothing_is_dropped_at_once() {
 #[tokio::test(start_paused = true)]
 async fn ranges_over_the_deleted_head_of_an_idle_queue_bring_on_a_small_purge() {
     let world = World::new(1);
-    let node = world.node(&Config { file_bytes: 64 << 10, ..Config::default() }, None);
+    let config = Config { file_bytes: 64 << 10, ..Config::default() };
+    let node = world.node(&config, Some(Disk::new(u64::MAX)));
     let writer = node.claim().await;
     put(&writer, 0..100_000).await.unwrap();
     delete(&writer, 0..5000).await;
@@ -167,7 +168,7 @@ async fn ranges_over_the_deleted_head_of_an_idle_queue_bring_on_a_small_purge() 
 #[tokio::test(start_paused = true)]
 async fn ranges_over_expired_rows_bring_on_a_purge() {
     let world = World::new(1);
-    let node = world.node(&Config::default(), None);
+    let node = world.node(&Config::default(), Some(Disk::new(u64::MAX)));
     let writer = node.claim().await;
     let settings = Settings { retention_ms: 20_000, prefix: Prefix::NONE };
     for (times, now) in [(0..20_000, 19_999), (0..0, 24_999)] {

@@ -4,6 +4,7 @@ mod caches;
 mod compactions;
 mod corruption;
 mod fixture;
+mod known_ranges;
 mod late_uploads;
 mod memory;
 mod model;

@@ -1,4 +1,4 @@
-//! The cache of rows and pages, and the hot set.
+//! The row cache, and the hot set.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -112,8 +112,9 @@ async fn a_row_that_a_compaction_removed_before_it_was_cut_short_does_not_come_b
     writer.publish(vec![batch], head(Settings::default())).await.unwrap();
     let rows_before = node.metric("rows");
     while node.metric("rows") == rows_before {
-        // Ranges over dead rows bring on a compaction of the whole tree.
-        let view = writer.view().unwrap();
+        // Ranges over dead rows bring on a compaction of the whole tree. At a later stream time
+        // than the manifest's, the row cache does not answer them.
+        let view = writer.view().unwrap().with_unflushed(Vec::new(), Timestamp(2));
         view.page(&KeyRange::all(), Direction::Forward, 1, usize::MAX).await.unwrap();
         world.env.sleep(Duration::from_millis(10)).await;
     }

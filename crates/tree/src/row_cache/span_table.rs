@@ -1,0 +1,425 @@
+//! One tree's known ranges, in key order, and how each has been used. No I/O.
+//!
+//! Spans do not overlap, and a read goes on from one to the next where they touch. A single row is
+//! a span too, so no row is kept twice.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+
+use smallvec::SmallVec;
+use tidemark_protocol::{Direction, KeyRange, Page, Record, Timestamp, lay_over};
+
+use super::span::{Key, KnownRange, Span, is_below, just_after};
+use crate::constants::{MAX_SPAN_BYTES, SPANS_PER_LOCK, USES_TO_PROTECT};
+use crate::format::{Entry, FlushId, PageBuilder};
+
+/// What the B-tree, whose nodes are a little over half full, and the allocator add to a span.
+const SLOT_BYTES: u64 = 2 * size_of::<(Key, Slot)>() as u64 + 16;
+
+/// What is used only once stays on probation, where it displaces nothing that is protected.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LruTier {
+    Probation,
+    Protected,
+}
+
+/// How a span came to be known. The number is how many uses that counts for.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    Write = 0,
+    Read = 1,
+    HotSet = USES_TO_PROTECT as isize,
+}
+
+/// How much of what is written a table keeps.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keep {
+    /// Each span keeps what fits in it.
+    Known,
+    /// A span that overflows is split.
+    Ranges,
+    /// Also, a row that is in no span gets its own.
+    Rows { max_bytes: usize },
+}
+
+#[derive(Clone, Copy)]
+pub struct Usage {
+    /// By [`SpanTable::now`].
+    pub used_at: u32,
+    pub uses: u8,
+    /// The limit of the reads of it, if they go in reverse, or else 0. Beyond this many rows, each
+    /// that is appended pushes out the lowest. Otherwise a key's history would stay for good.
+    pub newest_rows: u8,
+}
+
+impl Usage {
+    pub fn tier(self) -> LruTier {
+        if self.uses < USES_TO_PROTECT { LruTier::Probation } else { LruTier::Protected }
+    }
+
+    fn add_use(&mut self, now: u32) {
+        (self.uses, self.used_at) = (self.uses.saturating_add(1), now);
+    }
+}
+
+struct Slot {
+    span: Span,
+    usage: Usage,
+}
+
+impl Slot {
+    fn size_bytes(&self, start: &Key) -> u64 {
+        SLOT_BYTES + self.span.size_bytes() + if start.spilled() { start.len() as u64 } else { 0 }
+    }
+}
+
+#[derive(Default)]
+pub struct TableSizes {
+    /// In the order of [`LruTier`].
+    pub tier_bytes: [u64; 2],
+    /// How much has been protected since this was last reset.
+    pub newly_protected_bytes: u64,
+    /// How much was protected when the hot set was last saved or loaded.
+    pub saved_bytes: u64,
+}
+
+impl TableSizes {
+    pub fn all_bytes(&self) -> u64 {
+        self.tier_bytes.iter().sum()
+    }
+
+    pub fn protected_bytes(&self) -> u64 {
+        self.tier_bytes[LruTier::Protected as usize]
+    }
+
+    fn add_use(&mut self, start: &Key, slot: &mut Slot, now: u32) {
+        let before = slot.usage.tier();
+        slot.usage.add_use(now);
+        if slot.usage.tier() != before {
+            let size_bytes = slot.size_bytes(start);
+            self.tier_bytes[LruTier::Probation as usize] -= size_bytes;
+            self.tier_bytes[LruTier::Protected as usize] += size_bytes;
+            self.newly_protected_bytes += size_bytes;
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct SpanTable {
+    /// By their starts.
+    slots: BTreeMap<Key, Slot>,
+    pub sizes: TableSizes,
+    /// Every change up to this flush id has been applied.
+    pub through: FlushId,
+    /// The flush id that it is at, or is being taken to. Only rows as of this one may enter.
+    pub target: FlushId,
+    /// The LRU clock, which all tables share.
+    pub now: u32,
+}
+
+impl SpanTable {
+    pub fn at(flush_id: FlushId) -> Self {
+        Self { through: flush_id, target: flush_id, ..Self::default() }
+    }
+
+    /// Whether it is right for reads as of `flush_id`.
+    pub fn is_at(&self, flush_id: FlushId) -> bool {
+        (self.through, self.target) == (flush_id, flush_id)
+    }
+
+    /// The span that has `key` within its bounds. If it has the row, this counts as a use of that.
+    pub fn get(&mut self, key: &[u8]) -> Option<Span> {
+        let at_or_below = (Unbounded, Included(key));
+        let (start, slot) = self.slots.range_mut::<[u8], _>(at_or_below).next_back()?;
+        let span = is_below(key, slot.span.end()).then(|| slot.span.clone())?;
+        if span.rows().nth(1).is_none() {
+            self.sizes.add_use(start, slot, self.now);
+        } else if span.find(key).is_some() {
+            self.note_read((key, Some(&just_after(key))), 0);
+        }
+        Some(span)
+    }
+
+    /// The first rows of `range` that are live, if all that the page needs is known.
+    pub fn page(
+        &self,
+        (range, direction): (&KeyRange, Direction),
+        mut page: PageBuilder,
+        is_live: impl Fn(&Record<'_>) -> bool,
+    ) -> Option<Page> {
+        let (start, end) = (&range.start[..], range.end.as_deref());
+        let mut fills = |span: &Span| {
+            let is_wanted = |row: &Record<'_>| range.contains(row.key) && is_live(row);
+            let rows: SmallVec<[_; 16]> = span.rows().filter(is_wanted).collect();
+            let mut rows = direction.arrange(rows.iter());
+            rows.any(|row| page.push(row.key, row.value.unwrap_or_default(), row.timestamp))
+        };
+        let more = match direction {
+            Direction::Forward => {
+                let mut reached = &self.slot_of(start)?.0[..];
+                let mut rest = self.slots.range::<[u8], _>((Included(reached), Unbounded));
+                loop {
+                    let (_, Slot { span, .. }) =
+                        rest.next().filter(|(from, _)| ***from == *reached)?;
+                    match (fills(span), span.end().filter(|to| is_below(to, end))) {
+                        (false, Some(to)) => reached = to,
+                        (is_full, _) => break is_full,
+                    }
+                }
+            }
+            Direction::Reverse => {
+                let (mut rest, mut reached) = (self.slots.range::<[u8], _>(below(end)), end);
+                loop {
+                    let (from, Slot { span, .. }) = rest.next_back()?;
+                    if span.end().is_some_and(|to| is_below(to, reached)) {
+                        return None;
+                    }
+                    match fills(span) {
+                        false if **from > *start => reached = Some(from),
+                        is_full => break is_full,
+                    }
+                }
+            }
+        };
+        Some(page.finish(more))
+    }
+
+    /// Counts a read from `start` to `end` as a use of the rows there. They get spans of their own,
+    /// or they would keep all their neighbours in memory and in the hot set.
+    pub fn note_read(&mut self, (start, end): (&[u8], Option<&[u8]>), newest_rows: u8) {
+        self.split_at(start);
+        end.inspect(|end| self.split_at(end));
+        let spans = self.slots.range_mut::<[u8], _>(below(end)).rev();
+        for (from, slot) in spans.take_while(|(_, slot)| is_below(start, slot.span.end())) {
+            self.sizes.add_use(from, slot, self.now);
+            // A read that only looks beyond the last row has no need of the lower ones.
+            if newest_rows > 0 || slot.span.rows().any(|row| row.key >= start) {
+                let kept = &mut slot.usage.newest_rows;
+                *kept = if newest_rows > 0 { newest_rows.max(*kept) } else { 0 };
+            }
+        }
+    }
+
+    /// Learns that `rows`, in key order, are all that live from `start` to `end` as of
+    /// [`SpanTable::target`]. What is known already stays as it is, so a scan cools no hot row.
+    pub fn learn(
+        &mut self,
+        (start, end): (&[u8], Option<&[u8]>),
+        mut rows: &[Record<'_>],
+        origin: Origin,
+        newest_rows: u8,
+    ) {
+        let usage = Usage { used_at: self.now, uses: origin as u8, newest_rows };
+        let mut next = Some(Key::from_slice(start));
+        while let Some(from) = next.take().filter(|from| is_below(from, end)) {
+            if let Some((_, known)) = self.slot_of(&from) {
+                next = known.span.end().map(Key::from_slice);
+                continue;
+            }
+            let above = self.slots.range::<Key, _>(&from..).next().map(|(start, _)| start);
+            next = above.filter(|above| is_below(above, end)).cloned();
+            let to = next.as_deref().or(end);
+            rows = &rows[rows.partition_point(|row| *row.key < *from)..];
+            let within = &rows[..rows.partition_point(|row| is_below(row.key, to))];
+            self.put_cut(&from, to, within, (usage, Some(usage)));
+        }
+    }
+
+    /// Takes in rows and tombstones in key order.
+    pub fn apply(
+        &mut self,
+        mut changes: &[Entry<'_>],
+        keep: Keep,
+        is_live: impl Fn(&Record<'_>) -> bool,
+    ) {
+        while let Some(first) = changes.first().map(record) {
+            let mut count = 1;
+            if let Some((start, slot)) = self.slot_of(first.key) {
+                count = changes.partition_point(|change| is_below(change.key, slot.span.end()));
+                self.update(&start.clone(), &changes[..count], keep, &is_live);
+            } else if matches!(keep, Keep::Rows { max_bytes } if first.size_bytes() <= max_bytes) {
+                let usage = Usage { used_at: self.now, uses: Origin::Write as u8, newest_rows: 0 };
+                let row = Some(first).filter(&is_live);
+                self.put(first.key, Some(&just_after(first.key)), row.as_slice(), usage);
+            }
+            changes = &changes[count..];
+        }
+    }
+
+    fn update(
+        &mut self,
+        start: &Key,
+        changes: &[Entry<'_>],
+        keep: Keep,
+        is_live: impl Fn(&Record<'_>) -> bool,
+    ) {
+        let Slot { span, mut usage } = self.remove(start);
+        let last = span.rows().last().map(|row| row.key);
+        let rows = lay_over(changes.iter().map(record), span.rows(), false, Direction::Forward);
+        let rows: Vec<_> = rows.filter(is_live).collect();
+        let appended = rows.len() - rows.partition_point(|row| Some(row.key) <= last);
+        let pushed_out = match usage.newest_rows {
+            0 => 0,
+            limit => appended.min(rows.len().saturating_sub(limit.into())),
+        };
+        let rows = &rows[pushed_out..];
+        let start = if pushed_out > 0 { rows[0].key } else { start };
+        // A task keeps what it reads, so a node may see only its writes: an overwrite of a row, or an
+        // append to a range that has been read. One in the middle says nothing about the other rows.
+        let (before, protected_bytes) = (usage.tier(), self.sizes.protected_bytes());
+        let highest = changes.last().map(|change| change.key);
+        match highest == last || highest > last && usage.uses > 0 {
+            true => usage.add_use(self.now),
+            false => usage.used_at = self.now,
+        }
+        let overflow =
+            (keep != Keep::Known).then_some(Usage { uses: Origin::Write as u8, ..usage });
+        self.put_cut(start, span.end(), rows, (usage, overflow));
+        if usage.tier() != before {
+            let grown_bytes = self.sizes.protected_bytes().saturating_sub(protected_bytes);
+            self.sizes.newly_protected_bytes += grown_bytes;
+        }
+    }
+
+    /// Keeps only what is still certain, before the runs of later flushes are applied.
+    ///
+    /// A compaction of those runs may have dropped a cached row together with its tombstone, and
+    /// then nothing would delete it here. A row of the older runs is safe, since its tombstone has
+    /// to stay. `newest_older` is when the last of those was written, if there are any. A row that
+    /// is newer is deleted, and the later runs bring it back if it lives. One of just that time may
+    /// be of either kind, so its span is forgotten.
+    pub fn doubt_rows_from(&mut self, newest_older: Option<Timestamp>) {
+        self.slots.retain(|start, slot| {
+            if slot.span.rows().all(|row| Some(row.timestamp) < newest_older) {
+                return true;
+            }
+            let tier_bytes = &mut self.sizes.tier_bytes[slot.usage.tier() as usize];
+            *tier_bytes -= slot.size_bytes(start);
+            if slot.span.rows().any(|row| Some(row.timestamp) == newest_older) {
+                return false;
+            }
+            let rows = slot.span.rows().filter(|row| Some(row.timestamp) < newest_older);
+            slot.span = Span::new(slot.span.end(), &Vec::from_iter(rows));
+            *tier_bytes += slot.size_bytes(start);
+            true
+        });
+    }
+
+    /// In key order. This counts as no use.
+    pub fn ranges(&self) -> impl Iterator<Item = (KnownRange, Usage)> {
+        self.slots.iter().map(|(start, Slot { span, usage })| {
+            let (start, span, newest_rows) = (start.clone(), span.clone(), usage.newest_rows);
+            (KnownRange { start, span, newest_rows }, *usage)
+        })
+    }
+
+    /// Shows `evicts` the usage and the size of some spans from `from` on, and removes those that it
+    /// picks. Returns where to go on.
+    pub fn sweep(&mut self, from: Key, mut evicts: impl FnMut(Usage, u64) -> bool) -> Option<Key> {
+        let mut rest = self.slots.range(from..);
+        let some = rest.by_ref().take(SPANS_PER_LOCK);
+        let picked = some.filter(|(start, slot)| evicts(slot.usage, slot.size_bytes(start)));
+        let picked: Vec<_> = picked.map(|(start, _)| start.clone()).collect();
+        let next = rest.next().map(|(start, _)| start.clone());
+        picked.iter().for_each(|start| _ = self.remove(start));
+        next
+    }
+
+    /// Only a span that has rows on both sides.
+    fn split_at(&mut self, key: &[u8]) {
+        let Some((start, Slot { span, .. })) = self.slot_of(key) else { return };
+        let lower_rows = span.rows().take_while(|row| row.key < key).count();
+        if lower_rows == 0 || span.rows().nth(lower_rows).is_none() {
+            return;
+        }
+        let start = start.clone();
+        let Slot { span, usage } = self.remove(&start);
+        let rows = Vec::from_iter(span.rows());
+        self.put(&start, Some(key), &rows[..lower_rows], usage);
+        self.put(key, span.end(), &rows[lower_rows..], usage);
+    }
+
+    fn slot_of(&self, key: &[u8]) -> Option<(&Key, &Slot)> {
+        let below = self.slots.range::<[u8], _>((Unbounded, Included(key))).next_back();
+        below.filter(|(_, slot)| is_below(key, slot.span.end()))
+    }
+
+    /// As [`SpanTable::put`], in spans of a bounded size. The highest is filled first, since appends
+    /// go there. The others get the usage `overflow`, or else are dropped.
+    fn put_cut<'a>(
+        &mut self,
+        start: &[u8],
+        mut end: Option<&'a [u8]>,
+        mut rows: &[Record<'a>],
+        (mut usage, overflow): (Usage, Option<Usage>),
+    ) {
+        loop {
+            let mut size_bytes = 0;
+            let too_many = rows.iter().rposition(|row| {
+                size_bytes += Span::row_bytes(row);
+                size_bytes > MAX_SPAN_BYTES
+            });
+            // A span has at least one row, however large.
+            let cut = too_many.map_or(0, |index| (index + 1).min(rows.len() - 1));
+            if cut == 0 {
+                return self.put(start, end, rows, usage);
+            }
+            self.put(rows[cut].key, end, &rows[cut..], usage);
+            let Some(overflow) = overflow else { return };
+            (end, rows, usage) = (Some(rows[cut].key), &rows[..cut], overflow);
+        }
+    }
+
+    /// Fills a gap. A span with no rows joins a neighbour that it touches, so that however many rows
+    /// have been deleted, a read steps over them at once.
+    fn put(&mut self, start: &[u8], end: Option<&[u8]>, rows: &[Record<'_>], usage: Usage) {
+        if !is_below(start, end) {
+            return;
+        }
+        let (mut start, mut slot) =
+            (Key::from_slice(start), Slot { span: Span::new(end, rows), usage });
+        let joins = |slot: &Slot, other: &Slot| !slot.span.has_rows() || !other.span.has_rows();
+        if let Some((lower_start, lower)) = self.slots.range::<Key, _>(..&start).next_back()
+            && lower.span.end() == Some(&start)
+            && joins(&slot, lower)
+        {
+            start = lower_start.clone();
+            slot = join(self.remove(&start), slot);
+        }
+        if let Some(end) = end
+            && self.slots.get(end).is_some_and(|upper| joins(&slot, upper))
+        {
+            slot = join(slot, self.remove(&Key::from_slice(end)));
+        }
+        self.sizes.tier_bytes[slot.usage.tier() as usize] += slot.size_bytes(&start);
+        assert!(self.slots.insert(start, slot).is_none(), "spans overlap");
+    }
+
+    fn remove(&mut self, start: &[u8]) -> Slot {
+        let (start, slot) = self.slots.remove_entry(start).expect("a span starts there");
+        self.sizes.tier_bytes[slot.usage.tier() as usize] -= slot.size_bytes(&start);
+        slot
+    }
+}
+
+fn below(end: Option<&[u8]>) -> (Bound<&[u8]>, Bound<&[u8]>) {
+    (Unbounded, end.map_or(Unbounded, Excluded))
+}
+
+/// Of two that touch, at most one has rows. Its usage is the one that counts.
+fn join(lower: Slot, upper: Slot) -> Slot {
+    let weight = |slot: &Slot| (slot.span.has_rows(), slot.usage.uses);
+    let main = if weight(&lower) >= weight(&upper) { &lower } else { &upper };
+    let [first, second] = [lower.usage, upper.usage];
+    let is_later = second.used_at.wrapping_sub(first.used_at).cast_signed() > 0;
+    let usage = Usage {
+        used_at: if is_later { second.used_at } else { first.used_at },
+        uses: main.usage.uses,
+        newest_rows: first.newest_rows.max(second.newest_rows),
+    };
+    Slot { span: Span::new(upper.span.end(), &Vec::from_iter(main.span.rows())), usage }
+}
+
+pub fn record<'a>(entry: &Entry<'a>) -> Record<'a> {
+    Record { key: entry.key, value: entry.value, timestamp: entry.written }
+}
