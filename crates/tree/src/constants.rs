@@ -85,7 +85,7 @@ pub const STORAGE_BACKOFF: [Duration; 2] = [Duration::from_millis(200), Duration
 /// The most hedges for one GET.
 pub const MAX_HEDGES: usize = 3;
 /// A larger GET spends its time on transfer, which a hedge would only double.
-pub const MAX_HEDGED_BYTES: u64 = 64 << 10;
+pub const MAX_HEDGED_BYTES: u64 = 256 << 10;
 /// Hedges get at most this part of the node's GET rate.
 pub const HEDGE_GETS_PART: u32 = 4;
 /// The token bucket saves up unused hedges for this long.
@@ -193,7 +193,10 @@ pub const RANGE_CACHED_BLOCKS: u32 = 2;
 pub const READ_AHEAD_RATIO: u32 = 3;
 /// But no more than this.
 pub const MAX_READ_AHEAD_BYTES: u32 = 1 << 20;
-/// A page of this many rows or more fetches its likely part of each run in one GET.
+/// Each GET is a long wait, and a few more bytes are not. So a page asks object storage for all its
+/// rows in each run, up to this size, in one GET. If it needs more, it asks for this much again.
+pub const STORAGE_READ_AHEAD_BYTES: u32 = 192 << 10;
+/// A page of this many rows or more fetches its likely part of each run, if that is larger.
 pub const LONG_PAGE_ROWS: usize = 256;
 /// It fetches this many times as much, since keys are not spread quite evenly.
 pub const LONG_PAGE_MARGIN: f64 = 1.25;

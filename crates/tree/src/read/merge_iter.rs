@@ -60,7 +60,7 @@ impl<'a> MergeIter<'a> {
         let layers = layers.chain(runs.map(|run| Layer::Run(table.run(run))));
         iters.extend(layers.filter_map(|layer| match layer {
             Layer::Batch(batch) => RunIter::in_memory(batch, &query),
-            Layer::Run(run) => RunIter::in_files(run, &query, spacing, share),
+            Layer::Run(run) => RunIter::in_files(run, &query, spacing, (max_rows, share)),
         }));
         let (open, waiting) = (Positions::new(), (0..(iters.len() - first) as u32).collect());
         let (page, loan) = Default::default();

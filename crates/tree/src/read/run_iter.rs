@@ -8,7 +8,8 @@ use super::buffer::{HeldBlock, unpack};
 use super::load::{Delivery, Load};
 use super::range_query::RangeQuery;
 use crate::constants::{
-    MAX_READ_AHEAD_BYTES, RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO, SMALL_READ_BYTES,
+    LONG_PAGE_MARGIN, MAX_READ_AHEAD_BYTES, RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO,
+    SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
 };
 use crate::format::{Block, BlockHandle, Entry, Index, PackedBlock};
 use crate::resources::Loan;
@@ -84,10 +85,16 @@ impl<'a> RunIter<'a> {
         run: TableRun<'a>,
         query: &RangeQuery<'_>,
         spacing: u64,
-        share: f64,
+        (max_rows, share): (usize, f64),
     ) -> Option<Self> {
         let files = Some(run.files_in(query.bounds())).filter(|files| !files.is_empty())?;
-        let likely_bytes = (share * run.size_bytes as f64) as u32;
+        // Where keys rise, all the rows of a page are in one run.
+        let page_bytes = (max_rows as u64).saturating_mul(run.size_bytes / run.rows.max(1));
+        let page_bytes =
+            (page_bytes as f64 * LONG_PAGE_MARGIN).min(STORAGE_READ_AHEAD_BYTES.into());
+        let is_short = max_rows == 1 || page_bytes <= SMALL_READ_BYTES as f64 / 2.0;
+        let likely_bytes =
+            if is_short { 0 } else { page_bytes.max(share * run.size_bytes as f64) as u32 };
         let likely_rows = (run.rows / spacing).max(1) as usize;
         Some(Self { files, likely_bytes, likely_rows, ..Self::empty() })
     }
@@ -250,15 +257,22 @@ impl<'a> RunIter<'a> {
         }
     }
 
-    /// How many blocks after `next` a long page should ask storage for. Each GET is a long wait,
-    /// and a page that began with single blocks would take several for each run.
+    /// How many blocks after `next` it should ask storage for. Each GET is a long wait, and a page
+    /// that began with single blocks would take several for each run.
     fn likely_blocks(&self, file: &TableFile, next: BlockHandle, query: &RangeQuery<'_>) -> u32 {
-        if self.likely_bytes == 0 || file.sst.is_likely_on_disk() {
+        let likely_bytes = match self.likely_bytes {
+            0 if self.blocks_passed >= RANGE_CACHED_BLOCKS => {
+                let passed_bytes = self.blocks_passed.saturating_mul(next.end - next.start);
+                STORAGE_READ_AHEAD_BYTES.max(passed_bytes.saturating_mul(READ_AHEAD_RATIO))
+            }
+            likely_bytes => likely_bytes,
+        };
+        if likely_bytes == 0 || file.sst.is_likely_on_disk() {
             return 0;
         }
         let left = next.number.abs_diff(final_block(file, query));
         let block_bytes = (file.sst.meta.blocks_bytes / index(file).blocks()).max(1);
-        if left < RANGE_CACHED_BLOCKS { 0 } else { left.min(self.likely_bytes / block_bytes + 1) }
+        if left < RANGE_CACHED_BLOCKS { 0 } else { left.min(likely_bytes / block_bytes + 1) }
     }
 
     /// The block at `next`, with the `likely` ones after it, or else with some more than it has passed.
