@@ -163,4 +163,4 @@ builds on each of two machines, in opposite orders. Only draws 3 and 6 missed of
 | 6 | 2.0, 1.7 | 1.1, 0.9 | 877, 1,892 | 1,163, 1,286 | 133, 13 | 178, 224 |
 
 A task's later reads wait for its cold one, so warm reads pay too. Hedges already have at most a quarter of the GET budget. The patch is worth
-trying again once a warm read no longer waits.
+trying again once a warm read no longer waits. **Later** [hedges came to be earned](node-ranges.md#measured), by all GETs.

@@ -86,12 +86,14 @@ pub const STORAGE_BACKOFF: [Duration; 2] = [Duration::from_millis(200), Duration
 pub const MAX_HEDGES: usize = 3;
 /// A larger GET spends its time on transfer, which a hedge would only double.
 pub const MAX_HEDGED_BYTES: u64 = 256 << 10;
-/// Hedges get at most this part of the node's GET rate.
-pub const HEDGE_GETS_PART: u32 = 4;
-/// The token bucket saves up unused hedges for this long.
-pub const HEDGE_BURST: Duration = Duration::from_secs(2);
-/// The delay before a hedge when the bucket is empty, or before any GET has been timed.
-pub const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// It takes this many GETs to earn a hedge, so in the long run at most a third of all are hedges.
+pub const GETS_PER_HEDGE: u32 = 2;
+/// Unused hedges are saved up to this many.
+pub const MAX_SAVED_HEDGES: u32 = 50;
+/// The delay before a hedge while no GET has been timed.
+pub const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// A GET counts as no slower than this, so that an outage does not put off hedges long after it.
+pub const MAX_HEDGE_LATENCY: Duration = Duration::from_secs(2);
 /// The moving averages of latency are over about this many GETs.
 pub const HEDGE_LATENCY_SAMPLES: f64 = 32.0;
 /// Hedges go at once if the mean deviation of latency is over this share of its mean.

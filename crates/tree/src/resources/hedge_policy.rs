@@ -1,59 +1,62 @@
 //! When to hedge a GET that a read is waiting for. No I/O.
 //!
-//! Where latency varies widely, the first of four responses comes far sooner than one alone. So
-//! while misses are rare, each is sent four times at once. As hedges empty their token bucket, only
-//! the slower GETs are hedged, and in a storm hardly any.
+//! Hedges have a budget, as retries have in gRPC: every GET earns a part of one, so they are never
+//! most of a node's GETs. Where latency varies widely, the first of four responses comes far sooner
+//! than one alone. So while misses are few among all GETs, each is sent four times at once. The last
+//! half of the budget is only for stragglers.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_env::Instant;
-use tidemark_limits::TokenBucket;
 
 use crate::constants::{
-    HEDGE_AT_ONCE_DEVIATION, HEDGE_BURST, HEDGE_GETS_PART, HEDGE_LATENCY_SAMPLES, MAX_HEDGE_DELAY,
+    FIRST_HEDGE_DELAY, GETS_PER_HEDGE, HEDGE_AT_ONCE_DEVIATION, HEDGE_LATENCY_SAMPLES,
+    MAX_HEDGE_LATENCY, MAX_SAVED_HEDGES,
 };
 
+const FULL_BUDGET_GETS: u32 = MAX_SAVED_HEDGES * GETS_PER_HEDGE;
+
+#[derive(Default)]
 pub struct HedgePolicy {
-    interval: Duration,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    bucket: TokenBucket,
+    /// How many GETs it takes to fill the budget again.
+    owed_gets: u32,
     /// The mean latency and its mean deviation, in seconds.
     latency_s: Option<(f64, f64)>,
 }
 
 impl HedgePolicy {
-    pub fn new(gets_per_s: u32) -> Self {
-        let interval = Duration::from_secs(1) * HEDGE_GETS_PART / gets_per_s.max(1);
-        Self { interval, state: Mutex::default() }
-    }
-
     /// How long to wait for a response before the next hedge.
-    pub fn delay(&self, now: Instant) -> Duration {
+    pub fn delay(&self) -> Duration {
         let state = self.state.lock();
-        let least = match state.latency_s {
-            None => MAX_HEDGE_DELAY,
-            Some((mean_s, deviation_s)) if deviation_s > mean_s * HEDGE_AT_ONCE_DEVIATION => {
-                Duration::ZERO
-            }
-            Some((mean_s, _)) => Duration::from_secs_f64(2.0 * mean_s),
-        };
-        let used = state.bucket.debt(now).div_duration_f64(HEDGE_BURST).min(1.0);
-        least.max(MAX_HEDGE_DELAY.mul_f64(used.powi(3)))
+        let Some((mean_s, deviation_s)) = state.latency_s else { return FIRST_HEDGE_DELAY };
+        let is_at_once = deviation_s > mean_s * HEDGE_AT_ONCE_DEVIATION
+            && state.owed_gets < FULL_BUDGET_GETS / 2;
+        if is_at_once { Duration::ZERO } else { Duration::from_secs_f64(2.0 * mean_s) }
     }
 
-    /// Takes a token for one hedge, if there is one.
-    pub fn take(&self, now: Instant) -> bool {
-        self.state.lock().bucket.try_take(now, self.interval, HEDGE_BURST)
+    /// For each GET of a file, but not for its hedges.
+    pub fn earn(&self) {
+        let owed_gets = &mut self.state.lock().owed_gets;
+        *owed_gets = owed_gets.saturating_sub(1);
+    }
+
+    /// Pays for one hedge, if the budget allows it.
+    pub fn take(&self) -> bool {
+        let owed_gets = &mut self.state.lock().owed_gets;
+        let is_allowed = *owed_gets + GETS_PER_HEDGE <= FULL_BUDGET_GETS;
+        *owed_gets += if is_allowed { GETS_PER_HEDGE } else { 0 };
+        is_allowed
     }
 
     /// Records the latency of a GET that could be hedged, or of a hedge, even one that lost.
     pub fn note(&self, latency: Duration) {
-        let (latency_s, mut state) = (latency.min(HEDGE_BURST).as_secs_f64(), self.state.lock());
+        let (latency_s, mut state) =
+            (latency.min(MAX_HEDGE_LATENCY).as_secs_f64(), self.state.lock());
         let (mean_s, deviation_s) = state.latency_s.get_or_insert((latency_s, 0.0));
         *deviation_s += ((latency_s - *mean_s).abs() - *deviation_s) / HEDGE_LATENCY_SAMPLES;
         *mean_s += (latency_s - *mean_s) / HEDGE_LATENCY_SAMPLES;
@@ -64,27 +67,25 @@ impl HedgePolicy {
 mod tests {
     use super::*;
 
-    const NOW: Instant = Instant::at(Duration::ZERO);
-
     fn after(latencies_ms: [u64; 2]) -> HedgePolicy {
-        let hedges = HedgePolicy::new(100);
+        let hedges = HedgePolicy::default();
         (0..200).for_each(|get| hedges.note(Duration::from_millis(latencies_ms[get % 2])));
         hedges
     }
 
     #[test]
     fn where_latency_is_even_only_a_straggler_is_hedged() {
-        assert_eq!(after([20, 200]).delay(NOW), Duration::ZERO);
-        assert_eq!(after([20, 20]).delay(NOW).as_millis(), 40);
+        assert_eq!(after([20, 200]).delay(), Duration::ZERO);
+        assert_eq!(after([20, 20]).delay().as_millis(), 40);
     }
 
     #[test]
-    fn hedges_come_later_as_their_allowance_runs_out_and_then_not_at_all() {
+    fn once_half_the_budget_is_spent_only_stragglers_are_hedged_and_then_only_as_gets_earn_it() {
         let hedges = after([20, 200]);
-        let delays: Vec<_> =
-            std::iter::from_fn(|| hedges.take(NOW).then(|| hedges.delay(NOW))).collect();
-        assert!(delays.is_sorted() && delays[49..] == [MAX_HEDGE_DELAY]);
-        let later = NOW + Duration::from_secs(1);
-        assert_eq!((0..100).filter(|_| hedges.take(later)).count(), 25);
+        let delays: Vec<_> = std::iter::from_fn(|| hedges.take().then(|| hedges.delay())).collect();
+        let at_once = delays.iter().filter(|delay| delay.is_zero()).count();
+        assert_eq!((at_once, delays.len()), (24, 50));
+        (0..100).for_each(|_| hedges.earn());
+        assert_eq!((0..100).filter(|_| hedges.take()).count(), 50);
     }
 }

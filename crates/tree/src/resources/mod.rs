@@ -92,7 +92,7 @@ impl Resources {
             spills: SpillSpace::default(),
             background_tasks: OnceLock::new(),
             gets: GetScheduler::new(env.clone(), config.gets_per_s),
-            hedges: HedgePolicy::new(config.gets_per_s),
+            hedges: HedgePolicy::default(),
             span_bytes: Gauge::default(),
             reads: ReadPool::new(&memory),
             compactions: CompactionLimiter::new(&config, &memory),

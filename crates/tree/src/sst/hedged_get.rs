@@ -23,6 +23,7 @@ pub(super) async fn get_range(
 ) -> Result<Bytes, Error> {
     let counter = if priority.is_read() { Counter::MissGets } else { Counter::BackgroundGets };
     io.stats.count(counter, 1);
+    io.resources.hedges.earn();
     let bytes = if priority.is_read() && range.end - range.start <= MAX_HEDGED_BYTES {
         get_hedged(io, path, range).await
     } else {
@@ -41,11 +42,8 @@ async fn get_hedged(io: &Arc<PartitionIo>, path: &str, range: Range<u64>) -> Res
     send(false);
     let hedge = async {
         for _ in 0..MAX_HEDGES {
-            env.sleep(hedges.delay(env.now())).await;
-            if !gets.is_scarce()
-                && hedges.take(env.now())
-                && io.get_permit(Priority::Read).await.is_ok()
-            {
+            env.sleep(hedges.delay()).await;
+            if !gets.is_scarce() && hedges.take() && io.get_permit(Priority::Read).await.is_ok() {
                 io.stats.count(Counter::HedgedGets, 1);
                 send(true);
             }
