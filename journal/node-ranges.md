@@ -49,13 +49,13 @@ in draw 14, which reads a window that lies in the past: its blocks used to have 
 | --- | --- | --- | --- | --- |
 | answers to questions | 13 | 5 | 0 | 1.5 to 3.0 |
 | spans and the patch, the old number of hedges | 12 | 4 | 2 | 1.4 to 3.0 |
-| spans and the patch, earned hedges; two runs | 13, 13 | 3, 6 | 2, 3 | 0.5 to 1.0 |
-| **spans, earned hedges** | 14 | 9 | 2 | 0.5 to 1.1 |
+| **spans and the patch, earned hedges**; two runs | 13, 13 | 3, 6 | 2, 3 | 0.5 to 1.0 |
+| spans, earned hedges | 14 | 9 | 2 | 0.5 to 1.1 |
 
 Those runs had loads from 130 to 200, which hides any difference. Eight of the draws then ran on both builds at once, without the patch and with the old number of hedges. All eight
 missed the target on both. With spans, GETs for 1,000 reads fell in seven, by 9 to 54%, and rose from 24 to 88 in draw 6. What is kept is mostly lost in the next burst of writes.
 
-**Earned hedges** cost what [they did before](cold-cache.md#fewer-hedges): with a sixth as many, a cold read's p99 is about 1.6 times as long. So they need the patch.
+**Earned hedges** cost what [they did before](cold-cache.md#fewer-hedges): with a sixth as many, a cold read's p99 is about 1.6 times as long. So they need the patch, and both are in the store now.
 
 ## What failed
 
@@ -71,3 +71,5 @@ missed the target on both. With spans, GETs for 1,000 reads fell in seven, by 9 
 - A range that is known only in part is scanned from its start, dead rows included.
 - A protected span leaves only for another protected one, however long it has been unused.
 - `cold-cache` could not judge this. At scales 0.03 and 0.1 it collapsed before its first fault, with spans and without. At 0.03 the build with spans checked a third as many reads by then.
+  Later `ce2f080` and `93d5877` ran at once at scale 0.1, on four cores each. Both fell behind from the start: after 44 s they committed 23,000 and 13,000 payments a second of 37,882.
+  With twice the memory the newer build caught up at 88,000. Of its node's 190 MB the trees had 70, where the older one's had about 105 in as much resident memory.

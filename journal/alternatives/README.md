@@ -22,7 +22,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [bounded-line](bounded-line.patch) | `7b6e20f` | Turns large reads away sooner on a cold node. | [It saved no memory](../memory.md#the-line-for-a-turn). |
 | [proven-heir](proven-heir.patch) | `f57151d` | Has the floor wait only for an heir that has just answered quickly. | [No slot moved to a slow node](../move-target.md#the-options). |
 | [no-blocks-beside-disk](no-blocks-beside-disk.patch) | `f7b13fb` | Caches no block that came from the disk cache. | [It gained about 1%](../read-engine.md#what-it-gained). |
-| [earned-hedges](earned-hedges.patch) | `eea3e77` | Has each GET pay for half a hedge, so that most GETs are not hedges. | [Reads that miss took up to twice as long](../cold-cache.md#fewer-hedges). |
+| [earned-hedges](earned-hedges.patch) | `eea3e77` | Has each GET pay for half a hedge, so that most GETs are not hedges. | [Reads that miss took up to twice as long](../cold-cache.md#fewer-hedges). With longer read-ahead the idea [later won](../node-ranges.md). |
 | [riding-segments](riding-segments.patch) | `b477773` | Sends small segments behind the next reads, in the same write. | [It saved half a percent](../frames.md#not-kept-segments-that-ride-behind-reads). |
 
 ## Programs
