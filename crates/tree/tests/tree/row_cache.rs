@@ -134,6 +134,8 @@ async fn a_row_that_a_compaction_removed_before_it_was_cut_short_does_not_come_b
     let writer = world.node(&small(), None).claim().await;
     world.settle().await;
     assert_eq!(writer.view().unwrap().get(&key(0)).await, Ok(None));
+    // That get ends at the filters, unless one of them errs.
+    assert_eq!(writer.view().unwrap().verify_cache().await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
