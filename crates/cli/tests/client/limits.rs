@@ -52,6 +52,23 @@ async fn the_largest_rows_come_back_by_every_kind_of_read() {
     assert!(rows.iter().map(|row| &row.value).eq(&values));
 }
 
+/// The second is in memory, so it has filled the reply by the time that the first is read.
+#[tokio::test]
+async fn two_of_the_largest_rows_never_share_a_reply() {
+    let world = World::start(1, "--cache-dir {dir} --cache-size 1GiB --flush-age 1h").await;
+    let client = Client::new(world.config());
+    let mut task = world.open(&client, &[StoreSpec::new("large")]).await;
+    let keys = ["flushed", "unflushed"].map(Bytes::from);
+    let values = [0, 1].map(|seed| noise(seed, MAX_VALUE_BYTES));
+    task.put(STORE, &keys[0], &values[0], NOW).unwrap();
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+    task.put(STORE, &keys[1], &values[1], NOW).unwrap();
+    task.commit(2).await.unwrap();
+    let reader = reader(&client, "large", task.offsets(STORE).committed);
+    assert!(reader.multi_get(&keys).await.unwrap().value.iter().flatten().eq(&values));
+}
+
 #[tokio::test]
 async fn a_transaction_can_be_larger_than_the_tail_and_the_memory_of_the_node() {
     const ROWS: u32 = 48_000;

@@ -81,14 +81,22 @@ impl ReadOutput {
     }
 
     pub(super) fn put_row(&mut self, query: usize, row: Option<Record<'_>>) {
-        match row {
-            Some(row) => ResultRef::pack_row(query, row, &mut self.results.0),
-            None => self.put_page(query, &[], false),
-        }
+        let Some(row) = row else { return self.put_page(query, &[], false) };
+        self.make_room(row.size_bytes());
+        ResultRef::pack_row(query, row, &mut self.results.0);
     }
 
     pub(super) fn put_page(&mut self, query: usize, rows: &[u8], more: bool) {
+        self.make_room(rows.len());
         ResultRef { query, rows, more }.pack(&mut self.results.0);
+    }
+
+    /// Only the first query's result comes after it is full. If that is large too, it replaces the
+    /// others, since two of the largest rows do not fit one message.
+    fn make_room(&mut self, size_bytes: usize) {
+        if size_bytes >= self.max_bytes && self.results.0.len() >= self.max_bytes {
+            self.results.0.clear();
+        }
     }
 
     /// Keeps the loan of what a result was copied from, to count the copy.
