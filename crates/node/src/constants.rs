@@ -99,6 +99,8 @@ pub(crate) const MAX_PAGE_ROWS: usize = 16_384;
 pub(crate) const FIRST_WAVE_LOOKUPS: usize = 64;
 /// Each further wave is at most this many times as large as the one before.
 pub(crate) const WAVE_GROWTH: usize = 4;
+/// The most ranges in one wave. Each may hold a small block of every run, for which it takes no loan.
+pub(crate) const MAX_WAVE_RANGES: usize = 256;
 
 // The miss limiter
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tidemark_client::{
-    Answer, Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Timestamp,
+    Answer, Client, Config, Direction, Error, Offset, Query, Range, ReadBatch, Store, StoreSpec,
+    Timestamp,
 };
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_READS_PER_REQUEST, MAX_VALUE_BYTES, Name};
 
@@ -67,6 +68,35 @@ async fn two_of_the_largest_rows_never_share_a_reply() {
     task.commit(2).await.unwrap();
     let reader = reader(&client, "large", task.offsets(STORE).committed);
     assert!(reader.multi_get(&keys).await.unwrap().value.iter().flatten().eq(&values));
+}
+
+/// Empty results let the waves grow, and each range then holds a block of every run.
+#[tokio::test]
+async fn one_read_of_many_ranges_keeps_a_node_within_its_memory() {
+    let world = World::start(1, "--memory 128MiB --cache-dir {dir} --cache-size 1GiB").await;
+    let client = Client::new(Config { cache_bytes: 0, ..world.config() });
+    let mut task = world.open(&client, &[StoreSpec::new("rows")]).await;
+    for run in 0..5 {
+        for number in (0..200_000_u32).step_by(4_usize.pow(run)) {
+            let key = [number, run].map(u32::to_be_bytes).concat();
+            task.put(STORE, &key, &noise(number, 200), NOW).unwrap();
+        }
+        task.commit(0).await.unwrap();
+        task.flush().await.unwrap();
+    }
+    let mut task = world.open(&client, &[StoreSpec::new("rows")]).await;
+    let mut batch = ReadBatch::default();
+    for number in 0..MAX_READS_PER_REQUEST as u32 {
+        match number.checked_sub(1344) {
+            None => batch.get(STORE, &(u32::MAX - number).to_be_bytes()),
+            Some(at) => {
+                batch.range(STORE, (&(70 * at).to_be_bytes(), None), Direction::Forward, 70)
+            }
+        };
+    }
+    task.read_batch(&mut batch).await.unwrap();
+    let peak_bytes = world.cluster.nodes[0].usage().peak_rss_bytes;
+    assert!(peak_bytes <= 128 << 20, "the node took {} MiB", peak_bytes >> 20);
 }
 
 #[tokio::test]

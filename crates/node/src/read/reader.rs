@@ -18,8 +18,8 @@ use tidemark_tree::{Error, Forest, ReadLimits, ReadOutput, View, multi_read};
 use super::source::Source;
 use super::{MissLimiter, Sources, StreamViews, ViewQuota};
 use crate::constants::{
-    FIRST_WAVE_LOOKUPS, MAX_PAGE_ROWS, MAX_STORES_PER_READ, MAX_WAIT, MIN_PAGE_BYTES,
-    OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT, WAVE_GROWTH,
+    FIRST_WAVE_LOOKUPS, MAX_PAGE_ROWS, MAX_STORES_PER_READ, MAX_WAIT, MAX_WAVE_RANGES,
+    MIN_PAGE_BYTES, OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT, WAVE_GROWTH,
 };
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
@@ -137,6 +137,9 @@ impl Reader {
             }
             let room_bytes = TARGET_MESSAGE_BYTES - output.len_bytes();
             wave_len = (room_bytes * done / output.len_bytes()).clamp(1, wave_len * WAVE_GROWTH);
+            if queries.ranges > MAX_WAVE_RANGES {
+                wave_len = wave_len.min(MAX_WAVE_RANGES);
+            }
             yield_now().await;
         }
     }
