@@ -41,6 +41,13 @@ The last was also within 1.5% on four workloads of `shapes` on a real disk, and 
 without a disk needs the code anyway, and we did not measure the external reader of a hot key, who would lose most. The row cache now
 takes nothing that came from the disk.
 
+## What a review found
+
+- **Two rows of 8 MiB could share a reply,** which no message can carry, so that read failed at every try. The first query always has a result, and
+  it could come after another had filled the reply. Now it then replaces the others.
+- **One read of 2,752 ranges took a node of 128 MiB to 251.** Absent keys before them had let the waves grow, and small blocks take no loan. A wave now
+  has at most 256 ranges, and that read peaks at 94 MiB. Those blocks are still not counted.
+
 ## Wrong guess: that a prefetch is free
 
 With every probe prefetched, the samples moved to the prefetch instructions. On these virtual machines a line that misses the TLB holds

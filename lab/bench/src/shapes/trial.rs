@@ -49,8 +49,9 @@ impl Memory {
         self.node_bytes * Self::NODES
     }
 
+    /// What RocksDB gets: all of the nodes' `--memory`, and the workers' caches.
     pub fn total_bytes(self) -> u64 {
-        self.nodes_bytes() + self.caches_bytes
+        self.resident_bytes() * Self::NODES + self.caches_bytes
     }
 }
 
