@@ -55,6 +55,15 @@ impl Import {
             let partition = &self.owner.stores[0].id;
             return Err(Error::Corrupt(format!("the log of {partition} was made anew")));
         }
+        // Another import may have gone past `extent` before this one's open arrived. That is no fault
+        // if the log has those records.
+        let committed = self.owner.lock()?.partitions[0].tail.offsets().committed;
+        if committed > extent.end {
+            let now = log.extent_with(&self.owner.stores[0].id, committed).await?;
+            if now.id == self.changelog && committed <= now.end {
+                return Ok(());
+            }
+        }
         replay(&self.owner, 0, log, extent).await
     }
 

@@ -65,9 +65,9 @@ impl CheckedOpen {
             (Proof::After(_), _) => take_over(&mut meta, None),
         }
         // Until a replay from empty reaches the log's end, log compaction may make it show a state
-        // that never existed.
+        // that never existed. An open that arrives late names an earlier end.
         if meta.offset == Offset::ZERO || meta.offset < meta.ready_at {
-            meta.ready_at = self.log_end;
+            meta.ready_at = meta.ready_at.max(self.log_end);
         }
         Ok(meta)
     }
@@ -156,6 +156,14 @@ mod tests {
     fn of_two_that_read_the_same_epoch_only_the_first_opens() {
         let meta = open(Proof::After(Epoch(0))).decide(&PartitionMeta::default()).unwrap();
         assert_eq!(reason(open(Proof::After(Epoch(0))), &meta), Reason::Fenced);
+    }
+
+    #[test]
+    fn an_open_that_arrives_late_does_not_let_readers_in_sooner() {
+        let imported = open(Proof::Import).decide(&PartitionMeta::default()).unwrap();
+        let mut late = open(Proof::Import);
+        late.log_end = Offset(3);
+        assert_eq!(late.decide(&imported).unwrap().ready_at, Offset(7));
     }
 
     #[test]
