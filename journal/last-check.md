@@ -67,6 +67,23 @@ in turn while external readers go on. When sampled, the node of 2 MiB was at its
 
 A warm-up that meets a corrupt cache disk can log the *object* as corrupt. That was left alone.
 
+## The runs on the new read path
+
+Someone who wrote none of the store ran these on `93d5877` and `13324f7`, each seed once. **No answer was wrong and no update lost. Two seeds of the simulation failed.**
+
+| run | checked | faults | violations |
+| --- | --- | --- | --- |
+| chaos, seeds 810501, 810502 and 810504 to 810507, three of them with TLS | 23.5 million operations | 153 | 0 |
+| the Kafka Streams audit, seed 810503 | 467,439 calls | 24 | 0 |
+| a model of `read_batch` and `read_some` on real nodes, with lost spills | 20.9 million answers | 154 | 0 |
+| the simulation, seeds 81050000 to 81071999 | 22,000 histories | | **2** |
+
+- **Seed 81053808:** a rebuild whose open arrived late called the log corrupt. It is fixed, and among the seeds that the tests run.
+- **Seed 81053228 still fails.** The planner moves a task 82 s after its load has ended, and the scans for orphans that follow leave no 30 s of silence in time.
+
+Not checked: the bound on memory, power loss, separate machines, and direct I/O. The fix came after these runs. A reviewer ran all 43 mutants. One had stopped being caught, and its test is
+stricter now. `a_standby_has_all_of_a_long_compaction_on_disk_when_it_switches` had its timing changed when compactions got faster, so a standby that joins during one is no longer tested.
+
 ## The runs on the final code
 
 A release build of d72bcc6, run by someone who wrote none of the store. Each seed ran once. The options, the machines and the faults

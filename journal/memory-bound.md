@@ -89,6 +89,8 @@ In `cold-cache` the trees had 53 to 85 MB, and one node's cached rows only 4.
 
 ## What is left
 
+**Nodes of 128 MiB collapse** in `compaction-debt`, `outage` and `defaults`, and pass their bound when they do: [the runs](../docs/performance.md#the-smallest-nodes). That is the first thing to mend.
+
 - What libraries allocate unasked is seen only by the next measurement, and the margin has to take it. gRPC decodes a message before it
   is charged, up to 30 MB on each serving thread.
 - The job that may always run can be larger than the reserve, such as a compaction of twelve runs of 8 MiB rows on the smallest node.
