@@ -64,6 +64,13 @@ A move pays for its warm-up in that it would have helped for two minutes already
   of their standbys and another one, and evening that out would count as needless.
 - The planner now has a memory. It is only a reason to wait: a new planner has none, and acts on what it sees.
 
+## Tasks that fall idle
+
+**Later** seed 81053228 found a cluster that moved a slot 82 s after its last request, and so was not silent in time. Three idle tasks were on one node of two. That
+is uneven, and the samples that had spoken against the move expired two minutes later. With the window before it and the new primary's scans for orphans after it,
+an idle cluster could make requests for four minutes. The move relieved nobody, and the tasks would have woken to a placement that had been right for them.
+Idle slots are now spread only after a change of members: until the first sample expires, and on while moves are under way. A move for the sake of room is made as before.
+
 ## Wrong guesses
 
 - Equal tasks that started at the same moment did not move, even before. They moved once they started within a minute of each other.

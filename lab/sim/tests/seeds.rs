@@ -6,7 +6,7 @@ const SEEDS: u64 = 500;
 
 /// Seeds that once failed; `journal/simulation.md` says how.
 const REGRESSIONS: &[u64] =
-    &[9120, 187, 436, 4241, 28, 494, 699, 1979, 5206, 8991, 103, 1930, 81_053_808];
+    &[9120, 187, 436, 4241, 28, 494, 699, 1979, 5206, 8991, 103, 1930, 81_053_808, 81_053_228];
 
 /// If a change to the store or the workload makes one of these unreachable, passing means less.
 const SITUATIONS: &[&str] = &[

@@ -15,8 +15,8 @@ use crate::placement::{Move, Phase, Slot};
 pub(super) struct Usage {
     pub load: u64,
     pub size: u64,
-    /// Its tasks are nearly idle. Moving it would relieve nobody, so it moves only to a member
-    /// that has far fewer idle slots.
+    /// Its tasks are nearly idle. Moving it would relieve nobody, so it moves only after a change
+    /// of members, to one that has far fewer idle slots.
     pub idle: bool,
     /// Its present primary has reported on it. Only then is it moved for the sake of balance.
     pub measured: bool,
@@ -70,7 +70,9 @@ pub(super) fn balance(
     let totals = |usage| Totals::new(side, step.members.len(), open, &in_use, usage);
     let (now, past) = (totals(usage), history.samples().map(totals).collect());
     let targets = BTreeSet::new();
-    let mut balancer = Balancer { side, step, slots, usage, members, now, past, targets };
+    let is_settled = history.is_settled();
+    let mut balancer =
+        Balancer { side, step, slots, usage, members, now, past, is_settled, targets };
     open.iter().for_each(|&member| balancer.offer(member));
     if side == Side::Standby {
         balancer.choose_new_standbys();
@@ -103,6 +105,8 @@ struct Balancer<'a> {
     now: Totals<'a>,
     /// At each sample of the history.
     past: Vec<Totals<'a>>,
+    /// See [`History::is_settled`].
+    is_settled: bool,
     /// The members that can take another move, lightest first.
     targets: BTreeSet<(u64, u32)>,
 }
@@ -177,7 +181,7 @@ impl Balancer<'_> {
     /// The move that would best even out the loads of the two.
     fn lighten(&self, from: u32, to: u32) -> Option<Candidate> {
         let [many, few] = [from, to].map(|member| self.members[member as usize].idle);
-        let spreads_idle = many > few + few / 2 + 1;
+        let spreads_idle = !self.is_settled && many > few + few / 2 + 1;
         self.candidates(from, to)
             .filter(|candidate| spreads_idle || !self.usage[candidate.number].idle)
             .filter(|&candidate| self.always(|totals| totals.evens_out_load(candidate)))

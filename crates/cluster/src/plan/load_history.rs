@@ -2,7 +2,8 @@
 //!
 //! A move for the sake of balance must have been worth making at every sample, so a swing or a
 //! burst moves nothing. A change of members empties the history: what it leaves uneven will last,
-//! and is evened out at once.
+//! and is evened out at once. Only then are idle slots spread: tasks that fall idle where they are have
+//! made nothing uneven.
 
 use std::collections::VecDeque;
 
@@ -18,11 +19,18 @@ pub(crate) struct History {
     /// Oldest first. Each has an entry for every slot.
     samples: VecDeque<Vec<Usage>>,
     next_due: Instant,
+    is_settled: bool,
 }
 
 impl History {
     /// Takes `usage` as a sample, if one is due.
-    pub(super) fn record(&mut self, now: Instant, members: &[MemberEntry], usage: &[Usage]) {
+    pub(super) fn record(
+        &mut self,
+        now: Instant,
+        members: &[MemberEntry],
+        usage: &[Usage],
+        is_any_moving: bool,
+    ) {
         // The number of slots can change with a reset.
         if self.members != members || self.samples().any(|sample| sample.len() != usage.len()) {
             *self = Self { members: members.to_vec(), ..Self::default() };
@@ -30,10 +38,16 @@ impl History {
         if now >= self.next_due {
             if self.samples.len() == HISTORY_SAMPLES {
                 self.samples.pop_front();
+                self.is_settled |= !is_any_moving;
             }
             self.samples.push_back(usage.to_vec());
             self.next_due = now + HISTORY_INTERVAL;
         }
+    }
+
+    /// Whether the last change of members is older than the samples, and its moves have ended.
+    pub(super) fn is_settled(&self) -> bool {
+        self.is_settled
     }
 
     pub(super) fn samples(&self) -> impl Iterator<Item = &[Usage]> {

@@ -83,7 +83,7 @@ pub(crate) fn plan(
             .map(|(number, slot)| step.advance(number, slot, leases[slot.primary as usize]))
             .unzip(),
     };
-    history.record(now, &members, &usage);
+    history.record(now, &members, &usage, present.slots.iter().any(|slot| slot.moving.is_some()));
     for side in [Side::Primary, Side::Standby] {
         balance(side, &step, &mut next_slots, &usage, history);
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::NODE_CAPACITY;
-use crate::constants::TASK_LOAD;
+use crate::constants::{HISTORY_INTERVAL, TASK_LOAD};
 use crate::format::encode;
 
 struct Model {
@@ -62,14 +62,17 @@ impl Model {
         }
     }
 
+    /// With no history, as after a change of members, every imbalance is acted on at once.
     fn plan(&mut self) -> bool {
+        self.plan_at(&mut History::default(), Instant::default())
+    }
+
+    fn plan_at(&mut self, history: &mut History, now: Instant) -> bool {
         let reports = self
             .leases
             .iter()
             .map(|(&id, lease)| (id, Report { lease, late: false, verified: true }));
-        // With no history, as after a change of members, every imbalance is acted on at once.
-        let (slots, history) = (self.loads.len() as u32, &mut History::default());
-        let next = plan(&self.placement, &reports.collect(), slots, history, Instant::default());
+        let next = plan(&self.placement, &reports.collect(), self.loads.len() as u32, history, now);
         let Some(next) = next else { return false };
         assert_eq!(next.check(), Ok(()));
         let moved = |&(slot, &load): &(&Slot, &u64)| slot.since == next.version && load > 0;
@@ -182,6 +185,32 @@ fn a_backfill_drives_no_idle_task_off_its_node() {
     model.loads[0] = 1_000_000;
     model.settle();
     assert_eq!(model.moves, 9);
+}
+
+#[test]
+fn tasks_that_fall_idle_stay_where_they_are_until_a_node_joins() {
+    let (mut model, mut history, mut now) =
+        (Model::new(2, 64), History::default(), Instant::default());
+    let mut moves_in = |model: &mut Model, samples| {
+        model.moves = 0;
+        for _ in 0..samples {
+            model.report();
+            now = now + HISTORY_INTERVAL;
+            model.plan_at(&mut history, now);
+        }
+        model.moves
+    };
+    // One node has a single task, which is as busy as the other's twenty together.
+    let slots_of =
+        |member| Vec::from_iter(model.placement.primary_slots(member).map(|it| it.0 as usize));
+    let (many, one) = (slots_of(0), slots_of(1)[0]);
+    many[..20].iter().for_each(|&number| model.loads[number] = 1000);
+    model.loads[one] = 20_000;
+    assert_eq!(moves_in(&mut model, 3), 0);
+    model.loads.iter_mut().for_each(|load| *load = TASK_LOAD.min(*load));
+    assert_eq!(moves_in(&mut model, 60), 0);
+    model.add(1);
+    assert!(moves_in(&mut model, 10) >= 10);
 }
 
 /// Sizes have nothing to do with loads, and a tenth of the tasks are idle and thirty times as large.
