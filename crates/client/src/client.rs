@@ -5,17 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_env::Env;
+use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Ceiling, Offset, PartitionId, TaskId};
 use tidemark_rpc::{CallError, Frames, Lane, Network};
-use tokio::sync::Semaphore;
 
 use crate::cache::Budget;
-use crate::constants::{MAX_ROUTES, MAX_SLOW_HEDGES};
+use crate::constants::MAX_ROUTES;
 use crate::metrics::Metrics;
 use crate::owner::open;
-use crate::route::{Nodes, Router};
+use crate::route::{Nodes, Router, failure_detector_loop};
 use crate::{Changelog, Config, Error, Reader, StoreSpec, Task};
 
 /// A worker's connections, routes and cache. Clones share them.
@@ -27,9 +26,9 @@ pub(crate) struct Shared {
     pub(crate) config: Config,
     pub(crate) cache: Arc<Budget>,
     pub(crate) metrics: Metrics,
-    pub(crate) slow_hedges: Arc<Semaphore>,
     nodes: Arc<Nodes>,
     routers: Mutex<BTreeMap<TaskId, Arc<Router>>>,
+    _failure_detector: Spawned<()>,
 }
 
 impl Shared {
@@ -95,11 +94,12 @@ impl Client {
 
     /// On any platform and network.
     pub fn on(env: Env, network: Arc<dyn Network>, config: Config) -> Self {
+        let nodes = Arc::new(Nodes::new(env.clone(), network, config.seeds.clone()));
         Self(Arc::new(Shared {
             cache: Arc::new(Budget::new(config.cache_bytes)),
             metrics: Metrics::default(),
-            slow_hedges: Semaphore::new(MAX_SLOW_HEDGES).into(),
-            nodes: Arc::new(Nodes::new(env.clone(), network, config.seeds.clone())),
+            _failure_detector: env.spawn(failure_detector_loop(nodes.clone(), config.hedge_after)),
+            nodes,
             routers: Mutex::default(),
             env,
             config,

@@ -20,7 +20,7 @@ pub struct Config {
     pub send_bytes: usize,
     /// An owner's read goes to the standby too once the primary has been silent for this long. A
     /// primary that is slow with one read and answers others is not silent. While such hedges are in
-    /// vain, the wait grows, up to 16 times.
+    /// vain, the wait grows, up to 8 times.
     pub hedge_after: Duration,
     /// A read, an open or an external call gives up with [`Error::Retry`](crate::Error::Retry) after
     /// this long.

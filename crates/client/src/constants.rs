@@ -118,22 +118,25 @@ pub(crate) const MAX_PREFETCHED_BYTES: usize = 16 << 20;
 /// An answer that nobody has asked for in this long is forgotten.
 pub(crate) const PREFETCH_EXPIRY: Duration = Duration::from_secs(10);
 
-// ---- Hedges ----
+// ---- The failure detector ----
 
-/// A read that a live node has left unanswered for this many rounds of probing is hedged after all.
-pub(crate) const SLOW_ROUNDS: u32 = 12;
-/// The most such hedges that a client has under way.
-pub(crate) const MAX_SLOW_HEDGES: usize = 2;
-/// A hedge that lost still counts as under way, for this many times as long as it ran, up to a limit.
-/// Nodes that are slow from overload would otherwise get each large read twice.
-pub(crate) const LOST_HEDGE_RATIO: u32 = 16;
-pub(crate) const LONGEST_LOST_HEDGE: Duration = Duration::from_secs(8);
+/// A node is probed after one tick of silence, and has the other to answer.
+pub(crate) const TICKS_PER_TIMEOUT: u32 = 2;
+/// Lost hedges raise a node's timeout to at most 8 times the usual one. With the default, a node that
+/// then freezes still holds no read for 100 ms.
+pub(crate) const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// One doubling is taken back after this long.
+pub(crate) const TIMEOUT_HALF_LIFE: Duration = Duration::from_secs(1);
 /// How long a node that failed a probe is left alone.
 pub(crate) const PROBE_PAUSE: Duration = Duration::from_millis(200);
-/// Lost hedges raise a node's hedge delay to at most 16 times the usual one.
-pub(crate) const MAX_HEDGE_DELAY_DOUBLINGS: u32 = 4;
-/// One doubling is taken back after this long.
-pub(crate) const HEDGE_DELAY_HALF_LIFE: Duration = Duration::from_secs(1);
+/// Waiting reads look at their age once a round.
+pub(crate) const TICKS_PER_ROUND: u64 = 40;
+/// A read is stuck once this many rounds have ended. By default that takes 400 to 600 ms, which is
+/// longer than two requests to object storage.
+pub(crate) const STUCK_ROUNDS: u64 = 3;
+/// After a stuck read was hedged in vain, no other of that node's is for this long. Nodes that are
+/// slow from overload would otherwise get each large read twice.
+pub(crate) const STUCK_HEDGE_PAUSE: Duration = Duration::from_secs(8);
 
 // ---- Routes ----
 

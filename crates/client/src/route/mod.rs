@@ -1,10 +1,13 @@
 //! Where tasks live, and which nodes answer.
 //!
-//! Each task has a `router`. They all call through the same `nodes`, and each node has its `hedge_delay`.
+//! Each task has a `router`. They all call through the same `nodes`, whose `failure_detector` keeps
+//! the `liveness` of each.
 
-mod hedge_delay;
+mod failure_detector;
+mod liveness;
 mod nodes;
 mod router;
 
+pub(crate) use self::failure_detector::failure_detector_loop;
 pub(crate) use self::nodes::{Node, Nodes};
 pub(crate) use self::router::{Route, Router};

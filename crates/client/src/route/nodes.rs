@@ -18,40 +18,30 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane, Network, Peers};
 
-use super::hedge_delay::HedgeDelay;
-use crate::constants::{LOCATE_STAGGER, LOCATE_TIMEOUT, MAX_MEMBERS};
+use super::failure_detector::FailureDetector;
+use super::liveness::Liveness;
+use crate::constants::{LOCATE_STAGGER, LOCATE_TIMEOUT, MAX_MEMBERS, PROBE_PAUSE};
 use crate::error::reason;
 use crate::metrics::Metric;
 
 pub(crate) struct Node {
     pub(crate) address: String,
-    /// It was silent or unreachable, and has answered nothing since.
-    suspect: AtomicBool,
+    pub(crate) liveness: Liveness,
     /// Its last route came with a lapsed lease.
     lapsed: AtomicBool,
-    /// How many replies have come over the quick lane.
-    replies: AtomicU64,
     /// A request is out only to see whether it answers.
-    pub(crate) probed: AtomicBool,
-    pub(crate) hedge_delay: Mutex<HedgeDelay>,
+    probed: AtomicBool,
 }
 
 impl Node {
     pub(crate) fn is_suspect(&self) -> bool {
-        self.suspect.load(Relaxed)
-    }
-
-    pub(crate) fn suspect(&self) {
-        self.suspect.store(true, Relaxed);
-    }
-
-    pub(crate) fn replies(&self) -> u64 {
-        self.replies.load(Relaxed)
+        self.liveness.is_suspect()
     }
 }
 
 pub(crate) struct Nodes {
     pub(crate) env: Env,
+    pub(crate) detector: FailureDetector,
     peers: Peers,
     seeds: Vec<String>,
     /// 0 until the first route has come.
@@ -65,6 +55,8 @@ struct Known {
     /// From the last reply that named any.
     members: Vec<Arc<Node>>,
     by_address: BTreeMap<String, Arc<Node>>,
+    /// The task that was last located. A probe asks for it too, since the token allows that.
+    located: Option<TaskId>,
     /// Since when no member has answered, while a node of another cluster answers at this address.
     stranded: Option<(Instant, String)>,
 }
@@ -74,6 +66,7 @@ impl Nodes {
         Self {
             peers: Peers::new(env.clone(), network),
             env,
+            detector: FailureDetector::default(),
             seeds,
             cluster: AtomicU64::new(0),
             known: Mutex::default(),
@@ -101,14 +94,16 @@ impl Nodes {
             .retain(|address, node| Arc::strong_count(node) > 1 || self.seeds.contains(address));
         let node = Arc::new(Node {
             address: address.into(),
-            suspect: AtomicBool::new(false),
+            liveness: Liveness::default(),
             lapsed: AtomicBool::new(false),
-            replies: AtomicU64::new(0),
             probed: AtomicBool::new(false),
-            hedge_delay: Mutex::default(),
         });
         by_address.insert(address.into(), node.clone());
         node
+    }
+
+    pub(super) fn for_each(&self, visit: impl FnMut(&Arc<Node>)) {
+        self.known.lock().by_address.values().for_each(visit);
     }
 
     /// Sends one request once, and notes whether the node is alive.
@@ -122,13 +117,15 @@ impl Nodes {
         self.requests.add(1);
         let reply = self.peers.call_member(self.cluster(), &node.address, lane, body, limit).await;
         match &reply {
-            Err(error) if reason(error) == Some(Reason::WrongCluster) => node.suspect(),
+            Err(error) if reason(error) == Some(Reason::WrongCluster) => {
+                self.detector.set_suspect(node, true)
+            }
             Ok(_) | Err(CallError::Refused(_)) if lane == Lane::Quick => {
-                node.replies.fetch_add(1, Relaxed);
-                node.suspect.store(false, Relaxed);
+                node.liveness.note_reply();
+                self.detector.set_suspect(node, false);
             }
             Ok(_) => self.known.lock().stranded = None,
-            Err(CallError::Unreachable(_)) => node.suspect(),
+            Err(CallError::Unreachable(_)) => self.detector.set_suspect(node, true),
             _ => {}
         }
         reply
@@ -152,6 +149,23 @@ impl Nodes {
         let route = route_in(reply, node)?;
         node.lapsed.store(route.lapsed, Relaxed);
         self.accept(0, node, route)
+    }
+
+    /// Asks `node` something that it answers from memory, unless that is under way.
+    pub(crate) fn probe(self: &Arc<Self>, node: &Arc<Node>) {
+        if node.probed.swap(true, Relaxed) {
+            return;
+        }
+        let (nodes, node) = (self.clone(), node.clone());
+        self.env.detach(async move {
+            let task = nodes.known.lock().located.clone();
+            if let Some(task) = task
+                && nodes.ask(&node, &task).await.is_err()
+            {
+                nodes.env.sleep(PROBE_PAUSE).await;
+            }
+            node.probed.store(false, Relaxed);
+        });
     }
 
     /// Takes the members from a route of the client's cluster. If that still is `replaces`, the
@@ -183,6 +197,7 @@ impl Nodes {
         task: &TaskId,
         doubted: Option<&Node>,
     ) -> Result<wire::Route, CallError> {
+        self.known.lock().located = Some(task.clone());
         let (cluster, nodes) = (self.cluster(), self.in_order(doubted));
         let (mut unasked, mut asked) = (nodes.iter(), FuturesUnordered::new());
         let ask = |node| self.ask(node, task).map(move |answer| (node, answer));
@@ -240,7 +255,7 @@ impl Nodes {
         }
         let route = self.accept(old, seed, route).ok()?;
         // Members of the new cluster were suspected for refusing the old one's requests.
-        self.known.lock().members.iter().for_each(|node| node.suspect.store(false, Relaxed));
+        self.known.lock().members.iter().for_each(|node| self.detector.set_suspect(node, false));
         Some(route)
     }
 

@@ -24,6 +24,12 @@ pub(crate) struct Route {
     version: u64,
 }
 
+impl Route {
+    pub(crate) fn is_primary(&self, node: &Arc<Node>) -> bool {
+        self.primary.as_ref().is_some_and(|primary| Arc::ptr_eq(primary, node))
+    }
+}
+
 pub(crate) struct Router {
     pub(crate) task: TaskId,
     pub(crate) nodes: Arc<Nodes>,

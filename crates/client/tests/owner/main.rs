@@ -1,5 +1,6 @@
 //! The owner's side of the protocol, against a log and nodes that misbehave on cue, in virtual time.
 
+mod counted_timers;
 mod log;
 mod nodes;
 
@@ -17,6 +18,7 @@ use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::wire::{self, reply};
 use tidemark_protocol::{PartitionId, Reason, Record, Refusal, ResultRef, Settings};
 
+use crate::counted_timers::CountedTimers;
 use crate::log::{Log, SYNC};
 use crate::nodes::{Cue, FIRST, Nodes, SECOND};
 
@@ -28,6 +30,7 @@ struct World {
     log: Log,
     nodes: Nodes,
     client: Client,
+    timers: Arc<CountedTimers>,
 }
 
 impl World {
@@ -36,8 +39,9 @@ impl World {
         let (log, nodes) = (Log::new(env.clone()), Nodes::new(env.clone()));
         let mut config = Config { cache_bytes: 0, ..Config::new([FIRST]) };
         change(&mut config);
-        let client = Client::on(env.clone(), Arc::new(nodes.clone()), config);
-        Self { env, log, nodes, client }
+        let timers = Arc::new(CountedTimers::new(env.clone()));
+        let client = Client::on(Env::new(timers.clone()), Arc::new(nodes.clone()), config);
+        Self { env, log, nodes, client, timers }
     }
 
     async fn open(&self) -> Result<Task, Error> {
@@ -156,6 +160,20 @@ async fn a_slow_read_that_is_dropped_and_repeated_gets_its_answers() {
         }
     }
     panic!("each read starts from nothing");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_from_a_healthy_node_set_no_timers_of_their_own() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    let before = world.timers.count();
+    for key in 0..1000 {
+        get(&mut task, &key.to_string()).await;
+    }
+    let timers = world.timers.count() - before;
+    assert!(world.nodes.reads(FIRST) == 1000 && timers < 5, "{timers}");
+    world.env.sleep(A_WHILE).await;
+    assert!(world.timers.count() - before < 10, "the failure detector ticks with no read waiting");
 }
 
 #[tokio::test(start_paused = true)]
