@@ -10,6 +10,13 @@
   <artifactId>tidemark-kafka-streams-example</artifactId>
   <description>A fraud and deduplication job, with its broker, its fault tests and its benchmark</description>
 
+  <properties>
+    <example.kafka.version>${kafka.version}</example.kafka.version>
+    <!-- Too old for the library, as a job's own may be. So every test shows that they do not clash. -->
+    <protobuf.version>3.21.12</protobuf.version>
+    <grpc.version>1.53.0</grpc.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
@@ -18,13 +25,28 @@
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-streams</artifactId>
+      <version>${example.kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
       <artifactId>kafka_2.13</artifactId>
-      <version>${kafka.version}</version>
+      <version>${example.kafka.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-server</artifactId>
-      <version>${kafka.version}</version>
+      <version>${example.kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+      <version>${protobuf.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-netty-shaded</artifactId>
+      <version>${grpc.version}</version>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>
@@ -36,10 +58,28 @@
       <artifactId>slf4j-simple</artifactId>
       <version>${slf4j.version}</version>
     </dependency>
+
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-streams-test-utils</artifactId>
+      <version>${example.kafka.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <!-- For scripts/kafka-matrix. -->
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
     <plugins>
+      <plugin>
+        <!-- The audit reads the stores with a client of its own. -->
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
       <plugin>
         <!-- They mostly wait, so they run side by side. -->
         <artifactId>maven-surefire-plugin</artifactId>

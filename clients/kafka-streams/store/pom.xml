@@ -7,14 +7,15 @@
     <artifactId>tidemark-kafka-streams-parent</artifactId>
     <version>0.1.0</version>
   </parent>
-  <artifactId>tidemark-kafka-streams</artifactId>
-  <description>State stores for Kafka Streams that live in Tidemark</description>
+  <artifactId>tidemark-kafka-streams-unshaded</artifactId>
+  <description>The stores' code and its tests. Jobs depend on the module "jar" instead</description>
 
   <dependencies>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-streams</artifactId>
       <version>${kafka.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>
@@ -108,20 +109,6 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
-        <version>3.10.3</version>
-        <configuration>
-          <protocVersion>${protobuf.version}</protocVersion>
-          <sourceDirectories>
-            <sourceDirectory>${tidemark.root}/crates/protocol/proto</sourceDirectory>
-          </sourceDirectories>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>generate</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
       <plugin>
         <!-- For StreamsVersionTest: the versions that Spring Boot 4.0 and 4.1 bring. -->

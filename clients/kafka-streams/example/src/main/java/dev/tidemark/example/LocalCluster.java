@@ -30,7 +30,7 @@ final class LocalCluster implements AutoCloseable {
   static final String LISTENING = "listening on ";
 
   /** JVM options that start faster and use less memory, at the cost of peak speed. */
-  private static final String SMALL_JVM = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
+  static final String SMALL_JVM = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
 
   /** Each string holds arguments with spaces between. In a node's, {dir} is a folder of its own. */
   record Plan(
@@ -214,12 +214,18 @@ final class LocalCluster implements AutoCloseable {
   }
 
   private ChildProcess example(String name, String java, String words) throws Exception {
+    return java(name, java, System.getProperty("java.class.path"), Main.class.getName(), words);
+  }
+
+  /** Starts any Java program. */
+  ChildProcess java(String name, String java, String classPath, String main, String words)
+      throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(java.split(" ")));
     // RocksDB unpacks its library there, and a process that is killed leaves it behind.
     command.add("-Djava.io.tmpdir=" + Files.createDirectories(dir.resolve(name)));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(List.of("-cp", classPath, main));
     return start(name, command, words);
   }
 

@@ -18,8 +18,13 @@ public final class Tidemark {
    * @return {@code props}
    */
   public static Properties configure(Properties props, String nodes) {
-    StreamsVersion.check();
     props.put(TidemarkConfig.NODES, nodes);
+    return configure(props);
+  }
+
+  /** The same, for properties that have {@code tidemark.nodes}. */
+  public static Properties configure(Properties props) {
+    StreamsVersion.check();
     props.put(StreamsConfig.DSL_STORE_SUPPLIERS_CLASS_CONFIG, TidemarkDslStores.class.getName());
     var ours = TidemarkClientSupplier.class.getName();
     var theirs = props.put(StreamsConfig.DEFAULT_CLIENT_SUPPLIER_CONFIG, ours);

@@ -1,11 +1,13 @@
 package dev.tidemark.streams;
 
 import java.util.Map;
+import java.util.Properties;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.Configurable;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaClientSupplier;
 
 /**
@@ -19,6 +21,14 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   private Map<String, Object> restoreConfig;
   private WorkerContext worker;
   private int threads;
+
+  /** For a job that passes a supplier to {@code KafkaStreams}: it passes this one instead. */
+  public static KafkaClientSupplier around(KafkaClientSupplier theirs, Properties props) {
+    var ours = new TidemarkClientSupplier();
+    ours.configure(Utils.propsToMap(props));
+    ours.clients = theirs;
+    return ours;
+  }
 
   @Override
   public void configure(Map<String, ?> props) {
