@@ -54,14 +54,20 @@ final class Constants {
   /** After this long a request is sent again, to the task's current nodes. */
   static final long READ_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A read is hedged after this many hedge delays, even if its node answers probes. */
-  static final int MAX_HEDGE_DELAYS = 40;
+  /** A node is probed after one tick of silence, and has the other to answer. */
+  static final int TICKS_PER_TIMEOUT = 2;
 
-  /** Needless hedges raise a node's hedge delay to at most 16 times the configured one. */
-  static final int MAX_HEDGE_DOUBLINGS = 4;
+  /** Lost hedges raise a node's timeout to at most 8 times the configured one. */
+  static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
-  /** A raised hedge delay halves this often. */
-  static final long HEDGE_DELAY_HALVES_NANOS = 1_000_000_000;
+  /** One doubling is taken back after this long. */
+  static final long TIMEOUT_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A read is stuck after this many ticks: by default, over two requests to object storage. */
+  static final int STUCK_TICKS = 100;
+
+  /** After a stuck read was hedged in vain, no other of that node's is for this long. */
+  static final long STUCK_HEDGE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** Larger pages use the bulk connection, so that they do not delay small reads. */
   static final int MAX_QUICK_ROWS = 256;

@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
-import static dev.tidemark.client.Constants.MAX_HEDGE_DELAYS;
+import static dev.tidemark.client.Constants.REFRESH_EVERY_NANOS;
+import static dev.tidemark.client.Constants.STUCK_TICKS;
+import static dev.tidemark.client.Constants.TICKS_PER_TIMEOUT;
 
 import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Router.Route;
@@ -9,14 +11,16 @@ import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /**
- * One attempt at a hedged read. Any replica at or above the floor may answer, so the standby is
- * asked if the primary is dead or stalled.
+ * One attempt at a read, by the failure detector of docs/protocol.md. Any replica at or above the
+ * floor may answer, so the standby is asked for a primary that is suspect.
  *
- * <p>A slow read may only be waiting for object storage, as the standby's would. So a late node is
- * first probed, and the read is hedged only if the node sends no reply at all.
+ * <p>A read is sent to the other node too if that choice changes while it waits, if it fails, or if
+ * it is stuck at a node that is alive. The first answer counts. No read sets a timer: the thread
+ * that waits for it wakes at each tick.
  */
 final class HedgedRead {
 
@@ -26,15 +30,16 @@ final class HedgedRead {
 
   private final Router router;
   private final PartitionCounters counters;
-  private final long afterNanos;
+  private final long tickNanos;
   private final Lane lane;
   private final Supplier<Request.Builder> request;
   private final long limitNanos;
   private final Route route;
-  private final Node first;
-  private final Node second;
   private final long started = System.nanoTime();
-  private final long repliesAtStart;
+  private final Call first;
+
+  /** The node that is not asked first. May be null. */
+  private final Node other;
 
   /** The reply of the node that was asked first. */
   final CompletableFuture<Reply> reply;
@@ -44,130 +49,176 @@ final class HedgedRead {
       throws CallError {
     router = owner.router;
     counters = owner.counters();
-    afterNanos = owner.client.config.hedgeAfter().toNanos();
+    tickNanos = owner.client.config.hedgeAfter().toNanos() / TICKS_PER_TIMEOUT;
     this.lane = lane;
     this.request = request;
     this.limitNanos = limitNanos;
     route = router.route();
-    var primary = route.primary();
-    var standby = route.standby();
-    if (standby != null && (primary == null || (primary.suspect && !standby.suspect))) {
-      first = standby;
-      second = primary;
-      counters.standbyReads.increment();
-      router.refreshInBackground();
-      if (primary != null) {
-        router.probe(primary);
-      }
-    } else if (primary != null) {
-      first = primary;
-      second = standby;
-    } else {
+    var chosen = choose();
+    if (chosen == null) {
       throw new CallError("the task has no primary");
     }
-    repliesAtStart = first.replies();
-    reply = ask(first);
+    if (chosen != route.primary()) {
+      counters.standbyReads.increment();
+      router.refreshInBackground();
+    }
+    other = chosen == route.primary() ? route.standby() : route.primary();
+    first = new Call(chosen);
+    reply = first.reply;
   }
 
   /** The first good answer of either node. */
   Reply answer() throws CallError {
-    CompletableFuture<Reply> other = null;
     try {
-      int factor = first.hedgeDelay.factor();
-      if (!isOverdue()) {
-        try {
-          return outcome(first, reply);
-        } catch (CallError error) {
-          boolean curable = !error.isFinal() || error.reason() == Reason.CORRUPT;
-          if (second == null || second.suspect || !curable) {
-            throw error;
-          }
-          router.refreshInBackground();
-        }
-      }
-      if (second != null) {
-        counters.hedgedReads.increment();
-        other = ask(second);
-      }
-      return race(other == null ? reply : other, factor);
+      return !isOverdue() && first.isAnswered() ? reply.join() : race();
     } finally {
       reply.cancel(false);
-      if (other != null) {
-        other.cancel(false);
-      }
     }
   }
 
-  /** Waits for the first node's reply. Returns true if it is time to hedge instead. */
+  /** Waits for the first node's reply. Returns true if that is in doubt instead. */
   boolean isOverdue() {
-    long seen = repliesAtStart;
-    while (!CallError.await(reply, afterNanos / 2)) {
-      if (first.replies() == seen) {
-        router.probe(first);
-        if (CallError.await(reply, afterNanos * first.hedgeDelay.factor() - afterNanos / 2)) {
-          break;
-        }
-        if (first.replies() == seen) {
-          first.suspect = true;
-          return true;
-        }
-      }
-      if (primaryIsBack() || System.nanoTime() - started > MAX_HEDGE_DELAYS * afterNanos) {
+    while (!CallError.await(reply, tickNanos)) {
+      first.tick();
+      if (isOnWrongNode() || first.isStuck()) {
         return true;
       }
-      seen = first.replies();
     }
     return false;
   }
 
-  /** Whether new requests would no longer go to the first node. */
+  /** Whether the first node is suspect, or new reads would no longer go to it. */
   boolean isOnWrongNode() {
-    return first.suspect || primaryIsBack();
+    return choose() != first.node || first.node.liveness.suspect;
   }
 
-  /** The standby may be new and cold, so a primary that has recovered is asked at once. */
-  private boolean primaryIsBack() {
-    return second != null && second == route.primary() && !second.suspect;
+  /** The node to ask, or null. One that is suspect is probed, to learn when it is back. */
+  private Node choose() {
+    boolean isPrimaryUp = isUp(route.primary());
+    boolean isStandbyUp = isUp(route.standby());
+    boolean passesOver = route.primary() == null || (!isPrimaryUp && isStandbyUp);
+    return passesOver ? route.standby() : route.primary();
   }
 
-  private Reply race(CompletableFuture<Reply> other, int factor) throws CallError {
-    var good = new CompletableFuture<Reply>();
-    reply.thenAccept(good::complete);
-    other.thenAccept(good::complete);
-    var decided = CompletableFuture.anyOf(good, CompletableFuture.allOf(reply, other));
-    while (!CallError.await(decided, Constants.REFRESH_EVERY_NANOS)) {
-      if (router.route().primary() != route.primary() || (reply.isDone() && second != null)) {
-        break;
-      }
-      router.refreshInBackground();
+  private boolean isUp(Node node) {
+    if (node != null && node.liveness.suspect) {
+      router.probe(node);
+      return false;
     }
-    if (reply.isDone() && !reply.isCompletedExceptionally()) {
-      first.hedgeDelay.doubleAfterNeedlessHedge(factor);
-      return reply.join();
-    }
-    if (other.isDone()) {
-      try {
-        return outcome(other == reply ? first : second, other);
-      } catch (CallError error) {
-        if (error.isFinal()) {
-          throw error;
-        }
-      }
-    }
-    reply.cancel(false);
-    return outcome(first, reply);
+    return node != null;
   }
 
-  private CompletableFuture<Reply> ask(Node node) {
-    return node.call(lane, request.get(), limitNanos);
-  }
-
-  private Reply outcome(Node node, CompletableFuture<Reply> done) throws CallError {
+  /** Asks the other node too when that is due, until one answers or neither can. */
+  private Reply race() throws CallError {
+    var liveness = first.node.liveness;
+    int doublings = liveness.doublings();
+    boolean wasSuspect = false;
+    boolean wasStuck = false;
+    Call second = null;
     try {
-      return CallError.outcome(done);
-    } catch (CallError error) {
+      while (true) {
+        boolean hasEnded = reply.isDone();
+        if (first.isAnswered()) {
+          if (wasSuspect) {
+            liveness.noteLostHedge(doublings);
+          }
+          return reply.join();
+        }
+        if (second == null && other != null) {
+          boolean isBetter = hasEnded ? mayCure(first.error()) : choose() == other;
+          wasStuck = !isBetter && !hasEnded && first.isStuck() && liveness.tryStuckHedge();
+          if (isBetter || wasStuck) {
+            wasSuspect = liveness.suspect;
+            counters.hedgedReads.increment();
+            second = new Call(other);
+          }
+        }
+        boolean isHedging = second != null && !second.reply.isDone();
+        if (second != null && second.isAnswered()) {
+          if (wasStuck) {
+            liveness.noteWonStuckHedge();
+          }
+          return second.reply.join();
+        }
+        if (hasEnded && (!isHedging || other.liveness.suspect)) {
+          boolean isSecondFinal = second != null && !isHedging && second.error().isFinal();
+          throw isSecondFinal ? second.error() : first.error();
+        }
+        awaitTick(hasEnded ? second : first, isHedging ? second : first);
+      }
+    } finally {
+      if (second != null) {
+        second.reply.cancel(false);
+      }
+    }
+  }
+
+  /** Whether the other node may do better than the first's {@code error}. */
+  private boolean mayCure(CallError error) {
+    router.refreshInBackground();
+    return !other.liveness.suspect && (!error.isFinal() || error.reason() == Reason.CORRUPT);
+  }
+
+  /** Waits a tick for either of the calls, which may be the same. Throws if the task has moved. */
+  private void awaitTick(Call one, Call another) throws CallError {
+    if (CallError.await(CompletableFuture.anyOf(one.reply, another.reply), tickNanos)) {
+      return;
+    }
+    one.tick();
+    if (another != one) {
+      another.tick();
+    }
+    if (System.nanoTime() - started > REFRESH_EVERY_NANOS) {
+      router.refreshInBackground();
+      if (router.route().primary() != route.primary()) {
+        throw new CallError("the task has moved");
+      }
+    }
+  }
+
+  /** The request to one node. */
+  private final class Call {
+    final Node node;
+    final CompletableFuture<Reply> reply;
+    private final long sent = System.nanoTime();
+    private long repliesSeen;
+    private int silentTicks;
+
+    Call(Node node) {
+      this.node = node;
+      repliesSeen = node.liveness.replies();
+      reply = node.call(lane, request.get());
+    }
+
+    /** Silence is counted in ticks, so a pause of the JVM counts as one at most. */
+    synchronized void tick() {
+      long replies = node.liveness.replies();
+      silentTicks = replies == repliesSeen ? silentTicks + 1 : 0;
+      repliesSeen = replies;
+      if (silentTicks >= TICKS_PER_TIMEOUT << node.liveness.doublings()) {
+        node.liveness.suspect = true;
+      }
+      if (silentTicks > 0) {
+        router.probe(node);
+      }
+      if (System.nanoTime() - sent > limitNanos) {
+        reply.completeExceptionally(new TimeoutException());
+      }
+    }
+
+    boolean isStuck() {
+      return (System.nanoTime() - sent) / STUCK_TICKS > tickNanos;
+    }
+
+    boolean isAnswered() {
+      return reply.isDone() && !reply.isCompletedExceptionally();
+    }
+
+    /** Of a call that has failed. */
+    CallError error() {
+      var error = reply.handle((none, thrown) -> CallError.of(thrown)).join();
       boolean needsPrimary = FINAL_FROM_PRIMARY.contains(error.reason());
-      throw needsPrimary && node != route.primary() ? new CallError(error.getMessage()) : error;
+      return needsPrimary && node != route.primary() ? new CallError(error.getMessage()) : error;
     }
   }
 }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** One node: the connections to it, and whether it seems alive. */
@@ -23,20 +22,16 @@ final class Node {
   }
 
   final String address;
-  final HedgeDelay hedgeDelay = new HedgeDelay();
+  final Liveness liveness = new Liveness();
 
   /** A liveness probe is in flight. */
   final AtomicBoolean probed = new AtomicBoolean();
-
-  /** It was silent or unreachable, and has answered nothing since. */
-  volatile boolean suspect;
 
   /** Its last route said that its lease had expired. */
   volatile boolean lapsed;
 
   private final Credentials credentials;
   private final LongSupplier cluster;
-  private final AtomicLong replies = new AtomicLong();
   private final Map<Lane, Connection> connections = new EnumMap<>(Lane.class);
   private boolean closed;
 
@@ -46,18 +41,22 @@ final class Node {
     this.cluster = cluster;
   }
 
-  /** How many replies have arrived on the connection for small requests. */
-  long replies() {
-    return replies.get();
-  }
-
   /** Sends one request, without retries. A node of a different cluster refuses it. */
   CompletableFuture<Reply> call(Lane lane, Request.Builder request, long limitNanos) {
-    return callAnyCluster(lane, request.setCluster(cluster.getAsLong()), limitNanos);
+    return call(lane, request).orTimeout(limitNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** The same with no timer, for a caller that keeps its own deadline. */
+  CompletableFuture<Reply> call(Lane lane, Request.Builder request) {
+    return send(lane, request.setCluster(cluster.getAsLong()));
   }
 
   /** Sends the request without the cluster's id. */
   CompletableFuture<Reply> callAnyCluster(Lane lane, Request.Builder request, long limitNanos) {
+    return send(lane, request).orTimeout(limitNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private CompletableFuture<Reply> send(Lane lane, Request.Builder request) {
     CompletableFuture<Reply> reply;
     try {
       reply = connection(lane).call(request);
@@ -65,17 +64,16 @@ final class Node {
       reply = CompletableFuture.failedFuture(new CallError("cannot reach " + address + ": " + e));
     }
     reply.whenComplete((body, thrown) -> note(lane, thrown));
-    return reply.orTimeout(limitNanos, TimeUnit.NANOSECONDS);
+    return reply;
   }
 
   private void note(Lane lane, Throwable thrown) {
     boolean refused =
         thrown instanceof CallError error && error.refusal != null && !error.isWrongCluster();
     if (lane == Lane.QUICK && (thrown == null || refused)) {
-      replies.incrementAndGet();
-      suspect = false;
+      liveness.noteReply();
     } else if (thrown instanceof CallError && !refused) {
-      suspect = true;
+      liveness.suspect = true;
     }
   }
 

@@ -120,7 +120,7 @@ final class NodeDirectory {
   }
 
   private static int rank(Node node, Node askLast) {
-    return (node.suspect || node.lapsed ? 2 : 0) + (node == askLast ? 1 : 0);
+    return (node.liveness.suspect || node.lapsed ? 2 : 0) + (node == askLast ? 1 : 0);
   }
 
   /** One round of asking where a task lives. */
@@ -188,7 +188,7 @@ final class NodeDirectory {
       }
       accept(oldCluster, seed, told);
       // Members of the new cluster were suspected for refusing the old one's requests.
-      members.forEach(member -> node(member).suspect = false);
+      members.forEach(member -> node(member).liveness.suspect = false);
       route.complete(told);
     }
 

@@ -113,6 +113,33 @@ class OverloadTest {
   }
 
   @Test
+  void aStuckReadIsHedgedAndSoIsTheNext() {
+    try (var standby = new ScriptedNode()) {
+      primary.route = standby.route = primary.route.toBuilder().setStandby(standby.address).build();
+      primary.script = request -> new CompletableFuture<>();
+      try (var owner = owner(Duration.ofMillis(10))) {
+        DevCluster.flushAndEvict(owner.partition);
+        assertEquals("ab", owner.get("a") + owner.get("b"));
+      }
+    }
+  }
+
+  @Test
+  void aSuspectStandbyIsProbedAndSoComesBack() {
+    try (var standby = new ScriptedNode()) {
+      primary.route = standby.route = primary.route.toBuilder().setStandby(standby.address).build();
+      try (var owner = owner(DevCluster.LIMIT)) {
+        DevCluster.flushAndEvict(owner.partition);
+        var liveness = owner.partition.router.route().standby().liveness;
+        liveness.suspect = true;
+        assertEquals("k", owner.get("k"));
+        DevCluster.await("its answer to a probe", () -> !liveness.suspect);
+        assertEquals(List.of(), standby.heard);
+      }
+    }
+  }
+
+  @Test
   void aStandbyThatDoesNotKnowTheTokenYetFailsNoRead() {
     try (var standby = new ScriptedNode()) {
       primary.route = standby.route = primary.route.toBuilder().setStandby(standby.address).build();
