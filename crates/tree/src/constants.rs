@@ -327,7 +327,7 @@ pub const DISK_CHUNKS_AHEAD: usize = 2;
 /// How many from object storage, which takes longer.
 pub const STORAGE_CHUNKS_AHEAD: usize = 5;
 /// A compaction uploads no more SSTs at once than its standby downloads, or it would outrun that.
-pub const COMPACTION_UPLOADS_AT_ONCE: usize = DOWNLOADS_AT_ONCE;
+pub const COMPACTION_UPLOADS_AT_ONCE: usize = MIN_LOADS_IN_FLIGHT as usize;
 /// A flush or a compaction lets other work run after this many bytes of rows.
 pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
 /// A compaction then offers its core to other threads too, about every 0.3 ms. A flush does so only
@@ -357,23 +357,26 @@ pub const SAMPLES_PER_SUBFLUSH: usize = 64;
 
 // Warming
 
-/// For one tree. They are small, so latency bounds them.
-pub const INDEX_FILTER_LOADS_AT_ONCE: usize = 64;
-/// For one tree, in the background.
-pub const DOWNLOADS_AT_ONCE: usize = 8;
-/// For a tree that serves reads. The semaphore is first come, first served, so with this many
-/// queued, trees become warm one by one and not all at the end.
-pub const REFILL_DOWNLOADS_AT_ONCE: usize = 64;
+/// A lane has at most this part of a second's GET rate under way. More would only hold memory while
+/// they wait for the scheduler.
+pub const LOADS_IN_FLIGHT_PART: u32 = 4;
+/// But it may always have this many.
+pub const MIN_LOADS_IN_FLIGHT: u32 = 8;
+/// A lane loads this many indexes and filters from the disk cache at once. Reads queue behind them in
+/// the device.
+pub const DISK_LOADS_AT_ONCE: u32 = 4;
+/// A replica's turn in a lane ends once it has started to load this much.
+pub const TURN_BYTES: u64 = 256 << 20;
 /// A move target's SSTs may take this part of the free block cache, before they are decompressed.
 pub const MOVE_TARGET_BLOCKS_PART: u64 = 16;
 /// A standby waits no longer for downloads, since the owner's floor waits for the standby.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many new standbys a node warms at once.
-pub const NEW_STANDBYS_AT_ONCE: usize = 32;
-/// How long another waits. After longer, it would download SSTs that compactions have replaced.
+/// A new standby waits this long for its turn. After longer, it would download SSTs that compactions
+/// have replaced.
 pub const NEW_STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
-/// New standbys get this part of the node's GET rate. After a node dies there are very many.
-pub const NEW_STANDBY_GETS_PART: u32 = 4;
+/// Loads that only a failure would need get this part of the node's GET rate. After a node dies there
+/// are very many.
+pub const SPARE_GETS_PART: u32 = 4;
 /// A full disk cache gets this long to drop the replicas that have moved away, before a standby
 /// that does not fit counts as warm.
 pub const FULL_DISK_WAIT: Duration = Duration::from_secs(4);

@@ -21,7 +21,7 @@ use crate::row_cache::{RowCaches, row_eviction_loop};
 use crate::sst::{OpenSsts, PartitionIo, index_eviction_loop};
 use crate::tree::Tree;
 use crate::tree_inner::TreeInner;
-use crate::warm::DiskAdmission;
+use crate::warm::{DiskAdmission, Lane, Lanes};
 
 /// What all trees of a node share: storage, caches and budgets. Cheap to clone.
 #[derive(Clone)]
@@ -31,6 +31,7 @@ pub struct Forest {
     row_caches: Arc<RowCaches>,
     replicas: Arc<VersionSets>,
     admission: Arc<DiskAdmission>,
+    lanes: Lanes,
     deletions: Arc<DeletionQueue>,
 }
 
@@ -62,7 +63,8 @@ impl Forest {
         ];
         tasks.extend(deletions.start(&resources, queued));
         resources.own(tasks);
-        Self { resources, open_ssts, row_caches, replicas, admission, deletions }
+        let lanes = Lane::all(&resources);
+        Self { resources, open_ssts, row_caches, replicas, admission, lanes, deletions }
     }
 
     /// A new replica of a partition, with nothing loaded. Makes no request.
@@ -70,7 +72,7 @@ impl Forest {
         let io =
             PartitionIo::new(self.resources.clone(), self.open_ssts.clone(), Paths::new(partition));
         let versions = VersionSet::new(io, &self.row_caches, &self.replicas);
-        Tree(TreeInner::new(versions, self.admission.clone()))
+        Tree(TreeInner::new(versions, self.admission.clone(), self.lanes.clone()))
     }
 
     /// The partitions of one job, or of all, that have a manifest. Dropped ones keep theirs.

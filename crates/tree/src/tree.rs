@@ -11,7 +11,7 @@ use crate::read::View;
 use crate::resources::Hits;
 use crate::tree_inner::TreeInner;
 use crate::version::Version;
-use crate::warm::warm_before_claim;
+use crate::warm::Role;
 use crate::writer::Writer;
 
 /// One node's replica of one partition. It moves to newer manifests, or starts over if storage has
@@ -49,11 +49,9 @@ impl Tree {
     /// any case.
     pub async fn follow_handover(&self, update: Bytes) -> Result<(), Error> {
         let ((version, _), versions) = (self.parse_update(&update)?, &self.0.versions);
-        if let Some(current) = versions.current() {
-            warm_before_claim(&versions.io, version.files_not_in(&current)).await;
-        }
-        if let Some(version) = versions.switch(&version) {
-            self.0.warmer.warm_for_reads(&version);
+        self.0.warmer.load_before_claim(&version).await;
+        if versions.switch(&version).is_some() {
+            self.0.warmer.promote(Role::Hurried);
         }
         Ok(())
     }
@@ -91,7 +89,9 @@ impl Tree {
     /// Starts to warm it as a claim would, since reads have no other replica to go to. This lasts
     /// until the next manifest update from a primary.
     pub fn wake(&self) {
-        self.0.warmer.wake_standby();
+        if !self.is_awake() {
+            self.0.warmer.promote(Role::Serving);
+        }
     }
 
     /// Becomes the primary: raises the manifest's generation, which fences earlier primaries.
@@ -99,9 +99,8 @@ impl Tree {
     /// no manifest nothing is written until the first publish; but files without one are `Corrupt`.
     /// Waits only briefly for files, so that a corrupt tree can still be dropped.
     pub async fn claim(&self, may_claim: &(dyn Fn() -> bool + Sync)) -> Result<Writer, Error> {
-        let versions = &self.0.versions;
-        let claimed = claim(versions, may_claim, |files| warm_before_claim(&versions.io, files));
-        Ok(Writer::start(&self.0, claimed.await?))
+        let warm = |version| async move { self.0.warmer.load_before_claim(&version).await };
+        Ok(Writer::start(&self.0, claim(&self.0.versions, may_claim, warm).await?))
     }
 
     /// As [`Tree::claim`], for a tree whose manifest is corrupt or missing: replaces it with a
@@ -129,7 +128,7 @@ impl Tree {
         if versions.is_past(&version) {
             return Ok(());
         }
-        self.0.warmer.reconcile(version, update, is_move_target).await
+        self.0.warmer.follow(version, update, is_move_target).await
     }
 
     fn parse_update(&self, bytes: &[u8]) -> Result<(Version, StoredManifestUpdate), Error> {

@@ -13,7 +13,7 @@ use crate::read::{OutdatedCheck, View};
 use crate::resources::Priority;
 use crate::row_cache::SuperVersion;
 use crate::version::Version;
-use crate::warm::{DiskAdmission, Warmer};
+use crate::warm::{DiskAdmission, Lanes, Role, Warmer};
 
 pub struct TreeInner {
     pub warmer: Arc<Warmer>,
@@ -24,9 +24,13 @@ pub struct TreeInner {
 }
 
 impl TreeInner {
-    pub fn new(versions: Arc<VersionSet>, admission: Arc<DiskAdmission>) -> Arc<Self> {
+    pub fn new(
+        versions: Arc<VersionSet>,
+        admission: Arc<DiskAdmission>,
+        lanes: Lanes,
+    ) -> Arc<Self> {
         Arc::new_cyclic(|tree: &Weak<Self>| Self {
-            warmer: Warmer::new(versions.clone(), admission),
+            warmer: Warmer::new(versions.clone(), admission, lanes),
             versions,
             outdated: Arc::new(tree.clone()),
             refreshes: SingleFlight::default(),
@@ -48,8 +52,8 @@ impl TreeInner {
         if let Some(object) = self.versions.fetch_manifest().await? {
             let version = Version::load(io, io.paths.parse_manifest(&object.bytes)?);
             let known = known.as_ref().map(|known| &known.version);
-            if let (version, true) = self.versions.switch_to_stored(version, known) {
-                self.warmer.warm_for_reads(&version);
+            if let (_, true) = self.versions.switch_to_stored(version, known) {
+                self.warmer.promote(Role::Hurried);
             }
         }
         Ok(())

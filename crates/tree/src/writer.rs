@@ -14,8 +14,8 @@ use crate::manifest::{Claimed, ManifestUpdate, ManifestWriter};
 use crate::read::View;
 use crate::resources::Purpose;
 use crate::tree_inner::TreeInner;
-use crate::version::{Contents, MemoryBatch, UnflushedBatch, Version};
-use crate::warm::HotSetUploader;
+use crate::version::{Contents, MemoryBatch, UnflushedBatch};
+use crate::warm::{HotSetUploader, Role};
 
 /// The primary's right to change a tree. Compactions and the deletion of obsolete files run while
 /// it lives.
@@ -30,10 +30,10 @@ pub struct Writer {
 impl Writer {
     pub(crate) fn start(tree: &Arc<TreeInner>, claimed: Claimed) -> Self {
         let warmer = tree.warmer.clone();
-        let on_commit = Box::new(move |version: &Version| warmer.after_commit(version));
+        let on_commit = Box::new(move || warmer.after_commit());
         let manifest = ManifestWriter::new(&tree.versions, claimed, on_commit);
         let orphans = OrphanScanner::start(&manifest);
-        tree.warmer.wake_primary(&manifest.version());
+        tree.warmer.promote(Role::Serving);
         let hot_set = HotSetUploader::start(&manifest);
         let compactions = CompactionScheduler::start(&manifest);
         Self { manifest, compactions, orphans, hot_set, tree: tree.clone() }

@@ -1,7 +1,5 @@
 //! Becoming the primary: a compare-and-swap that raises the manifest's generation.
 
-use std::sync::Arc;
-
 use futures::future::try_join;
 use tidemark_protocol::{Epoch, Generation, Incarnation};
 use tidemark_storage::{Error as StorageError, Object, Swap};
@@ -10,7 +8,6 @@ use super::fence_writer::FenceWriter;
 use super::version_set::VersionSet;
 use crate::error::Error;
 use crate::format::{FlushId, Manifest, PartitionMeta};
-use crate::sst::Sst;
 use crate::version::Version;
 
 type MayClaim<'a> = &'a (dyn Fn() -> bool + Sync);
@@ -23,12 +20,11 @@ pub struct Claimed {
     pub(super) fence: FenceWriter,
 }
 
-/// Before the compare-and-commit it awaits `warm`, with the files that the replica has not seen
-/// yet.
+/// Before the compare-and-swap it awaits `warm`, with the manifest that it has found.
 pub async fn claim<F: Future<Output = ()>>(
     versions: &VersionSet,
     may_claim: MayClaim<'_>,
-    warm: impl FnOnce(Vec<Arc<Sst>>) -> F,
+    warm: impl FnOnce(Version) -> F,
 ) -> Result<Claimed, Error> {
     let io = &versions.io;
     let (found, fence) = try_join(versions.fetch_manifest(), FenceWriter::fetch(io)).await?;
@@ -43,8 +39,8 @@ pub async fn claim<F: Future<Output = ()>>(
     // Keeps its SSTs open, with what is loaded for them, until the claim has them.
     let last = found.as_ref().map(|found| io.paths.parse_manifest(&found.bytes)).transpose()?;
     let last = last.map(|manifest| Version::load(io, manifest));
-    if let (Some(last), Some(current)) = (&last, versions.current()) {
-        warm(last.files_not_in(&current)).await;
+    if let Some(last) = &last {
+        warm(last.clone()).await;
     }
     take_over(versions, found, fence, may_claim, |found| match found {
         Some(found) => io.paths.parse_manifest(&found.bytes),

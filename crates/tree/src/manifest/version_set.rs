@@ -1,6 +1,5 @@
 //! Which manifest a replica is at, and how it switches to another.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
@@ -11,7 +10,7 @@ use tokio::sync::watch;
 
 use super::fetch::fetch_manifest;
 use crate::error::Error;
-use crate::format::{Fence, SstId};
+use crate::format::Fence;
 use crate::resources::{Priority, WeakRegistry};
 use crate::row_cache::{RowCache, RowCaches, SuperVersion, catch_up_loop};
 use crate::sst::{PartitionIo, Sst};
@@ -155,13 +154,13 @@ impl VersionSet {
         state.expected = files;
     }
 
-    pub fn expected_ids(&self) -> BTreeSet<SstId> {
-        self.state.lock().expected.iter().map(|file| file.meta.id()).collect()
+    pub fn expected(&self) -> Vec<Arc<Sst>> {
+        self.state.lock().expected.clone()
     }
 
     /// The expected files, and those of the current version.
     pub fn files(&self) -> Vec<Arc<Sst>> {
-        let mut files = self.state.lock().expected.clone();
+        let mut files = self.expected();
         files.extend(self.current().iter().flat_map(|version| version.objects()).cloned());
         files
     }

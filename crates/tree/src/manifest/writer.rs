@@ -25,7 +25,7 @@ use crate::row_cache::SuperVersion;
 use crate::sst::PartitionIo;
 use crate::version::Version;
 
-type OnCommit = Box<dyn Fn(&Version) + Send + Sync>;
+type OnCommit = Box<dyn Fn() + Send + Sync>;
 
 /// The primary's hold on a manifest. Flushes, compactions and the hot set's uploader share it.
 pub struct ManifestWriter {
@@ -53,7 +53,7 @@ enum EtagState {
 }
 
 impl ManifestWriter {
-    /// `on_commit` is called with each new version, before the next commit can start.
+    /// `on_commit` is called after each commit, before the next commit can start.
     pub fn new(versions: &Arc<VersionSet>, claimed: Claimed, on_commit: OnCommit) -> Arc<Self> {
         let Claimed { version, object, fence } = claimed;
         let etag = object.as_ref().map_or(EtagState::Empty, |it| EtagState::Ours(it.tag.clone()));
@@ -126,7 +126,8 @@ impl ManifestWriter {
             Swap::Won(tag) => {
                 pending.won();
                 base.files_not_in(&next).iter().for_each(|file| file.set_obsolete(true));
-                (self.on_commit)(&self.adopt(next, bytes));
+                self.adopt(next, bytes);
+                (self.on_commit)();
                 *etag = EtagState::Ours(tag);
                 Ok(())
             }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::memory_budget::{Class, Grant, MemoryBudget};
-use crate::constants::{BUFFER_UNIT_BYTES, NEW_STANDBYS_AT_ONCE};
+use crate::constants::BUFFER_UNIT_BYTES;
 
 /// A first-come, first-served queue for one kind of work. [`MemoryBudget::grant`] decides when the
 /// first may start.
@@ -58,20 +58,12 @@ pub struct BufferLimits {
     /// New SSTs on their way to storage. Flushes and compactions take turns, or a fast writer's
     /// flushes would starve the compactions that they are going to wait for.
     pub uploads: BufferLimit,
-    pub index_filters: BufferLimit,
-    /// Downloads that a standby or reads are waiting for.
-    pub awaited_downloads: BufferLimit,
-    /// Downloads of all the SSTs of a tree that serves reads.
-    pub refills: BufferLimit,
-    /// Downloads that only fill the disk cache, or verify a file.
-    pub background_downloads: BufferLimit,
+    /// Filters and SSTs that were evicted, and that reads have since missed.
+    pub reloads: BufferLimit,
+    pub verifications: BufferLimit,
     /// Hot sets, and the SSTs that bring them up to date.
     pub row_cache_loads: BufferLimit,
     pub hot_set_uploads: BufferLimit,
-    /// Counts trees, not bytes.
-    pub new_standbys: Semaphore,
-    /// Held by the one download for a new standby that may queue among the background downloads.
-    pub new_standby_download: Mutex<()>,
 }
 
 impl BufferLimits {
@@ -82,14 +74,10 @@ impl BufferLimits {
             overflows: limit(Class::Flush),
             spills: limit(Class::Flush),
             uploads: limit(Class::Flush),
-            index_filters: limit(Class::Background),
-            awaited_downloads: limit(Class::Background),
-            refills: limit(Class::Read),
-            background_downloads: limit(Class::Background),
+            reloads: limit(Class::Background),
+            verifications: limit(Class::Background),
             row_cache_loads: limit(Class::Background),
             hot_set_uploads: limit(Class::Background),
-            new_standbys: Semaphore::new(NEW_STANDBYS_AT_ONCE),
-            new_standby_download: Mutex::new(()),
         }
     }
 }

@@ -15,11 +15,21 @@ use super::partition_io::OpenSsts;
 use crate::constants::{INDEX_EVICTION_INTERVAL, INDEX_EVICTION_SLACK_PART, STALE_FILTER_PASSES};
 use crate::resources::{MemoryBudget, Purpose};
 
+/// Loading stops once indexes and filters take this much.
+fn load_limit_bytes(memory: &MemoryBudget, is_needed: bool) -> u64 {
+    let room_bytes = memory.index_filter_room_bytes(is_needed);
+    room_bytes - room_bytes / INDEX_EVICTION_SLACK_PART
+}
+
+/// How much more may be loaded.
+pub fn spare_index_filter_bytes(memory: &MemoryBudget, is_needed: bool) -> u64 {
+    load_limit_bytes(memory, is_needed).saturating_sub(memory.used_bytes(Purpose::IndexFilter))
+}
+
 /// How far `more_bytes` would take indexes and filters past the point at which loading stops.
 pub(super) fn excess_bytes(memory: &MemoryBudget, is_needed: bool, more_bytes: u64) -> u64 {
-    let room_bytes = memory.index_filter_room_bytes(is_needed);
     let used_bytes = memory.used_bytes(Purpose::IndexFilter) + more_bytes;
-    used_bytes.saturating_sub(room_bytes - room_bytes / INDEX_EVICTION_SLACK_PART)
+    used_bytes.saturating_sub(load_limit_bytes(memory, is_needed))
 }
 
 /// Makes a pass whenever they exceed what standbys may take, or a read finds no room for filters.

@@ -85,7 +85,7 @@ impl Sst {
         resources.env.detach(async move {
             let resources = &file.io.resources;
             let _permit =
-                resources.buffers.index_filters.acquire(file.meta.index_filter_bytes.into()).await;
+                resources.buffers.reloads.acquire(file.meta.index_filter_bytes.into()).await;
             if !file.has_room_for_filters() || file.load_filters(Priority::Warming).await.is_err() {
                 resources.memory.index_filter_crowded.notify_one();
             }

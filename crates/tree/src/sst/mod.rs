@@ -22,7 +22,7 @@ use tidemark_env::Prefetches;
 use tidemark_limits::SingleFlight;
 
 use self::hedged_get::get_range;
-pub(crate) use self::index_eviction::index_eviction_loop;
+pub(crate) use self::index_eviction::{index_eviction_loop, spare_index_filter_bytes};
 use self::index_slot::IndexSlot;
 pub(crate) use self::index_slot::LoadedIndex;
 pub(crate) use self::partition_io::{OpenSsts, PartitionIo};
@@ -56,7 +56,7 @@ pub struct Sst {
     _footprint: [GaugeGuard; 2],
     index_slot: IndexSlot,
     misses: AtomicU64,
-    /// A download found it corrupt or missing, so warming passes it over.
+    /// Warming found it corrupt or missing, and now passes it over.
     pub is_corrupt: AtomicBool,
     /// No replica on this node is going to read it again.
     is_evictable: AtomicBool,
@@ -223,7 +223,11 @@ impl Sst {
     }
 
     /// Copies the file to the disk cache, and caches its index and filters if there is room.
-    pub async fn download(self: &Arc<Self>, grant: Grant, priority: Priority) -> Result<(), Error> {
+    pub async fn download(
+        self: &Arc<Self>,
+        grant: Arc<Grant>,
+        priority: Priority,
+    ) -> Result<(), Error> {
         let file = self.clone();
         let load = async move {
             let (resources, meta, _grant) = (&file.io.resources, &file.meta, grant);
@@ -258,7 +262,7 @@ impl Sst {
     /// Checks the whole object, as it is in storage.
     pub async fn verify(&self) -> Result<(), Error> {
         let size_bytes = self.meta.size_bytes();
-        let _grant = self.io.resources.buffers.background_downloads.acquire(size_bytes).await;
+        let _grant = self.io.resources.buffers.verifications.acquire(size_bytes).await;
         self.io.get_permit(Priority::Background).await?;
         // One byte more shows an object that is too long.
         let bytes =
@@ -335,10 +339,10 @@ impl Sst {
         }
         let (file, io) = (Arc::downgrade(self), self.io.clone());
         resources.env.detach(async move {
-            let grant = io.resources.buffers.awaited_downloads.acquire(size_bytes).await;
+            let grant = io.resources.buffers.reloads.acquire(size_bytes).await;
             if let Some(file) = file.upgrade() {
                 // After a failure, further misses bring another attempt.
-                let _ = file.download(grant, Priority::Warming).await;
+                let _ = file.download(grant.into(), Priority::Warming).await;
                 file.misses.store(0, Relaxed);
             }
         });

@@ -1,5 +1,6 @@
-//! Decides what one replica should load, and runs that in the background.
+//! One replica's role. Whenever that or its manifest changes, it makes a plan and submits it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,51 +9,48 @@ use parking_lot::Mutex;
 use tidemark_env::{Instant, Spawned};
 
 use super::disk_admission::DiskAdmission;
-use super::preload_ssts::{
-    downgrade, prefetch_compaction_output, warm_files, warm_move_target, warm_new_files,
-    warm_standby,
-};
+use super::executor::{Backlog, Lanes, SharedBacklog};
+use super::plan::{FileState, Plan, Role, Room, Stage, Urgency, plan};
 use crate::config::Warmth;
-use crate::constants::{CATCH_UP_TIMEOUT, FULL_DISK_WAIT};
+use crate::constants::{
+    CATCH_UP_TIMEOUT, FULL_DISK_WAIT, MOVE_TARGET_BLOCKS_PART, NEW_STANDBY_TIMEOUT,
+};
 use crate::error::Error;
 use crate::format::StoredManifestUpdate;
 use crate::manifest::VersionSet;
 use crate::resources::Priority;
-use crate::sst::Sst;
+use crate::sst::{Sst, spare_index_filter_bytes};
 use crate::version::Version;
 
 pub struct Warmer {
     state: Mutex<State>,
     versions: Arc<VersionSet>,
     admission: Arc<DiskAdmission>,
-    /// It is kept as warm as a primary, since reads go to it or are about to.
+    lanes: Lanes,
+    backlogs: [SharedBacklog; 4],
+    /// Whether its role is [`Role::Serving`], for reads.
     is_awake: AtomicBool,
 }
 
 #[derive(Default)]
 struct State {
-    task: Option<Spawned<()>>,
+    role: Role,
+    /// Submits the plan once the row cache is loaded.
+    after_rows: Option<Spawned<()>>,
     /// When a primary last asked, it had all the SSTs that it is going to download.
     has_files: bool,
     /// Since when the disk cache has lacked some of its SSTs.
     lacks_since: Option<Instant>,
 }
 
-/// Whether warming goes by [`warm_files`] or by the slower [`warm_standby`].
-#[derive(Clone, Copy)]
-enum WarmFor {
-    Reads,
-    Standby,
-}
-
 impl Warmer {
-    pub fn new(versions: Arc<VersionSet>, admission: Arc<DiskAdmission>) -> Arc<Self> {
-        Arc::new(Self {
-            state: Mutex::default(),
-            versions,
-            admission,
-            is_awake: AtomicBool::default(),
-        })
+    pub fn new(
+        versions: Arc<VersionSet>,
+        admission: Arc<DiskAdmission>,
+        lanes: Lanes,
+    ) -> Arc<Self> {
+        let (state, backlogs, is_awake) = Default::default();
+        Arc::new(Self { state, versions, admission, lanes, backlogs, is_awake })
     }
 
     pub fn is_awake(&self) -> bool {
@@ -81,126 +79,177 @@ impl Warmer {
     }
 
     /// Loads what this replica needs of `version`, which came in `update`, and switches to it.
-    pub async fn reconcile(
-        &self,
+    pub async fn follow(
+        self: &Arc<Self>,
         version: Version,
         update: StoredManifestUpdate,
         is_move_target: bool,
     ) -> Result<(), Error> {
         let (versions, io) = (&self.versions, &self.versions.io);
         io.stats.demand.set_heat(update.heat, io.resources.env.now());
-        self.set_served(is_move_target);
-        if versions.current().is_none() {
+        let role = self.change_role(|role| match (is_move_target, role) {
+            // It may have become the primary meanwhile.
+            _ if versions.is_past(&version) => role,
+            (true, Role::Serving) => role,
+            (true, _) => Role::MoveTarget,
+            (false, _) => Role::Standby,
+        });
+        let is_new = versions.current().is_none();
+        if is_new {
             self.admission.next_review(&io.resources).await;
-            if versions.is_past(&version) {
-                return Ok(());
-            }
         }
-        let warmth = if is_move_target { Warmth::Everything } else { io.resources.config.warmth };
-        let warm_at = versions.current().filter(|_| !is_move_target || self.is_awake());
-        let upcoming: Vec<_> =
-            update.upcoming.into_iter().map(|meta| Sst::open(io, meta)).collect();
-        let known = versions.expected_ids();
-        let unknown = upcoming.iter().filter(|file| !known.contains(&file.meta.id()));
-        prefetch_compaction_output(io, downgrade(unknown));
-        let files: Vec<_> = version.files().cloned().chain(upcoming).collect();
-        if warmth != Warmth::None {
-            versions.expect(files.clone());
-            match &warm_at {
-                Some(current) => warm_new_files(io, version.files_not_in(current), warmth).await?,
-                None if is_move_target => warm_move_target(io, &downgrade(version.files())).await?,
-                None => warm_standby(io, &downgrade(version.files())).await?,
-            }
+        if versions.is_past(&version) {
+            return Ok(());
+        }
+        if role != Role::Standby || io.resources.config.warmth != Warmth::None {
+            let upcoming = update.upcoming.into_iter().map(|meta| Sst::open(io, meta));
+            versions.expect(version.files().cloned().chain(upcoming).collect());
+        }
+        self.load_files(Some(&version));
+        match role {
+            Role::MoveTarget => self.done(Urgency::Soon).await,
+            Role::Standby if is_new => self.spare_loads_done().await?,
+            _ => _ = io.resources.env.timeout(CATCH_UP_TIMEOUT, self.done(Urgency::Switch)).await,
         }
         let Some(version) = versions.switch(&version) else { return Ok(()) };
-        if needs_hot_set(&version, warmth) {
-            versions.start_row_catch_up(Priority::Background);
-        } else {
-            versions.stop_row_catch_up();
-            version.rows.cool(version.flush_id);
+        self.reconcile();
+        let filled = version.rows.warm_up.filled();
+        match is_new || role == Role::MoveTarget {
+            true => filled.await,
+            false => _ = io.resources.env.timeout(CATCH_UP_TIMEOUT, filled).await,
         }
-        if warmth != Warmth::None {
-            self.warm(&files, if is_move_target { WarmFor::Reads } else { WarmFor::Standby });
-            let filled = version.rows.warm_up.filled();
-            match warm_at {
-                Some(_) => _ = io.resources.env.timeout(CATCH_UP_TIMEOUT, filled).await,
-                None => filled.await,
-            }
-        }
-        // The replica may have become the primary meanwhile.
-        if !versions.is_past(&version) {
-            self.is_awake.store(is_move_target, Relaxed);
-            self.set_served(is_move_target);
-        }
+        self.change_role(|now| if now == role && is_move_target { Role::Serving } else { now });
         Ok(())
     }
 
-    /// For a standby that has to answer reads.
-    pub fn wake_standby(&self) {
-        if !self.is_awake.swap(true, Relaxed) {
-            self.set_served(true);
-            self.versions.current().inspect(|version| self.warm_for_reads(version));
+    /// For a move target: the old primary may have committed files that it never told its standby of.
+    /// The owner reads the manifest before them until they are warm.
+    pub async fn load_before_claim(&self, version: &Version) {
+        let resources = &self.versions.io.resources;
+        if resources.config.warmth != Warmth::None && self.versions.current().is_some() {
+            self.load_files(Some(version));
+            let _ = resources.env.timeout(CATCH_UP_TIMEOUT, self.done(Urgency::Switch)).await;
         }
     }
 
-    /// For a replica that has just claimed `version`.
-    pub fn wake_primary(&self, version: &Version) {
-        self.is_awake.store(true, Relaxed);
-        self.set_served(true);
-        self.warm_for_reads(version);
+    /// Gives it at least `role`, until the next manifest update.
+    pub fn promote(self: &Arc<Self>, role: Role) {
+        self.change_role(|old| old.max(role));
+        self.reconcile();
+    }
+
+    /// Starts to load what the current manifest calls for.
+    fn reconcile(self: &Arc<Self>) {
+        let (versions, resources) = (&self.versions, &self.versions.io.resources);
+        let Some(version) = versions.current() else { return };
+        if !self.plan(None).1.keeps_rows {
+            versions.stop_row_catch_up();
+            version.rows.cool(version.flush_id);
+        } else if self.is_awake() {
+            versions.start_row_catch_up(Priority::Warming);
+        } else {
+            versions.start_row_catch_up(Priority::Background);
+        }
+        // Unless reads wait for a disk to fill, the rows come first. They bring indexes and filters.
+        let warm_up = version.rows.warm_up.clone();
+        if !warm_up.is_filling() || resources.disk.is_some() && self.is_awake() {
+            return self.load_files(None);
+        }
+        let warmer = Arc::downgrade(self);
+        self.state.lock().after_rows = Some(resources.env.spawn(async move {
+            warm_up.filled().await;
+            warmer.upgrade().inspect(|warmer| warmer.load_files(None));
+        }));
     }
 
     /// For the primary. A busy disk cache declines SSTs, and may accept them by now.
-    pub fn after_commit(&self, version: &Version) {
-        self.set_served(true);
-        if version.io.resources.disk.is_some() && !version.files().all(|file| file.is_on_disk()) {
-            self.warm(version.files(), WarmFor::Reads);
+    pub fn after_commit(&self) {
+        if self.versions.io.resources.disk.is_some() {
+            self.load_files(None);
         }
     }
 
-    pub fn warm_for_reads(&self, version: &Version) {
-        if self.is_awake() {
-            self.versions.start_row_catch_up(Priority::Warming);
-        }
-        self.warm(version.files(), WarmFor::Reads);
-    }
-
-    fn set_served(&self, is_served: bool) {
-        let io = &self.versions.io;
-        if io.stats.demand.set_served(is_served) && is_served && !self.has_files() {
+    fn change_role(&self, change: impl FnOnce(Role) -> Role) -> Role {
+        let (io, mut state) = (&self.versions.io, self.state.lock());
+        let role = change(state.role);
+        state.role = role;
+        self.is_awake.store(role == Role::Serving, Relaxed);
+        let has_changed = io.stats.demand.set_served(role.is_served());
+        drop(state);
+        if has_changed && role.is_served() && !self.has_files() {
             self.admission.review(&io.resources);
         }
+        role
     }
 
-    /// Warms `files` in the background, in place of those that it was warming.
-    fn warm<'a>(&self, files: impl IntoIterator<Item = &'a Arc<Sst>>, purpose: WarmFor) {
-        let (io, files) = (self.versions.io.clone(), downgrade(files));
-        let priority = if self.is_awake() { Priority::Warming } else { Priority::Background };
-        self.state.lock().task = Some(self.versions.io.resources.env.spawn(async move {
-            // Without a disk to fill, the row cache comes first. Catching it up also loads the indexes and
-            // filters of the youngest runs.
-            if io.resources.disk.is_none() || priority == Priority::Background {
-                io.stats.warm_up.load_full().filled().await;
+    fn load_files(&self, next: Option<&Version>) {
+        let ((files, plan), mut loads) = (self.plan(next), <[VecDeque<_>; 4]>::default());
+        for load in plan.loads {
+            loads[load.urgency as usize].push_back((Arc::downgrade(&files[load.file]), load.part));
+        }
+        for ((lane, backlog), loads) in self.lanes.iter().zip(&self.backlogs).zip(loads) {
+            lane.submit(backlog, loads);
+        }
+    }
+
+    /// The plan for the `next` manifest, or else for the current one, with the files that it numbers.
+    fn plan(&self, next: Option<&Version>) -> (Vec<Arc<Sst>>, Plan) {
+        let (io, current) = (&self.versions.io, self.versions.current());
+        let version = next.or(current.as_ref().map(|current| &current.version));
+        let [current_ids, ids] = [current.as_ref().map(|it| &it.version), version]
+            .map(|version| version.map(Version::file_ids).unwrap_or_default());
+        let upcoming =
+            self.versions.expected().into_iter().filter(|it| !ids.contains(&it.meta.id()));
+        let files = version.into_iter().flat_map(Version::files).cloned().chain(upcoming);
+        let files = Vec::from_iter(files.filter(|file| !file.is_corrupt.load(Relaxed)));
+        let state = |file: &Arc<Sst>| FileState {
+            stage: match file.meta.id() {
+                id if current_ids.contains(&id) => Stage::Current,
+                id if !ids.contains(&id) => Stage::Upcoming,
+                _ if current.is_none() => Stage::First,
+                _ => Stage::Next,
+            },
+            size_bytes: file.meta.size_bytes(),
+            index_filter_bytes: file.meta.index_filter_bytes.into(),
+            is_on_disk: file.is_on_disk(),
+            has_index: file.has_index_filter(),
+            has_filters: file.has_filters(),
+            has_blocks: file.is_hot(0),
+        };
+        let (resources, role) = (&io.resources, self.state.lock().role);
+        let is_admitted = io.stats.demand.is_admitted();
+        let room = Room {
+            disk_bytes: resources
+                .disk
+                .as_ref()
+                .map(|it| if is_admitted { it.free_bytes() } else { 0 }),
+            filter_bytes: spare_index_filter_bytes(&resources.memory, role.is_served()),
+            has_room_for_indexes: spare_index_filter_bytes(&resources.memory, true) > 0,
+            block_bytes: resources.memory.spare_block_bytes() / MOVE_TARGET_BLOCKS_PART,
+        };
+        let states = Vec::from_iter(files.iter().map(state));
+        (files, plan(role, resources.config.warmth, &states, room))
+    }
+
+    async fn done(&self, urgency: Urgency) {
+        let _ = self.backlogs[urgency as usize].subscribe().wait_for(Backlog::is_done).await;
+    }
+
+    /// Gives up while other replicas have their turns, so that the primary sends a newer manifest.
+    async fn spare_loads_done(&self) -> Result<(), Error> {
+        let (env, backlog) =
+            (&self.versions.io.resources.env, &self.backlogs[Urgency::Spare as usize]);
+        while env.timeout(NEW_STANDBY_TIMEOUT, self.done(Urgency::Spare)).await.is_err() {
+            if backlog.borrow().running == 0 {
+                return Err(Error::Unavailable("the node is warming up for other trees".into()));
             }
-            let _ = match purpose {
-                WarmFor::Reads => {
-                    io.retry_until_available(|| warm_files(&io, &files, priority)).await
-                }
-                WarmFor::Standby => io.retry_until_available(|| warm_standby(&io, &files)).await,
-            };
-        }));
+        }
+        Ok(())
     }
 }
 
-/// A standby has no use for the hot set if its disk cache is going to have every SST.
-fn needs_hot_set(version: &Version, warmth: Warmth) -> bool {
-    match (warmth, &version.io.resources.disk) {
-        (Warmth::None, _) => false,
-        (Warmth::Everything, Some(disk)) => {
-            let missing = version.files().filter(|file| !file.is_on_disk());
-            !version.io.stats.demand.is_admitted()
-                || missing.map(|file| file.meta.size_bytes()).sum::<u64>() > disk.free_bytes()
-        }
-        _ => true,
+impl Drop for Warmer {
+    fn drop(&mut self) {
+        self.backlogs.iter().for_each(|backlog| backlog.send_modify(|it| it.waiting.clear()));
     }
 }

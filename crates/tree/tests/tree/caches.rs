@@ -392,6 +392,25 @@ async fn the_disk_cache_fills_by_itself_and_serves_after_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standby_that_restarts_with_its_disk_answers_before_it_has_loaded_its_filters() {
+    let config = Config { file_bytes: 16 << 10, ..Config::default() };
+    let (world, disk) = (filled(20_000, &config).await, Disk::new(1 << 30));
+    let update = world.node(&config, None).claim().await.manifest_update().borrow().bytes.clone();
+    world.node(&config, Some(disk.clone())).tree.follow(update.clone()).await.unwrap();
+
+    *disk.latency.lock() = Some(world.env.clone());
+    let node = world.node(&config, Some(disk.clone()));
+    node.tree.follow(update).await.unwrap();
+    let view = node.tree.view().unwrap();
+    assert_eq!(view.get(&key(39_998)).await.unwrap().unwrap().value, value(39_998));
+    assert!(
+        node.tree.is_warm() && node.metric("index_filter_bytes") < view.index_filter_bytes() / 4
+    );
+    world.settle().await;
+    assert!(node.metric("index_filter_bytes") >= view.index_filter_bytes() && node.requests() == 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_empty_disk_is_refilled_with_one_get_a_file_ahead_of_the_misses_that_this_ends() {
     let config = Config { gets_per_s: 100, file_bytes: 16 << 10, ..Config::default() };
     let world = filled(10_000, &config).await;

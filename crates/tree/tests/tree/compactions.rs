@@ -213,6 +213,49 @@ async fn a_standby_has_all_of_a_long_compaction_on_disk_when_it_switches() {
     assert_eq!(standby.metric("miss_gets"), 0);
 }
 
+/// The compaction either outlasts the loading of the standby's first manifest, or ends meanwhile.
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_joins_during_a_compaction_gets_each_file_once_and_says_when_it_has_all() {
+    for (bytes_per_s, outlasts) in [(Some(300_000), true), (None, false)] {
+        let (world, disk) = (World::new(1), Disk::new(u64::MAX));
+        let config = Config { file_bytes: 4 << 10, ..Config::default() };
+        let (primary, standby) =
+            (world.node(&config, None), world.node(&config, Some(disk.clone())));
+        let writer = primary.claim().await;
+        primary.forest.limit_compactions(Some(300_000));
+        for first in 0..2 {
+            put(&writer, (first..40_000).step_by(2)).await.unwrap();
+        }
+        let mut manifest_update = writer.manifest_update();
+        while primary.metric("compacted_bytes") < 300_000 {
+            manifest_update.changed().await.unwrap();
+        }
+        primary.forest.limit_compactions(bytes_per_s);
+        let mut follows = 0;
+        loop {
+            let bytes = manifest_update.borrow_and_update().bytes.clone();
+            standby.tree.follow(bytes).await.unwrap();
+            follows += 1;
+            let view = standby.tree.view().unwrap();
+            let has_all = view.files().all(|file| disk.files.lock().contains_key(file));
+            assert_eq!(standby.tree.is_warm(), has_all);
+            assert!(has_all || !outlasts && follows > 1);
+            if view.runs() == 1 {
+                break;
+            }
+            manifest_update.changed().await.unwrap();
+        }
+        assert_eq!(follows > 2, outlasts);
+        world.settle().await;
+        assert_eq!(all_rows(&standby.tree.view().unwrap()).await.unwrap().len(), 40_000);
+        assert!(standby.tree.is_warm() && standby.metric("miss_gets") == 0);
+        let live = world.files().await;
+        assert!(disk.files.lock().keys().eq(live.iter().map(|file| &file.path)));
+        // The inputs have as many files as the output, give or take the last of each.
+        assert!(standby.requests() <= 2 * live.len() as u64 + 2);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_buffers_of_many_flushes_and_compactions_fit_in_the_budget() {
     let world = World::new(1);

@@ -172,17 +172,24 @@ pub struct Disk {
     capacity_bytes: u64,
     pub files: Mutex<BTreeMap<String, Bytes>>,
     spare: Mutex<BTreeSet<String>>,
+    /// If set, a read takes a millisecond by this clock.
+    pub latency: Mutex<Option<Env>>,
 }
 
 impl Disk {
     pub fn new(capacity_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { capacity_bytes, files: Mutex::default(), spare: Mutex::default() })
+        let (files, spare, latency) = Default::default();
+        Arc::new(Self { capacity_bytes, files, spare, latency })
     }
 }
 
 #[async_trait]
 impl FileCache for Disk {
     async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+        let env = self.latency.lock().clone();
+        if let Some(env) = env {
+            env.sleep(Duration::from_millis(1)).await;
+        }
         let file = self.files.lock().get(path)?.clone();
         let within = |position: u64| file.len().min(position as usize);
         Some(file.slice(within(range.start)..within(range.end)))

@@ -1,0 +1,203 @@
+//! What a replica should load, and how urgently. Pure: it sees the replica's role, what is cached of
+//! its files and the room there is, and returns a list of loads.
+
+use crate::config::Warmth;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    #[default]
+    Standby,
+    /// A standby that has switched to a manifest without loading it, since a reader could not wait.
+    Hurried,
+    /// It is about to become the primary, and has not loaded its first manifest as such.
+    MoveTarget,
+    /// Reads go to it, or may at any moment: a primary, a move target that is ready, or the standby
+    /// of a silent primary.
+    Serving,
+}
+
+impl Role {
+    /// Whether it comes before standbys for the disk cache and for memory.
+    pub fn is_served(self) -> bool {
+        self >= Self::MoveTarget
+    }
+}
+
+/// Each has its own queue, so that none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// Reads are missing it.
+    Reads,
+    /// The switch to the next manifest waits for it, and so does the owner's floor.
+    Switch,
+    /// It is going to be needed soon.
+    Soon,
+    /// It is needed only if the primary fails, so it is loaded slowly.
+    Spare,
+}
+
+/// What to load of a file. Each includes its index and filters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    IndexFilter,
+    /// All of it, into the disk cache.
+    Download,
+    /// All of it, into the block cache.
+    Blocks,
+}
+
+/// Which manifest names a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The one that the replica is at.
+    Current,
+    /// The first that it is going to have.
+    First,
+    /// Only the one that it is about to switch to.
+    Next,
+    /// None yet: a running compaction has written it.
+    Upcoming,
+}
+
+#[derive(Clone, Copy)]
+pub struct FileState {
+    pub stage: Stage,
+    pub size_bytes: u64,
+    pub index_filter_bytes: u64,
+    pub is_on_disk: bool,
+    pub has_index: bool,
+    pub has_filters: bool,
+    pub has_blocks: bool,
+}
+
+/// How much more the caches can take of this replica's.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// `None` without a disk cache, and 0 if the replica is not admitted to it.
+    pub disk_bytes: Option<u64>,
+    pub filter_bytes: u64,
+    pub has_room_for_indexes: bool,
+    pub block_bytes: u64,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Load {
+    pub urgency: Urgency,
+    pub part: Part,
+    /// Its position among the files.
+    pub file: usize,
+}
+
+pub struct Plan {
+    /// Whether to load the hot set, and to keep the row cache up to date.
+    pub keeps_rows: bool,
+    /// The most urgent first. Of those, the small indexes and filters come before whole files.
+    pub loads: Vec<Load>,
+}
+
+/// Earlier `files` have the first claim to the `room`, so the youngest should come first.
+pub fn plan(role: Role, warmth: Warmth, files: &[FileState], mut room: Room) -> Plan {
+    let warmth = if role == Role::Standby { warmth } else { Warmth::Everything };
+    let mut fits_disk = warmth == Warmth::Everything && room.disk_bytes.is_some();
+    let mut takes_blocks = role == Role::MoveTarget && room.disk_bytes.is_none();
+    let mut loads = Vec::new();
+    for (position, file) in files.iter().enumerate().filter(|_| warmth != Warmth::None) {
+        let downloads = warmth == Warmth::Everything
+            && !file.is_on_disk
+            && room.disk_bytes.as_mut().is_some_and(|room| take(room, file.size_bytes));
+        fits_disk &= downloads || file.is_on_disk;
+        // A hot set has only what was read twice. So while memory is to spare, young files come whole.
+        takes_blocks = takes_blocks && take(&mut room.block_bytes, file.size_bytes);
+        let lacks_filters =
+            !file.has_filters && take(&mut room.filter_bytes, file.index_filter_bytes);
+        // An index alone is not worth a GET.
+        let lacks_index = !file.has_index && room.has_room_for_indexes && file.is_on_disk;
+        let part = match () {
+            () if downloads => Part::Download,
+            () if takes_blocks && !file.has_blocks => Part::Blocks,
+            () if lacks_filters || lacks_index => Part::IndexFilter,
+            () => continue,
+        };
+        let urgency = match (role, file.stage) {
+            (Role::MoveTarget, _) | (_, Stage::Upcoming) => Urgency::Soon,
+            (Role::Serving, Stage::Current) => Urgency::Reads,
+            (Role::Hurried, Stage::Current) => Urgency::Soon,
+            // A read can have these from the disk in a moment, so a restarted node need not wait.
+            (Role::Standby, _) if file.is_on_disk => Urgency::Soon,
+            (Role::Standby, Stage::Current | Stage::First) => Urgency::Spare,
+            _ => Urgency::Switch,
+        };
+        loads.push(Load { urgency, part, file: position });
+    }
+    loads.sort();
+    // A standby has no use for rows if its disk cache is going to have every file.
+    Plan { keeps_rows: role == Role::Serving || warmth != Warmth::None && !fits_disk, loads }
+}
+
+fn take(room_bytes: &mut u64, size_bytes: u64) -> bool {
+    room_bytes.checked_sub(size_bytes).map(|left_bytes| *room_bytes = left_bytes).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Part::{Blocks, Download, IndexFilter};
+    use super::Stage::{Current, First, Next, Upcoming};
+    use super::Urgency::{Reads, Soon, Spare, Switch};
+    use super::*;
+
+    const COLD: FileState = FileState {
+        stage: Current,
+        size_bytes: 100,
+        index_filter_bytes: 10,
+        is_on_disk: false,
+        has_index: false,
+        has_filters: false,
+        has_blocks: false,
+    };
+    const AMPLE: Room = Room {
+        disk_bytes: Some(1000),
+        filter_bytes: 1000,
+        has_room_for_indexes: true,
+        block_bytes: 1000,
+    };
+
+    fn loads(role: Role, files: &[FileState], room: Room) -> Vec<(Urgency, Part, usize)> {
+        let loads = plan(role, Warmth::Everything, files, room).loads;
+        loads.into_iter().map(|load| (load.urgency, load.part, load.file)).collect()
+    }
+
+    #[test]
+    fn a_standby_hurries_only_for_what_its_next_manifest_adds() {
+        let files = [Upcoming, Next, Current].map(|stage| FileState { stage, ..COLD });
+        let expected = [(Switch, Download, 1), (Soon, Download, 0), (Spare, Download, 2)];
+        assert_eq!(loads(Role::Standby, &files, AMPLE), expected);
+        let files = [false, true].map(|is_on_disk| FileState { stage: First, is_on_disk, ..COLD });
+        assert_eq!(
+            loads(Role::Standby, &files, AMPLE),
+            [(Soon, IndexFilter, 1), (Spare, Download, 0)]
+        );
+    }
+
+    #[test]
+    fn the_youngest_files_get_the_room_and_the_filters_of_the_others_come_first() {
+        let room = Room { disk_bytes: Some(150), filter_bytes: 25, ..AMPLE };
+        assert_eq!(
+            loads(Role::Serving, &[COLD; 3], room),
+            [(Reads, IndexFilter, 1), (Reads, Download, 0)]
+        );
+        let room = Room { disk_bytes: None, block_bytes: 150, ..AMPLE };
+        assert_eq!(
+            loads(Role::MoveTarget, &[COLD; 2], room),
+            [(Soon, IndexFilter, 1), (Soon, Blocks, 0)]
+        );
+    }
+
+    #[test]
+    fn a_standby_keeps_rows_unless_it_is_to_stay_cold_or_its_disk_takes_every_file() {
+        let keeps_rows = |warmth, disk_bytes| {
+            plan(Role::Standby, warmth, &[COLD; 2], Room { disk_bytes, ..AMPLE }).keeps_rows
+        };
+        assert!(keeps_rows(Warmth::HotSet, Some(200)) && keeps_rows(Warmth::Everything, Some(199)));
+        assert!(!keeps_rows(Warmth::None, None) && !keeps_rows(Warmth::Everything, Some(200)));
+    }
+}
