@@ -1,5 +1,6 @@
 package dev.tidemark.example;
 
+import dev.tidemark.example.operators.Job;
 import dev.tidemark.streams.Tidemark;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThr
 final class JobInstance {
   static final String INPUT = "events";
   static final String DIED = "a thread has died: ";
+  static final String WAITS = "reads that waited for a node: ";
 
   private JobInstance() {}
 
@@ -29,6 +31,7 @@ final class JobInstance {
             "nodes",
             "input",
             "sessions",
+            "operator",
             "probe",
             "fail-one-commit-in",
             "delay-one-commit-in",
@@ -58,8 +61,14 @@ final class JobInstance {
         options
             .find("probe")
             .map(dir -> RecordingProcessor.topology(Path.of(dir), nodes.isPresent()));
+    var operator = options.find("operator").map(Job::named);
+    if (operator.isPresent()) {
+      props.put(StreamsConfig.DEFAULT_VALUE_SERDE_CLASS_CONFIG, Serdes.ByteArraySerde.class);
+    }
     var topology =
-        probe.orElseGet(() -> FraudTopology.topology(job, input, nodes.isPresent(), hasSprees));
+        probe
+            .or(() -> operator.map(it -> it.topology(FraudTopology.output(job), nodes.isPresent())))
+            .orElseGet(() -> FraudTopology.topology(job, input, nodes.isPresent(), hasSprees));
     var streams = new KafkaStreams(topology, props);
     streams.setUncaughtExceptionHandler(
         error -> {
@@ -72,6 +81,10 @@ final class JobInstance {
   }
 
   private static void close(KafkaStreams streams) {
+    var waits =
+        streams.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("cache-miss-total"));
+    System.out.println(WAITS + waits.mapToLong(metric -> (Long) metric.metricValue()).sum());
     FailingCommitProducer.isClosing = true;
     streams.close(CloseOptions.groupMembershipOperation(GroupMembershipOperation.LEAVE_GROUP));
   }

@@ -61,6 +61,7 @@ final class LocalCluster implements AutoCloseable {
   final List<ChildProcess> nodes = new ArrayList<>();
   private final List<String> nodeAddresses = new ArrayList<>();
   private final List<ChildProcess> children = new CopyOnWriteArrayList<>();
+  private final List<DelayProxy> proxies = new ArrayList<>();
   private final Plan plan;
 
   /** Keeps the folder after closing, to debug a failed test. */
@@ -68,6 +69,11 @@ final class LocalCluster implements AutoCloseable {
 
   /** In a new folder within {@code parent}. */
   LocalCluster(Path parent, Plan plan) throws Exception {
+    this(parent, plan, Duration.ZERO);
+  }
+
+  /** The same, with nodes that are a {@code roundTrip} away. */
+  LocalCluster(Path parent, Plan plan, Duration roundTrip) throws Exception {
     this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
     this.plan = plan;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -88,6 +94,10 @@ final class LocalCluster implements AutoCloseable {
       String words =
           "node --storage %s --listen %s %s"
               .formatted(bucket, nodeAddresses.get(i), cache + plan.node);
+      if (!roundTrip.isZero()) {
+        proxies.add(new DelayProxy(nodeAddresses.get(i), roundTrip));
+        words += " --advertise " + proxies.get(i).address();
+      }
       nodes.add(tidemark("node-" + i, words));
       nodes.get(i).await(LISTENING);
     }
@@ -256,6 +266,7 @@ final class LocalCluster implements AutoCloseable {
     for (int last = children.size() - 1; last >= 0; last--) {
       children.get(last).kill();
     }
+    proxies.forEach(DelayProxy::close);
     if (!isKept) {
       wipe("");
     }

@@ -12,9 +12,12 @@ public final class Main {
       throughput [--runs 3] [--events 750000] [--warm-up 250000] [--cards 1000000]
                  [--keys uneven|even] [--sessions yes|no] [--threads 2]
           Times the job on RocksDB and on Tidemark.
+      operators [--jobs NAME,...] [--megabytes 32] [--round-trip-us 1000] [--seed N]
+          Times each kind of stateful job on tuned RocksDB and on Tidemark, with state of four
+          times the client's --megabytes or more, and compares their output.
       move [--runs 3] [--megabytes 5000] [--by stop|kill]
           Times a large task's move to a new instance, on Tidemark and on RocksDB.
-          Both also take [--dir DIR] [--only rocksdb|tidemark] [--java 'FLAGS'] [--node 'FLAGS'],
+          All three take [--dir DIR] [--only rocksdb|tidemark] [--java 'FLAGS'] [--node 'FLAGS'],
           and [PROPERTY=VALUE...] for Streams.
       audit [--seed 1] [--seconds 300] [--rate 2000] [--tasks 4] [--value-bytes 150]
             [--instances 3] [--faults KIND,...] [--fail-one-commit-in 150] [--node 'FLAGS']
@@ -41,6 +44,7 @@ public final class Main {
       switch (words.get(0)) {
         case "demo" -> Demo.run(rest);
         case "throughput" -> ThroughputBenchmark.run(rest);
+        case "operators" -> OperatorBenchmark.run(rest);
         case "move" -> MoveBenchmark.run(rest);
         case "audit" -> FaultAudit.run(rest);
         case "instance" -> JobInstance.run(rest);

@@ -1,0 +1,98 @@
+package dev.tidemark.example.operators;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/**
+ * A job's input. Its first events name each card once, which builds the state. The rest draw their
+ * cards evenly, so that no cache helps much. Events are up to half a second out of order.
+ */
+public record Input(int cards, long seed) {
+  public static final int PARTITIONS = 4;
+
+  /** No event is smaller. */
+  private static final int EVENT_BYTES = 400;
+
+  private static final int STATE_PER_MEMORY = 4;
+  private static final long START_MS = 1_600_000_000_000L;
+
+  /** Event time passes this far while each card has one event. */
+  static final long ROUND_MS = 36_000;
+
+  private static final int DISORDER_MS = 500;
+
+  /** A prime, so that multiplying by it shuffles the cards. */
+  private static final long SHUFFLE = 2_654_435_761L;
+
+  /** Enough cards that one event of each is four times the memory. */
+  public static Input forMemory(long memoryBytes, long seed) {
+    return new Input((int) (STATE_PER_MEMORY * memoryBytes / EVENT_BYTES), seed);
+  }
+
+  /** In each topic. */
+  public int events() {
+    return cards * 5 / 2;
+  }
+
+  /** The time of the last event. */
+  public long endMs() {
+    return START_MS + ROUND_MS * events() / cards;
+  }
+
+  /** Fills the job's topics. */
+  public void send(String kafka, Job job) throws IOException {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", kafka, "batch.size", 256 << 10, "linger.ms", 20);
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer())) {
+      for (int side = 0; side < job.topics().size(); side++) {
+        var random = new SplittableRandom(seed + side);
+        for (int id = 0; id < events(); id++) {
+          long card = id < cards ? (id + side * (cards / 3L)) * SHUFFLE % cards : draw(random);
+          // Two topics never have the same time, so the order between them is fixed.
+          long time = (START_MS + ROUND_MS * id / cards - random.nextInt(DISORDER_MS)) / 2 * 2;
+          byte[] value = job.format().bytes(payment(id, card, random));
+          producer.send(
+              new ProducerRecord<>(job.topics().get(side), null, time + side, card(card), value));
+        }
+      }
+    }
+  }
+
+  private long draw(SplittableRandom random) {
+    return random.nextInt(cards);
+  }
+
+  private static String card(long number) {
+    return "card-" + number;
+  }
+
+  /** Each card has a merchant of its own, so there is as much state by merchant as by card. */
+  private Payment payment(int id, long card, SplittableRandom random) {
+    var tags = new ArrayList<String>();
+    for (int left = random.nextInt(1, 4); left > 0; left--) {
+      tags.add(word(random, random.nextInt(3, 12)));
+    }
+    return new Payment(
+        (id * SHUFFLE + seed) & 0xffff_ffffL,
+        random.nextBoolean() ? word(random, random.nextInt(4, 16)) : null,
+        tags,
+        Long.toString(card * SHUFFLE % 1_000_000_007, Character.MAX_RADIX) + "-shop",
+        card(draw(random)),
+        word(random, EVENT_BYTES - random.nextInt(30)));
+  }
+
+  private static String word(SplittableRandom random, int length) {
+    var letters = new char[length];
+    for (int at = 0; at < length; at++) {
+      letters[at] = (char) ('a' + random.nextInt(26));
+    }
+    return new String(letters);
+  }
+}

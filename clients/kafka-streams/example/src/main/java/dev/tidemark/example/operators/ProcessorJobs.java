@@ -1,0 +1,179 @@
+package dev.tidemark.example.operators;
+
+import static dev.tidemark.example.operators.Input.ROUND_MS;
+import static dev.tidemark.example.operators.Parts.fold;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.streams.processor.PunctuationType;
+import org.apache.kafka.streams.processor.api.Processor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.WindowStore;
+
+/** What jobs commonly do with the Processor API. */
+final class ProcessorJobs {
+  private static final String ROWS = "rows";
+  private static final String ACCOUNTS = "accounts";
+
+  /** A processor's {@code init}, which returns its {@code process}. */
+  private interface Start
+      extends Function<
+          ProcessorContext<String, byte[]>, Processor<String, byte[], String, byte[]>> {}
+
+  private ProcessorJobs() {}
+
+  private static void run(Parts parts, Start start, String... stores) {
+    class Started implements Processor<String, byte[], String, byte[]> {
+      private Processor<String, byte[], String, byte[]> body;
+
+      @Override
+      public void init(ProcessorContext<String, byte[]> context) {
+        body = start.apply(context);
+      }
+
+      @Override
+      public void process(Record<String, byte[]> record) {
+        body.process(record);
+      }
+    }
+    parts.emit(parts.left().process(Started::new, stores));
+  }
+
+  /** By the event's id, which is nearly always new. */
+  static void deduplicate(Parts parts) {
+    Start start =
+        context -> {
+          WindowStore<String, byte[]> seen = context.getStateStore(ROWS);
+          return record -> {
+            String id = Format.id(record.value());
+            long time = record.timestamp();
+            try (var earlier = seen.fetch(id, time - ROUND_MS, time + ROUND_MS)) {
+              if (!earlier.hasNext()) {
+                seen.put(id, record.value(), time);
+                context.forward(record.withKey(id));
+              }
+            }
+          };
+        };
+    run(parts, start, parts.windowStore(ROWS, Duration.ofMillis(ROUND_MS)));
+  }
+
+  /** Each event sets a timer under the time when it is due. A punctuator fires and deletes them. */
+  static void timers(Parts parts) {
+    Start start =
+        context -> {
+          KeyValueStore<String, byte[]> timers = context.getStateStore(ROWS);
+          context.schedule(
+              Duration.ofMillis(100),
+              PunctuationType.STREAM_TIME,
+              now -> {
+                try (var due = timers.range("0", Long.toString(now))) {
+                  while (due.hasNext()) {
+                    var timer = due.next();
+                    context.forward(new Record<>(timer.key, timer.value, now));
+                    timers.delete(timer.key);
+                  }
+                }
+              });
+          return record -> {
+            long delayMs = ROUND_MS + Arrays.hashCode(record.value()) % (ROUND_MS / 4);
+            timers.put(record.timestamp() + delayMs + "/" + record.key(), record.value());
+          };
+        };
+    run(parts, start, parts.store(ROWS));
+  }
+
+  /** A punctuator reads the whole store, and deletes the cards that have been idle for long. */
+  static void sweep(Parts parts) {
+    Start start =
+        context -> {
+          KeyValueStore<String, byte[]> cards = context.getStateStore(ROWS);
+          context.schedule(
+              Duration.ofMillis(ROUND_MS / 4),
+              PunctuationType.STREAM_TIME,
+              now -> {
+                try (var all = cards.all()) {
+                  while (all.hasNext()) {
+                    var card = all.next();
+                    if (ByteBuffer.wrap(card.value).getLong() < now - ROUND_MS * 3 / 2) {
+                      cards.delete(card.key);
+                    }
+                  }
+                }
+              });
+          return record -> {
+            var row = fold(cards.get(record.key()), record.value());
+            cards.put(record.key(), ByteBuffer.wrap(row).putLong(record.timestamp()).array());
+            context.forward(record.withValue(row));
+          };
+        };
+    run(parts, start, parts.store(ROWS));
+  }
+
+  static void byField(Parts parts) {
+    update(parts, record -> parts.format().merchant(record.value()));
+  }
+
+  static void composite(Parts parts) {
+    update(parts, record -> "pair:" + record.key() + "|" + Format.JSON.merchant(record.value()));
+  }
+
+  static void hashed(Parts parts) {
+    update(parts, record -> hash(Format.JSON.merchant(record.value())));
+  }
+
+  private static void update(Parts parts, Function<Record<String, byte[]>, String> key) {
+    Start start =
+        context -> {
+          KeyValueStore<String, byte[]> rows = context.getStateStore(ROWS);
+          return record -> context.forward(record.withValue(add(rows, key.apply(record), record)));
+        };
+    run(parts, start, parts.store(ROWS));
+  }
+
+  private static byte[] add(
+      KeyValueStore<String, byte[]> rows, String key, Record<String, byte[]> record) {
+    var row = fold(rows.get(key), record.value());
+    rows.put(key, row);
+    return row;
+  }
+
+  static void chained(Parts parts) {
+    chain(parts, UnaryOperator.identity());
+  }
+
+  static void hashedChain(Parts parts) {
+    chain(parts, ProcessorJobs::hash);
+  }
+
+  /** Looks up the card's account, and then the account's row. */
+  private static void chain(Parts parts, UnaryOperator<String> key) {
+    Start start =
+        context -> {
+          KeyValueStore<String, byte[]> accounts = context.getStateStore(ACCOUNTS);
+          KeyValueStore<String, byte[]> rows = context.getStateStore(ROWS);
+          return record -> {
+            String card = key.apply(record.key());
+            var account = accounts.get(card);
+            if (account == null) {
+              account = "{\"account\":\"%s\"}".formatted(hash(record.key() + "!")).getBytes(UTF_8);
+              accounts.put(card, account);
+            }
+            var row = add(rows, key.apply(Format.text(account, "account")), record);
+            context.forward(record.withValue(row));
+          };
+        };
+    run(parts, start, parts.store(ACCOUNTS), parts.store(ROWS));
+  }
+
+  private static String hash(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
+  }
+}

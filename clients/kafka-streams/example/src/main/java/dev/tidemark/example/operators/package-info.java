@@ -1,0 +1,2 @@
+/** The jobs that {@code scripts/kafka-example operators} times, and their input. */
+package dev.tidemark.example.operators;
