@@ -104,10 +104,10 @@ pub(crate) const MAX_QUICK_ROWS: usize = 256;
 pub(crate) const STAGED_KEYS: usize = 32;
 /// A request of up to this many queries is checked without an allocation.
 pub(crate) const USUAL_REQUEST_QUERIES: usize = 16;
-/// A cleared `ReadBatch` keeps the buffers of this many answers for its next use,
-pub(crate) const MAX_KEPT_ANSWERS: usize = 128;
-/// each up to this size.
-pub(crate) const MAX_KEPT_BUFFER_BYTES: usize = 8 << 10;
+/// A cleared `ReadBatch` keeps room for this many answers for its next use,
+pub(crate) const MAX_KEPT_ANSWERS: usize = 1024;
+/// and for this much of rows, and of queries.
+pub(crate) const MAX_KEPT_BUFFER_BYTES: usize = 256 << 10;
 /// A round trip this long has used up half of the 10 ms that a read may take. The metrics say where.
 pub(crate) const SLOW_READ: Duration = Duration::from_millis(5);
 /// A read that needs a node for this many queries is large.

@@ -23,7 +23,7 @@ impl TimeLimit {
         Self { now_ms: client.env.wall_clock_ms(), ahead_ms: ahead_ms.unwrap_or(u64::MAX) }
     }
 
-    fn accepts(self, timestamp: Timestamp) -> bool {
+    pub(crate) fn accepts(self, timestamp: Timestamp) -> bool {
         timestamp.0.saturating_sub(self.now_ms) <= self.ahead_ms
     }
 

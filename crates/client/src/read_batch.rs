@@ -5,6 +5,7 @@ use tidemark_protocol::{Direction, KeyRangeRef, QueryRef, RangeRef};
 
 use crate::cache::InlineRange;
 use crate::constants::{MAX_KEPT_ANSWERS, MAX_KEPT_BUFFER_BYTES};
+use crate::rows::Mark;
 use crate::{Answer, Query, Rows, Store};
 
 /// Gets and ranges for [`Task::read_batch`](crate::Task::read_batch), which fills in their answers.
@@ -27,43 +28,60 @@ use crate::{Answer, Query, Rows, Store};
 pub struct ReadBatch {
     /// Packed.
     queries: Vec<u8>,
-    /// One for each query, and then spare ones.
-    answers: Vec<Pending>,
-    len: usize,
+    answers: Answers,
 }
 
-/// The answer to one query, as far as it has come. A get's has one row with an empty key, or none.
+/// A batch's answers. A get's is one row with an empty key, or none.
 #[derive(Default)]
-pub(crate) struct Pending {
+pub(crate) struct Answers {
+    /// Of all whole answers, in the order in which those came. They share a buffer, since one for
+    /// each would have left the processor's cache by the next read.
     pub(crate) rows: Rows,
-    pub(crate) is_whole: bool,
+    /// For each query, where its rows are once it is answered.
+    places: Vec<Option<(Mark, Mark)>>,
+}
+
+impl Answers {
+    pub(crate) fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    pub(crate) fn has(&self, query: usize) -> bool {
+        self.places[query].is_some()
+    }
+
+    /// The rows from `start` on are the answer to `query`.
+    pub(crate) fn finish(&mut self, query: usize, start: Mark) {
+        self.places[query] = Some((start, self.rows.end()));
+    }
+
+    /// Takes back every answer.
+    pub(crate) fn reset(&mut self) {
+        self.places.fill(None);
+        self.rows.clear();
+    }
 }
 
 impl ReadBatch {
     /// How many queries it has.
     pub fn len(&self) -> usize {
-        self.len
+        self.answers.len()
     }
 
     /// Whether it has none.
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.len() == 0
     }
 
-    /// Removes all queries and answers, and keeps their buffers unless those are large or many.
+    /// Removes all queries and answers, and keeps their buffers unless those are large.
     pub fn clear(&mut self) {
-        if self.answers.len() > MAX_KEPT_ANSWERS {
-            self.answers.truncate(MAX_KEPT_ANSWERS);
-            self.answers.shrink_to_fit();
-        }
-        for answer in self.answers.iter_mut().take(self.len) {
-            if answer.rows.capacity_bytes() > MAX_KEPT_BUFFER_BYTES {
-                answer.rows = Rows::default();
-            }
-        }
+        let Answers { rows, places } = &mut self.answers;
+        places.clear();
+        places.shrink_to(MAX_KEPT_ANSWERS);
+        rows.clear();
+        rows.shrink_to(MAX_KEPT_BUFFER_BYTES);
         self.queries.clear();
         self.queries.shrink_to(MAX_KEPT_BUFFER_BYTES);
-        self.len = 0;
     }
 
     /// Adds a get, and gives its number.
@@ -110,7 +128,7 @@ impl ReadBatch {
 
     /// Whether a read has answered this query.
     pub fn is_answered(&self, query: usize) -> bool {
-        self.answers[..self.len].get(query).is_some_and(|answer| answer.is_whole)
+        query < self.len() && self.answers.has(query)
     }
 
     /// What a get has found.
@@ -119,46 +137,56 @@ impl ReadBatch {
     /// If it is not answered.
     #[inline]
     pub fn value(&self, query: usize) -> Option<&[u8]> {
-        self.rows(query).iter().next().map(|(_, value)| value)
+        self.rows(query).next().map(|(_, value)| value)
     }
 
-    /// What a range has found.
+    /// What a range has found: each key with its value.
     ///
     /// # Panics
     /// If it is not answered.
     #[inline]
-    pub fn rows(&self, query: usize) -> &Rows {
-        assert!(self.is_answered(query), "query {query} of the batch has no answer yet");
-        &self.answers[query].rows
+    pub fn rows(&self, query: usize) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
+        self.answers.rows.between(self.place(query))
+    }
+
+    #[inline]
+    fn place(&self, query: usize) -> (Mark, Mark) {
+        let place = self.answers.places[query];
+        place.unwrap_or_else(|| panic!("query {query} of the batch has no answer yet"))
     }
 
     fn add(&mut self, query: QueryRef<'_>) -> usize {
         query.pack(&mut self.queries);
-        match self.answers.get_mut(self.len) {
-            Some(spare) => spare.is_whole = false,
-            None => self.answers.push(Pending::default()),
-        }
-        self.len += 1;
-        self.len - 1
+        self.answers.places.push(None);
+        self.len() - 1
     }
 
     pub(crate) fn queries(&self) -> &[u8] {
         &self.queries
     }
 
-    pub(crate) fn parts(&mut self) -> (&[u8], &mut [Pending]) {
-        (&self.queries, &mut self.answers[..self.len])
+    pub(crate) fn parts(&mut self) -> (&[u8], &mut Answers) {
+        (&self.queries, &mut self.answers)
+    }
+
+    /// Takes out the rows of its only query. Large ones are not copied.
+    pub(crate) fn take_rows(&mut self) -> Rows {
+        let rows = &mut self.answers.rows;
+        match rows.size_bytes() > MAX_KEPT_BUFFER_BYTES {
+            true => std::mem::take(rows),
+            false => rows.clone(),
+        }
     }
 
     /// Takes the answers out, once all are whole.
     pub(crate) fn take_answers(&mut self) -> Vec<Answer> {
-        let take = |(query, answer): (QueryRef<'_>, &mut Pending)| match query {
-            QueryRef::Get(..) => {
-                Answer::Get(answer.rows.iter().next().map(|(_, it)| Bytes::copy_from_slice(it)))
+        let take = |(number, query)| match query {
+            QueryRef::Get(..) => Answer::Get(self.value(number).map(Bytes::copy_from_slice)),
+            QueryRef::Range(..) => {
+                Answer::Range(self.answers.rows.copy_between(self.place(number)))
             }
-            QueryRef::Range(..) => Answer::Range(std::mem::take(&mut answer.rows)),
         };
-        let answers = QueryRef::all(&self.queries).zip(&mut self.answers).map(take).collect();
+        let answers = QueryRef::all(&self.queries).enumerate().map(take).collect();
         self.clear();
         answers
     }

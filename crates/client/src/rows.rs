@@ -4,7 +4,6 @@ use bytes::Bytes;
 
 /// Up to this many rows are gathered without an allocation.
 pub(crate) const USUAL_ROWS: usize = 16;
-const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// A key and its value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,9 +17,16 @@ pub struct Row {
 /// Rows in the order in which they were read. They lie in one buffer, and keep nothing else alive.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Rows {
-    /// Each key and each value, behind its length.
+    /// For each row two lengths, its key and its value.
     bytes: Vec<u8>,
     len: usize,
+}
+
+/// A position between two of some [`Rows`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Mark {
+    bytes: usize,
+    rows: usize,
 }
 
 impl Rows {
@@ -44,23 +50,57 @@ impl Rows {
         unpack(&self.bytes, self.len)
     }
 
-    pub(crate) fn capacity_bytes(&self) -> usize {
-        self.bytes.capacity()
-    }
-
     pub(crate) fn clear(&mut self) {
         self.bytes.clear();
         self.len = 0;
     }
 
+    pub(crate) fn shrink_to(&mut self, capacity_bytes: usize) {
+        self.bytes.shrink_to(capacity_bytes);
+    }
+
+    /// Where the next row will go.
+    pub(crate) fn end(&self) -> Mark {
+        Mark { bytes: self.bytes.len(), rows: self.len }
+    }
+
+    /// The rows between two marks.
+    #[inline]
+    pub(crate) fn between(
+        &self,
+        (start, end): (Mark, Mark),
+    ) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
+        unpack(&self.bytes[start.bytes..end.bytes], end.rows - start.rows)
+    }
+
+    /// A copy of those.
+    pub(crate) fn copy_between(&self, (start, end): (Mark, Mark)) -> Self {
+        Self { bytes: self.bytes[start.bytes..end.bytes].into(), len: end.rows - start.rows }
+    }
+
+    /// Takes out the rows from `start` on.
+    pub(crate) fn split_off(&mut self, start: Mark) -> Self {
+        let rows = self.copy_between((start, self.end()));
+        self.bytes.truncate(start.bytes);
+        self.len = start.rows;
+        rows
+    }
+
+    pub(crate) fn append(&mut self, other: Self) {
+        if self.is_empty() && self.bytes.capacity() < other.bytes.len() {
+            return *self = other;
+        }
+        self.bytes.extend_from_slice(&other.bytes);
+        self.len += other.len;
+    }
+
     #[inline]
     pub(crate) fn push(&mut self, key: &[u8], value: &[u8]) {
-        self.bytes.reserve(2 * LENGTH_BYTES + key.len() + value.len());
-        for field in [key, value] {
-            let len = u32::try_from(field.len()).expect("no row comes near 4 GB");
-            self.bytes.extend_from_slice(&len.to_le_bytes());
-            self.bytes.extend_from_slice(field);
-        }
+        let lengths = [key, value]
+            .map(|field| u32::try_from(field.len()).expect("no row comes near 4 GB").to_le_bytes());
+        self.bytes.extend_from_slice(lengths.as_flattened());
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value);
         self.len += 1;
     }
 
@@ -71,13 +111,14 @@ impl Rows {
 
 #[inline]
 fn unpack(mut bytes: &[u8], len: usize) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
-    let mut field = move || {
-        let (len, rest) = bytes.split_first_chunk().expect("each field has its length");
-        let field;
-        (field, bytes) = rest.split_at(u32::from_le_bytes(*len) as usize);
-        field
-    };
-    (0..len).map(move |_| (field(), field()))
+    (0..len).map(move |_| {
+        let (lengths, rest) = bytes.split_first_chunk().expect("each row has its lengths");
+        let [k0, k1, k2, k3, v0, v1, v2, v3] = *lengths;
+        let (key, rest) = rest.split_at(u32::from_le_bytes([k0, k1, k2, k3]) as usize);
+        let value;
+        (value, bytes) = rest.split_at(u32::from_le_bytes([v0, v1, v2, v3]) as usize);
+        (key, value)
+    })
 }
 
 impl From<Rows> for Vec<Row> {

@@ -36,6 +36,8 @@ pub struct Task {
     /// A read has begun and not completed.
     is_reading: bool,
     node_reads: u64,
+    /// By the clock as it was last read: at a commit, or for a timestamp beyond the limit before.
+    time_limit: TimeLimit,
     /// For the calls that are given no batch.
     spare: ReadBatch,
 }
@@ -47,6 +49,7 @@ impl Task {
         owner: Arc<Owner>,
     ) -> Self {
         Self {
+            time_limit: TimeLimit::now(&owner.client),
             owner,
             committer,
             _senders: senders,
@@ -128,7 +131,8 @@ impl Task {
         let mut read = Read::start(&self.owner, &mut batch, false)?;
         self.node_reads += self.count_reads(1, read.page_needs_node().into());
         let unread = read.finish_page().await?.map(|rest| rest.as_ref().keys.into());
-        let rows = std::mem::take(&mut batch.parts().1[0].rows);
+        drop(read);
+        let rows = batch.take_rows();
         self.spare = batch;
         let last = rows.iter().last().filter(|_| rows.len() == page_rows);
         let keys = unread.or_else(|| Some(range.keys.after(last?.0, range.direction)));
@@ -150,7 +154,7 @@ impl Task {
     /// Answers all queries of `batch`, mostly in one round trip at most.
     pub async fn read_batch(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
         QueryRef::all(batch.queries()).try_for_each(|query| self.check(query))?;
-        batch.parts().1.iter_mut().for_each(|answer| answer.is_whole = false);
+        batch.parts().1.reset();
         let mut read = Read::start(&self.owner, batch, self.is_reading)?;
         self.node_reads += self.count_reads(read.queries, read.node_reads());
         self.is_reading = true;
@@ -236,8 +240,9 @@ impl Task {
     fn write(&mut self, store: Store, record: Record<'_>) -> Result<(), Error> {
         self.check_store(store)?;
         let opened = &self.owner.stores[store.0];
-        if opened.settings.retention_ms != 0 {
-            TimeLimit::now(&self.owner.client).check_write(&opened.id, record.timestamp)?;
+        if opened.settings.retention_ms != 0 && !self.time_limit.accepts(record.timestamp) {
+            self.time_limit = TimeLimit::now(&self.owner.client);
+            self.time_limit.check_write(&opened.id, record.timestamp)?;
         }
         let partition = &mut self.owner.lock()?.partitions[store.0];
         let send_bytes = self.owner.client.config.send_bytes.min(TARGET_MESSAGE_BYTES);
@@ -266,9 +271,9 @@ impl Task {
             if let Some(records) = partition.seal() {
                 _ = self.committer.send(Command::Send(store, records));
             }
-            partition.overlay.settle();
+            partition.settle();
         }
-        self.has_sent = false;
+        (self.has_sent, self.time_limit) = (false, TimeLimit::now(&self.owner.client));
         Ok(self.end(&mut state, Ending::Commit { position }))
     }
 

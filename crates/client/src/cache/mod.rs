@@ -157,12 +157,13 @@ impl StoreCache {
         })
     }
 
-    /// Applies a put or a delete.
-    pub(crate) fn write(&mut self, row: Record<'_>) {
-        match self.budget.fits(row.size_bytes()) {
-            true => self.change(|index| index.write(row, self.budget.is_scarce())),
-            false => self.forget(&mut [row.key]),
+    /// Applies a put or a delete, and says whether its key was known to be absent.
+    pub(crate) fn write(&mut self, row: Record<'_>) -> bool {
+        if !self.budget.fits(row.size_bytes()) {
+            self.forget(&mut [row.key]);
+            return false;
         }
+        self.change(|index| index.write(row, self.budget.is_scarce()))
     }
 
     /// Makes `keys` unknown, and whatever lies between two of them in one span.

@@ -195,26 +195,27 @@ impl Span {
         self.shrink_if_sparse();
     }
 
-    /// Applies a put or a delete of a key that it contains.
-    ///
+    /// Applies a put or a delete of a key that it contains, and says whether it had no row of that.
+    pub(super) fn write(&mut self, row: &Record<'_>, is_scarce: bool) -> bool {
+        let found = self.search(row.key);
+        if let Ok(index) = found {
+            let old = &mut self.heap[self.slots[index] as usize..];
+            if row.value.is_some() && packed_row::overwrite(old, row) {
+                return false;
+            }
+            self.live_bytes -= packed_row::size_bytes(&packed_row::first(old)) as u32;
+            self.slots.remove(index);
+        }
+        match row.value {
+            Some(_) => self.insert(found.unwrap_or_else(|index| index), row, is_scarce),
+            None => self.shrink_if_sparse(),
+        }
+        found.is_err()
+    }
+
     /// A time series gains rows at its top while reads move away from its bottom. So if memory
     /// `is_scarce`, an append makes its room by raising the start past the rows that no read reaches.
-    pub(super) fn write(&mut self, row: &Record<'_>, is_scarce: bool) {
-        let mut index = match self.search(row.key) {
-            Err(index) => index,
-            Ok(index) => {
-                let old = &mut self.heap[self.slots[index] as usize..];
-                if row.value.is_some() && packed_row::overwrite(old, row) {
-                    return;
-                }
-                self.live_bytes -= packed_row::size_bytes(&packed_row::first(old)) as u32;
-                self.slots.remove(index);
-                index
-            }
-        };
-        if row.value.is_none() {
-            return self.shrink_if_sparse();
-        }
+    fn insert(&mut self, mut index: usize, row: &Record<'_>, is_scarce: bool) {
         let size_bytes = packed_row::size_bytes(row);
         if self.heap.len() + size_bytes > self.heap.capacity() {
             let may_drop = is_scarce && index == self.slots.len() && self.unread != NO_READ;

@@ -269,13 +269,15 @@ impl StoreIndex {
         }
     }
 
-    /// Applies a put or a delete wherever its key is known. See [`Span::write`] for `is_scarce`.
-    pub(super) fn write(&mut self, row: Record<'_>, is_scarce: bool) {
-        if !self.rows.is_empty() {
-            let hash = self.hash(row.key);
-            if let Some(entry) = self.rows.find_mut(widen(hash), |entry| entry.is_of(hash, row.key))
-                && !packed_row::overwrite(&mut entry.packed, &row)
-            {
+    /// Applies a put or a delete wherever its key is known, and says whether it was known to be
+    /// absent. See `Span::insert` for `is_scarce`.
+    pub(super) fn write(&mut self, row: Record<'_>, is_scarce: bool) -> bool {
+        let mut was_absent = false;
+        if let Some(hash) = (!self.rows.is_empty()).then(|| self.hash(row.key))
+            && let Some(entry) = self.rows.find_mut(widen(hash), |it| it.is_of(hash, row.key))
+        {
+            was_absent = packed_row::first(&entry.packed).value.is_none();
+            if !packed_row::overwrite(&mut entry.packed, &row) {
                 self.size_bytes -= entry.size_bytes();
                 entry.packed = pack(&row);
                 self.size_bytes += entry.size_bytes();
@@ -286,7 +288,7 @@ impl StoreIndex {
             && let Some(span) = ordered_at(&mut self.ordered, row.key)
         {
             let start = span.start.clone();
-            resizing(&mut self.size_bytes, span, write);
+            was_absent |= resizing(&mut self.size_bytes, span, write);
             if span.start != start || span.is_too_large() {
                 let span = self.take_ordered(&start);
                 self.put_ordered(span);
@@ -296,12 +298,13 @@ impl StoreIndex {
             && let Some(span) =
                 self.by_prefix.get_bucket_mut(bucket).filter(|it| it.contains(row.key))
         {
-            resizing(&mut self.size_bytes, span, write);
+            was_absent |= resizing(&mut self.size_bytes, span, write);
             if span.is_too_large() {
                 let span = self.take_hashed(bucket);
                 self.put_hashed(span);
             }
         }
+        was_absent
     }
 
     /// Makes the first of `keys` unknown. They are ascending, and a span that has the first loses

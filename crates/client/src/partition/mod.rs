@@ -4,7 +4,8 @@
 //! known ranges of the [`cache`](crate::cache). Once the log confirms it, the `tail` has the same bytes
 //! for the primary. When they are below the floor they leave both.
 //!
-//! Indexing a write waits for memory, so it is put off until the next read, or until there are several.
+//! A write that follows a read finds what it touches in the processor's cache, and is indexed at once.
+//! Any other would wait for memory, so it is put off until the next read, or until there are several.
 //! Then their cache misses overlap.
 //!
 //! A read of known ranges needs nothing else. Any other lays the overlay over a node's answer.
@@ -31,7 +32,7 @@ pub(crate) use self::tail::{Action, Outgoing};
 use crate::cache::{
     Budget, Cause, Expiry, InlineRange, Learned, Miss, SequenceDetector, Step, StoreCache,
 };
-use crate::constants::STAGED_KEYS;
+use crate::constants::{MAX_KEPT_BUFFER_BYTES, STAGED_KEYS};
 use crate::rows::USUAL_ROWS;
 use crate::{Error, Rows};
 
@@ -41,6 +42,10 @@ pub(crate) struct Partition {
     pub(crate) sequence: SequenceDetector,
     cache: StoreCache,
     settings: Settings,
+    /// How many more writes are likely to be of keys that were just read.
+    warm_writes: usize,
+    /// For each indexed record of the open transaction, whether the cache knew its key to be absent.
+    were_absent: Vec<bool>,
 }
 
 impl Partition {
@@ -58,13 +63,16 @@ impl Partition {
             sequence: SequenceDetector::default(),
             cache: StoreCache::new(budget, settings.prefix, durable == Offset::ZERO, seed),
             settings,
+            warm_writes: 0,
+            were_absent: Vec::new(),
         }
     }
 
     /// Adds a record to the open transaction, and gives the size of the batch that it joined.
     pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
         let batch_bytes = self.overlay.write(record)?;
-        if self.overlay.unindexed_len() == STAGED_KEYS {
+        if self.warm_writes > 0 || self.overlay.unindexed_len() == STAGED_KEYS {
+            self.warm_writes = self.warm_writes.saturating_sub(1);
             self.index_writes();
         }
         Ok(batch_bytes)
@@ -76,71 +84,75 @@ impl Partition {
         self.overlay.seal()
     }
 
-    /// Discards the open transaction. What its keys were before is not kept, so it is read again.
+    /// Puts the open transaction, all sealed, beyond the reach of an abort.
+    pub(crate) fn settle(&mut self) {
+        self.overlay.settle();
+        self.were_absent.clear();
+        self.were_absent.shrink_to(MAX_KEPT_BUFFER_BYTES);
+    }
+
+    /// Discards the open transaction. Rows that it added are deleted, which leaves their ranges whole.
+    /// What other keys were before is not kept, so they are read again.
     pub(crate) fn abort(&mut self) {
         self.seal();
-        self.overlay.abort(|mut keys| self.cache.forget(&mut keys));
+        self.overlay.abort(|mut keys| {
+            assert_eq!(keys.len(), self.were_absent.len(), "each write was applied to the cache");
+            let mut were_absent = self.were_absent.drain(..);
+            for key in keys.extract_if(.., |_| were_absent.next() == Some(true)) {
+                self.cache.write(Record { key, value: None, timestamp: Timestamp::ZERO });
+            }
+            self.cache.forget(&mut keys);
+        });
     }
 
     /// Applies the latest writes to the overlay's index and to the cache. Every read begins with this.
     #[inline]
     fn index_writes(&mut self) {
         if self.overlay.unindexed_len() > 0 {
-            if self.overlay.unindexed_len() > 1 {
-                self.prefetch(std::iter::empty());
-            }
-            self.overlay.index_writes(|row| self.cache.write(row));
+            self.index_some_writes();
         }
     }
 
-    /// Prefetches what the latest writes and `queries` will touch in each of `partitions`.
+    fn index_some_writes(&mut self) {
+        if self.overlay.unindexed_len() > 1 {
+            Self::prepare(std::slice::from_mut(self), std::iter::empty());
+        }
+        self.apply_writes();
+    }
+
+    fn apply_writes(&mut self) {
+        self.overlay.index_writes(|row| self.were_absent.push(self.cache.write(row)));
+    }
+
+    /// Prefetches what the latest writes and `queries` will touch, in all `partitions` together.
     pub(crate) fn prepare<'a>(
         partitions: &mut [Self],
         queries: impl Iterator<Item = QueryRef<'a>>,
     ) {
-        let queries: SmallVec<[_; STAGED_KEYS]> = queries.collect();
-        for (store, partition) in partitions.iter_mut().enumerate().filter(|_| queries.len() > 1) {
-            let mut own = queries.iter().filter(|query| query.store() == store).peekable();
-            if own.peek().is_some() {
-                partition.prefetch(own.copied());
-                partition.overlay.index_writes(|row| partition.cache.write(row));
-            }
-        }
-    }
-
-    /// Prefetches what the results of `queries` will touch, and the writes that are likely to follow.
-    pub(crate) fn prepare_for_results<'a>(
-        partitions: &[Self],
-        queries: impl Iterator<Item = QueryRef<'a>>,
-    ) {
-        let hints = &mut Prefetches::default();
-        for query in queries.filter(|query| matches!(query, QueryRef::Range(..))) {
-            partitions[query.store()].overlay.prefetch(query.key(), hints);
-        }
-        partitions.iter().take(STAGED_KEYS).for_each(|it| it.overlay.prefetch_end(hints));
-        hints.issue();
-    }
-
-    fn prefetch<'a>(&self, queries: impl Iterator<Item = QueryRef<'a>>) {
-        let (cache, hints) = (self.cache.index(), &mut Prefetches::default());
-        self.overlay.prefetch_links(hints);
-        let mut hashes = |key: &[u8], is_row| {
-            // A range needs the overlay only once a node has answered.
-            if is_row {
-                self.overlay.prefetch(key, hints);
-            }
-            cache.hashes(key, is_row)
+        let caches: SmallVec<[_; 8]> = partitions.iter().map(|it| it.cache.index()).collect();
+        let (hints, mut probes) = (&mut Prefetches::default(), SmallVec::<[_; STAGED_KEYS]>::new());
+        let mut add = |store: usize, key: &[u8], is_row, is_read| {
+            partitions[store].overlay.prefetch(key, hints);
+            probes.push((store, caches[store].hashes(key, is_row), is_read));
         };
-        let mut probes = SmallVec::<[_; 2 * STAGED_KEYS]>::new();
-        self.overlay.unindexed().for_each(|row| probes.push(hashes(row.key, true)));
-        let writes = probes.len();
-        queries.for_each(|it| probes.push(hashes(it.key(), matches!(it, QueryRef::Get(..)))));
-        for step in Step::ALL {
-            hints.issue();
-            for (number, &hashes) in probes.iter().enumerate() {
-                cache.prefetch(hashes, step, number >= writes, hints);
-            }
+        for (store, partition) in partitions.iter().enumerate() {
+            partition.overlay.unindexed().for_each(|row| add(store, row.key, true, false));
         }
+        queries.for_each(|it| add(it.store(), it.key(), matches!(it, QueryRef::Get(..)), true));
+        for step in Step::ALL {
+            for &(store, hashes, is_read) in &probes {
+                caches[store].prefetch(hashes, step, is_read, hints);
+            }
+            hints.issue();
+        }
+        drop(caches);
+        partitions.iter_mut().for_each(Self::apply_writes);
+    }
+
+    /// Prefetches where the writes will go that are likely to follow a node's answers.
+    pub(crate) fn prepare_for_writes(partitions: &[Self]) {
+        let hints = &mut Prefetches::default();
+        partitions.iter().take(STAGED_KEYS).for_each(|it| it.overlay.prefetch_end(hints));
         hints.issue();
     }
 
@@ -151,7 +163,9 @@ impl Partition {
             batches.push(records.split_front(TARGET_MESSAGE_BYTES));
         }
         self.tail.confirm(end, batches.clone())?;
-        batches.iter().for_each(|batch| self.overlay.replay(batch, |row| self.cache.write(row)));
+        batches
+            .iter()
+            .for_each(|batch| self.overlay.replay(batch, |row| _ = self.cache.write(row)));
         Ok(())
     }
 
@@ -168,9 +182,14 @@ impl Partition {
         Expiry { settings: self.settings, now, settled }
     }
 
+    fn begin_read(&mut self) {
+        self.index_writes();
+        self.warm_writes = STAGED_KEYS.min(self.warm_writes + 1);
+    }
+
     /// Says whether the key's value or its absence is known, and adds the value to `rows`.
     pub(crate) fn get(&mut self, key: &[u8], rows: &mut Rows) -> bool {
-        self.index_writes();
+        self.begin_read();
         let expiry = self.expiry();
         let mut found = |row: Record<'_>| expiry.add_if_live(Record { key: &[], ..row }, rows);
         self.cache.get(key, &mut found)
@@ -185,7 +204,7 @@ impl Partition {
 
     /// Adds to `rows` the first rows of `range`, as far as that needs no node. Gives what is left.
     pub(crate) fn read(&mut self, range: RangeRef<'_>, rows: &mut Rows) -> Option<Miss> {
-        self.index_writes();
+        self.begin_read();
         if range.is_empty() { None } else { self.cache.read(range, self.expiry(), rows) }
     }
 

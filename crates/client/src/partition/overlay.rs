@@ -161,15 +161,11 @@ impl Overlay {
         self.index.prefetch(self.index.hash(key), hints);
     }
 
-    /// Prefetches what indexing the latest writes will touch, but for their buckets.
-    pub(crate) fn prefetch_links(&self, hints: &mut Prefetches) {
-        self.index.prefetch_end(hints);
-    }
-
     /// Prefetches where the next writes will go.
     pub(crate) fn prefetch_end(&self, hints: &mut Prefetches) {
         let end = self.batches.growing.bytes().as_ptr_range().end;
         hints.add_bytes(end, WARMED_BATCH_BYTES);
+        self.index.prefetch_end(hints);
     }
 
     /// Adds a batch from the log, while no transaction is open. `written` sees each of its rows.
@@ -198,7 +194,7 @@ impl Overlay {
     }
 
     /// Puts the open transaction, all sealed, beyond the reach of an abort.
-    pub(crate) fn settle(&mut self) {
+    pub(super) fn settle(&mut self) {
         assert_eq!(self.batches.growing.len_bytes(), 0, "a transaction is sealed before it ends");
         self.undo.batch = self.batches.growing_number();
         self.undo.time = self.time;

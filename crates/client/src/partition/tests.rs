@@ -101,7 +101,7 @@ impl Rig {
 
     fn commit(&mut self) {
         self.seal();
-        self.partition.overlay.settle();
+        self.partition.settle();
         let records: usize = self.unconfirmed.iter().map(Records::len).sum();
         let end = Offset(self.partition.tail.offsets().committed.0 + records as u64 + 1);
         self.partition.tail.confirm(end, std::mem::take(&mut self.unconfirmed)).unwrap();
@@ -386,6 +386,22 @@ fn the_newest_rows_of_a_prefix_need_a_node_only_once_and_do_not_pile_up() {
         }
     }
     assert_eq!(rig.node_reads, 1);
+}
+
+#[test]
+fn an_abort_takes_back_new_rows_without_a_node_and_changed_ones_with_one() {
+    let mut rig = Rig::new(PREFIXED, 1 << 20);
+    let all = Query::Range(Store(0), Range::prefix(&[0]));
+    rig.write(&[0, 1], true, 0);
+    rig.commit();
+    rig.flush(0);
+    rig.check(&all, 1);
+    for (key, node_reads) in [(2, 1), (1, 2)] {
+        rig.write(&[0, key], true, 0);
+        rig.abort();
+        rig.check(&all, 1);
+        assert_eq!(rig.node_reads, node_reads);
+    }
 }
 
 #[test]

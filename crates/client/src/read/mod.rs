@@ -25,7 +25,7 @@ use crate::cache::{Cause, InlineRange};
 use crate::constants::{LARGE_READ_QUERIES, STAGED_KEYS};
 use crate::owner::{Owner, State};
 use crate::partition::Partition;
-use crate::read_batch::Pending;
+use crate::read_batch::Answers;
 use crate::{Error, ReadBatch};
 
 /// Each query in `queries`, as it is packed and as it reads.
@@ -68,7 +68,7 @@ fn learn(partitions: &mut [Partition], query: QueryRef<'_>, fetched: Fetched<'_>
 /// One read under way.
 pub(crate) struct Read<'a> {
     owner: &'a Arc<Owner>,
-    answers: &'a mut [Pending],
+    answers: &'a mut Answers,
     /// Whether it goes by way of prefetches.
     prefetches: bool,
     wants: Vec<Want<'a>>,
@@ -92,33 +92,34 @@ impl<'a> Read<'a> {
             (&mut *owner.lock()?, batch.parts());
         let (mut wants, mut done, mut ahead, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
         let mut queries = packed_queries(queries);
-        for (index, answer) in answers.iter_mut().enumerate() {
-            if index.is_multiple_of(STAGED_KEYS) {
+        for index in 0..answers.len() {
+            if index.is_multiple_of(STAGED_KEYS) && answers.len() > index + 1 {
                 Partition::prepare(partitions, queries.clone().take(STAGED_KEYS).map(|it| it.1));
             }
             let (packed, query) = queries.next().expect("each answer has its query");
-            if answer.is_whole {
+            if answers.has(index) {
                 continue;
             }
-            answer.rows.clear();
+            let (start, rows) = (answers.rows.end(), &mut answers.rows);
             let want = match query {
-                QueryRef::Get(store, key) => (!partitions[store].get(key, &mut answer.rows))
-                    .then(|| Want::whole(index, packed)),
+                QueryRef::Get(store, key) => {
+                    (!partitions[store].get(key, rows)).then(|| Want::whole(index, packed))
+                }
                 QueryRef::Range(store, range) => {
-                    match partitions[store].read(range, &mut answer.rows) {
-                        None => None,
-                        Some(_) if prefetched.has(packed) => {
-                            answer.rows.clear();
-                            Some(Want::whole(index, packed))
+                    partitions[store].read(range, rows).map(|mut miss| {
+                        let known = rows.split_off(start);
+                        if prefetched.has(packed) {
+                            return Want::whole(index, packed);
                         }
-                        Some(mut miss) => {
-                            ahead.extend(ReadAhead::beyond(store, &mut miss));
-                            Some(Want::of_miss(index, packed, miss))
-                        }
-                    }
+                        ahead.extend(ReadAhead::beyond(store, &mut miss));
+                        Want::of_miss(index, packed, known, miss)
+                    })
                 }
             };
-            (answer.is_whole, count) = (want.is_none(), count + 1);
+            count += 1;
+            if want.is_none() {
+                answers.finish(index, start);
+            }
             match want {
                 Some(want) => {
                     wants.reserve(STAGED_KEYS / 2);
@@ -169,17 +170,19 @@ impl<'a> Read<'a> {
 
     /// For a read of one range: whether not even its first row is known.
     pub(crate) fn page_needs_node(&self) -> bool {
-        !self.wants.is_empty() && self.answers[0].rows.is_empty()
+        self.wants.first().is_some_and(|want| !want.has_rows())
     }
 
     /// For a read of one range: stops at its known rows, or if there are none, at those of one round
-    /// trip. Gives the keys that it has not come to.
+    /// trip. Those are then all the batch's rows. Gives the keys that it has not come to.
     pub(crate) async fn finish_page(&mut self) -> Result<Option<InlineRange>, Error> {
         if self.page_needs_node() {
             self.note_misses()?;
             self.round_trip().await?;
         }
-        Ok(self.wants.pop().map(Want::into_rest))
+        let Some((rows, rest)) = self.wants.pop().map(Want::into_parts) else { return Ok(None) };
+        self.answers.rows.append(rows);
+        Ok(Some(rest))
     }
 
     /// Makes round trips until no more than `left` queries need a node.
@@ -204,10 +207,7 @@ impl<'a> Read<'a> {
         let asked = self.wants.iter().map(Want::query).chain(ahead.iter().map(ReadAhead::query));
         let reply = Request::new(asked).send(self.owner, false).await?;
         let partitions = &mut self.owner.lock()?.partitions;
-        Partition::prepare_for_results(
-            partitions,
-            self.wants.iter().take(STAGED_KEYS).map(Want::query),
-        );
+        Partition::prepare_for_writes(partitions);
         let mut fetched = (0..).map(|number| reply.get(number));
         self.take(partitions, Some(Cause::Read), |_| fetched.next().flatten());
         ReadAhead::learn_all(partitions, &ahead, &reply, count);

@@ -5,11 +5,12 @@ use tidemark_protocol::QueryRef;
 
 use super::round_trip::{Fetched, Reply};
 use super::{Prefetched, if_fresh, learn, unpack};
+use crate::Rows;
 use crate::cache::{Cause, InlineRange, Miss};
 use crate::constants::PAGE_GROWTH;
 use crate::owner::Owner;
 use crate::partition::Partition;
-use crate::read_batch::Pending;
+use crate::read_batch::Answers;
 
 /// A query that needs a node, or needs more from one.
 pub(super) struct Want<'a> {
@@ -23,6 +24,8 @@ pub(super) struct Want<'a> {
 
 /// A range that is read in parts.
 struct Part {
+    /// Its rows so far. They join the batch's once they are whole.
+    rows: Rows,
     /// What is left of it.
     rest: InlineRange,
     /// The packed queries for its parts so far. The last starts where `rest` does, and is asked next.
@@ -42,13 +45,17 @@ impl<'a> Want<'a> {
         Self { index, query, part: None }
     }
 
-    /// For the first gap in the range of `query`.
-    pub(super) fn of_miss(index: usize, query: &'a [u8], Miss { rest, gap, .. }: Miss) -> Self {
-        let mut want = Self::whole(index, query);
+    /// For the first gap in the range of `query`, which comes after `rows`.
+    pub(super) fn of_miss(index: usize, query: &'a [u8], rows: Rows, miss: Miss) -> Self {
+        let (mut want, Miss { rest, gap, .. }) = (Self::whole(index, query), miss);
         if rest != gap || !matches!(unpack(query), QueryRef::Range(_, all) if all == gap.as_ref()) {
-            want.ask_for(&gap, rest);
+            want.ask_for(rows, &gap, rest);
         }
         want
+    }
+
+    pub(super) fn has_rows(&self) -> bool {
+        self.part.as_ref().is_some_and(|part| !part.rows.is_empty())
     }
 
     /// What to ask next, packed.
@@ -60,11 +67,11 @@ impl<'a> Want<'a> {
         unpack(self.packed())
     }
 
-    /// What is left of a range.
-    pub(super) fn into_rest(self) -> InlineRange {
+    /// A range's rows so far, and what is left of it.
+    pub(super) fn into_parts(self) -> (Rows, InlineRange) {
         match (self.part, unpack(self.query)) {
-            (Some(part), _) => part.rest,
-            (None, QueryRef::Range(_, range)) => range.into(),
+            (Some(part), _) => (part.rows, part.rest),
+            (None, QueryRef::Range(_, range)) => (Rows::default(), range.into()),
             (None, QueryRef::Get(..)) => unreachable!("it reads a range"),
         }
     }
@@ -77,14 +84,16 @@ impl<'a> Want<'a> {
         partitions: &mut [Partition],
         fetched: Fetched<'_>,
         cause: Option<Cause>,
-        answers: &mut [Pending],
+        answers: &mut Answers,
     ) -> bool {
-        let (query, Pending { rows, is_whole }) = (self.query(), &mut answers[self.index]);
-        let Some(partition) = if_fresh(partitions, query, fetched) else {
+        let Some(partition) = if_fresh(partitions, self.query(), fetched) else {
             owner.client.metrics.discarded_answers.add(1);
             return false;
         };
-        let miss = match query {
+        let start = answers.rows.end();
+        let mut earlier = self.part.as_mut().map(|part| std::mem::take(&mut part.rows));
+        let rows = earlier.as_mut().filter(|rows| !rows.is_empty()).unwrap_or(&mut answers.rows);
+        let miss = match self.query() {
             QueryRef::Get(_, key) => {
                 partition.take_row(key, fetched.result, cause.is_some(), Some(rows));
                 None
@@ -95,13 +104,17 @@ impl<'a> Want<'a> {
                 rest.and_then(|rest| partition.read(rest.as_ref(), rows))
             }
         };
-        *is_whole = miss.is_none();
-        if let Some(Miss { rest, gap, .. }) = miss {
-            // All of the rest, or many small spans would cost a round trip each.
-            let limit = gap.limit.max(fetched.result.records().count().saturating_mul(PAGE_GROWTH));
-            self.ask_for(&InlineRange { limit, ..rest.clone() }, rest);
-        }
-        *is_whole
+        let earlier = earlier.filter(|rows| !rows.is_empty());
+        let Some(Miss { rest, gap, .. }) = miss else {
+            earlier.into_iter().for_each(|rows| answers.rows.append(rows));
+            answers.finish(self.index, start);
+            return true;
+        };
+        // All of the rest, or many small spans would cost a round trip each.
+        let limit = gap.limit.max(fetched.result.records().count().saturating_mul(PAGE_GROWTH));
+        let rows = earlier.unwrap_or_else(|| answers.rows.split_off(start));
+        self.ask_for(rows, &InlineRange { limit, ..rest.clone() }, rest);
+        false
     }
 
     /// Its read has completed, and needs none of the prefetched answers any more.
@@ -111,11 +124,11 @@ impl<'a> Want<'a> {
         parts.for_each(|(packed, _)| prefetched.release(packed));
     }
 
-    fn ask_for(&mut self, next: &InlineRange, rest: InlineRange) {
+    fn ask_for(&mut self, rows: Rows, next: &InlineRange, rest: InlineRange) {
         let mut asked = self.part.take().map(|part| part.asked).unwrap_or_default();
         let last_start = asked.len();
         QueryRef::Range(unpack(self.query).store(), next.as_ref()).pack(&mut asked);
-        self.part = Some(Box::new(Part { rest, asked, last_start }));
+        self.part = Some(Box::new(Part { rows, rest, asked, last_start }));
     }
 }
 

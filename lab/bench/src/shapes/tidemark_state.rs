@@ -92,9 +92,7 @@ impl TidemarkState {
                     self.batch.value(number).inspect(|value| answer.row(key.bytes(), value));
                 }
             }
-            Read::Range(_) => {
-                self.batch.rows(0).iter().for_each(|(key, value)| answer.row(key, value))
-            }
+            Read::Range(_) => self.batch.rows(0).for_each(|(key, value)| answer.row(key, value)),
         }
         Ok(true)
     }

@@ -88,6 +88,6 @@ impl Answers for Found {
     }
 
     fn history(&self, index: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
-        self.0.rows(query(index, Table::History)).iter()
+        self.0.rows(query(index, Table::History))
     }
 }
