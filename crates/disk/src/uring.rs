@@ -84,7 +84,10 @@ struct InFlight {
 impl Ring {
     /// Must be on a Tokio runtime that does I/O.
     fn new(source: &Arc<Source>) -> io::Result<Self> {
-        let ring = IoUring::new(RING_ENTRIES as u32)?;
+        // The thread comes to the kernel often, so a completion need not interrupt it. Linux knows
+        // that flag since 5.19.
+        let ring = IoUring::builder().setup_coop_taskrun().build(RING_ENTRIES as u32);
+        let ring = ring.or_else(|_| IoUring::new(RING_ENTRIES as u32))?;
         // SAFETY: a ring owns its descriptor, and neither closes nor changes it while it lives.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
         let flights = (0..RING_ENTRIES).map(|_| None).collect();

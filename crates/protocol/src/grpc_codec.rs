@@ -28,7 +28,10 @@ pub trait Parcel: Message + Default + 'static {
     fn unpack(bytes: impl Buf) -> Result<Self, Invalid> {
         assert_eq!(bytes.chunk().len(), bytes.remaining(), "the message is in pieces");
         let malformed = || Invalid::new("the message is not well-formed protobuf");
-        if Self::count_entries(bytes.chunk()).ok_or_else(malformed)? > MAX_ENTRIES_PER_MESSAGE {
+        // An entry takes two bytes or more, so a short message needs no counting.
+        if bytes.remaining() > 2 * MAX_ENTRIES_PER_MESSAGE
+            && Self::count_entries(bytes.chunk()).ok_or_else(malformed)? > MAX_ENTRIES_PER_MESSAGE
+        {
             return Err(Invalid::new(format!(
                 "a message holds at most {MAX_ENTRIES_PER_MESSAGE} requests, stores, keys and ranges"
             )));

@@ -121,10 +121,11 @@ impl<'a> Read<'a> {
                 answers.finish(index, start);
             }
             match want {
-                Some(want) => {
-                    wants.reserve(STAGED_KEYS / 2);
+                Some(want) if wants.is_empty() => {
+                    wants.reserve_exact(answers.len() - index);
                     wants.push(want);
                 }
+                Some(want) => wants.push(want),
                 None if prefetched.has(packed) => done.push(Want::whole(index, packed)),
                 None => {}
             }
