@@ -1,5 +1,9 @@
 //! Compiles the schema without `protoc`.
 
+use tonic_prost_build::manual::{Builder, Method, Service};
+
+const CODEC: &str = "crate::grpc_codec::Codec";
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let schema = protox::compile(["tidemark/v1/tidemark.proto"], ["proto"])?;
@@ -12,7 +16,22 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         // It would double every result that may hold a refusal.
         .boxed(".tidemark.v1.Refusal.route")
         .message_attribute(".tidemark.v1.Health", "#[derive(serde::Serialize)]")
-        .codec_path("crate::grpc_codec::Codec")
+        .codec_path(CODEC)
+        .build_server(false)
         .compile_fds(schema)?;
+    generate_server();
     Ok(())
+}
+
+/// The server gets its messages as bytes, so that it can find the memory before it decodes them.
+fn generate_server() {
+    let method = |name: &str, route: &str, output: &str| {
+        let method = Method::builder().name(name).route_name(route).comment(route);
+        method.input_type("bytes::Bytes").output_type(output).codec_path(CODEC)
+    };
+    let exchange = method("exchange", "Exchange", "super::Replies");
+    let service = (Service::builder().name("Tidemark").package("tidemark.v1"))
+        .method(exchange.client_streaming().server_streaming().build())
+        .method(method("call", "Call", "super::Reply").build());
+    Builder::new().build_client(false).compile(&[service.build()]);
 }

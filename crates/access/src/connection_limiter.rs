@@ -150,7 +150,7 @@ impl Shared {
 
     /// Whether the process has no memory left for `buffer_bytes`. One message always fits.
     fn is_out_of_memory(&self, buffer_bytes: &AtomicU64) -> bool {
-        self.ledger.free_bytes() < 0 && buffer_bytes.load(Relaxed) > MAX_MESSAGE_BYTES as u64
+        self.ledger.urgent_bytes() < 0 && buffer_bytes.load(Relaxed) > MAX_MESSAGE_BYTES as u64
     }
 
     fn are_buffers_full(&self) -> bool {

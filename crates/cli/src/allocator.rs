@@ -1,11 +1,31 @@
-//! Configures jemalloc with few arenas, and counts and purges its pages. See journal/memory.md.
+//! Configures jemalloc with few arenas, counts and purges its pages, and holds allocations to an
+//! allowance. See journal/memory.md and journal/memory-bound.md.
 #![expect(unsafe_code, reason = "it is configured, read and purged through its C interface")]
 
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::ptr::null_mut;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tikv_jemallocator::Jemalloc;
+
+use crate::constants::ALLOWANCE_STEP_BYTES;
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Counting = Counting;
+
+/// How much may still be allocated before `RENEW` is called. Freeing adds nothing to it, since freed
+/// pages stay resident.
+static ALLOWANCE_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
+static RENEW: OnceLock<Box<dyn Fn() + Send + Sync>> = OnceLock::new();
+
+thread_local! {
+    /// What this thread has allocated, and not yet taken from the allowance.
+    static UNCOUNTED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
 
 /// Two arenas, since each keeps free pages of its own. No separate arena for huge allocations, so
 /// that the buffers of whole SSTs are reused. No extra page for the cache-line offset of large
@@ -18,6 +38,69 @@ const OPTIONS: &CStr = c"narenas:2,oversize_threshold:0,cache_oblivious:false,th
 #[cfg_attr(feature = "peers", unsafe(export_name = "malloc_conf"))]
 #[cfg_attr(not(feature = "peers"), unsafe(export_name = "_rjem_malloc_conf"))]
 static CONFIGURATION: &u8 = &OPTIONS.to_bytes_with_nul()[0];
+
+/// jemalloc, with each allocation taken from the allowance.
+struct Counting;
+
+// SAFETY: every call is passed on unchanged to jemalloc, and counting neither allocates nor unwinds.
+unsafe impl GlobalAlloc for Counting {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are the ones that this needs.
+        counted(unsafe { Jemalloc.alloc(layout) }, layout.size())
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as above.
+        counted(unsafe { Jemalloc.alloc_zeroed(layout) }, layout.size())
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size_bytes: usize) -> *mut u8 {
+        // SAFETY: as above.
+        counted(unsafe { Jemalloc.realloc(pointer, layout, size_bytes) }, size_bytes)
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { Jemalloc.dealloc(pointer, layout) }
+    }
+}
+
+#[inline]
+fn counted(allocation: *mut u8, size_bytes: usize) -> *mut u8 {
+    match UNCOUNTED_BYTES.get() + size_bytes {
+        bytes @ ..ALLOWANCE_STEP_BYTES => UNCOUNTED_BYTES.set(bytes),
+        bytes => spend(bytes as i64),
+    }
+    allocation
+}
+
+#[cold]
+fn spend(bytes: i64) {
+    UNCOUNTED_BYTES.set(0);
+    if ALLOWANCE_BYTES.fetch_sub(bytes, Relaxed) <= bytes
+        && let Some(renew) = RENEW.get()
+    {
+        renew();
+    }
+}
+
+/// Has each thread that finds the allowance spent call `renew`, before it gets its allocation. That
+/// must not allocate. Only the first call counts.
+pub fn on_spent_allowance(renew: impl Fn() + Send + Sync + 'static) {
+    let _ = RENEW.set(Box::new(renew));
+}
+
+pub fn set_allowance(bytes: u64) {
+    ALLOWANCE_BYTES.store(bytes as i64, Relaxed);
+}
+
+pub fn has_allowance() -> bool {
+    ALLOWANCE_BYTES.load(Relaxed) > 0
+}
 
 /// The pages that jemalloc has from the system.
 pub struct Pages {
@@ -64,9 +147,12 @@ fn read(name: &CStr) -> u64 {
     value as u64
 }
 
-/// Gives all free pages back to the system.
+/// Gives all free pages back to the system. The process keeps the huge pages that it has, but gets no
+/// new ones: `khugepaged` would make them by filling the gaps again, where jemalloc knows of no page.
 pub fn purge() {
     const ALL_ARENAS: &CStr = c"arena.4096.purge";
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     // SAFETY: the name ends in a zero, and this command neither reads nor writes a value.
     unsafe {
         tikv_jemalloc_sys::mallctl(ALL_ARENAS.as_ptr(), null_mut(), null_mut(), null_mut(), 0);

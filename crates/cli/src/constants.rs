@@ -37,11 +37,14 @@ pub(crate) const REQUEST_MEMORY_PART: u64 = 4;
 /// But a small node allows this much: half is for buffers, which may hold two of the largest
 /// messages.
 pub(crate) const MIN_REQUEST_MEMORY: ByteSize = ByteSize::mib(64);
-/// The next measurement comes before the process could reach its reserve at this rate.
-pub(crate) const FASTEST_GROWTH_BYTES_PER_S: f64 = 4e9;
-/// The shortest and the longest time between two measurements.
-pub(crate) const MEASURE_INTERVALS: [Duration; 2] =
-    [Duration::from_millis(2), Duration::from_millis(50)];
+/// The longest time between two measurements. Allocating much brings the next one forward.
+pub(crate) const MEASURE_INTERVAL: Duration = Duration::from_millis(50);
+/// However near its limit, the process may allocate this much between two measurements.
+pub(crate) const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
+/// A thread takes from that allowance in steps of this size, since all threads share it.
+pub(crate) const ALLOWANCE_STEP_BYTES: usize = 32 << 10;
+/// The estimate of what is resident beside the heap falls by at most this part at a measurement.
+pub(crate) const BESIDE_HEAP_DECAY_PART: u64 = 256;
 /// Fewer free pages are not worth a purge, after which they must be faulted in again.
 pub(crate) const MIN_PURGE_BYTES: u64 = 4 << 20;
 

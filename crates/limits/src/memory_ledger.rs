@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 #[derive(Clone, Debug)]
 pub struct MemoryLedger {
     free_bytes: Arc<AtomicI64>,
+    /// Entered, and not known to be allocated yet.
+    promised_bytes: Arc<AtomicI64>,
     limit_bytes: i64,
     reserve_bytes: u64,
 }
@@ -24,7 +26,8 @@ impl MemoryLedger {
     /// The last `reserve_bytes` below the limit are for what cannot wait.
     pub fn new(limit_bytes: u64, reserve_bytes: u64) -> Self {
         let limit_bytes = limit_bytes as i64;
-        Self { free_bytes: Arc::new(limit_bytes.into()), limit_bytes, reserve_bytes }
+        let free_bytes = Arc::new(limit_bytes.into());
+        Self { free_bytes, promised_bytes: Arc::default(), limit_bytes, reserve_bytes }
     }
 
     /// What work that can wait should leave free.
@@ -35,6 +38,12 @@ impl MemoryLedger {
     /// What is left below the limit, the reserve included. Negative while overdrawn.
     pub fn free_bytes(&self) -> i64 {
         self.free_bytes.load(Relaxed)
+    }
+
+    /// What is left for work that someone waits for. It may take half of the reserve, since its sizes
+    /// are estimates, and the rest is for what cannot be refused.
+    pub fn urgent_bytes(&self) -> i64 {
+        self.free_bytes() - self.reserve_bytes as i64 / 2
     }
 
     /// Enters `bytes`, unless less than `leave_bytes` would then be free.
@@ -58,10 +67,17 @@ impl MemoryLedger {
         self.free_bytes.fetch_add(before_bytes as i64 - after_bytes as i64, Relaxed);
     }
 
-    /// Sets what is in use to the bytes that `measure` finds. Entries made meanwhile still count.
+    /// Changes how much of what was entered may not be allocated yet, so that no measurement finds it.
+    pub fn promise(&self, change_bytes: i64) {
+        self.promised_bytes.fetch_add(change_bytes, Relaxed);
+    }
+
+    /// Sets what is in use to the promises and the bytes that `measure` finds. Entries made meanwhile
+    /// still count. One caller at a time.
     pub fn reconcile(&self, measure: impl FnOnce() -> u64) {
         let before_bytes = self.free_bytes();
-        self.free_bytes.fetch_add(self.limit_bytes - measure() as i64 - before_bytes, Relaxed);
+        let used_bytes = self.promised_bytes.load(Relaxed).max(0) + measure() as i64;
+        self.free_bytes.fetch_add(self.limit_bytes - used_bytes - before_bytes, Relaxed);
     }
 }
 
@@ -80,5 +96,8 @@ mod tests {
         assert_eq!(ledger.free_bytes(), -5);
         ledger.give_back(60);
         assert!(ledger.try_take(55, 0) && !ledger.try_take(1, 0));
+        ledger.promise(55);
+        ledger.reconcile(|| 30);
+        assert_eq!(ledger.free_bytes(), 15);
     }
 }

@@ -49,10 +49,10 @@ impl Node {
         let _ = self.handlers.metrics.added.set(Box::new(more));
     }
 
-    /// Fits the caches, background work and writers to the bytes that `measure` finds the whole
-    /// process to hold. Call it many times a second.
-    pub fn fit_memory(&self, measure: impl FnOnce() -> u64) {
-        self.handlers.forest.fit_memory(measure);
+    /// Fits the caches, background work and writers to what the ledger leaves. Call it after each
+    /// measurement.
+    pub fn fit_memory(&self) {
+        self.handlers.forest.fit_memory();
     }
 
     /// Starts to hand all its partitions over to other nodes.

@@ -79,6 +79,17 @@ impl Parcel for Reply {
     }
 }
 
+// A message that its receiver decodes later.
+impl Parcel for Bytes {
+    fn count_entries(_: &[u8]) -> Option<usize> {
+        Some(0)
+    }
+
+    fn unpack(mut bytes: impl Buf) -> Result<Self, Invalid> {
+        Ok(bytes.copy_to_bytes(bytes.remaining()))
+    }
+}
+
 /// Adds up `count` over the contents of the fields that have one of these tags.
 fn sum(mut bytes: &[u8], tags: &[u32], count: impl Fn(&[u8]) -> Option<usize>) -> Option<usize> {
     let mut total = 0;

@@ -30,6 +30,7 @@ pub use crate::timestamp_ceiling::Ceiling;
 #[allow(missing_docs, clippy::all, clippy::pedantic)]
 pub mod wire {
     tonic::include_proto!("tidemark.v1");
+    tonic::include_proto!("tidemark.v1.Tidemark");
 }
 
 /// The same schema as an encoded `FileDescriptorSet`, for reflection.

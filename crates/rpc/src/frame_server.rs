@@ -9,12 +9,11 @@ use futures::FutureExt;
 use tidemark_access::{Buffer, Socket};
 use tidemark_env::Spawned;
 use tidemark_protocol::wire::Requests;
-use tidemark_protocol::{MAX_ENTRIES_PER_MESSAGE, Parcel};
 use tokio::io::AsyncReadExt;
 use tonic::Status;
 
 use crate::Service;
-use crate::constants::{DECODED_ENTRY_BYTES, NODE_SILENT_INTERVALS, READ_BUFFER_BYTES};
+use crate::constants::{NODE_SILENT_INTERVALS, READ_BUFFER_BYTES};
 use crate::frame::{FrameError, FrameKind, PREFACE};
 use crate::frame_socket::FrameSocket;
 use crate::principal::{Admission, PrincipalStream, revoked};
@@ -117,26 +116,14 @@ struct Inbound {
 }
 
 impl Inbound {
-    /// Counts a message and what it will decode into, before that is allocated.
-    fn charge_decoded(&self, payload: &[u8]) -> Buffer {
-        let entries = Requests::count_entries(payload).unwrap_or(0).min(MAX_ENTRIES_PER_MESSAGE);
-        self.caller.connection.buffer(payload.len() as u64 + entries as u64 * DECODED_ENTRY_BYTES)
-    }
-
     fn poll_requests(&mut self, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
         let invalid = |why: &dyn ToString| Ok(Status::invalid_argument(why.to_string()));
         self.failure = Some(match ready!(self.socket.poll_frame(cx)) {
             Ok((FrameKind::Message, payload)) => {
                 self.caller.message_bytes.store(payload.len() as u64, Relaxed);
-                let decoded =
-                    self.caller.has_large_message().then(|| self.charge_decoded(&payload));
-                if decoded.is_some() && self.caller.connection.is_closed() {
-                    self.failure = Some(Err(FrameError::Closed));
-                    return Poll::Ready(None);
-                }
-                match Requests::unpack(payload) {
+                match self.caller.unpack(payload) {
                     Ok(requests) => return Poll::Ready(Some(requests)),
-                    Err(why) => invalid(&why),
+                    Err(why) => Ok(why),
                 }
             }
             Ok((kind, _)) => invalid(&FrameError::Unexpected(kind as u8)),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, future};
 use tidemark_env::Env;
@@ -59,12 +60,14 @@ impl Tidemark for Adapter {
 
     async fn exchange(
         &self,
-        call: tonic::Request<Streaming<Requests>>,
+        call: tonic::Request<Streaming<Bytes>>,
     ) -> Result<Response<Self::ExchangeStream>, Status> {
         let caller = caller(&call)?;
         // A malformed frame ends the requests. Its error follows the replies to those before it.
         let (fail, failure) = oneshot::channel();
-        let requests = call.into_inner().scan(Some(fail), |fail, batch| {
+        let (messages, sender) = (call.into_inner(), caller.clone());
+        let requests = messages.map(move |message| sender.unpack(message?));
+        let requests = requests.scan(Some(fail), |fail, batch| {
             future::ready(batch.map_err(|status| fail.take().map(|fail| fail.send(status))).ok())
         });
         let replies = exchange_with(
@@ -78,8 +81,9 @@ impl Tidemark for Adapter {
         Ok(Response::new(replies.map(Ok).chain(failure).boxed()))
     }
 
-    async fn call(&self, call: tonic::Request<Request>) -> Result<Response<Reply>, Status> {
-        let (caller, request) = (caller(&call)?, call.into_inner());
+    async fn call(&self, call: tonic::Request<Bytes>) -> Result<Response<Reply>, Status> {
+        let caller = caller(&call)?;
+        let request: Request = caller.unpack(call.into_inner())?;
         // The token may have been revoked between the call's headers and its request.
         if caller.login.clone().revoked().now_or_never().is_some() {
             return Err(revoked());

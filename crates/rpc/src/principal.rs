@@ -4,11 +4,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use prost::Message;
 use tidemark_access::{Buffer, ConnectionHandle, Login, Rejected};
 use tidemark_env::Env;
 use tidemark_protocol::wire::{Request, reply, request};
-use tidemark_protocol::{Reason, Refusal};
+use tidemark_protocol::{MAX_ENTRIES_PER_MESSAGE, Parcel, Reason, Refusal};
 use tonic::Status;
 
 use crate::constants::{
@@ -96,6 +97,19 @@ impl PrincipalStream {
             Reason::Busy,
             "this caller is over its memory quota for waiting requests and replies",
         ))
+    }
+
+    /// Decodes a message. A large one is charged first, which may evict this connection.
+    pub fn unpack<P: Parcel>(&self, message: Bytes) -> Result<P, Status> {
+        let len_bytes = message.len() as u64;
+        let decoded = (len_bytes > SMALL_MESSAGE_BYTES).then(|| {
+            let entries = P::count_entries(&message).unwrap_or(0).min(MAX_ENTRIES_PER_MESSAGE);
+            self.connection.buffer(len_bytes + entries as u64 * DECODED_ENTRY_BYTES)
+        });
+        if decoded.is_some() && self.connection.is_closed() {
+            return Err(Status::unavailable("the node has no memory for this message"));
+        }
+        P::unpack(message).map_err(|why| Status::invalid_argument(why.to_string()))
     }
 
     /// Whether the last message could be megabytes once it is decoded.

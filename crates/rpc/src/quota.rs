@@ -11,6 +11,9 @@ use tidemark_limits::{FairShare, MemoryLedger};
 /// A principal may hold this many times what is left for all. So one alone gets three quarters, and
 /// however many are greedy, something is left for one that holds little.
 const FAIR_SHARE_FACTOR: u64 = 3;
+/// However short of memory the node is, a pool has this part of the ledger's reserve. Owners always
+/// have some requests waiting, so with nothing it would refuse them all.
+const LEAST_RESERVE_PART: u64 = 4;
 
 pub(crate) struct Pool {
     capacity_bytes: u64,
@@ -55,13 +58,19 @@ impl Pool {
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes.load(Relaxed)
     }
+
+    fn left_bytes(&self) -> u64 {
+        let (used_bytes, ledger) = (self.used_bytes(), &self.ledger);
+        let room_bytes = used_bytes.saturating_add_signed(ledger.urgent_bytes());
+        let least_bytes = ledger.reserve_bytes() / LEAST_RESERVE_PART;
+        room_bytes.max(least_bytes).min(self.capacity_bytes).saturating_sub(used_bytes)
+    }
 }
 
 impl Share {
     pub fn is_full(&self) -> bool {
-        let left_bytes = self.pool.capacity_bytes.saturating_sub(self.pool.used_bytes());
-        let left_bytes = left_bytes.min(self.pool.ledger.free_bytes().max(0) as u64);
-        self.used_bytes.load(Relaxed) > FairShare::new(FAIR_SHARE_FACTOR).limit(left_bytes)
+        let limit_bytes = FairShare::new(FAIR_SHARE_FACTOR).limit(self.pool.left_bytes());
+        self.used_bytes.load(Relaxed) > limit_bytes
     }
 
     pub fn charge(self: &Arc<Self>, bytes: u64) -> Charge {
@@ -95,5 +104,15 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [4801, 1200, 0, 300]);
         drop(held);
         assert_eq!(pool.used_bytes(), 0);
+    }
+
+    #[test]
+    fn an_overdrawn_ledger_still_lets_a_few_requests_wait() {
+        let ledger = MemoryLedger::new(10_000, 400);
+        ledger.take(20_000);
+        let share = Pool::new(6400, ledger).share(Principal::Host([1; 4].into()));
+        let held: Vec<_> =
+            std::iter::from_fn(|| (!share.is_full()).then(|| share.charge(1))).collect();
+        assert_eq!(held.len(), 76);
     }
 }

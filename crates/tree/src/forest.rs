@@ -123,9 +123,9 @@ impl Forest {
         self.resources.disk_percent()
     }
 
-    /// Fits the budget to the bytes that `measure` finds the whole process to hold.
-    pub fn fit_memory(&self, measure: impl FnOnce() -> u64) {
-        self.resources.memory.fit(measure);
+    /// Fits the budget to what the ledger leaves. Call it after each measurement.
+    pub fn fit_memory(&self) {
+        self.resources.memory.fit();
     }
 
     /// Holds compactions, but not flushes, to this rate. `None` lifts the limit.

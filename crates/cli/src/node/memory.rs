@@ -3,16 +3,15 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::Weak;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use tidemark_limits::MemoryLedger;
 use tidemark_node::Node;
 
 use crate::allocator;
 use crate::constants::{
-    FASTEST_GROWTH_BYTES_PER_S, MEASURE_INTERVALS, MEMORY_MARGIN, MEMORY_RESERVE, MIN_PURGE_BYTES,
-    MIN_REQUEST_MEMORY, REQUEST_MEMORY_PART,
+    BESIDE_HEAP_DECAY_PART, MEASURE_INTERVAL, MEMORY_MARGIN, MEMORY_RESERVE, MIN_ALLOWANCE_BYTES,
+    MIN_PURGE_BYTES, MIN_REQUEST_MEMORY, REQUEST_MEMORY_PART,
 };
 
 /// What `--memory` stands for.
@@ -20,70 +19,109 @@ pub struct NodeMemory {
     pub ledger: MemoryLedger,
     /// The most that callers may have of it, in buffers and waiting requests.
     pub request_bytes: u64,
-    /// Above this resident size, the allocator's free pages go back to the system.
-    purge_bytes: u64,
+    /// `--memory` without the margin.
+    limit_bytes: u64,
 }
 
 impl NodeMemory {
     pub fn new(memory_bytes: u64) -> Self {
         let [margin_bytes, reserve_bytes] = [MEMORY_MARGIN, MEMORY_RESERVE]
             .map(|(part, least)| (memory_bytes / part).max(least.as_u64()));
+        let limit_bytes = memory_bytes - margin_bytes;
         Self {
-            ledger: MemoryLedger::new(memory_bytes - margin_bytes, reserve_bytes),
+            ledger: MemoryLedger::new(limit_bytes, reserve_bytes),
             request_bytes: (memory_bytes / REQUEST_MEMORY_PART).max(MIN_REQUEST_MEMORY.as_u64()),
-            purge_bytes: memory_bytes - margin_bytes - reserve_bytes,
+            limit_bytes,
         }
     }
 
-    /// Measures until `node` is dropped, on a thread of its own so that no other work delays it.
+    /// Measures until `node` is dropped: on a timer, and whenever the process has allocated half of
+    /// what was left. The thread that allocates does that itself, since on a busy machine any other
+    /// may run too late.
     pub fn watch(&self, node: Weak<Node>) -> std::io::Result<()> {
-        let (statm, purge_bytes) = (File::open("/proc/self/statm").ok(), self.purge_bytes);
         allocator::keep_free_pages();
+        let meter = Arc::new(Mutex::new(Meter {
+            ledger: self.ledger.clone(),
+            limit_bytes: self.limit_bytes,
+            statm: File::open("/proc/self/statm").ok(),
+            page_bytes: rustix::param::page_size() as u64,
+            beside_heap_bytes: 0,
+        }));
+        let timed = meter.clone();
         let watch = move || {
             while let Some(node) = node.upgrade() {
-                let mut usage = Usage::default();
-                node.fit_memory(|| {
-                    usage = Usage::measure(statm.as_ref());
-                    usage.used_bytes
-                });
+                lock(&timed).measure();
+                node.fit_memory();
                 drop(node);
-                let left_bytes = purge_bytes.saturating_sub(usage.used_bytes + usage.free_bytes);
-                if left_bytes == 0 && usage.free_bytes >= MIN_PURGE_BYTES {
-                    allocator::purge();
-                }
-                let pause = Duration::from_secs_f64(left_bytes as f64 / FASTEST_GROWTH_BYTES_PER_S);
-                std::thread::sleep(pause.clamp(MEASURE_INTERVALS[0], MEASURE_INTERVALS[1]));
+                std::thread::park_timeout(MEASURE_INTERVAL);
             }
         };
-        std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+        let watcher = std::thread::Builder::new().name("memory".into()).spawn(watch)?;
+        allocator::on_spent_allowance(move || {
+            let mut meter = lock(&meter);
+            if !allocator::has_allowance() {
+                meter.measure();
+                if meter.ledger.free_bytes() < meter.ledger.reserve_bytes() as i64 {
+                    watcher.thread().unpark();
+                }
+            }
+        });
+        Ok(())
     }
 }
 
-#[derive(Default)]
-struct Usage {
-    /// What is resident or allocated, and that no purge would free.
-    used_bytes: u64,
-    /// Pages that the allocator keeps for reuse.
-    free_bytes: u64,
+/// The standard library's mutex, since it never allocates.
+fn lock(meter: &Mutex<Meter>) -> MutexGuard<'_, Meter> {
+    meter.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-impl Usage {
-    /// The kernel does not count what is allocated and not yet touched, and the allocator knows no
-    /// stacks, code or huge pages. So the higher of their figures counts.
-    fn measure(statm: Option<&File>) -> Self {
+/// Measures the process. It runs inside the allocator, so it allocates nothing.
+struct Meter {
+    ledger: MemoryLedger,
+    limit_bytes: u64,
+    statm: Option<File>,
+    page_bytes: u64,
+    /// Code, stacks and the allocator's own tables.
+    beside_heap_bytes: u64,
+}
+
+impl Meter {
+    /// Reconciles the ledger, gives free pages back if they are in the reserve, and sets the
+    /// allowance until the next measurement.
+    fn measure(&mut self) {
+        let (mut used_bytes, mut free_bytes) = (0, 0);
+        self.ledger.clone().reconcile(|| {
+            (used_bytes, free_bytes) = self.usage();
+            used_bytes
+        });
+        let left_bytes = |free_bytes| self.limit_bytes.saturating_sub(used_bytes + free_bytes);
+        let allow = |bytes: u64| allocator::set_allowance((bytes / 2).max(MIN_ALLOWANCE_BYTES));
+        allow(left_bytes(free_bytes));
+        if left_bytes(free_bytes) < self.ledger.reserve_bytes()
+            && free_bytes >= MIN_PURGE_BYTES.min(left_bytes(free_bytes))
+        {
+            allocator::purge();
+        }
+    }
+
+    /// What no purge would free, touched or not, and the free pages that the allocator keeps.
+    fn usage(&mut self) -> (u64, u64) {
+        let [resident_bytes, file_bytes] = self.resident().unwrap_or_default();
+        // Second, or pages that are taken between the two readings would count as beside the heap.
         let allocator::Pages { active_bytes, free_bytes } = allocator::pages();
-        let [resident_bytes, file_bytes] = statm.and_then(resident).unwrap_or_default();
-        let used_bytes = resident_bytes.saturating_sub(free_bytes).max(active_bytes + file_bytes);
-        Self { used_bytes, free_bytes }
+        // Pages that are not touched yet make the difference too small, so a fall is believed slowly.
+        self.beside_heap_bytes = (resident_bytes.saturating_sub(active_bytes + free_bytes))
+            .max(self.beside_heap_bytes - self.beside_heap_bytes / BESIDE_HEAP_DECAY_PART)
+            .max(file_bytes);
+        (active_bytes + self.beside_heap_bytes, free_bytes)
     }
-}
 
-/// The resident bytes, and those of them that are mapped files.
-fn resident(statm: &File) -> Option<[u64; 2]> {
-    let mut text = [0; 128];
-    let len = statm.read_at(&mut text, 0).ok()?;
-    let mut fields = str::from_utf8(&text[..len]).ok()?.split(' ').skip(1);
-    let mut bytes =
-        || Some(fields.next()?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
-    Some([bytes()?, bytes()?])
+    /// The resident bytes, and those of them that are mapped files.
+    fn resident(&self) -> Option<[u64; 2]> {
+        let mut text = [0; 128];
+        let len = self.statm.as_ref()?.read_at(&mut text, 0).ok()?;
+        let mut fields = str::from_utf8(&text[..len]).ok()?.split(' ').skip(1);
+        let mut bytes = || Some(fields.next()?.parse::<u64>().ok()? * self.page_bytes);
+        Some([bytes()?, bytes()?])
+    }
 }

@@ -242,7 +242,7 @@ impl<'a> Output<'a> {
         hot.into_iter().for_each(|(number, block)| file.cache_block(number, block));
         self.caches_hot_blocks = caches_hot_blocks(self.manifest);
         let size_bytes = bytes.len() as u64;
-        let filled = io.resources.memory.filled_buffer_bytes.add(size_bytes);
+        let filled = io.resources.memory.filled(size_bytes);
         let (mut hand_over, grant) = oneshot::channel();
         let store = store(file, bytes, self.cause).inspect(|_| drop((filled, grant)));
         self.uploads.push_back(io.resources.env.spawn_on(self.cause.pool(), store));

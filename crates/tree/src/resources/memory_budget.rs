@@ -15,7 +15,6 @@ use quick_cache::{OptionsBuilder, Weighter};
 use tidemark_limits::MemoryLedger;
 use tokio::sync::Notify;
 
-use super::metrics::Gauge;
 use crate::constants::{
     BLOCK_CACHE_SHARD_BYTES, BLOCK_CACHE_STEPS, BUFFERS_FAIR_SHARE, BUFFERS_PART, HEADROOM_PART,
     HOT_BLOCKS_SHARE, HOT_BLOCKS_SHARE_WITH_DISK, INDEX_FILTER_SHARES,
@@ -70,8 +69,6 @@ pub struct MemoryBudget {
     pub index_filter_crowded: Notify,
     /// Wakes work that waits for a grant.
     pub(super) room_changed: Notify,
-    /// The part of [`Purpose::Buffers`] that is known to be allocated already.
-    pub filled_buffer_bytes: Gauge,
     ledger: MemoryLedger,
     index_filter_shares: [f64; 2],
     unflushed_eighths: (u64, u64),
@@ -107,7 +104,6 @@ impl MemoryBudget {
             rows_crowded: Notify::new(),
             index_filter_crowded: Notify::new(),
             room_changed: Notify::new(),
-            filled_buffer_bytes: Gauge::default(),
             ledger,
             index_filter_shares: if has_disk {
                 INDEX_FILTER_SHARES_WITH_DISK
@@ -177,10 +173,18 @@ impl MemoryBudget {
     fn count(self: &Arc<Self>, purpose: Purpose, bytes: u64) -> Charge {
         self.used_bytes[purpose as usize].fetch_add(bytes, Relaxed);
         self.make_room();
-        if matches!(purpose, Purpose::IndexFilter) {
-            self.check_index_filters();
+        match purpose {
+            Purpose::IndexFilter => self.check_index_filters(),
+            Purpose::Buffers => self.ledger.promise(bytes as i64),
+            _ => {}
         }
         Charge { memory: self.clone(), purpose, bytes }
+    }
+
+    /// Notes that `bytes` of a grant are allocated, so that they do not count twice.
+    pub fn filled(&self, bytes: u64) -> Filled {
+        self.ledger.promise(-(bytes as i64));
+        Filled { ledger: self.ledger.clone(), bytes }
     }
 
     /// For a cache, which changes its size too often to have a [`Charge`]. Caches leave headroom, so
@@ -193,13 +197,8 @@ impl MemoryBudget {
         }
     }
 
-    /// Reconciles the ledger with what `measure` finds the process to hold, and sets the budget to
-    /// what that leaves for the trees.
-    pub fn fit(&self, measure: impl FnOnce() -> u64) {
-        self.ledger.reconcile(|| {
-            let promised_bytes = self.used_bytes(Purpose::Buffers);
-            promised_bytes.saturating_sub(self.filled_buffer_bytes.value()) + measure()
-        });
+    /// Sets the budget to what the ledger leaves for the trees.
+    pub fn fit(&self) {
         let spare_bytes = self.ledger.free_bytes() - self.ledger.reserve_bytes() as i64;
         let block_bytes = self.blocks.weight();
         self.evictable_bytes.store(block_bytes + self.row_bytes(), Relaxed);
@@ -283,10 +282,9 @@ impl MemoryBudget {
         let beside_index_filter =
             (7 * eighth_bytes).saturating_sub(self.used_bytes(Purpose::IndexFilter));
         let room_bytes = left_bytes.clamp(least * eighth_bytes, most * eighth_bytes);
-        let spare_bytes = self.ledger.free_bytes() - self.ledger.reserve_bytes() as i64 / 2;
         // Buffers that were granted earlier may hold what the budget would give it.
         let in_ledger = (self.used_bytes(Purpose::Unflushed) + self.evictable_bytes.load(Relaxed))
-            .saturating_add_signed(spare_bytes);
+            .saturating_add_signed(self.ledger.urgent_bytes());
         room_bytes.min(beside_index_filter).min(in_ledger).max(eighth_bytes).max(1)
     }
 
@@ -339,6 +337,9 @@ impl Charge {
     fn release(&mut self) {
         let bytes = std::mem::take(&mut self.bytes);
         self.memory.ledger.give_back(bytes);
+        if matches!(self.purpose, Purpose::Buffers) {
+            self.memory.ledger.promise(-(bytes as i64));
+        }
         self.memory.used_bytes[self.purpose as usize].fetch_sub(bytes, Relaxed);
         self.memory.resize_cache();
     }
@@ -347,6 +348,18 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.release();
+    }
+}
+
+/// A part of a grant that is allocated, until this is dropped.
+pub struct Filled {
+    ledger: MemoryLedger,
+    bytes: u64,
+}
+
+impl Drop for Filled {
+    fn drop(&mut self) {
+        self.ledger.promise(self.bytes as i64);
     }
 }
 

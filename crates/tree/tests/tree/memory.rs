@@ -18,17 +18,18 @@ fn counted_bytes(node: &Node) -> u64 {
 }
 
 /// Measures twice, since only the second time finds what the caches have freed.
-async fn hold_beside(world: &World, node: &Node, uncounted_bytes: u64) {
+async fn hold_beside(world: &World, node: &Node, config: &Config, uncounted_bytes: u64) {
     for _ in 0..2 {
-        node.forest.fit_memory(|| counted_bytes(node) + uncounted_bytes);
+        config.ledger.reconcile(|| counted_bytes(node) + uncounted_bytes);
+        node.forest.fit_memory();
         world.settle().await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn caches_give_way_before_writers_and_both_get_their_room_back() {
-    let world = World::new(1);
-    let node = world.node(&config(), None);
+    let (world, config) = (World::new(1), config());
+    let node = world.node(&config, None);
     let writer = node.claim().await;
     for first in (0..80_000).step_by(5000) {
         put(&writer, first..first + 5000).await.unwrap();
@@ -42,15 +43,15 @@ async fn caches_give_way_before_writers_and_both_get_their_room_back() {
     read().await;
     assert!(counted_bytes(&node) > MEMORY_BYTES * 3 / 4);
 
-    hold_beside(&world, &node, MEMORY_BYTES / 4).await;
+    hold_beside(&world, &node, &config, MEMORY_BYTES / 4).await;
     assert!((MEMORY_BYTES / 2..=MEMORY_BYTES * 5 / 8).contains(&counted_bytes(&node)));
     assert!(node.forest.unflushed_room_bytes() >= MEMORY_BYTES / 8);
 
-    hold_beside(&world, &node, MEMORY_BYTES).await;
+    hold_beside(&world, &node, &config, MEMORY_BYTES).await;
     assert!(counted_bytes(&node) <= MEMORY_BYTES / 8);
     assert!(node.forest.unflushed_room_bytes() <= MEMORY_BYTES / 64);
 
-    hold_beside(&world, &node, 0).await;
+    hold_beside(&world, &node, &config, 0).await;
     read().await;
     assert!(counted_bytes(&node) > MEMORY_BYTES * 3 / 4);
     assert!(node.forest.unflushed_room_bytes() >= MEMORY_BYTES / 5);
@@ -62,7 +63,7 @@ async fn with_no_memory_left_one_job_of_each_class_runs_and_all_work_ends() {
     let world = World::new(1);
     let config = Config { file_bytes: FILE_BYTES as usize, ..config() };
     let node = world.node(&config, Some(Disk::new(1 << 30)));
-    hold_beside(&world, &node, 2 * MEMORY_BYTES).await;
+    hold_beside(&world, &node, &config, 2 * MEMORY_BYTES).await;
     let fill = async |task| {
         let writer = node.tree_of(task).claim(&|| true).await.unwrap();
         for first in (0..8000).step_by(500) {
