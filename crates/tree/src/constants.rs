@@ -198,6 +198,8 @@ pub const MAX_READ_AHEAD_BYTES: u32 = 1 << 20;
 /// Each GET is a long wait, and a few more bytes are not. So a page asks object storage for all its
 /// rows in each run, up to this size, in one GET. If it needs more, it asks for this much again.
 pub const STORAGE_READ_AHEAD_BYTES: u32 = 192 << 10;
+/// A page's first read of a run in the disk cache takes up to this much more than one block.
+pub const DISK_READ_AHEAD_BYTES: u32 = 48 << 10;
 /// A page of this many rows or more fetches its likely part of each run, if that is larger.
 pub const LONG_PAGE_ROWS: usize = 256;
 /// It fetches this many times as much, since keys are not spread quite evenly.

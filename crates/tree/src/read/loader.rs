@@ -2,6 +2,7 @@
 //! or slow, and has a future of its own.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -27,13 +28,35 @@ pub struct Loader<'a> {
     disk: Option<&'a dyn FileCache>,
     memory: &'a ReadMemory<'a>,
     /// Blocks for the disk cache. The first are in `batch`.
-    queued: VecDeque<(Waiter, &'a TableFile, BlockHandle)>,
+    queued: VecDeque<Queued<'a>>,
     batch: Option<BoxFuture<'a, Vec<FileRead<'a>>>>,
     slow: SlowLoads<'a>,
     /// How many of those are for object storage.
     cold_loads: usize,
     /// Loads from object storage are put aside here, for as long as they may be left out.
     skipped: Option<Vec<(Waiter, Load<'a>)>>,
+}
+
+/// One block, or a few adjacent ones that need no loan.
+struct Queued<'a> {
+    waiter: Waiter,
+    file: &'a TableFile,
+    first: BlockHandle,
+    /// All of them, if there are several.
+    several: Vec<BlockHandle>,
+}
+
+impl<'a> Queued<'a> {
+    fn range(&self) -> Range<u64> {
+        self.first.start.into()..self.several.last().unwrap_or(&self.first).end.into()
+    }
+
+    fn into_load(self) -> Load<'a> {
+        match self.several.is_empty() {
+            true => Load::Block(self.file, self.first),
+            false => Load::Blocks(self.file, self.several),
+        }
+    }
 }
 
 /// One alone needs no set, which would allocate, and wake the request's task once more.
@@ -101,7 +124,19 @@ impl<'a> Loader<'a> {
                 Load::Block(file, handle)
                     if !is_cold && u64::from(handle.end - handle.start) <= SMALL_READ_BYTES / 2 =>
                 {
-                    self.queued.push_back((waiter, file, handle));
+                    self.queued.push_back(Queued {
+                        waiter,
+                        file,
+                        first: handle,
+                        several: Vec::new(),
+                    });
+                }
+                Load::Blocks(file, several)
+                    if !is_cold
+                        && u64::from(several[several.len() - 1].end - several[0].start)
+                            <= SMALL_READ_BYTES / 2 =>
+                {
+                    self.queued.push_back(Queued { waiter, file, first: several[0], several });
                 }
                 load => self.start_slow(engine, waiter, load, is_cold),
             }
@@ -155,24 +190,24 @@ impl<'a> Loader<'a> {
     }
 
     fn start_batch(&mut self) {
-        let read = |&(_, file, handle): &(Waiter, &'a TableFile, BlockHandle)| {
-            file.sst.file_read(handle.range(), std::mem::take(&mut Buffer::take().0))
+        let read = |queued: &Queued<'a>| {
+            queued.file.sst.file_read(queued.range(), std::mem::take(&mut Buffer::take().0))
         };
         let reads = self.queued.iter().take(DISK_BATCH_READS).map(read).collect();
         self.batch = Some(self.disk.expect("a file is on the disk").read_batch(reads));
     }
 
     fn finish_disk_read(&mut self, engine: &mut Engine<'a>, read: FileRead<'a>) {
-        let (waiter, file, handle) = self.queued.pop_front().expect("each read was queued");
-        let buffer = Buffer(read.buffer);
-        let Some(checksummed) = read.found.map(|found| &buffer.0[found]) else {
+        let queued = self.queued.pop_front().expect("each read was queued");
+        let (waiter, file, buffer) = (queued.waiter, queued.file, Buffer(read.buffer));
+        let Some(bytes) = read.found.map(|found| &buffer.0[found]) else {
             file.sst.note_not_on_disk();
-            return self.start_slow(engine, waiter, Load::Block(file, handle), true);
+            return self.start_slow(engine, waiter, queued.into_load(), true);
         };
-        match file.sst.note_disk_read(unpack_from_disk(file, handle, checksummed)) {
-            Some(Ok(block)) => engine.deliver(waiter, block),
+        match file.sst.note_disk_read(unpack_from_disk(&queued, bytes)) {
+            Some(Ok(blocks)) => engine.deliver(waiter, blocks),
             Some(Err(large)) => self.start_slow(engine, waiter, Load::Unpack(file, large), false),
-            None => self.start_slow(engine, waiter, Load::Block(file, handle), true),
+            None => self.start_slow(engine, waiter, queued.into_load(), true),
         }
     }
 
@@ -210,14 +245,21 @@ impl<'a> Loader<'a> {
     }
 }
 
-/// The block, or as it is packed if it is too large to unpack without a loan.
+/// What `queued` wants, out of `checksummed`. A block that is too large to unpack without a loan stays
+/// as it is packed.
 fn unpack_from_disk(
-    file: &TableFile,
-    handle: BlockHandle,
+    queued: &Queued<'_>,
     checksummed: &[u8],
 ) -> Result<Result<Delivery, PackedBlock>, Problem> {
-    if checksummed.len() != (handle.end - handle.start) as usize {
+    let (Queued { file, first: handle, several, .. }, range) = (queued, queued.range());
+    if checksummed.len() as u64 != range.end - range.start {
         return Err("it is cut short");
+    }
+    if !several.is_empty() {
+        let bytes = Bytes::copy_from_slice(checksummed);
+        let cut = |&block| PackedBlock::cut(&file.sst.meta, block, &bytes, handle.start);
+        let blocks = several.iter().map(cut).collect::<Result<_, _>>()?;
+        return Ok(Ok(Delivery::Blocks(blocks, Loan::default())));
     }
     let seed = file.sst.meta.id().seed(handle.start);
     let payload = Payload::check(checksummed, seed)?;

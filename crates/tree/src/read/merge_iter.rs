@@ -54,13 +54,16 @@ impl<'a> MergeIter<'a> {
         // A prefix is rarer than one row of the largest run that lacks it.
         let lacking = table.runs().enumerate().filter(|&(number, _)| !runs.has(number));
         let spacing = lacking.map(|(_, run)| run.rows).fold(1, u64::max);
+        let tree_rows = table.runs().map(|run| run.rows).sum();
         let share =
             if max_rows < LONG_PAGE_ROWS { 0.0 } else { page_share(source, max_rows, max_bytes) };
         let layers = source.unflushed.iter().map(|unflushed| unflushed.layer());
         let layers = layers.chain(runs.map(|run| Layer::Run(table.run(run))));
         iters.extend(layers.filter_map(|layer| match layer {
             Layer::Batch(batch) => RunIter::in_memory(batch, &query),
-            Layer::Run(run) => RunIter::in_files(run, &query, spacing, (max_rows, share)),
+            Layer::Run(run) => {
+                RunIter::in_files(run, &query, (spacing, tree_rows), (max_rows, share))
+            }
         }));
         let (open, waiting) = (Positions::new(), (0..(iters.len() - first) as u32).collect());
         let (page, loan) = Default::default();

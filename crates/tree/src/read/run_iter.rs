@@ -8,8 +8,8 @@ use super::buffer::{HeldBlock, unpack};
 use super::load::{Delivery, Load};
 use super::range_query::RangeQuery;
 use crate::constants::{
-    LONG_PAGE_MARGIN, MAX_READ_AHEAD_BYTES, RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO,
-    SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
+    DISK_READ_AHEAD_BYTES, LONG_PAGE_MARGIN, MAX_READ_AHEAD_BYTES, RANGE_CACHED_BLOCKS,
+    READ_AHEAD_RATIO, SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
 };
 use crate::format::{Block, BlockHandle, Entry, Index, PackedBlock};
 use crate::resources::Loan;
@@ -48,6 +48,8 @@ pub struct RunIter<'a> {
     blocks_passed: u32,
     /// How much more of the run a long page is likely to need.
     likely_bytes: u32,
+    /// The size of a page if all its rows were of this run, and the run's likely part of that.
+    page_bytes: [u32; 2],
     /// A guess at how many rows of the range it has in all.
     pub likely_rows: usize,
 }
@@ -70,6 +72,7 @@ impl<'a> RunIter<'a> {
             ahead_loan,
             blocks_passed: 0,
             likely_bytes: 0,
+            page_bytes: [0; 2],
             likely_rows: 0,
         }
     }
@@ -79,24 +82,33 @@ impl<'a> RunIter<'a> {
         (!rows.is_empty()).then(|| Self { rows, batch: Some(batch), ..Self::empty() })
     }
 
-    /// The range is likely to have one in every `spacing` rows, and a long page to cover `share` of
-    /// the run.
+    /// The range is likely to have one in every `spacing` rows of the tree's `tree_rows`, and a long
+    /// page to cover `share` of the run.
     pub fn in_files(
         run: TableRun<'a>,
         query: &RangeQuery<'_>,
-        spacing: u64,
+        (spacing, tree_rows): (u64, u64),
         (max_rows, share): (usize, f64),
     ) -> Option<Self> {
         let files = Some(run.files_in(query.bounds())).filter(|files| !files.is_empty())?;
         // Where keys rise, all the rows of a page are in one run.
         let page_bytes = (max_rows as u64).saturating_mul(run.size_bytes / run.rows.max(1));
+        let own_bytes = page_bytes as f64 * (run.rows as f64 / tree_rows.max(run.rows) as f64);
+        let on_disk = [page_bytes as f64, own_bytes * LONG_PAGE_MARGIN].map(|bytes| bytes as u32);
+        let page_bytes_on_disk = if max_rows == 1 { [0; 2] } else { on_disk };
         let page_bytes =
             (page_bytes as f64 * LONG_PAGE_MARGIN).min(STORAGE_READ_AHEAD_BYTES.into());
         let is_short = max_rows == 1 || page_bytes <= SMALL_READ_BYTES as f64 / 2.0;
         let likely_bytes =
             if is_short { 0 } else { page_bytes.max(share * run.size_bytes as f64) as u32 };
         let likely_rows = (run.rows / spacing).max(1) as usize;
-        Some(Self { files, likely_bytes, likely_rows, ..Self::empty() })
+        Some(Self {
+            files,
+            likely_bytes,
+            page_bytes: page_bytes_on_disk,
+            likely_rows,
+            ..Self::empty()
+        })
     }
 
     /// Lets go of its blocks and loans.
@@ -168,7 +180,11 @@ impl<'a> RunIter<'a> {
         if let Some(packed) = self.ahead.pop() {
             return Load::Unpack(file, packed);
         }
-        match self.likely_blocks(file, next, query) {
+        let likely = match file.sst.is_likely_on_disk() {
+            true => self.likely_blocks_on_disk(file, next, query),
+            false => self.likely_blocks(file, next, query),
+        };
+        match likely {
             0 if self.blocks_passed < RANGE_CACHED_BLOCKS => Load::Block(file, next),
             likely => self.read_ahead(file, next, likely, query),
         }
@@ -267,12 +283,30 @@ impl<'a> RunIter<'a> {
             }
             likely_bytes => likely_bytes,
         };
-        if likely_bytes == 0 || file.sst.is_likely_on_disk() {
+        if likely_bytes == 0 {
             return 0;
         }
         let left = next.number.abs_diff(final_block(file, query));
         let block_bytes = (file.sst.meta.blocks_bytes / index(file).blocks()).max(1);
         if left < RANGE_CACHED_BLOCKS { 0 } else { left.min(likely_bytes / block_bytes + 1) }
+    }
+
+    /// The same for the disk cache, where a read costs as much as some tens of kilobytes more in
+    /// another. It takes all that is left of the range if a page has room for that.
+    fn likely_blocks_on_disk(
+        &self,
+        file: &TableFile,
+        next: BlockHandle,
+        query: &RangeQuery<'_>,
+    ) -> u32 {
+        if self.page_bytes[0] == 0 || self.blocks_passed > 0 {
+            return 0;
+        }
+        let (left, block_bytes) =
+            (next.number.abs_diff(final_block(file, query)), (next.end - next.start).max(1));
+        let [whole, own] = self.page_bytes.map(|bytes| bytes / block_bytes);
+        let likely = if left <= whole.saturating_add(1) { left } else { own };
+        likely.min(DISK_READ_AHEAD_BYTES / block_bytes)
     }
 
     /// The block at `next`, with the `likely` ones after it, or else with some more than it has passed.

@@ -121,3 +121,22 @@ async fn warm_lookups_need_not_wait_for_cold_ones_which_then_cost_no_get() {
     let found = read(&node, &[cold], usize::MAX, true).await;
     assert_eq!(found, [(0, vec![(Vec::new(), value(19_000))])].into());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_range_over_several_blocks_of_a_run_is_one_read_of_the_disk() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    put(&world.node(&Config::default(), Some(disk.clone())).claim().await, 0..20_000)
+        .await
+        .unwrap();
+    let node = world.node(&Config::default(), Some(disk));
+    node.refresh().await;
+    world.settle().await;
+    read(&node, &[QueryRef::Get(0, &key(0))], usize::MAX, false).await;
+    for (first, rows) in [(1000, 60), (5000, 300)] {
+        let (keys, before) =
+            (KeyRange::between(&key(first), &key(first + rows)), node.metric("disk_hits"));
+        let range = RangeRef { keys: (&keys).into(), direction: Direction::Reverse, limit: 1000 };
+        let found = read(&node, &[QueryRef::Range(0, range)], usize::MAX, false).await;
+        assert_eq!((found[&0].len() as u64, node.metric("disk_hits") - before), (rows, 1));
+    }
+}
