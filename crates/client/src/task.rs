@@ -16,7 +16,7 @@ use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
 use crate::future_timestamps::TimeLimit;
 use crate::owner::{Command, Ending, Owner, State};
 use crate::partition::Partition;
-use crate::read::{Read, announce};
+use crate::read::{Read, announce, has_first_page};
 use crate::{Answer, Error, Offsets, Query, Range, ReadBatch, Row, Rows, Store};
 
 /// A commit that the log has not confirmed yet. It goes on whether or not it is awaited.
@@ -127,7 +127,10 @@ impl Task {
     ) -> Result<(Rows, Option<Range>), Error> {
         let (mut batch, keys) =
             (self.take_spare(), (&range.keys.start[..], range.keys.end.as_deref()));
-        batch.range(store, keys, range.direction, range.limit.min(page_rows));
+        // A prefetch has asked for the whole range, and a node keeps its answer to one page.
+        let is_prefetched = has_first_page(&mut *self.owner.lock()?, store.0, range.as_ref());
+        let page_rows = if is_prefetched { range.limit } else { range.limit.min(page_rows) };
+        batch.range(store, keys, range.direction, page_rows);
         let mut read = Read::start(&self.owner, &mut batch, false)?;
         self.node_reads += self.count_reads(1, read.page_needs_node().into());
         let unread = read.finish_page().await?.map(|rest| rest.as_ref().keys.into());

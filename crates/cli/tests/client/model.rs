@@ -136,8 +136,12 @@ impl Run {
 
     async fn scan(&mut self) -> Result<(), Error> {
         let (store, range) = (self.rng.usize(..3), self.range());
-        let rows: Vec<_> = self.task.scan(Store(store), range.clone()).try_collect().await?;
-        assert!(rows == self.now[store].range(&range), "a wrong scan of {range:?}");
+        // The first scan takes the prefetched page, if there is one, and the second has none.
+        self.task.prefetch(&[Query::Range(Store(store), range.clone())]);
+        for _ in 0..2 {
+            let rows: Vec<_> = self.task.scan(Store(store), range.clone()).try_collect().await?;
+            assert!(rows == self.now[store].range(&range), "a wrong scan of {range:?}");
+        }
         Ok(())
     }
 

@@ -17,7 +17,8 @@ use std::sync::Arc;
 
 use tidemark_protocol::QueryRef;
 
-pub(crate) use self::prefetch::{Prefetched, announce};
+use self::prefetch::Purpose;
+pub(crate) use self::prefetch::{Prefetched, announce, has_first_page};
 pub(crate) use self::round_trip::checked_page;
 use self::round_trip::{Fetched, Request};
 use self::want::{ReadAhead, Want};
@@ -177,11 +178,20 @@ impl<'a> Read<'a> {
     /// For a read of one range: stops at its known rows, or if there are none, at those of one round
     /// trip. Those are then all the batch's rows. Gives the keys that it has not come to.
     pub(crate) async fn finish_page(&mut self) -> Result<Option<InlineRange>, Error> {
+        if self.page_needs_node() && self.owner.lock()?.prefetched.has(self.wants[0].packed()) {
+            self.start_prefetches(&mut *self.owner.lock()?);
+            let query = self.wants[0].packed();
+            self.owner.until(|state| !state.prefetched.is_on_its_way(query)).await?;
+            self.take_arrived(&mut *self.owner.lock()?);
+        }
         if self.page_needs_node() {
             self.note_misses()?;
             self.round_trip().await?;
         }
-        let Some((rows, rest)) = self.wants.pop().map(Want::into_parts) else { return Ok(None) };
+        self.release()?;
+        let Some(want) = self.wants.pop() else { return Ok(None) };
+        want.release(&mut self.owner.lock()?.prefetched);
+        let (rows, rest) = want.into_parts();
         self.answers.rows.append(rows);
         Ok(Some(rest))
     }
@@ -221,9 +231,7 @@ impl<'a> Read<'a> {
             {
                 let state = &mut *self.owner.lock()?;
                 self.take_arrived(state);
-                let (wanted, ahead) =
-                    (self.wants.iter().map(Want::packed), std::mem::take(&mut self.ahead));
-                prefetch::start(self.owner, state, wanted, ahead, 0);
+                self.start_prefetches(state);
             }
             if self.wants.len() <= left {
                 return Ok(());
@@ -242,6 +250,11 @@ impl<'a> Read<'a> {
                 return Ok(());
             }
         }
+    }
+
+    fn start_prefetches(&mut self, state: &mut State) {
+        let wanted = self.wants.iter().map(|want| (want.packed(), Purpose::Awaited));
+        prefetch::start(self.owner, state, wanted, std::mem::take(&mut self.ahead));
     }
 
     /// The cache was offered these answers as they came.

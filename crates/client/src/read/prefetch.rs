@@ -1,5 +1,8 @@
 //! Answers fetched ahead of their reads. The cache is offered them, but may be too small. So they
 //! also wait here, and are checked against the floor and laid under the overlay only when they are read.
+//!
+//! A range that runs off a known one is fetched as its read would fetch it: only the rest, and a little
+//! more. The cache always takes that, so it need not wait here.
 
 use std::sync::Arc;
 
@@ -8,14 +11,17 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_env::Instant;
-use tidemark_protocol::{Offset, QueryRef, ResultRef};
+use tidemark_protocol::{Offset, QueryRef, RangeRef, ResultRef};
 
 use super::round_trip::{Fetched, Reply, Request};
 use super::{ReadAhead, learn, packed_queries, unpack};
 use crate::Rows;
-use crate::cache::Cause;
-use crate::constants::{MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY};
+use crate::cache::{Cause, Miss};
+use crate::constants::{
+    MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY, STAGED_KEYS,
+};
 use crate::owner::{Owner, State};
+use crate::partition::Partition;
 
 /// Most need no allocation.
 type PackedQuery = SmallVec<[u8; 56]>;
@@ -31,7 +37,20 @@ struct Entry {
     kept: Option<Kept>,
     /// How many reads have been announced and have yet to complete.
     reads: usize,
+    /// It has been wanted only as [`Purpose::Cache`].
+    is_for_cache: bool,
     last_wanted: Instant,
+}
+
+/// Why a query is fetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// One more read of it is going to come.
+    Announced,
+    /// A read waits for it.
+    Awaited,
+    /// It extends a known range.
+    Cache,
 }
 
 /// A [`Fetched`] that shares its reply's bytes.
@@ -58,11 +77,13 @@ impl Prefetched {
         self.entries.is_empty()
     }
 
-    /// Notes that `query` is wanted, by `reads` more reads than were known. Says whether the caller
-    /// should fetch it.
-    fn want(&mut self, query: &[u8], reads: usize, floor: Offset, now: Instant) -> bool {
+    /// Notes that `query` is wanted, and says whether the caller should fetch it.
+    fn want(&mut self, query: &[u8], purpose: Purpose, floor: Offset, now: Instant) -> bool {
+        let (reads, is_for_cache) =
+            (usize::from(purpose == Purpose::Announced), purpose == Purpose::Cache);
         if let Some(entry) = self.entries.get_mut(query) {
             (entry.reads, entry.last_wanted) = (entry.reads + reads, now);
+            entry.is_for_cache &= is_for_cache;
             let stale = entry.kept.take_if(|kept| kept.offset < floor);
             self.size_bytes -= stale.as_ref().map_or(0, |kept| kept.rows.len());
             return stale.is_some();
@@ -70,7 +91,7 @@ impl Prefetched {
         let has_room =
             self.entries.len() < MAX_PREFETCHED_QUERIES && self.size_bytes < MAX_PREFETCHED_BYTES;
         if has_room {
-            let entry = Entry { kept: None, reads, last_wanted: now };
+            let entry = Entry { kept: None, reads, is_for_cache, last_wanted: now };
             self.entries.insert(PackedQuery::from_slice(query), entry);
         }
         has_room
@@ -91,8 +112,10 @@ impl Prefetched {
     fn deliver(&mut self, query: &[u8], kept: Option<Kept>) {
         let awaited = self.entries.get_mut(query).filter(|entry| entry.kept.is_none());
         match (awaited, kept.filter(|_| self.size_bytes < MAX_PREFETCHED_BYTES)) {
-            (Some(entry), Some(kept)) => self.size_bytes += entry.kept.insert(kept).rows.len(),
-            (Some(_), None) => _ = self.entries.remove(query),
+            (Some(entry), Some(kept)) if !entry.is_for_cache => {
+                self.size_bytes += entry.kept.insert(kept).rows.len();
+            }
+            (Some(_), _) => _ = self.entries.remove(query),
             (None, _) => {}
         }
     }
@@ -132,35 +155,64 @@ pub(crate) fn announce(
     let (Ok(mut state), mut ahead, mut rows) = (owner.lock(), Vec::new(), Rows::default()) else {
         return;
     };
-    let valid = packed_queries(queries).filter(|&(_, query)| is_valid(query));
-    let needed = valid.filter(|&(_, query)| {
-        rows.clear();
-        match query {
-            QueryRef::Get(store, key) => !state.partitions[store].get(key, &mut rows),
-            QueryRef::Range(store, range) => {
-                let miss = state.partitions[store].read(range, &mut rows);
-                miss.map(|mut miss| ahead.extend(ReadAhead::beyond(store, &mut miss))).is_some()
+    let (partitions, mut needed, mut rests) = (&mut state.partitions, Vec::new(), Vec::new());
+    let mut valid = packed_queries(queries).filter(|&(_, query)| is_valid(query)).peekable();
+    while valid.peek().is_some() {
+        let staged: SmallVec<[_; STAGED_KEYS]> = valid.by_ref().take(STAGED_KEYS).collect();
+        Partition::prepare(partitions, staged.iter().map(|&(_, query)| query));
+        for (packed, query) in staged {
+            rows.clear();
+            match query {
+                QueryRef::Get(store, key) if partitions[store].get(key, &mut rows) => {}
+                QueryRef::Get(..) => needed.push(packed),
+                QueryRef::Range(store, range) => {
+                    let Some(mut miss) = partitions[store].read(range, &mut rows) else { continue };
+                    ahead.extend(ReadAhead::beyond(store, &mut miss));
+                    // With a second gap, the read would make a round trip of its own for that.
+                    let gap = miss.gap.as_ref();
+                    match gap != range && gap.keys == miss.rest.as_ref().keys {
+                        true => QueryRef::Range(store, gap).pack(&mut rests),
+                        false => needed.push(packed),
+                    }
+                }
             }
         }
-    });
-    let needed: Vec<_> = needed.map(|(packed, _)| packed).collect();
-    start(owner, &mut state, needed.into_iter(), ahead, 1);
+    }
+    let rests = packed_queries(&rests).map(|(packed, _)| (packed, Purpose::Cache));
+    let needed = needed.into_iter().map(|packed| (packed, Purpose::Announced));
+    start(owner, &mut state, needed.chain(rests), ahead);
+}
+
+/// Whether a prefetch has asked for the first rows of `range`, with no lower limit than its own.
+pub(crate) fn has_first_page(state: &mut State, store: usize, range: RangeRef<'_>) -> bool {
+    let State { partitions, prefetched, .. } = state;
+    let has = |range: RangeRef<'_>| {
+        let mut packed = Vec::new();
+        QueryRef::Range(store, range).pack(&mut packed);
+        prefetched.has(&packed)
+    };
+    let mut has_gap = || {
+        let miss = partitions[store].read(RangeRef { limit: 1, ..range }, &mut Rows::default());
+        miss.is_some_and(|Miss { gap, .. }| {
+            has(RangeRef { limit: range.limit.saturating_add(gap.limit - 1), ..gap.as_ref() })
+        })
+    };
+    !prefetched.is_empty() && (has(range) || has_gap())
 }
 
 /// Starts to fetch those of the packed `queries` that are neither here nor on their way, as far as
-/// there is room, and `ahead` with them. Each counts as `reads` more announced reads.
+/// there is room, and `ahead` with them.
 pub(super) fn start<'a>(
     owner: &Arc<Owner>,
     state: &mut State,
-    queries: impl Iterator<Item = &'a [u8]>,
+    queries: impl Iterator<Item = (&'a [u8], Purpose)>,
     mut ahead: Vec<ReadAhead>,
-    reads: usize,
 ) {
     let (now, mut missing) = (owner.client.env.now(), Vec::new());
     state.prefetched.expire(now);
-    for query in queries {
+    for (query, purpose) in queries {
         let floor = state.partitions[unpack(query).store()].tail.offsets().floor;
-        if state.prefetched.want(query, reads, floor, now) {
+        if state.prefetched.want(query, purpose, floor, now) {
             missing.extend_from_slice(query);
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use tidemark_client::{
     Answer, Changelog, Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Task, TaskId,
     Timestamp,
@@ -138,6 +138,36 @@ async fn prefetched_reads_ask_no_node_again_even_without_a_cache() {
         assert_eq!(get(&mut task, key).await.is_some(), key == "7");
     }
     assert_eq!(world.nodes.reads(FIRST), 2, "a node answers 100 keys at a time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_takes_its_prefetched_rows_and_sees_later_writes() {
+    let world = World::new(|config| config.cache_bytes = 0);
+    let mut task = world.open().await.unwrap();
+    save(&mut task, "a", "old").await;
+    task.flush().await.unwrap();
+    task.prefetch(&[Query::Range(STORE, Range::all())]);
+    put(&mut task, "b", "new");
+    let rows: Vec<_> = task.scan(STORE, Range::all()).try_collect().await.unwrap();
+    assert_eq!(rows.iter().map(|row| &row.value[..]).collect::<Vec<_>>(), [b"old", b"new"]);
+    assert_eq!(world.nodes.reads(FIRST), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn prefetched_polls_of_a_queue_read_ahead_as_others_do() {
+    let world = World::new(|config| config.cache_bytes = 1 << 20);
+    let mut task = world.open().await.unwrap();
+    (0..1000).for_each(|number| put(&mut task, &format!("{number:04}"), "due"));
+    task.commit(0).await.unwrap();
+    task.flush().await.unwrap();
+    let (mut task, head) = (world.open().await.unwrap(), Range::all().limit(2));
+    for number in (0..1000).step_by(2) {
+        task.prefetch(&[Query::Range(STORE, head.clone())]);
+        let rows = task.range(STORE, head.clone()).await.unwrap();
+        assert_eq!(rows[0].key, format!("{number:04}"));
+        rows.iter().for_each(|row| task.delete(STORE, &row.key, Timestamp::ZERO).unwrap());
+    }
+    assert!(world.nodes.reads(FIRST) < 12, "{}", world.nodes.reads(FIRST));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Two nodes that serve one store of single keys, and misbehave on cue.
+//! Two nodes that serve one small store, and misbehave on cue.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -131,7 +131,20 @@ impl State {
         let mut results = Vec::new();
         // Only some of the keys, as a node may do.
         for (query, asked) in QueryRef::all(&read.queries).enumerate().take(100) {
-            let QueryRef::Get(_, key) = asked else { continue };
+            let key = match asked {
+                QueryRef::Get(_, key) => key,
+                QueryRef::Range(_, range) => {
+                    let (rows, mut page) = (self.durable.values.iter(), Vec::new());
+                    let rows = range.direction.arrange(rows).filter(|it| range.keys.contains(it.0));
+                    for (key, value) in rows.clone().take(range.limit) {
+                        Record { key, value: Some(value), timestamp: Timestamp::ZERO }
+                            .pack(&mut page);
+                    }
+                    let more = rows.count() > range.limit;
+                    ResultRef { query, rows: &page, more }.pack(&mut results);
+                    continue;
+                }
+            };
             match self.durable.values.get(key) {
                 Some(value) => {
                     let row = Record { key, value: Some(value), timestamp: Timestamp::ZERO };
