@@ -1,12 +1,14 @@
 //! The one failure detector for reads. It judges each node's silence, so that no read needs a timer.
 //!
-//! It ticks only while reads wait. A quiet node may be waiting for object storage, so it is first sent
-//! a probe, which it answers from memory. It is suspect if it sends nothing at all for its timeout, and
-//! until it answers again.
+//! Its timer runs only while reads wait, and is cancelled when the last is answered. So it never wakes
+//! a worker whose nodes answer in time.
+//!
+//! A quiet node may be waiting for object storage, so it is first sent a probe, which it answers from
+//! memory. It is suspect if it sends nothing at all for its timeout, and until it answers again.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -17,28 +19,33 @@ use crate::constants::{TICKS_PER_ROUND, TICKS_PER_TIMEOUT};
 
 #[derive(Default)]
 pub(crate) struct FailureDetector {
-    /// A read waits for a node for which none did.
-    resumed: Notify,
+    /// How many nodes have reads waiting for them.
+    busy_nodes: AtomicU32,
+    /// That number has left 0, or has come back to it.
+    toggled: Notify,
     /// Waiting reads should look again: a verdict has changed, or a round has ended.
     changed: Notify,
     ticks: AtomicU64,
 }
 
 /// A read that waits for a node, until this is dropped.
-pub(crate) struct WaitingRead<'a>(&'a Node);
+pub(crate) struct WaitingRead<'a>(&'a FailureDetector, &'a Node);
 
 impl Drop for WaitingRead<'_> {
     fn drop(&mut self) {
-        self.0.liveness.end_read();
+        let Self(detector, node) = self;
+        if node.liveness.end_read() && detector.busy_nodes.fetch_sub(1, Relaxed) == 1 {
+            detector.toggled.notify_one();
+        }
     }
 }
 
 impl FailureDetector {
-    pub(crate) fn watch<'a>(&self, node: &'a Node) -> WaitingRead<'a> {
-        if node.liveness.begin_read() {
-            self.resumed.notify_one();
+    pub(crate) fn watch<'a>(&'a self, node: &'a Node) -> WaitingRead<'a> {
+        if node.liveness.begin_read() && self.busy_nodes.fetch_add(1, Relaxed) == 0 {
+            self.toggled.notify_one();
         }
-        WaitingRead(node)
+        WaitingRead(self, node)
     }
 
     /// A coarse clock for the age of a read.
@@ -69,12 +76,16 @@ impl FailureDetector {
         self.changed.notify_waiters();
     }
 
-    /// Says whether any read waits.
-    fn tick(&self, nodes: &Arc<Nodes>) -> bool {
-        let (now, mut is_needed) = (nodes.env.now(), false);
+    async fn until_busy_is(&self, is_busy: bool) {
+        while (self.busy_nodes.load(Relaxed) > 0) != is_busy {
+            self.toggled.notified().await;
+        }
+    }
+
+    fn tick(&self, nodes: &Arc<Nodes>) {
+        let now = nodes.env.now();
         nodes.for_each(|node| {
             let finding = node.liveness.tick(now);
-            is_needed |= finding != Finding::Idle;
             if let Finding::Quiet | Finding::Silent = finding {
                 nodes.probe(node);
             }
@@ -85,7 +96,6 @@ impl FailureDetector {
         if (self.ticks.fetch_add(1, Relaxed) + 1).is_multiple_of(TICKS_PER_ROUND) {
             self.changed.notify_waiters();
         }
-        is_needed
     }
 }
 
@@ -93,10 +103,8 @@ impl FailureDetector {
 pub(crate) async fn failure_detector_loop(nodes: Arc<Nodes>, timeout: Duration) {
     let detector = &nodes.detector;
     loop {
-        if !detector.tick(&nodes) {
-            detector.resumed.notified().await;
-            detector.tick(&nodes);
-        }
-        nodes.env.sleep(timeout / TICKS_PER_TIMEOUT).await;
+        detector.until_busy_is(true).await;
+        detector.tick(&nodes);
+        _ = nodes.env.timeout(timeout / TICKS_PER_TIMEOUT, detector.until_busy_is(false)).await;
     }
 }

@@ -63,8 +63,9 @@ impl Liveness {
         is_only
     }
 
-    pub(super) fn end_read(&self) {
-        self.reads.fetch_sub(1, Relaxed);
+    /// Says whether this was the only read that waited.
+    pub(super) fn end_read(&self) -> bool {
+        self.reads.fetch_sub(1, Relaxed) == 1
     }
 
     pub(super) fn tick(&self, now: Instant) -> Finding {

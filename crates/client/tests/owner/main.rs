@@ -207,6 +207,19 @@ async fn reads_from_a_healthy_node_set_no_timers_of_their_own() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_timer_wakes_a_worker_whose_reads_are_answered_in_time() {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    world.nodes.script(|_, _| Cue::ReplyLate(Duration::from_millis(1)));
+    let before = world.timers.expired();
+    for key in 0..200 {
+        get(&mut task, &key.to_string()).await;
+        world.env.sleep(Duration::from_millis(3)).await;
+    }
+    assert_eq!(world.timers.expired() - before, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn reads_stay_with_the_standby_while_the_primary_is_silent_and_return_when_it_answers() {
     let world = World::new(|_| {});
     let mut task = world.open().await.unwrap();
