@@ -97,7 +97,7 @@ either what was chosen or a target that was missed.
 | [orphans](orphans.md) | Who deletes a dropped store's files if its node restarts first? | The next primaries of that node's slots look for them, once. |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? | A standby, and eight fixes to the seconds that follow. |
 | [move-target](move-target.md) | Why did reads wait half a second when a frozen node came back? | The floor passed the target of a move. The primary now has it load the last manifest, after the release and before the placement changes. |
-| [drain-timeout](drain-timeout.md) | How long does a drain wait for a node that never gets warm? | 45 s in all, by default. Then it hands the rest over cold. |
+| [drain-timeout](drain-timeout.md) | How long does a drain wait for a node that never gets warm? | For as long as the others make progress. After 45 s without any it hands the rest over cold. `/ready` waits for the warm-up. |
 | [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? | Four attempts at a time. Downloads go before the misses that they will end. |
 | [credentials](credentials.md) | What happens when the source of the bucket's keys fails? | They are refreshed in the background, and the last ones stay in use. |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two primaries? | By a command that revokes every lease, while the nodes run. |

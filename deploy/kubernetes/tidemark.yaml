@@ -18,8 +18,6 @@ data:
     # The volume is the cache's alone, so it may be filled. Without a volume, say cache_dir = "none".
     cache_dir = "/cache/files"
     cache_size = "450GiB"
-    # Within terminationGracePeriodSeconds.
-    drain_timeout = "12min"
     log_format = "json"
     keyring = "/etc/tidemark/tokens/keyring.toml"
     token_file = "/etc/tidemark/tokens/node.token"
@@ -36,6 +34,8 @@ metadata:
   name: tidemark
 spec:
   clusterIP: None
+  # A node that is still warming up can already say where a task lives.
+  publishNotReadyAddresses: true
   selector: { app.kubernetes.io/name: tidemark }
   ports:
     - { name: grpc, port: 7400 }
@@ -59,8 +59,6 @@ spec:
   serviceName: tidemark
   replicas: 4
   podManagementPolicy: Parallel
-  # A node is ready once it has joined. This gives it time to warm up before the next one drains.
-  minReadySeconds: 120
   selector:
     matchLabels: { app.kubernetes.io/name: tidemark }
   template:
@@ -70,8 +68,9 @@ spec:
       serviceAccountName: tidemark
       # Otherwise the service would set variables that start with TIDEMARK_.
       enableServiceLinks: false
-      # A drain warms each move target first. A kill before that loses no data, but stalls writes for a lease.
-      terminationGracePeriodSeconds: 900
+      # A drain waits for as long as the others make progress, so allow the time that they need to download
+      # a node's files. A kill before that loses no data, but stalls writes for a lease.
+      terminationGracePeriodSeconds: 1800
       securityContext:
         runAsNonRoot: true
         runAsUser: 7400
@@ -101,6 +100,7 @@ spec:
             httpGet: { path: /live, port: https, scheme: HTTPS }
             timeoutSeconds: 5
             failureThreshold: 6
+          # A node is ready once it has warmed up for its share, so a rollout needs no pause of its own.
           readinessProbe:
             httpGet: { path: /ready, port: https, scheme: HTTPS }
             periodSeconds: 2

@@ -52,6 +52,8 @@ pub(crate) struct ClusterState {
     pub index: Option<u32>,
     /// Since when `index` has been `None`.
     pub joining_since: Option<Instant>,
+    /// When `index` was last set.
+    pub admitted: Instant,
     /// The cluster id of the last placement that listed the node.
     pub cluster: Option<u64>,
     /// The member that it expects to found a cluster, while the placement is not its own.
@@ -60,7 +62,9 @@ pub(crate) struct ClusterState {
     /// The node is the primary or the target of a slot that is being moved.
     pub moving: bool,
     pub planning: bool,
-    pub draining_since: Option<Instant>,
+    pub is_draining: bool,
+    /// The drain has stopped waiting for other nodes to warm up.
+    pub drain_timed_out: bool,
     /// The drain has finished.
     pub left: bool,
     /// The placement in storage was corrupt or missing when it was last read.
@@ -73,10 +77,6 @@ impl ClusterState {
     pub fn own_placement(&self) -> Option<&Arc<Placement>> {
         (self.cluster == Some(self.placement.cluster)).then_some(&self.placement)
     }
-
-    pub fn is_draining(&self) -> bool {
-        self.draining_since.is_some()
-    }
 }
 
 impl Shared {
@@ -87,6 +87,9 @@ impl Shared {
         let member = state.id.and_then(|id| state.placement.index_of(id));
         let mut moving = state.placement.slots.iter().filter(|slot| slot.moving.is_some());
         let involved = moving.any(|slot| Some(slot.primary) == member || slot.target() == member);
+        if state.index.is_none() {
+            state.admitted = self.env.now();
+        }
         (state.index, state.moving) = (member, involved);
         let joining_since = state.joining_since.unwrap_or_else(|| self.env.now());
         state.joining_since = member.is_none().then_some(joining_since);
@@ -126,7 +129,7 @@ impl Shared {
             }
         });
         let state = self.state.read();
-        if state.moving || state.is_draining() || state.index.is_none() {
+        if state.moving || state.is_draining || state.index.is_none() {
             self.renew_now.notify_one();
         }
         true

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// Several times as long as a slow request to storage, so that one slow renewal does not lose it.
 pub(crate) const DEFAULT_LEASE: Duration = Duration::from_secs(4);
-/// Time enough to warm ordinary replicas. A deployment with large ones sets its own.
+/// Longer than a failover or a hiccup of storage, during which warm-ups may stand still.
 pub(crate) const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(45);
 /// A multiple of n × (n - 1) for up to ten nodes, so that round robin spreads primaries and standbys
 /// evenly even for a job whose tasks wrap around from the last slot to the first.
@@ -70,12 +70,21 @@ pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(5);
 
 // Moves.
 
-/// A move goes ahead after this long, whether or not its target is warm.
+/// A move for balance goes ahead after this long, whether or not its target is warm.
 pub(crate) const WARMING_TIMEOUT: Duration = Duration::from_secs(300);
 /// How many moves to one member may be under way. Its warm-ups share its GETs and its disk.
 pub(crate) const MAX_MOVES_TO_A_MEMBER: usize = 16;
 /// How many of the lightest or emptiest members are tried as a move's target.
 pub(crate) const TARGETS_TRIED: usize = 4;
+
+// Drains and rollouts.
+
+/// How often a draining member reads its targets' leases.
+pub(crate) const DRAIN_CHECKS_PER_LEASE: u32 = 2;
+/// A target's backlog rises as it hears of new moves. It has this part of the drain's timeout to peak.
+pub(crate) const BACKLOG_RISE_PART: u32 = 4;
+/// Within this share of a lease, primaries have seen a new member and have called it.
+pub(crate) const INTRODUCTION_SHARE: f64 = 0.5;
 
 // What an imbalance must outlast. The samples span two minutes, twice `LOAD_WINDOW`, so a burst that
 // is shorter than a minute never shows in all of them.

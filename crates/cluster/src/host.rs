@@ -41,4 +41,8 @@ pub trait Host: Send + Sync + 'static {
     /// Every loaded task that it is the primary of, or is handing over. Called at each renewal, with
     /// no lock held.
     fn report(&self) -> Vec<TaskReport>;
+
+    /// Its backlog: how many files it has yet to load, to warm its replicas. A node that drains waits
+    /// for as long as that shrinks on its targets.
+    fn pending_loads(&self) -> u64;
 }

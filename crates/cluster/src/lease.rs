@@ -76,6 +76,9 @@ pub(crate) struct Lease {
     /// bucket, and expects to found it.
     #[prost(message, optional, tag = "15")]
     pub founder: Option<MemberId>,
+    /// See [`Host::pending_loads`](crate::Host::pending_loads).
+    #[prost(uint64, tag = "16")]
+    pub pending_loads: u64,
 }
 
 impl Lease {

@@ -16,7 +16,7 @@ use crate::{Host, Role};
 
 /// Joins, and joins again as a new member after each revocation, until a drain has finished.
 pub(crate) async fn until_drained(shared: &Shared, host: &dyn Host) {
-    while !shared.state.read().is_draining() {
+    while !shared.state.read().is_draining {
         if shared.refresh().await {
             let born = shared.state.read().placement.version;
             let id = MemberId { born, random: shared.env.random() };
@@ -63,26 +63,20 @@ impl Renewer<'_> {
         let is_needed = |member: u32| {
             let stays = |(other, entry): (u32, &MemberEntry)| other != member && !entry.draining;
             // Other primaries decide when its standbys are replaced, so it can only stop waiting.
-            let needs = |slot: &Slot| match self.drain_timed_out(state) {
+            let needs = |slot: &Slot| match state.drain_timed_out {
                 true => slot.primary == member,
                 false => slot.role(member) != Role::None,
             };
             placement.slots.iter().any(needs) && (0..).zip(&placement.members).any(stays)
         };
-        placement.is_barred(self.id) || (state.is_draining() && !state.index.is_some_and(is_needed))
-    }
-
-    /// A target that is busy with reads may never get warm, so a drain does not wait for ever.
-    fn drain_timed_out(&self, state: &ClusterState) -> bool {
-        let Shared { env, config, .. } = self.shared;
-        state.draining_since.is_some_and(|since| env.now() - since >= config.drain_timeout)
+        placement.is_barred(self.id) || (state.is_draining && !state.index.is_some_and(is_needed))
     }
 
     fn next_lease(&mut self) -> Lease {
         let Shared { env, config, state, .. } = self.shared;
         let (placement, draining, drain_timed_out) = {
             let state = state.read();
-            (state.placement.clone(), state.is_draining(), self.drain_timed_out(&state))
+            (state.placement.clone(), state.is_draining, state.drain_timed_out)
         };
         if let Some(member) = placement.index_of(self.id) {
             self.tracker.measure(env.now(), &placement, member, self.host.report());
@@ -99,6 +93,7 @@ impl Renewer<'_> {
             loads: self.tracker.loads(),
             sizes: self.tracker.sizes(),
             idle: self.tracker.idle(),
+            pending_loads: self.host.pending_loads(),
             throttled: self.tracker.is_throttled(),
             warm: if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() },
         }

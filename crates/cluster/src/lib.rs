@@ -3,7 +3,7 @@
 //! [`Member`] polls it (`cluster_state`), and renews a lease object of its own (`lease_renewal`), in
 //! which it also reports its `load`. The senior members watch the leases (`failure_detector`). The
 //! most senior that is alive is the `planner`: it revokes expired leases and writes the next
-//! placement (`plan`).
+//! placement (`plan`). A member that drains watches its moves' `drain_progress`.
 //!
 //! A slot gets a new primary only once the old one has released it or its lease is revoked. Neither
 //! can be undone, and the placement changes only by compare-and-swap, so two planners do no harm.
@@ -17,6 +17,7 @@
 
 mod cluster_state;
 mod constants;
+mod drain_progress;
 mod failure_detector;
 mod format;
 mod host;

@@ -67,7 +67,11 @@ impl LoadTracker {
             let work = tasks.iter().map(|report| self.new_work(report) as f64).sum();
             slot_load.weigh(now, elapsed, tasks.len(), work);
             slot_load.measure_size(elapsed, tasks.iter().map(|report| report.size).sum());
-            slot_load.watch_move(now, slot.moving, |target| {
+            // A drain has a limit of its own, which counts only the time without progress.
+            let is_draining = |member: u32| placement.members[member as usize].draining;
+            let is_drained = is_draining(slot.primary) || slot.standby.is_some_and(is_draining);
+            let limit = if is_drained { Duration::MAX } else { WARMING_TIMEOUT };
+            slot_load.watch_move(now, slot.moving, limit, |target| {
                 let address = placement.address(target);
                 tasks.iter().all(|report| report.warm_on.iter().any(|warm| warm == address))
             });
@@ -155,11 +159,16 @@ impl SlotLoad {
         self.size = size.max((self.size as f64 * kept) as u64);
     }
 
-    fn watch_move(&mut self, now: Instant, moving: Option<Move>, is_warm: impl Fn(u32) -> bool) {
+    fn watch_move(
+        &mut self,
+        now: Instant,
+        moving: Option<Move>,
+        limit: Duration,
+        is_warm: impl Fn(u32) -> bool,
+    ) {
         let known = self.moving.filter(|&(known, _)| Some(known) == moving);
         self.moving = known.or(moving.map(|moving| (moving, now)));
-        self.warm = self
-            .moving
-            .is_some_and(|(moving, began)| is_warm(moving.to) || now - began > WARMING_TIMEOUT);
+        self.warm =
+            self.moving.is_some_and(|(moving, began)| is_warm(moving.to) || now - began > limit);
     }
 }

@@ -11,11 +11,12 @@ use tokio::sync::{Notify, watch};
 
 use crate::cluster_state::{ClusterId, ClusterState, Shared};
 use crate::constants::{
-    DEFAULT_DRAIN_TIMEOUT, DEFAULT_LEASE, DEFAULT_SLOTS, MEMBERS_IN_A_ROUTE, STUCK_JOINING_LEASES,
+    DEFAULT_DRAIN_TIMEOUT, DEFAULT_LEASE, DEFAULT_SLOTS, INTRODUCTION_SHARE, MEMBERS_IN_A_ROUTE,
+    STUCK_JOINING_LEASES,
 };
 use crate::placement::{MAX_SLOTS, Phase};
 use crate::planner::Planner;
-use crate::{Host, Role, Term, lease_renewal};
+use crate::{Host, Role, Term, drain_progress, lease_renewal};
 
 /// How a node takes part in its cluster.
 #[derive(Clone, Debug)]
@@ -27,7 +28,8 @@ pub struct Config {
     pub lease: Duration,
     /// How many slots tasks are hashed into. Only the node that creates the cluster decides.
     pub slots: u32,
-    /// How long a drain waits, in all, for other nodes to warm up. Then it hands the rest over cold.
+    /// How long a drain waits while other nodes make no progress with their warm-up. Then it hands the
+    /// rest over cold.
     pub drain_timeout: Duration,
 }
 
@@ -67,11 +69,19 @@ impl Member {
         let background = shared.env.spawn({
             let shared = shared.clone();
             async move {
+                let time_drain = async {
+                    drain_progress::until_stalled(&shared).await;
+                    tracing::warn!("other nodes are getting no warmer; handing the rest over cold");
+                    shared.state.write().drain_timed_out = true;
+                    shared.renew_now.notify_one();
+                    std::future::pending().await
+                };
                 tokio::select! {
                     biased;
                     () = lease_renewal::until_drained(&shared, &*host) => {}
                     () = shared.poll() => {}
                     () = Planner::new(&shared).run() => {}
+                    () = time_drain => {}
                 }
                 shared.update(|state| (state.left, state.planning) = (true, false));
             }
@@ -87,6 +97,16 @@ impl Member {
     /// Whether the node is in the placement, even if its lease has lapsed.
     pub fn is_admitted(&self) -> bool {
         self.shared.state.read().index.is_some()
+    }
+
+    /// Whether it has taken its share: it was admitted long enough ago for all primaries to know, and no
+    /// slot is moving to it.
+    pub fn has_its_share(&self) -> bool {
+        let Shared { env, config, state, .. } = &*self.shared;
+        let state = state.read();
+        state.index.is_some()
+            && env.now() - state.admitted >= config.lease.mul_f64(INTRODUCTION_SHARE)
+            && state.placement.slots.iter().all(|slot| slot.target() != state.index)
     }
 
     /// The id that requests to this node, and from it to other members, must carry.
@@ -189,7 +209,7 @@ impl Member {
     /// Asks for everything to be moved away, and completes once the node has left. The last node
     /// has nobody to hand over to, and just releases.
     pub async fn drain(&self) {
-        self.shared.state.write().draining_since.get_or_insert(self.shared.env.now());
+        self.shared.update(|state| state.is_draining = true);
         self.shared.renew_now.notify_one();
         self.shared.wait_for(|state| state.left).await;
     }
@@ -202,7 +222,7 @@ impl Member {
             member: state.id.map(|id| id.to_string()).unwrap_or_default(),
             lease_running: self.lease_runs(&state),
             planner: state.planning,
-            draining: state.is_draining(),
+            draining: state.is_draining,
             placement_version: state.placement.version,
             members: members.map(|member| member.address.clone()).collect(),
             metrics: Default::default(),

@@ -105,6 +105,11 @@ impl Slot {
         self.moving.map(|moving| moving.to)
     }
 
+    /// The target, until it is warm.
+    pub fn warming_target(&self) -> Option<u32> {
+        self.target().filter(|_| self.release().is_none())
+    }
+
     pub fn release(&self) -> Option<Move> {
         self.moving.filter(|moving| moving.phase() == Phase::Releasing)
     }

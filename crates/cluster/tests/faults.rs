@@ -323,6 +323,37 @@ async fn a_drain_waits_for_its_timeout_and_no_longer_for_nodes_that_never_get_wa
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_drain_waits_for_as_long_as_the_others_make_progress() {
+    let mut world = World::running(0, 3, 12).await;
+    world.nodes.iter_mut().for_each(|node| node.stays_cold = true);
+    let (member, count) = (world.nodes[0].member.clone(), world.primaries());
+    assert!(member.drain().now_or_never().is_none());
+    for left in (0..40).rev() {
+        world.nodes.iter().for_each(|node| node.set_pending_loads(left));
+        world.run(10).await;
+    }
+    assert_eq!(world.primaries(), count);
+    assert!(member.drain().now_or_never().is_none());
+    world.nodes.iter_mut().for_each(|node| node.stays_cold = false);
+    world.run(15).await;
+    assert!(member.drain().now_or_never().is_some());
+    assert_eq!((world.primaries()[0], world.cold_starts()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_member_has_its_share_only_once_all_moves_to_it_are_over() {
+    let mut world = World::running(0, 3, 240).await;
+    world.start(1);
+    while !world.nodes[3].member.has_its_share() {
+        world.tick().await;
+    }
+    let count = world.primaries();
+    assert!(count[3] >= 48, "{count:?}");
+    world.run(30).await;
+    assert_eq!(world.primaries(), count);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cluster_that_was_drained_starts_again_without_waiting_out_a_lease() {
     let mut world = World::running(1, 3, 12).await;
     let drained = futures::future::join_all(world.nodes.iter().map(|node| node.member.drain()));

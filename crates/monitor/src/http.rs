@@ -126,10 +126,13 @@ impl HttpServer {
         }
         match path {
             "/live" => return Ok((TEXT, "alive\n".into())),
-            "/ready" if node.is_some_and(|node| node.is_ready()) => {
-                return Ok((TEXT, "ready\n".into()));
+            "/ready" => {
+                return match node.filter(|node| node.is_ready()).map(|it| it.has_warmed_up()) {
+                    Some(true) => Ok((TEXT, "ready\n".into())),
+                    Some(false) => Err(unavailable("the node is warming up")),
+                    None => Err(unavailable("the node is starting or draining")),
+                };
             }
-            "/ready" => return Err(unavailable("the node is starting or draining")),
             _ => {}
         }
         let authorization = request.headers().get(header::AUTHORIZATION);

@@ -1,7 +1,9 @@
 //! The public handle of a running node.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use tidemark_cluster::Role;
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire;
 use tidemark_rpc::{Network, Service};
@@ -10,12 +12,14 @@ use tidemark_tree::FileCache;
 
 use crate::Config;
 use crate::lifecycle_phase::Phase;
+use crate::registry::Replica;
 use crate::service::{Handlers, Session};
 use crate::wiring::Wiring;
 
 /// A store node. Dropping it stops it, as a crash would.
 pub struct Node {
     handlers: Arc<Handlers>,
+    has_warmed_up: AtomicBool,
     _background: Spawned<()>,
 }
 
@@ -31,12 +35,29 @@ impl Node {
         storage.probe().await?;
         let wiring = Wiring::new(env.clone(), storage, disk, network, config);
         let handlers = Arc::new(wiring.handlers());
-        Ok(Self { handlers, _background: env.spawn(wiring.run_background()) })
+        Ok(Self {
+            handlers,
+            has_warmed_up: false.into(),
+            _background: env.spawn(wiring.run_background()),
+        })
     }
 
     /// Completes once the node has a lease and is in the placement.
     pub async fn joined(&self) {
         self.handlers.member.joined().await;
+    }
+
+    /// Whether it has taken its share of the slots and warmed its standbys, so that a rollout may stop
+    /// the next node. Once true it stays so: later moves and failures do not make a node unready.
+    pub fn has_warmed_up(&self) -> bool {
+        let Handlers { member, registry, .. } = &*self.handlers;
+        let is_cold = |replica: &Arc<Replica>| {
+            *replica.has_warmed_up.lock() == Some(false)
+                && member.role(&replica.id.task) == Role::Standby
+        };
+        let is_warm = self.has_warmed_up.load(Relaxed)
+            || member.has_its_share() && !registry.all().iter().any(is_cold);
+        self.has_warmed_up.fetch_or(is_warm, Relaxed) || is_warm
     }
 
     /// What it would answer to that request.

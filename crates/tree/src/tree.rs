@@ -81,6 +81,11 @@ impl Tree {
         self.0.warmer.is_warm()
     }
 
+    /// How many files it has yet to load, to be as warm as its role calls for.
+    pub fn pending_loads(&self) -> usize {
+        self.0.warmer.pending_loads()
+    }
+
     /// Whether the node is at its limit of GETs a second at this moment.
     pub fn storage_gets_are_queued(&self) -> bool {
         self.0.versions.io.resources.gets.has_queue()

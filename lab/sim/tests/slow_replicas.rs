@@ -228,3 +228,24 @@ async fn a_task_goes_on_with_its_warm_reads_while_a_cold_one_waits_for_storage()
     task.read_some(&mut batch).await.unwrap();
     assert_eq!(batch.value(cold).unwrap(), key(7000).repeat(250));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_joins_has_warmed_up_only_once_its_standbys_have() {
+    // With the longer delay, every GET of a file times out.
+    for (delay_s, expected) in [(1, true), (8, false)] {
+        let env = Env::seeded(1);
+        let cloud = Arc::new(Cloud::in_memory(env.clone()));
+        // With one slot there is nothing to move, and the second node is named its standby at once.
+        let network = PerfectNetwork::new(&env, 1);
+        network.start(NODES[0], &Storage::new(env.clone(), cloud.clone())).await;
+        let client = Client::on(env.clone(), network.clone(), Config::new([NODES[0]]));
+        let _task = busy_once(&client, "job", 0).await;
+
+        let slow = SlowFiles { env: env.clone(), delay: Duration::from_secs(delay_s), cloud };
+        network.start(NODES[1], &Storage::new(env.clone(), Arc::new(slow))).await;
+        env.sleep(Duration::from_secs(60)).await;
+        assert!(client.status(NODES[1]).await.unwrap().lease_running);
+        let have_warmed_up = [0, 1].map(|it| network.nodes.lock()[NODES[it]].has_warmed_up());
+        assert_eq!(have_warmed_up, [true, expected]);
+    }
+}

@@ -64,7 +64,7 @@ pub struct Args {
     /// Lease duration: how long after a node fails its partitions are taken over
     #[arg(long, default_value = "4s", value_parser = parse_duration, value_name = "TIME")]
     lease: Duration,
-    /// How long a drain waits for other nodes to warm up, before it hands the rest over cold
+    /// How long a drain waits while other nodes get no warmer, before it hands the rest over cold
     #[arg(long, default_value = "45s", value_parser = parse_duration, value_name = "TIME")]
     drain_timeout: Duration,
     /// How many slots tasks are hashed into: 16 or more for each node that the cluster may ever

@@ -131,6 +131,8 @@ async fn probes_need_no_token_and_a_jobs_token_sees_only_that_job() {
         let known = async || Some(as_mine(args.clone()).await).filter(|it| it.code == 0).ok_or(());
         eventually("the node knows the token", known).await;
     }
+    let is_ready = async || Some(get("ready", &admin).await).filter(|it| it.0 == 200).ok_or(());
+    eventually("the node has warmed up", is_ready).await;
     for (path, statuses) in [
         ("live", [200, 200, 200]),
         ("ready", [200, 200, 200]),

@@ -57,11 +57,15 @@ impl Platform for Machine {
 }
 
 #[derive(Default)]
-struct Reports(Mutex<Vec<TaskReport>>);
+struct Reports(Mutex<Vec<TaskReport>>, Mutex<u64>);
 
 impl Host for Reports {
     fn report(&self) -> Vec<TaskReport> {
         self.0.lock().clone()
+    }
+
+    fn pending_loads(&self) -> u64 {
+        *self.1.lock()
     }
 }
 
@@ -74,6 +78,12 @@ pub struct Node {
     /// As a follower it never catches up.
     pub stays_cold: bool,
     reports: Arc<Reports>,
+}
+
+impl Node {
+    pub fn set_pending_loads(&self, count: u64) {
+        *self.reports.1.lock() = count;
+    }
 }
 
 pub struct Task {

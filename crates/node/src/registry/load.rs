@@ -62,4 +62,8 @@ impl Host for LoadReporter {
         }
         reports
     }
+
+    fn pending_loads(&self) -> u64 {
+        self.registry.all().iter().map(|replica| replica.tree.pending_loads() as u64).sum()
+    }
 }

@@ -21,6 +21,8 @@ pub(crate) struct Replica {
     pub work: Counter,
     pub health: Arc<HealthTracker>,
     pub cold_reads: Mutex<ColdReads>,
+    /// As a follower, whether it has ever been warm. `None` until a primary calls it.
+    pub has_warmed_up: Mutex<Option<bool>>,
     /// Set by each request, and cleared by [`Replica::take_used`].
     used: AtomicBool,
     /// When `used` was last found set.
@@ -34,9 +36,21 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(super) fn new(id: PartitionId, tree: Tree) -> Self {
-        let (work, health, cold_reads, used, last_used, idle, primary, claiming) =
-            Default::default();
-        Self { id, tree, work, health, cold_reads, used, last_used, idle, primary, claiming }
+        let (work, health, cold_reads, has_warmed_up) = Default::default();
+        let (used, last_used, idle, primary, claiming) = Default::default();
+        Self {
+            id,
+            tree,
+            work,
+            health,
+            cold_reads,
+            has_warmed_up,
+            used,
+            last_used,
+            idle,
+            primary,
+            claiming,
+        }
     }
 
     pub fn note_use(&self) {

@@ -17,6 +17,7 @@ pub(crate) async fn follow(
 ) -> Result<wire::Followed, Refusal> {
     let replica = registry.named(follow.partition.as_ref())?;
     let (tree, update) = (&replica.tree, follow.manifest_update);
+    replica.has_warmed_up.lock().get_or_insert(false);
     let load = async {
         match (follow.is_move_target, follow.last) {
             (false, _) => tree.follow(update).await,
@@ -25,5 +26,9 @@ pub(crate) async fn follow(
         }
     };
     with_storage_timeout(env, FOLLOW_TIMEOUT, load.map_err(refusal)).await?;
-    Ok(wire::Followed { warm: tree.is_warm(), disk_percent: forest.disk_percent() })
+    let warm = tree.is_warm();
+    if warm {
+        *replica.has_warmed_up.lock() = Some(true);
+    }
+    Ok(wire::Followed { warm, disk_percent: forest.disk_percent() })
 }

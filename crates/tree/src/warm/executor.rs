@@ -31,8 +31,12 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    pub fn len(&self) -> usize {
+        self.waiting.len() + self.running
+    }
+
     pub fn is_done(&self) -> bool {
-        self.waiting.is_empty() && self.running == 0
+        self.len() == 0
     }
 }
 

@@ -78,6 +78,10 @@ impl Warmer {
             && !missing.any(|file| file.needs_download())
     }
 
+    pub fn pending_loads(&self) -> usize {
+        self.backlogs.iter().map(|backlog| backlog.borrow().len()).sum()
+    }
+
     /// Loads what this replica needs of `version`, which came in `update`, and switches to it.
     pub async fn follow(
         self: &Arc<Self>,

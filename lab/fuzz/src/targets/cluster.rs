@@ -31,6 +31,10 @@ impl Host for Busy {
         };
         tasks().map(report).collect()
     }
+
+    fn pending_loads(&self) -> u64 {
+        0
+    }
 }
 
 fn tasks() -> impl Iterator<Item = TaskId> {
