@@ -81,7 +81,10 @@ happened to be empty. It never spoke to a node again, so the store rightly staye
 wanted it at the log's end. Every check stays, and one more comes before the owners go idle: each
 partition that was dropped must be written again.
 
-With that, and the row cache and hot sets, seeds 0 to 9,999 ran again: 456 simulated hours, 10.1 million
+So was seed 450, later still. A manifest was restored twice to one backup, and between the two the node claimed the partition
+again and was rightly sent the same tail. The check took both for one term, since the bucket showed the same generation. It now counts the claims too.
+
+With the first two, and the row cache and hot sets, seeds 0 to 9,999 ran again: 456 simulated hours, 10.1 million
 reads, 69,000 takeovers, no violation. All nine mutants were caught again.
 
 These seeds stay in the test. But a seed means one history only for one version of the code: any change

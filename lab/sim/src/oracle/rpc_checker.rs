@@ -33,6 +33,8 @@ struct Accepted {
     end: Offset,
     /// The manifest's generation when the segment was answered.
     generation: Generation,
+    /// The claims so far. A restore can bring back a generation that one has replaced.
+    claims: u64,
 }
 
 struct Opened {
@@ -173,8 +175,8 @@ impl CheckedSession {
         answer: &Answer,
     ) -> Result<(), &'static str> {
         let (epoch, start, end) = (Epoch(append.epoch), Offset(append.start), Offset(append.end));
-        let (generation, from_manifest) =
-            (counters(facts).1, facts.durable_offsets.contains(&start));
+        let (generation, claims, from_manifest) =
+            (counters(facts).1, facts.claims, facts.durable_offsets.contains(&start));
         let calls = facts.node_calls.entry(self.node.id).or_default();
         let index = calls.unanswered.iter().position(|other| *other == end).expect("it arrived");
         calls.unanswered.swap_remove(index);
@@ -196,7 +198,7 @@ impl CheckedSession {
             self.world.trace.count("part of a segment accepted");
             return Ok(());
         }
-        let segment = Accepted { arrival, epoch, start, end, generation };
+        let segment = Accepted { arrival, epoch, start, end, generation, claims };
         if !(from_manifest || calls.has_reached(start)) || calls.overlaps(&segment) {
             return Err("segment accepted at a wrong offset");
         }
@@ -254,7 +256,8 @@ impl NodeCalls {
     fn overlaps(&self, segment: &Accepted) -> bool {
         let spell = (segment.arrival.generation, segment.epoch);
         let same_spell = |other: &&Accepted| {
-            (other.arrival.generation, other.epoch) == spell && other.generation == spell.0
+            (other.arrival.generation, other.epoch) == spell
+                && (other.generation, other.claims) == (spell.0, segment.claims)
         };
         let mut others = self.accepted.iter().rev().take(16).take_while(same_spell);
         segment.generation == spell.0
