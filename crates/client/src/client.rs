@@ -14,7 +14,7 @@ use crate::cache::Budget;
 use crate::constants::MAX_ROUTES;
 use crate::metrics::Metrics;
 use crate::owner::open;
-use crate::route::{Nodes, Router, failure_detector_loop};
+use crate::route::{IfBusy, Nodes, Router, failure_detector_loop};
 use crate::{Changelog, Config, Error, Reader, StoreSpec, Task};
 
 /// A worker's connections, routes and cache. Clones share them.
@@ -51,7 +51,7 @@ impl Shared {
         task: &TaskId,
         body: request::Body,
     ) -> Result<wire::Description, Error> {
-        match self.router(task).request(body, self.config.timeout).await? {
+        match self.router(task).request(body, self.config.timeout, IfBusy::Wait).await? {
             reply::Body::Description(description) => Ok(description),
             _ => Err(Error::malformed("it is not a description")),
         }
@@ -76,7 +76,9 @@ impl Shared {
         let (id, ceiling) = (Some(partition.to_wire()), ceiling.map(Ceiling::into));
         let drop = wire::DropStore { partition: id, incarnation, unless_owned, ceiling };
         let router = self.router(&partition.task);
-        router.request(request::Body::DropStore(drop), self.config.timeout).await?;
+        router
+            .request(request::Body::DropStore(drop), self.config.timeout, IfBusy::TimeOut)
+            .await?;
         Ok(())
     }
 
@@ -160,7 +162,7 @@ impl Client {
         let attempt = |left| async move {
             env.timeout(left, nodes.locate(task, None)).await.unwrap_or(Err(CallError::TimedOut))
         };
-        let route = router.persist(config.timeout, attempt).await?;
+        let route = router.persist(config.timeout, IfBusy::TimeOut, attempt).await?;
         router.learn(&route);
         Ok(route)
     }

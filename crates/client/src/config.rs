@@ -23,7 +23,7 @@ pub struct Config {
     /// vain, the wait grows, up to 8 times.
     pub hedge_after: Duration,
     /// A read, an open or an external call gives up with [`Error::Retry`](crate::Error::Retry) after
-    /// this long.
+    /// this long. A task's read or open waits on for as long as the node says that it is busy.
     pub timeout: Duration,
     /// In a store with retention, a write whose timestamp is further than this ahead of the wall
     /// clock is refused, and a replay stops before such a record. `Duration::MAX` allows any.

@@ -15,7 +15,7 @@ use crate::client::Shared;
 use crate::constants::{RETRIES, UNPIN_TIMEOUT};
 use crate::error::reason;
 use crate::read::checked_page;
-use crate::route::{Node, Router};
+use crate::route::{IfBusy, Node, Router};
 use crate::{Error, Range, Row};
 
 /// A result, and the one offset at which all of it was read.
@@ -125,7 +125,7 @@ impl Reader {
         let until = self.router.env().now() + self.wait;
         let attempt = |left| self.attempt(lane, read.clone(), until, left);
         let timeout = self.wait.saturating_add(self.timeout);
-        let (primary, reply) = self.router.persist(timeout, attempt).await?;
+        let (primary, reply) = self.router.persist(timeout, IfBusy::TimeOut, attempt).await?;
         let answer = only_answer(reply?)?;
         let offset = Offset(answer.offset);
         let view = View { reader: self.clone(), primary, lane, id: answer.view, offset };

@@ -89,7 +89,7 @@ impl Tidemark for Adapter {
             return Err(revoked());
         }
         let (id, entries, (finish, finished)) = (request.id, request.entries(), oneshot::channel());
-        let answer = answer(self.service.session(), Some(&caller), request);
+        let answer = answer(self.service.session(), Some(&caller), request, false);
         let charges = (caller.charge_message(), caller.charge_request(entries));
         caller.env.detach(answer.map(|answer| drop((finish.send(answer), charges))));
         let answer = finished.await.map_err(|_| Status::unavailable("the node is stopping"))?;

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_access::{Buffer, ConnectionHandle, Login, Rejected};
 use tidemark_env::Env;
-use tidemark_protocol::wire::{Request, reply, request};
+use tidemark_protocol::wire::request::Body;
+use tidemark_protocol::wire::{Request, reply};
 use tidemark_protocol::{MAX_ENTRIES_PER_MESSAGE, Parcel, Reason, Refusal};
 use tonic::Status;
 
@@ -74,9 +75,10 @@ pub(crate) struct PrincipalStream {
 }
 
 impl PrincipalStream {
-    /// Refuses what the token does not allow, and everything while the principal is over its memory
-    /// quota.
-    pub fn admit(&self, request: &request::Body) -> Result<(), Refusal> {
+    /// Refuses what the token does not allow, and nearly everything while the principal is over its
+    /// memory quota. Tasks must still find their nodes then, and operators see and steer them. Of
+    /// those requests only a status waits, so each stream gets one at a time.
+    pub fn admit(&self, request: &Body, is_alone: bool) -> Result<(), Refusal> {
         if let Some(Err(refusal)) = self.login.grant().map(|grant| grant.authorize(request)) {
             self.refusals.denied.fetch_add(1, Relaxed);
             if !self.was_denied.swap(true, Relaxed) {
@@ -85,7 +87,11 @@ impl PrincipalStream {
             }
             return Err(refusal);
         }
-        self.check_quota()
+        match request {
+            Body::Locate(_) | Body::Drain(_) | Body::LimitCompactions(_) => Ok(()),
+            Body::Status(_) if is_alone && !self.has_large_message() => Ok(()),
+            _ => self.check_quota(),
+        }
     }
 
     fn check_quota(&self) -> Result<(), Refusal> {

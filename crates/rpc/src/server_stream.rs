@@ -170,7 +170,8 @@ impl Exchange {
     /// Most requests are answered from memory on the first poll, and never cost a task.
     fn start(&mut self, request: Request) -> Option<Reply> {
         let (id, entries) = (request.id, request.entries());
-        let mut answer = answer(self.session.clone(), self.caller.as_deref(), request);
+        let is_alone = self.unanswered == 0;
+        let mut answer = answer(self.session.clone(), self.caller.as_deref(), request, is_alone);
         if let Poll::Ready(answer) = answer.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             return Some(reply(id, answer));
         }
@@ -193,14 +194,16 @@ impl Exchange {
     }
 }
 
+/// The request `is_alone` if no other waits on its stream.
 pub(crate) fn answer(
     session: Arc<dyn Session>,
     caller: Option<&PrincipalStream>,
     request: Request,
+    is_alone: bool,
 ) -> BoxFuture<'static, ReplyResult> {
     let admit = |body| {
         session.check_cluster(request.cluster)?;
-        caller.map_or(Ok(()), |caller| caller.admit(body))
+        caller.map_or(Ok(()), |caller| caller.admit(body, is_alone))
     };
     match request.body {
         Some(body) => match admit(&body) {

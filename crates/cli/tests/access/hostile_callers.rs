@@ -226,6 +226,16 @@ async fn reads_that_wait_are_bounded_however_often_their_caller_comes_back(trans
     attack.world.expect_served(&attack.hostile, "hostile").await;
 }
 
+async fn a_token_that_is_over_its_quota_still_gets_the_nodes_status(transport: Transport) {
+    let attack = Attack::start(transport, "").await;
+    let admin = attack.world.admin();
+    let mut task = attack.world.open(&admin, "hostile").await;
+    write(&mut task, b"key", b"value").await;
+    let mut call = Stream::open(transport, &attack.world.address(), &admin).await;
+    call.send_all(repeat_n(get("key", u64::MAX), 16_000));
+    attack.until("rejected_requests.request_memory", |count| count > 1000).await;
+}
+
 async fn open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs(
     transport: Transport,
 ) {
@@ -337,6 +347,7 @@ on_each_transport! {
     replies_that_are_never_read_do_not_pile_up,
     small_messages_of_many_requests_count_for_what_they_take_in_memory,
     reads_that_wait_are_bounded_however_often_their_caller_comes_back,
+    a_token_that_is_over_its_quota_still_gets_the_nodes_status,
     open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs,
     asking_about_countless_names_does_not_fill_a_node,
     a_malformed_message_ends_its_stream_after_the_replies_to_those_before,

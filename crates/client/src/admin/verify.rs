@@ -18,6 +18,7 @@ use crate::client::Shared;
 use crate::constants::{RELOCATE_AFTER, VERIFY_BYTES_PER_KEY, VERIFY_TIMEOUT};
 use crate::error::reason;
 use crate::owner::read_log;
+use crate::route::IfBusy;
 use crate::{Changelog, Client, Error, Extent, KeyTime, Range};
 
 /// What [`Client::verify`] found to be sound.
@@ -137,7 +138,8 @@ impl Client {
         let verify = |cache_only| {
             request::Body::Verify(wire::Verify { partition: partition.clone(), cache_only })
         };
-        let reply::Body::Verified(files) = router.request(verify(false), VERIFY_TIMEOUT).await?
+        let reply::Body::Verified(files) =
+            router.request(verify(false), VERIFY_TIMEOUT, IfBusy::TimeOut).await?
         else {
             return Err(Error::malformed("it does not say what was verified"));
         };

@@ -14,6 +14,7 @@ use super::hedge::Attempt;
 use crate::constants::{MAX_QUICK_ROWS, READ_ATTEMPT_TIMEOUT, SLOW_READ, USUAL_REQUEST_QUERIES};
 use crate::metrics::Metrics;
 use crate::owner::Owner;
+use crate::route::IfBusy;
 use crate::{Error, Range};
 
 /// The queries of one request, packed.
@@ -80,7 +81,7 @@ impl Request {
         let attempt = |left| {
             Attempt { client, router, lane, request, limit: READ_ATTEMPT_TIMEOUT.min(left) }.run()
         };
-        let reply = match router.persist(client.config.timeout, attempt).await {
+        let reply = match router.persist(client.config.timeout, IfBusy::Wait, attempt).await {
             Ok(reply::Body::Answers(answers)) => {
                 note_if_slow(&client.metrics, client.env.now() - began, &answers);
                 self.check(owner, &queries, answers)

@@ -10,4 +10,4 @@ mod router;
 
 pub(crate) use self::failure_detector::failure_detector_loop;
 pub(crate) use self::nodes::{Node, Nodes};
-pub(crate) use self::router::{Route, Router};
+pub(crate) use self::router::{IfBusy, Route, Router};

@@ -14,7 +14,7 @@ use tidemark_rpc::{CallError, Lane};
 
 use super::nodes::{Node, Nodes};
 use crate::constants::{RELOCATE_AFTER, RETRIES};
-use crate::error::is_final;
+use crate::error::{is_final, reason};
 
 #[derive(Clone, Default)]
 pub(crate) struct Route {
@@ -28,6 +28,14 @@ impl Route {
     pub(crate) fn is_primary(&self, node: &Arc<Node>) -> bool {
         self.primary.as_ref().is_some_and(|primary| Arc::ptr_eq(primary, node))
     }
+}
+
+/// What a call does while a node refuses it as busy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfBusy {
+    /// Its timeout starts again with each refusal, so back-pressure blocks a task and never fails it.
+    Wait,
+    TimeOut,
 }
 
 pub(crate) struct Router {
@@ -171,9 +179,10 @@ impl Router {
     pub(crate) async fn persist<T, F: Future<Output = Result<T, CallError>>>(
         &self,
         timeout: Duration,
+        if_busy: IfBusy,
         attempt: impl Fn(Duration) -> F,
     ) -> Result<T, CallError> {
-        let deadline = self.env().now() + timeout;
+        let mut deadline = self.env().now() + timeout;
         let (mut backoff, mut left) = (RETRIES, timeout);
         loop {
             let error = match attempt(left).await {
@@ -183,6 +192,9 @@ impl Router {
             let recovery = self.recover(&error, &mut backoff);
             // Boxed, to keep the future of the usual case small.
             _ = self.env().timeout(deadline - self.env().now(), Box::pin(recovery)).await;
+            if if_busy == IfBusy::Wait && reason(&error) == Some(Reason::Busy) {
+                deadline = self.env().now() + timeout;
+            }
             left = deadline - self.env().now();
             if left.is_zero() {
                 return Err(self
@@ -198,8 +210,9 @@ impl Router {
         &self,
         body: request::Body,
         timeout: Duration,
+        if_busy: IfBusy,
     ) -> Result<reply::Body, CallError> {
-        self.persist(timeout, |left| {
+        self.persist(timeout, if_busy, |left| {
             let body = body.clone();
             async move { self.call(&self.primary(left).await?, Lane::Bulk, body, left).await }
         })

@@ -549,3 +549,21 @@ async fn a_malformed_reply_is_an_error() {
         assert!(matches!(rows, Err(Error::Corrupt(_))), "{rows:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_node_blocks_opens_and_reads_for_longer_than_their_timeout() {
+    let world = World::new(|config| config.timeout = A_WHILE);
+    let be_busy = || {
+        let (env, until) = (world.env.clone(), world.env.now() + A_WHILE * 5);
+        world.nodes.script(move |_, body| match body {
+            Body::Open(_) | Body::Read(_) if env.now() < until => {
+                Cue::Reply(reply::Body::Refusal(Refusal::new(Reason::Busy, "")))
+            }
+            _ => Cue::Serve,
+        });
+    };
+    be_busy();
+    let mut task = world.open().await.unwrap();
+    be_busy();
+    assert_eq!(get(&mut task, "key").await, None);
+}
