@@ -44,7 +44,7 @@ pub(crate) const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
 /// A thread takes from that allowance in steps of this size, since all threads share it.
 pub(crate) const ALLOWANCE_STEP_BYTES: usize = 32 << 10;
 /// The estimate of what is resident beside the heap falls by at most this part at a measurement.
-pub(crate) const BESIDE_HEAP_DECAY_PART: u64 = 256;
+pub(crate) const PROGRAM_DECAY_PART: u64 = 256;
 /// Fewer free pages are not worth a purge, after which they must be faulted in again.
 pub(crate) const MIN_PURGE_BYTES: u64 = 4 << 20;
 

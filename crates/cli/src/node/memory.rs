@@ -10,8 +10,8 @@ use tidemark_node::Node;
 
 use crate::allocator;
 use crate::constants::{
-    BESIDE_HEAP_DECAY_PART, MEASURE_INTERVAL, MEMORY_MARGIN, MEMORY_RESERVE, MIN_ALLOWANCE_BYTES,
-    MIN_PURGE_BYTES, MIN_REQUEST_MEMORY, REQUEST_MEMORY_PART,
+    MEASURE_INTERVAL, MEMORY_MARGIN, MEMORY_RESERVE, MIN_ALLOWANCE_BYTES, MIN_PURGE_BYTES,
+    MIN_REQUEST_MEMORY, PROGRAM_DECAY_PART, REQUEST_MEMORY_PART,
 };
 
 /// What `--memory` stands for.
@@ -38,16 +38,16 @@ impl NodeMemory {
     /// Measures until `node` is dropped: on a timer, and whenever the process has allocated half of
     /// what was left. The thread that allocates does that itself, since on a busy machine any other
     /// may run too late.
-    pub fn watch(&self, node: Weak<Node>) -> std::io::Result<()> {
+    pub fn watch(&self, node: Weak<Node>) -> std::io::Result<Watch> {
         allocator::keep_free_pages();
         let meter = Arc::new(Mutex::new(Meter {
             ledger: self.ledger.clone(),
             limit_bytes: self.limit_bytes,
             statm: File::open("/proc/self/statm").ok(),
             page_bytes: rustix::param::page_size() as u64,
-            beside_heap_bytes: 0,
+            usage: Usage::default(),
         }));
-        let timed = meter.clone();
+        let (timed, read) = (meter.clone(), meter.clone());
         let watch = move || {
             while let Some(node) = node.upgrade() {
                 lock(&timed).measure();
@@ -66,7 +66,21 @@ impl NodeMemory {
                 }
             }
         });
-        Ok(())
+        Ok(Watch(read))
+    }
+}
+
+/// Gives the last measurement.
+pub struct Watch(Arc<Mutex<Meter>>);
+
+impl Watch {
+    pub fn metrics(&self) -> Vec<(&'static str, u64)> {
+        let Usage { heap_bytes, free_bytes, program_bytes } = lock(&self.0).usage;
+        vec![
+            ("heap_bytes", heap_bytes),
+            ("free_heap_bytes", free_bytes),
+            ("program_bytes", program_bytes),
+        ]
     }
 }
 
@@ -81,39 +95,48 @@ struct Meter {
     limit_bytes: u64,
     statm: Option<File>,
     page_bytes: u64,
+    usage: Usage,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    /// Pages that hold an allocation, touched or not.
+    heap_bytes: u64,
+    /// Pages that the allocator keeps for reuse, and that a purge gives back.
+    free_bytes: u64,
     /// Code, stacks and the allocator's own tables.
-    beside_heap_bytes: u64,
+    program_bytes: u64,
 }
 
 impl Meter {
-    /// Reconciles the ledger, gives free pages back if they are in the reserve, and sets the
-    /// allowance until the next measurement.
+    /// Reconciles the ledger, sets the allowance until the next measurement, and gives free pages back
+    /// if they are in the reserve.
     fn measure(&mut self) {
-        let (mut used_bytes, mut free_bytes) = (0, 0);
-        self.ledger.clone().reconcile(|| {
-            (used_bytes, free_bytes) = self.usage();
-            used_bytes
+        let mut usage = self.usage;
+        self.ledger.reconcile(|| {
+            usage = self.next_usage();
+            usage.heap_bytes + usage.program_bytes
         });
-        let left_bytes = |free_bytes| self.limit_bytes.saturating_sub(used_bytes + free_bytes);
-        let allow = |bytes: u64| allocator::set_allowance((bytes / 2).max(MIN_ALLOWANCE_BYTES));
-        allow(left_bytes(free_bytes));
-        if left_bytes(free_bytes) < self.ledger.reserve_bytes()
-            && free_bytes >= MIN_PURGE_BYTES.min(left_bytes(free_bytes))
+        self.usage = usage;
+        let Usage { heap_bytes, free_bytes, program_bytes } = usage;
+        let left_bytes = self.limit_bytes.saturating_sub(heap_bytes + free_bytes + program_bytes);
+        allocator::set_allowance((left_bytes / 2).max(MIN_ALLOWANCE_BYTES));
+        if left_bytes < self.ledger.reserve_bytes() && free_bytes > MIN_PURGE_BYTES.min(left_bytes)
         {
             allocator::purge();
         }
     }
 
-    /// What no purge would free, touched or not, and the free pages that the allocator keeps.
-    fn usage(&mut self) -> (u64, u64) {
+    fn next_usage(&self) -> Usage {
         let [resident_bytes, file_bytes] = self.resident().unwrap_or_default();
-        // Second, or pages that are taken between the two readings would count as beside the heap.
+        // Second, or pages that are taken between the two readings would count as the program's.
         let allocator::Pages { active_bytes, free_bytes } = allocator::pages();
         // Pages that are not touched yet make the difference too small, so a fall is believed slowly.
-        self.beside_heap_bytes = (resident_bytes.saturating_sub(active_bytes + free_bytes))
-            .max(self.beside_heap_bytes - self.beside_heap_bytes / BESIDE_HEAP_DECAY_PART)
+        let last_bytes = self.usage.program_bytes;
+        let program_bytes = (resident_bytes.saturating_sub(active_bytes + free_bytes))
+            .max(last_bytes - last_bytes / PROGRAM_DECAY_PART)
             .max(file_bytes);
-        (active_bytes + self.beside_heap_bytes, free_bytes)
+        Usage { heap_bytes: active_bytes, free_bytes, program_bytes }
     }
 
     /// The resident bytes, and those of them that are mapped files.

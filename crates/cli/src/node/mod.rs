@@ -104,9 +104,9 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
         () = signals.next() => return Ok(()),
         node = start(&args, config, network, storage_env) => Arc::new(node?),
     };
-    memory.watch(Arc::downgrade(&node)).context("cannot start a thread")?;
+    let watch = memory.watch(Arc::downgrade(&node)).context("cannot start a thread")?;
     let _serving = env.spawn(server.clone().serve(node.clone(), listener));
-    node.add_metrics(move || server.metrics());
+    node.add_metrics(move || [server.metrics(), watch.metrics()].concat());
     http_server.attach(node.clone());
     let _checking = auth.has_tls().then(|| env.spawn(check));
     let announce = async {
