@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import dev.tidemark.client.DevCluster;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.apache.kafka.common.test.TestKitNodes;
+import org.apache.kafka.common.utils.Utils;
 
 /** A real broker in this process, for all tests. */
 final class Broker {
@@ -31,7 +33,9 @@ final class Broker {
 
   private static String start() {
     try {
-      var nodes = new TestKitNodes.Builder().setCombined(true);
+      // The kit's own folder is deleted at exit while the broker runs, which then halts the JVM.
+      var folder = Files.createTempDirectory("tidemark-broker");
+      var nodes = new TestKitNodes.Builder().setCombined(true).setBaseDirectory(folder);
       var builder =
           new KafkaClusterTestKit.Builder(
               nodes.setNumBrokerNodes(1).setNumControllerNodes(1).build());
@@ -49,6 +53,7 @@ final class Broker {
       // The tests' records are of 1970, and window changelogs must not lose them.
       builder.setConfigProp("log.initial.task.delay.ms", "86400000");
       var cluster = builder.build();
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> Utils.closeQuietly(cluster, "broker")));
       cluster.format();
       cluster.startup();
       cluster.waitForReadyBrokers();

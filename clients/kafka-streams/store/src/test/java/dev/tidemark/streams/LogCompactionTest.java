@@ -36,7 +36,6 @@ class LogCompactionTest {
     Broker.set(Type.BROKER, "", "log.cleaner.backoff.ms", "200");
   }
 
-  /** A cleaner that runs while the exiting JVM deletes the broker's folder can halt the JVM. */
   @AfterEach
   void restTheCleaner() throws Exception {
     Broker.set(Type.BROKER, "", "log.cleaner.backoff.ms", "86400000");
