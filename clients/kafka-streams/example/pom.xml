@@ -11,7 +11,6 @@
   <description>A fraud and deduplication job, with its broker, its fault tests and its benchmark</description>
 
   <properties>
-    <example.kafka.version>${kafka.version}</example.kafka.version>
     <!-- Too old for the library, as a job's own may be. So every test shows that they do not clash. -->
     <protobuf.version>3.21.12</protobuf.version>
     <grpc.version>1.53.0</grpc.version>
@@ -26,17 +25,17 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-streams</artifactId>
-      <version>${example.kafka.version}</version>
+      <version>${kafka.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka_2.13</artifactId>
-      <version>${example.kafka.version}</version>
+      <version>${kafka.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-server</artifactId>
-      <version>${example.kafka.version}</version>
+      <version>${kafka.version}</version>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>
@@ -57,19 +56,6 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <version>${slf4j.version}</version>
-    </dependency>
-
-    <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka-streams-test-utils</artifactId>
-      <version>${example.kafka.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <!-- For scripts/kafka-matrix. -->
-      <groupId>org.junit.platform</groupId>
-      <artifactId>junit-platform-console</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 

@@ -111,7 +111,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
       <plugin>
-        <!-- For StreamsVersionTest: the versions that Spring Boot 4.0 and 4.1 bring. -->
+        <!-- For StreamsVersionTest: the last version that is too old. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
         <executions>
@@ -127,22 +127,12 @@
                 <artifactItem>
                   <groupId>org.apache.kafka</groupId>
                   <artifactId>kafka-clients</artifactId>
-                  <version>4.1.2</version>
+                  <version>3.8.1</version>
                 </artifactItem>
                 <artifactItem>
                   <groupId>org.apache.kafka</groupId>
                   <artifactId>kafka-streams</artifactId>
-                  <version>4.1.2</version>
-                </artifactItem>
-                <artifactItem>
-                  <groupId>org.apache.kafka</groupId>
-                  <artifactId>kafka-clients</artifactId>
-                  <version>4.2.2</version>
-                </artifactItem>
-                <artifactItem>
-                  <groupId>org.apache.kafka</groupId>
-                  <artifactId>kafka-streams</artifactId>
-                  <version>4.2.2</version>
+                  <version>3.8.1</version>
                 </artifactItem>
               </artifactItems>
             </configuration>
@@ -158,47 +148,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <!-- Compiles against 4.4, as the jar is, and runs the tests on the jars of 4.3. -->
-      <id>kafka-4.3</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-surefire-plugin</artifactId>
-            <configuration>
-              <classpathDependencyExcludes>org.apache.kafka:*</classpathDependencyExcludes>
-              <!-- This jar must come first, since the test jar has a version file of its own. -->
-              <additionalClasspathElements>${settings.localRepository}/org/apache/kafka/kafka-streams/4.3.2/kafka-streams-4.3.2.jar</additionalClasspathElements>
-              <additionalClasspathDependencies>
-                <dependency>
-                  <groupId>org.apache.kafka</groupId>
-                  <artifactId>kafka-streams</artifactId>
-                  <version>4.3.2</version>
-                  <classifier>test</classifier>
-                </dependency>
-                <dependency>
-                  <groupId>org.apache.kafka</groupId>
-                  <artifactId>kafka-clients</artifactId>
-                  <version>4.3.2</version>
-                  <classifier>test</classifier>
-                </dependency>
-                <dependency>
-                  <groupId>org.apache.kafka</groupId>
-                  <artifactId>kafka-streams-test-utils</artifactId>
-                  <version>4.3.2</version>
-                </dependency>
-                <dependency>
-                  <groupId>org.apache.kafka</groupId>
-                  <artifactId>kafka-test-common-runtime</artifactId>
-                  <version>4.3.2</version>
-                </dependency>
-              </additionalClasspathDependencies>
-            </configuration>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

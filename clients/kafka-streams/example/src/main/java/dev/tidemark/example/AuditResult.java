@@ -10,7 +10,10 @@ final class AuditResult {
   private static final int MOST_SHOWN = 10;
 
   enum Promise {
-    /** The changelog holds each input's writes exactly once, and durable offsets never fall. */
+    /**
+     * The changelog holds each input's writes, with transactions exactly once, and durable offsets
+     * never fall.
+     */
     SAVED,
     /** An external read is the changelog's state at its offset. */
     EXACT_PREFIX,

@@ -21,7 +21,8 @@ final class Broker {
   static void run(List<String> words) throws IOException {
     Options options = new Options(words, "dir", "listen", "also-listen", "id", "controllers");
     Path dir = Files.createDirectories(Path.of(options.text("dir")));
-    String address = options.find("listen").orElse("127.0.0.1:9092");
+    String listen = options.find("listen").orElse("127.0.0.1:9092");
+    String address = listen.equals("any") ? PortReservations.reserve() : listen;
     String listeners =
         "PLAINTEXT://" + address + options.find("also-listen").map(more -> "," + more).orElse("");
     var given = options.find("controllers");
@@ -43,7 +44,7 @@ final class Broker {
 
   /** Kafka's defaults, but for one machine and for starting quickly. */
   private static Properties properties(
-      Path logs, String listeners, int id, List<String> controllers) {
+      Path logs, String listeners, int id, List<String> controllers) throws IOException {
     String controller = controllers.get(id - 1);
     var voters = controllers.stream().map(it -> controllers.indexOf(it) + 1 + "@" + it).toList();
     String replicas = String.valueOf(controllers.size());
@@ -61,6 +62,17 @@ final class Broker {
     properties.put("log.dirs", logs.toString());
     properties.put("auto.create.topics.enable", "false");
     properties.put("group.initial.rebalance.delay.ms", "0");
+    // With group.protocol=streams, these are the broker's to set and not the job's.
+    properties.put("group.streams.initial.rebalance.delay.ms", "0");
+    properties.put("group.streams.min.session.timeout.ms", "1000");
+    properties.put("group.streams.session.timeout.ms", "6000");
+    properties.put("group.streams.min.heartbeat.interval.ms", "500");
+    properties.put("group.streams.heartbeat.interval.ms", "500");
+    if (version().startsWith("4.1.")) {
+      // The protocol was in early access.
+      properties.put("unstable.api.versions.enable", "true");
+      properties.put("unstable.feature.versions.enable", "true");
+    }
     properties.put("log.cleaner.dedupe.buffer.size", String.valueOf(16 << 20));
     properties.put("default.replication.factor", replicas);
     properties.put("min.insync.replicas", majority);
@@ -70,6 +82,14 @@ final class Broker {
     properties.put("transaction.state.log.num.partitions", "1");
     properties.put("transaction.state.log.replication.factor", replicas);
     return properties;
+  }
+
+  private static String version() throws IOException {
+    try (var file = Uuid.class.getResourceAsStream("/kafka/kafka-version.properties")) {
+      var properties = new Properties();
+      properties.load(file);
+      return properties.getProperty("version");
+    }
   }
 
   private static void format(Path file, Properties properties, Uuid cluster) throws IOException {

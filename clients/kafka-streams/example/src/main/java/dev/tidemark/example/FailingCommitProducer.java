@@ -2,15 +2,26 @@ package dev.tidemark.example;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** A producer whose commits fail now and then, after Kafka has acknowledged all their records. */
+/**
+ * A producer whose commits fail now and then, after Kafka has acknowledged all their records.
+ * Without transactions, sends fail instead.
+ */
 final class FailingCommitProducer extends KafkaProducer<byte[], byte[]> {
   static final String SAYS = "a commit fails: ";
+
+  /** Without transactions, this many sends count as one commit. */
+  private static final int SENDS_PER_COMMIT = 200;
 
   enum Failure {
     /** As if a newer owner had come. */
@@ -40,11 +51,31 @@ final class FailingCommitProducer extends KafkaProducer<byte[], byte[]> {
   /** A real producer would finish a commit that has timed out if it were called again. */
   private boolean isAnswerDue;
 
+  /** Null without transactions. */
   private final Duration timeout;
 
   FailingCommitProducer(Map<String, Object> config) {
     super(config, new ByteArraySerializer(), new ByteArraySerializer());
-    timeout = Duration.ofMillis(Long.parseLong(config.get("transaction.timeout.ms").toString()));
+    timeout =
+        config.containsKey("transactional.id")
+            ? Duration.ofMillis(Long.parseLong(config.get("transaction.timeout.ms").toString()))
+            : null;
+  }
+
+  @Override
+  public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, Callback callback) {
+    var random = ThreadLocalRandom.current();
+    if (timeout != null || random.nextInt(oneIn * SENDS_PER_COMMIT) != 0) {
+      return super.send(record, callback);
+    }
+    var failure = random.nextBoolean() ? Failure.NEVER_SENT : Failure.ANSWER_LOST;
+    if (failure == Failure.ANSWER_LOST) {
+      super.send(record, null);
+    }
+    System.out.println(SAYS + failure);
+    var error = new TimeoutException("on purpose");
+    callback.onCompletion(null, error);
+    return CompletableFuture.failedFuture(error);
   }
 
   private static synchronized Failure draw() {

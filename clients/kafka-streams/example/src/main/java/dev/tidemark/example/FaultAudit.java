@@ -3,6 +3,7 @@ package dev.tidemark.example;
 import dev.tidemark.example.AuditResult.Promise;
 import dev.tidemark.example.ExternalReader.Read;
 import dev.tidemark.example.Nemesis.Fault;
+import dev.tidemark.example.Nemesis.Target;
 import dev.tidemark.example.StoreCall.Store;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ final class FaultAudit implements AutoCloseable {
 
   static final String[] OPTIONS =
       ("seed seconds import-seconds rate tasks value-bytes instances faults"
-              + " fail-one-commit-in delay-one-commit-in node dir kafka nodes")
+              + " fail-one-commit-in delay-one-commit-in node dir kafka nodes brokers")
           .split(" ");
 
   /**
@@ -37,7 +38,8 @@ final class FaultAudit implements AutoCloseable {
    */
   private static final String BROKER =
       "transaction.abort.timed.out.transaction.cleanup.interval.ms=500"
-          + " group.min.session.timeout.ms=1000 log.cleaner.min.compaction.lag.ms=864000000";
+          + " group.min.session.timeout.ms=1000 log.cleaner.min.compaction.lag.ms=864000000"
+          + " group.streams.session.timeout.ms=3000";
 
   /** Small enough that flushes, compactions, evictions and deletions happen all the time. */
   private static final String NODE =
@@ -75,7 +77,13 @@ final class FaultAudit implements AutoCloseable {
     var small = LocalCluster.Plan.small(1, BROKER, options.find("node").orElse(NODE));
     var plan =
         new LocalCluster.Plan(
-            small.java(), small.brokerJava(), 1, BROKER, "--latency " + LATENCY, 3, small.node());
+            small.java(),
+            small.brokerJava(),
+            options.number("brokers", 1),
+            BROKER,
+            "--latency " + LATENCY,
+            3,
+            small.node());
     cluster =
         options.find("nodes").isEmpty()
             ? new LocalCluster(LocalCluster.folder(options), plan)
@@ -96,7 +104,11 @@ final class FaultAudit implements AutoCloseable {
       audit.play();
       audit.recover();
       for (int task = 0; task < audit.tasks; task++) {
-        audit.history(task).check(audit.result);
+        if (JobInstance.isTransactional(audit.options.propertyWords())) {
+          audit.history(task).check(audit.result);
+        } else {
+          audit.history(task).checkWithoutTransactions(audit.result);
+        }
       }
       System.out.println(audit.result);
       if (!audit.result.broken().isEmpty()) {
@@ -144,14 +156,17 @@ final class FaultAudit implements AutoCloseable {
   private void inject(int seconds) throws Exception {
     long until = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     var names = options.find("faults").map(all -> Stream.of(all.toUpperCase().split(",")));
-    var possible =
-        Stream.of(Fault.values()).filter(it -> it.isOfInstances() || !cluster.brokers.isEmpty());
+    var possible = Stream.of(Fault.values()).filter(it -> it.isPossibleIn(cluster));
     var kinds = names.map(all -> all.map(Fault::valueOf)).orElse(possible).toList();
     var work = new ArrayList<Callable<Void>>();
-    var striking = new CountDownLatch(2);
-    for (boolean ofInstances : List.of(true, false)) {
+    var targets =
+        Stream.of(Target.values())
+            .filter(it -> it != Target.REPLICAS || cluster.brokers.size() > 1)
+            .toList();
+    var striking = new CountDownLatch(targets.size());
+    for (Target target : targets) {
       var nemesis = new Nemesis(cluster, instances, random.nextLong());
-      var own = kinds.stream().filter(kind -> kind.isOfInstances() == ofInstances).toList();
+      var own = kinds.stream().filter(kind -> kind.target() == target).toList();
       work.add(
           () -> {
             try {
@@ -211,8 +226,8 @@ final class FaultAudit implements AutoCloseable {
     if (random.nextInt(4) == 0) {
       var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
       var ends = cluster.admin.listOffsets(Map.of(partition, OffsetSpec.latest()), committed);
-      // Leaves out the transaction marker.
-      atLeast = Math.max(0, ends.partitionResult(partition).get().offset() - 1);
+      int marker = JobInstance.isTransactional(options.propertyWords()) ? 1 : 0;
+      atLeast = Math.max(0, ends.partitionResult(partition).get().offset() - marker);
     }
     String start = StoreCall.key(random);
     reader

@@ -11,11 +11,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +27,10 @@ import java.util.stream.Stream;
  * <p>Streams commits an input's offset with its writes. So a life must begin with the committed
  * writes of all earlier inputs and no others, and each of its reads has exactly one right answer.
  * That is true of a fenced life too. The check trusts nothing that the store reports.
+ *
+ * <p>Without transactions, all that a changelog has is committed. A life must then begin with a
+ * prefix of it that has all that was there when the task was assigned. The store says which prefix,
+ * and a wrong claim can only fail the check.
  *
  * @param inputs the timestamps of the task's input, all of which is committed
  */
@@ -37,12 +44,34 @@ record HistoryChecker(
     }
   }
 
-  record Life(String name, List<Step> steps) {
+  /**
+   * Where a life's store began, without transactions.
+   *
+   * @param due the changelog's end when Streams began to restore it
+   * @param claimed the store's offset before the life's first write
+   */
+  record Beginning(long due, long claimed) {}
+
+  record Life(String name, List<Step> steps, Map<Store, Beginning> beginnings) {
+    Life(String name, List<Step> steps) {
+      this(name, steps, Map.of());
+    }
+
     /** Leaves out a last line that a kill has cut short. */
     static Life read(Path file) throws IOException {
       String text = Files.readString(file);
-      var lines = text.substring(0, text.lastIndexOf('\n') + 1).lines();
-      return new Life(file.getFileName().toString(), lines.map(Step::parse).toList());
+      var steps = new ArrayList<Step>();
+      var beginnings = new EnumMap<Store, Beginning>(Store.class);
+      for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
+        if (line.startsWith(RecordingProcessor.BEGINS)) {
+          String[] parts = line.split("\t");
+          var beginning = new Beginning(Long.parseLong(parts[2]), Long.parseLong(parts[3]));
+          beginnings.put(Store.valueOf(parts[1]), beginning);
+        } else {
+          steps.add(Step.parse(line));
+        }
+      }
+      return new Life(file.getFileName().toString(), steps, beginnings);
     }
   }
 
@@ -64,14 +93,73 @@ record HistoryChecker(
     checkLogs(result);
     var states = new EnumMap<Store, Replay>(Store.class);
     logs.forEach((store, log) -> states.put(store, new Replay(store, log)));
-    for (Life life :
-        lives.stream().filter(it -> !it.name.endsWith(RecordingProcessor.ON_ROCKSDB)).toList()) {
+    for (Life life : onTidemark().toList()) {
       var views = new EnumMap<Store, StoreModel>(Store.class);
       long first = life.steps.get(0).input;
       states.forEach(
           (store, log) -> views.put(store, new StoreModel(log.at(it -> it.input() < first))));
       checkAnswers(life, views, result);
     }
+    checkReads(result);
+  }
+
+  void checkWithoutTransactions(AuditResult result) {
+    checkEachInputIsLogged(result);
+    logs.forEach(
+        (store, log) -> {
+          var state = new Replay(store, log);
+          var byOffset = Comparator.comparing((Life life) -> life.beginnings.get(store).claimed);
+          for (Life life : onTidemark().sorted(byOffset).toList()) {
+            Beginning began = life.beginnings.get(store);
+            if (log.entries().stream()
+                .anyMatch(it -> it.offset() >= began.claimed && it.offset() < began.due)) {
+              result.violate(Promise.FRESH, "life %s, %s: %s".formatted(life.name, store, began));
+            }
+            var view = new StoreModel(state.at(it -> it.offset() < began.claimed));
+            var own = life.steps.stream().filter(step -> step.call.kind().store == store);
+            checkAnswers(
+                new Life(life.name + " " + store, own.toList()), Map.of(store, view), result);
+          }
+        });
+    checkReads(result);
+  }
+
+  private Stream<Life> onTidemark() {
+    return lives.stream().filter(life -> !life.name.endsWith(RecordingProcessor.ON_ROCKSDB));
+  }
+
+  /** Some life has made all its calls for each input, and the changelogs have all those writes. */
+  private void checkEachInputIsLogged(AuditResult result) {
+    var logged = new EnumMap<Store, Set<Entry>>(Store.class);
+    logs.forEach(
+        (store, log) -> {
+          var entries =
+              log.entries().stream().map(it -> new Entry(0, it.input(), it.row(), it.value()));
+          logged.put(store, entries.collect(Collectors.toSet()));
+          result.count("committed writes", log.entries().size());
+        });
+    Predicate<Step> isLogged =
+        step ->
+            logged
+                .get(step.call.kind().store)
+                .contains(new Entry(0, step.input, row(step), step.written));
+    var saved = new HashSet<Long>();
+    for (Life life : lives) {
+      result.count("lives", 1);
+      for (var steps : life.steps.stream().collect(Collectors.groupingBy(Step::input)).values()) {
+        if (steps.size() == 1 + RecordingProcessor.CALLS_PER_INPUT
+            && steps.stream().filter(HistoryChecker::isWrite).allMatch(isLogged)) {
+          result.count(saved.add(steps.get(0).input) ? "committed inputs" : "repeated inputs", 1);
+        }
+      }
+    }
+    inputs.stream()
+        .filter(input -> !saved.contains(input))
+        .forEach(input -> result.violate(Promise.SAVED, "the log lacks writes of input " + input));
+  }
+
+  private void checkReads(AuditResult result) {
+    var states = new EnumMap<Store, Replay>(Store.class);
     logs.forEach((store, log) -> states.put(store, new Replay(store, log)));
     for (Read read : reads.stream().sorted(Comparator.comparing(Read::offset)).toList()) {
       checkRead(read, states.get(read.store()).at(it -> it.offset() < read.offset()), result);

@@ -8,8 +8,6 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
 import org.apache.kafka.common.serialization.Serdes;
-import org.apache.kafka.streams.CloseOptions;
-import org.apache.kafka.streams.CloseOptions.GroupMembershipOperation;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
@@ -21,6 +19,11 @@ final class JobInstance {
   static final String WAITS = "reads that waited for a node: ";
 
   private JobInstance() {}
+
+  /** Whether a job with these {@code property=value} words runs with exactly-once. */
+  static boolean isTransactional(String properties) {
+    return !properties.contains("processing.guarantee=at_least_once");
+  }
 
   static void run(List<String> words) throws InterruptedException {
     var options =
@@ -46,6 +49,8 @@ final class JobInstance {
     props.put(StreamsConfig.DEFAULT_CLIENT_SUPPLIER_CONFIG, FaultyClientSupplier.class);
     props.put("session.timeout.ms", "6000");
     props.put("heartbeat.interval.ms", "500");
+    // Before 4.2, only this makes an instance leave its group when it closes.
+    props.put("internal.leave.group.on.close", true);
     props.putAll(options.properties());
     FailingCommitProducer.oneIn = options.number("fail-one-commit-in", 0);
     FailingCommitProducer.lateOneIn = options.number("delay-one-commit-in", 0);
@@ -76,16 +81,18 @@ final class JobInstance {
           return StreamThreadExceptionResponse.REPLACE_THREAD;
         });
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(streams)));
+    streams.setGlobalStateRestoreListener(RecordingProcessor.RESTORES);
     streams.start();
     new CountDownLatch(1).await();
   }
 
+  @SuppressWarnings("deprecation") // Its replacement came with 4.2.
   private static void close(KafkaStreams streams) {
     var waits =
         streams.metrics().values().stream()
             .filter(metric -> metric.metricName().name().equals("cache-miss-total"));
     System.out.println(WAITS + waits.mapToLong(metric -> (Long) metric.metricValue()).sum());
     FailingCommitProducer.isClosing = true;
-    streams.close(CloseOptions.groupMembershipOperation(GroupMembershipOperation.LEAVE_GROUP));
+    streams.close(new KafkaStreams.CloseOptions().leaveGroup(true));
   }
 }

@@ -21,14 +21,15 @@ public final class Main {
           and [PROPERTY=VALUE...] for Streams.
       audit [--seed 1] [--seconds 300] [--rate 2000] [--tasks 4] [--value-bytes 150]
             [--instances 3] [--faults KIND,...] [--fail-one-commit-in 150] [--node 'FLAGS']
-            [--delay-one-commit-in 0] [--import-seconds 0] [--dir DIR]
+            [--delay-one-commit-in 0] [--import-seconds 0] [--brokers 1] [--dir DIR]
             [--kafka ADDR --nodes ADDR,...] [PROPERTY=VALUE...]
           Records a job's calls to its stores under faults, and checks every answer. With
           --import-seconds, it first runs on RocksDB for that long while an import follows. With
           --kafka and --nodes, it uses that new broker and store, and strikes only its instances.
+          With 3 brokers, it also kills, freezes and restarts one of them at a time.
       instance --job NAME --kafka ADDR [--nodes ADDR,...] [--input TOPIC] [PROPERTY=VALUE...]
           Runs one instance of the job: on Tidemark with --nodes, and otherwise on RocksDB.
-      broker --dir DIR [--listen ADDR] [--also-listen PROTOCOL://ADDR]
+      broker --dir DIR [--listen ADDR|any] [--also-listen PROTOCOL://ADDR]
              [--id 1 --controllers ADDR,...] [PROPERTY=VALUE...]
           Runs a Kafka broker. With --controllers it is one of a replicated cluster: give each
           broker the same list, and its own position in it as --id.

@@ -12,8 +12,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 
-/** Injects one fault after another, and undoes each before the next. Two of these run at once. */
+/** Injects one fault after another, and undoes each before the next. One runs for each target. */
 final class Nemesis {
+  enum Target {
+    INSTANCES,
+    STORE,
+    /** One broker of several, so that every partition can get a new leader. */
+    REPLICAS
+  }
+
   enum Fault {
     INSTANCE_KILL,
     INSTANCE_STOP,
@@ -29,10 +36,24 @@ final class Nemesis {
     STORAGE_DOWN,
     STORAGE_STOP,
     STORAGE_FAILS_AT_RANDOM,
-    BROKER_STOP;
+    BROKER_STOP,
+    REPLICA_KILL,
+    REPLICA_STOP,
+    REPLICA_RESTART;
+
+    Target target() {
+      if (name().startsWith("REPLICA")) {
+        return Target.REPLICAS;
+      }
+      return isOfInstances() ? Target.INSTANCES : Target.STORE;
+    }
 
     boolean isOfInstances() {
       return name().startsWith("INSTANCE");
+    }
+
+    boolean isPossibleIn(LocalCluster cluster) {
+      return isOfInstances() || cluster.brokers.size() > (target() == Target.STORE ? 0 : 1);
     }
   }
 
@@ -55,7 +76,7 @@ final class Nemesis {
         Collections.shuffle(deck, random);
       }
       Fault fault = deck.remove(0);
-      int victim = random.nextInt((fault.isOfInstances() ? instances : cluster.nodes).size());
+      int victim = random.nextInt(victims(fault).size());
       System.out.printf("%tT.%<tL %s %d%n", System.currentTimeMillis(), fault, victim);
       inject(fault, victim);
       result.count("fault " + fault, 1);
@@ -66,11 +87,19 @@ final class Nemesis {
     }
   }
 
+  private List<ChildProcess> victims(Fault fault) {
+    return switch (fault.target()) {
+      case INSTANCES -> instances;
+      case STORE -> cluster.nodes;
+      case REPLICAS -> cluster.brokers;
+    };
+  }
+
   private void inject(Fault fault, int index) throws Exception {
-    ChildProcess victim = (fault.isOfInstances() ? instances : cluster.nodes).get(index);
+    ChildProcess victim = victims(fault).get(index);
     String name = (fault.isOfInstances() ? "instance-" : "node-") + index;
     switch (fault) {
-      case INSTANCE_KILL, NODE_KILL -> {
+      case INSTANCE_KILL, NODE_KILL, REPLICA_KILL -> {
         victim.kill();
         pause(0, 4);
         victim.start();
@@ -80,13 +109,15 @@ final class Nemesis {
         cluster.wipe(name);
         victim.start();
       }
-      case INSTANCE_LEAVES_AND_JOINS, NODE_DRAIN -> {
+      case INSTANCE_LEAVES_AND_JOINS, NODE_DRAIN, REPLICA_RESTART -> {
         victim.stop();
         pause(0, 3);
         victim.start();
       }
       // Mostly for long enough that its tasks get new owners, who write.
       case INSTANCE_STOP -> freeze(List.of(victim), 5, 25);
+      // Mostly for long enough that others take its partitions over.
+      case REPLICA_STOP -> freeze(List.of(victim), 5, 20);
       case NODE_STOP -> freeze(List.of(victim), 1, 6);
       // Mostly for longer than a read will wait.
       case EVERY_NODE_STOP -> freeze(cluster.nodes, 3, 10);
@@ -97,7 +128,10 @@ final class Nemesis {
       case STORAGE_DOWN -> failStorage(1);
       case STORAGE_FAILS_AT_RANDOM -> failStorage(0.3);
     }
-    if (!fault.isOfInstances()) {
+    if (fault.target() == Target.REPLICAS) {
+      victim.await(LocalCluster.LISTENING, victim.starts() - 1);
+      cluster.awaitReplicas(cluster.brokers.size());
+    } else if (fault.target() == Target.STORE) {
       // A node refuses to start while storage is away, and that may be the next fault.
       awaitNodes(cluster);
     }

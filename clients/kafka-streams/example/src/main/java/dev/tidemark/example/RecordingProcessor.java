@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Bytes;
@@ -47,7 +50,14 @@ final class RecordingProcessor implements Processor<Bytes, String, Void, Void> {
 
   static final String COUNTED = "counted ";
 
-  private static final int CALLS_PER_INPUT = 5;
+  /** Starts the lines that say where a life's stores began. */
+  static final String BEGINS = "begins\t";
+
+  /** Besides the mark. */
+  static final int CALLS_PER_INPUT = 5;
+
+  static final RestoreEnds RESTORES = new RestoreEnds();
+
   private static final Serde<Bytes> KEYS = Serdes.Bytes();
 
   private final Path folder;
@@ -113,6 +123,9 @@ final class RecordingProcessor implements Processor<Bytes, String, Void, Void> {
     }
     try {
       try {
+        if (inputs == 1 && inTidemark && !isTransactional()) {
+          recordBeginning(input.key());
+        }
         make(new StoreCall(Kind.PUT, MARK, MARK, 0, 0, 1), input.timestamp());
         for (int i = 0; i < CALLS_PER_INPUT; i++) {
           make(StoreCall.draw(random, key, input.timestamp()), input.timestamp());
@@ -137,14 +150,44 @@ final class RecordingProcessor implements Processor<Bytes, String, Void, Void> {
     }
   }
 
+  private boolean isTransactional() {
+    return !"at_least_once".equals(context.appConfigs().get("processing.guarantee"));
+  }
+
+  /** Without transactions, an input does not tell which writes came before it. */
+  private void recordBeginning(Bytes key) throws IOException {
+    // A read waits until its store is open.
+    values.get(key);
+    windows.fetch(key, 0);
+    sessions.fetchSession(key, 0, 0);
+    for (Store store : Store.values()) {
+      long due = RESTORES.of(new TopicPartition(store.changelog(), context.taskId().partition()));
+      var claimed =
+          ownMetrics()
+              .filter(it -> it.metricName().name().equals("committed-offset"))
+              .filter(it -> it.metricName().tags().containsValue(store.title));
+      record.write(
+          BEGINS
+              + store
+              + "\t"
+              + due
+              + "\t"
+              + claimed.findAny().orElseThrow().metricValue()
+              + "\n");
+    }
+  }
+
+  private Stream<? extends Metric> ownMetrics() {
+    return context.metrics().metrics().values().stream()
+        .filter(it -> it.metricName().tags().containsKey("tidemark-state-id"))
+        .filter(it -> context.taskId().toString().equals(it.metricName().tags().get("task-id")));
+  }
+
   /** Prints the increase in the client's counters, so that a run shows which paths it took. */
   private void sayCounters() {
-    for (var metric : context.metrics().metrics().values()) {
+    for (var metric : ownMetrics().toList()) {
       MetricName name = metric.metricName();
-      boolean isOwn =
-          name.tags().containsKey("tidemark-state-id")
-              && context.taskId().toString().equals(name.tags().get("task-id"));
-      if (isOwn && name.name().endsWith("-total")) {
+      if (name.name().endsWith("-total")) {
         long now = ((Number) metric.metricValue()).longValue();
         System.out.println(COUNTED + name.name() + " " + (now - counted.getOrDefault(name, 0L)));
         counted.put(name, now);

@@ -21,6 +21,9 @@ final class ComparedRun implements AutoCloseable {
   /** Overrides, as in {@code -Dtidemark.properties=num.standby.replicas=1}. */
   private static final String PROPERTIES = System.getProperty("tidemark.properties", "");
 
+  /** Otherwise a failure repeats input, and the output cannot be compared. */
+  static final boolean IS_TRANSACTIONAL = JobInstance.isTransactional(PROPERTIES);
+
   private static final int EVENTS_PER_SECOND = 300;
 
   /** Kafka notices dead instances sooner. */

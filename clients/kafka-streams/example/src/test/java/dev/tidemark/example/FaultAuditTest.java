@@ -59,6 +59,12 @@ class FaultAuditTest {
   }
 
   @Test
+  void everyAnswerIsRightWithoutTransactionsAndWithTheStreamsProtocol() throws Exception {
+    var mode = " processing.guarantee=at_least_once commit.interval.ms=1000 group.protocol=streams";
+    FaultAudit.run(List.of((SHORT + mode).split(" ")));
+  }
+
+  @Test
   void aSoundHistoryPasses() {
     assertBroken();
   }

@@ -14,6 +14,9 @@ class FaultTest {
 
   private static final Duration STOP = Duration.ofSeconds(30);
 
+  /** Longer than a broker's session. */
+  private static final Duration BROKER_STOP = Duration.ofSeconds(12);
+
   /** A lone broker loses transactions' markers when it restarts: see journal/kafka-example.md. */
   private static final int BROKERS = 3;
 
@@ -54,16 +57,25 @@ class FaultTest {
       run.catchUp("all nodes were killed");
 
       restartBrokers(run);
+      freezeABroker(run);
 
-      leaveWithAFailedCommit(run, added);
-      run.catchUp("a commit failed at close");
-      var failures = Stream.of(FailingCommitProducer.Failure.values()).map(Enum::name).toList();
+      if (ComparedRun.IS_TRANSACTIONAL) {
+        leaveWithAFailedCommit(run, added);
+        run.catchUp("a commit failed at close");
+      }
+      var failures =
+          Stream.of(FailingCommitProducer.Failure.values())
+              .map(Enum::name)
+              .filter(name -> ComparedRun.IS_TRANSACTIONAL || !name.startsWith("ABORTED"))
+              .toList();
       Wait.until(
           "each kind of failed commit",
           () -> run.said(FailingCommitProducer.SAYS).containsAll(failures));
 
       List<JobOutput> scores = run.finish();
-      scores.get(1).assertSameAs(scores.get(0));
+      if (ComparedRun.IS_TRANSACTIONAL) {
+        scores.get(1).assertSameAs(scores.get(0));
+      }
       run.assertVerified();
       var deaths = run.said(JobInstance.DIED).stream().filter(why -> why.contains("Tidemark"));
       assertEquals(List.of(), deaths.toList());
@@ -85,6 +97,17 @@ class FaultTest {
       broker.await(LocalCluster.LISTENING, 1);
       run.catchUp("a broker was restarted");
     }
+  }
+
+  /** It wakes believing that it still leads its partitions. */
+  private static void freezeABroker(ComparedRun run) throws Exception {
+    run.cluster.awaitReplicas(BROKERS);
+    ChildProcess broker = run.cluster.brokers.get(0);
+    broker.signal("STOP");
+    Wait.pause(BROKER_STOP);
+    broker.signal("CONT");
+    run.cluster.awaitReplicas(BROKERS);
+    run.catchUp("a broker was frozen");
   }
 
   /** An instance may have no transaction open when it is told to stop. Then another is tried. */

@@ -20,6 +20,12 @@ final class Constants {
 
   // The changelog
 
+  /** Without transactions, how often the producer is flushed. It is Streams' interval with them. */
+  static final long FLUSH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Without transactions, how often an idle owner looks for a zombie's records. */
+  static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** How often gaps in the offsets are verified. Segments wait for that. */
   static final long VERIFY_EVERY_MS = 100;
 

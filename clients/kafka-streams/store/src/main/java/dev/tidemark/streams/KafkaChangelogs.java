@@ -18,7 +18,6 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
@@ -38,6 +37,7 @@ import org.apache.kafka.streams.KafkaClientSupplier;
 final class KafkaChangelogs implements Changelogs {
 
   private final String job;
+  private final boolean usesStreamsProtocol;
 
   /**
    * A consumer group with no members, whose offset metadata stores the checkpoints. An import
@@ -54,11 +54,13 @@ final class KafkaChangelogs implements Changelogs {
 
   KafkaChangelogs(
       String job,
+      boolean usesStreamsProtocol,
       KafkaClientSupplier clients,
       Map<String, Object> adminConfig,
       Map<String, Object> restoreConfig,
       Duration timeout) {
     this.job = job;
+    this.usesStreamsProtocol = usesStreamsProtocol;
     this.clients = clients;
     this.timeout = timeout;
     checkpointGroup = job + "-tidemark-import";
@@ -138,7 +140,11 @@ final class KafkaChangelogs implements Changelogs {
 
   @Override
   public boolean hasMember(String member) {
-    var group = await(admin.describeClassicGroups(List.of(job)).describedGroups().get(job));
+    if (usesStreamsProtocol) {
+      var group = await(admin.describeStreamsGroups(List.of(job)).describedGroups().get(job));
+      return group.members().stream().anyMatch(other -> other.memberId().equals(member));
+    }
+    var group = await(admin.describeConsumerGroups(List.of(job)).describedGroups().get(job));
     return group.members().stream().anyMatch(other -> other.consumerId().equals(member));
   }
 
@@ -195,11 +201,12 @@ final class KafkaChangelogs implements Changelogs {
   }
 
   @Override
+  @SuppressWarnings("deprecation") // Its replacement came with 4.1.
   public synchronized void close() {
     closed = true;
     admin.close(Duration.ZERO);
     if (consumer != null) {
-      consumer.close(CloseOptions.timeout(Duration.ZERO));
+      consumer.close(Duration.ZERO);
     }
   }
 }

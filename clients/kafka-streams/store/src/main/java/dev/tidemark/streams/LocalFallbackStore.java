@@ -1,175 +1,135 @@
 package dev.tidemark.streams;
 
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.Serializer;
-import org.apache.kafka.common.utils.Bytes;
-import org.apache.kafka.streams.KeyValue;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.function.Supplier;
+import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
-import org.apache.kafka.streams.query.Position;
-import org.apache.kafka.streams.query.PositionBound;
-import org.apache.kafka.streams.query.Query;
-import org.apache.kafka.streams.query.QueryConfig;
-import org.apache.kafka.streams.query.QueryResult;
-import org.apache.kafka.streams.state.KeyValueIterator;
-import org.apache.kafka.streams.state.KeyValueStore;
-import org.apache.kafka.streams.state.ReadOnlyKeyValueStore;
-import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
+import org.apache.kafka.streams.processor.internals.Task.TaskType;
+import org.apache.kafka.streams.state.StoreSupplier;
 import org.apache.kafka.streams.state.TimestampedBytesStore;
+import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
+import org.apache.kafka.streams.state.internals.RocksDbIndexedTimeOrderedWindowBytesStoreSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A key-value store that lives in Tidemark, or in RocksDB if {@code topology.optimization} has made
- * its source topic its changelog. Streams tells that only at {@code init}. Such a table cannot be
- * given a changelog later: that would start empty, with the source's offsets committed already.
+ * A store that lives in Tidemark, or in RocksDB if it has no changelog of its own. Streams tells
+ * that only at {@code init}. Such a store cannot be given a changelog later: that would start
+ * empty.
  */
-class LocalFallbackStore implements KeyValueStore<Bytes, byte[]> {
+final class LocalFallbackStore extends ForwardingProxy<StateStore> {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFallbackStore.class);
 
   private final StoreSpec spec;
-  volatile KeyValueStore<Bytes, byte[]> inner;
+  private final StoreSupplier<? extends StateStore> stock;
 
-  LocalFallbackStore(StoreSpec spec) {
-    this.spec = spec;
-    inner = new RemoteKeyValueStore(spec);
+  private LocalFallbackStore(RemoteStore remote, StoreSupplier<? extends StateStore> stock) {
+    super(remote);
+    this.spec = remote.spec;
+    this.stock = stock;
+  }
+
+  /** {@code stock} is the supplier that the job would use without Tidemark. */
+  @SuppressWarnings("unchecked")
+  static <S extends StateStore> S of(
+      Class<?> type, Supplier<RemoteStore> remote, StoreSupplier<S> stock) {
+    if (isInTestDriver()) {
+      return stock.get();
+    }
+    var store = new LocalFallbackStore(remote.get(), stock);
+    // Without the marker interface Streams strips the timestamps.
+    return (S)
+        (store.spec.timestamped() ? store.as(type, TimestampedBytesStore.class) : store.as(type));
+  }
+
+  /**
+   * Whether {@code TopologyTestDriver} is building the topology. It has no real producer, and
+   * nothing that it passes to a store tells it from a job that lacks {@link Tidemark#configure}.
+   */
+  static boolean isInTestDriver() {
+    var driver = "org.apache.kafka.streams.TopologyTestDriver";
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(driver)));
   }
 
   @Override
-  public void init(StateStoreContext context, StateStore root) {
-    if (RemoteStore.logsToSource((InternalProcessorContext<?, ?>) context, name())) {
-      var stock =
-          spec.timestamped()
-              ? Stores.persistentTimestampedKeyValueStore(name())
-              : Stores.persistentKeyValueStore(name());
-      inner = stock.get();
-      var threadContext = ThreadContext.current();
-      if (threadContext != null && threadContext.worker.localStores.add(name())) {
-        LOG.warn("The store {} stays local, in RocksDB: its source topic is its changelog", name());
+  public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+    if (method.getName().equals("init") && inner instanceof RemoteStore) {
+      var why = whyLocal((StateStoreContext) args[0]);
+      if (why != null) {
+        fallBack((StateStore) args[1], why);
       }
     }
-    inner.init(context, root);
+    return forward(method, args);
   }
 
-  @Override
-  public String name() {
-    return inner.name();
-  }
-
-  @Override
-  public void commit(Map<TopicPartition, Long> offsets) {
-    inner.commit(offsets);
-  }
-
-  @Override
-  public Long committedOffset(TopicPartition changelog) {
-    return inner.committedOffset(changelog);
-  }
-
-  @Override
-  public void close() {
-    inner.close();
-  }
-
-  @Override
-  public boolean persistent() {
-    return inner.persistent();
-  }
-
-  @Override
-  public boolean managesOffsets() {
-    return inner.managesOffsets();
-  }
-
-  @Override
-  public boolean isOpen() {
-    return inner.isOpen();
-  }
-
-  @Override
-  public <R> QueryResult<R> query(Query<R> query, PositionBound bound, QueryConfig config) {
-    return inner.query(query, bound, config);
-  }
-
-  @Override
-  public long approximateNumUncommittedBytes() {
-    return inner.approximateNumUncommittedBytes();
-  }
-
-  @Override
-  public Position getPosition() {
-    return inner.getPosition();
-  }
-
-  @Override
-  public byte[] get(Bytes key) {
-    return inner.get(key);
-  }
-
-  @Override
-  public void put(Bytes key, byte[] value) {
-    inner.put(key, value);
-  }
-
-  @Override
-  public byte[] putIfAbsent(Bytes key, byte[] value) {
-    return inner.putIfAbsent(key, value);
-  }
-
-  @Override
-  public void putAll(List<KeyValue<Bytes, byte[]>> entries) {
-    inner.putAll(entries);
-  }
-
-  @Override
-  public byte[] delete(Bytes key) {
-    return inner.delete(key);
-  }
-
-  @Override
-  public KeyValueIterator<Bytes, byte[]> range(Bytes from, Bytes to) {
-    return inner.range(from, to);
-  }
-
-  @Override
-  public KeyValueIterator<Bytes, byte[]> reverseRange(Bytes from, Bytes to) {
-    return inner.reverseRange(from, to);
-  }
-
-  @Override
-  public KeyValueIterator<Bytes, byte[]> all() {
-    return inner.all();
-  }
-
-  @Override
-  public KeyValueIterator<Bytes, byte[]> reverseAll() {
-    return inner.reverseAll();
-  }
-
-  @Override
-  public <S extends Serializer<P>, P> KeyValueIterator<Bytes, byte[]> prefixScan(
-      P prefix, S serializer) {
-    return inner.prefixScan(prefix, serializer);
-  }
-
-  @Override
-  public long approximateNumEntries() {
-    return inner.approximateNumEntries();
-  }
-
-  @Override
-  public ReadOnlyKeyValueStore<Bytes, byte[]> readOnly(IsolationLevel isolation) {
-    return inner.readOnly(isolation);
-  }
-
-  /** Without this marker interface Streams strips the timestamps. */
-  static final class Timestamped extends LocalFallbackStore implements TimestampedBytesStore {
-    Timestamped(StoreSpec spec) {
-      super(spec);
+  /** Null if it can live in Tidemark. */
+  private String whyLocal(StateStoreContext storeContext) {
+    if (!(storeContext instanceof InternalProcessorContext<?, ?> context)) {
+      return "it belongs to no task";
     }
+    if (context.taskType() == TaskType.GLOBAL) {
+      return "it is global";
+    }
+    var topic = context.changelogFor(spec.name());
+    if (topic == null) {
+      return "its logging is off";
+    }
+    var own = ProcessorContextUtils.changelogFor(storeContext, spec.name(), true);
+    return topic.equals(own) ? null : "its source topic is its changelog";
+  }
+
+  private void fallBack(StateStore root, String why) {
+    var cache = RemoteStore.recordCache(root);
+    if (cache != null && spec.layout() != RowLayout.KEY_VALUE) {
+      alignSegments(cache, why);
+    }
+    inner = stock.get();
+    var threadContext = ThreadContext.current();
+    if (threadContext == null || threadContext.worker.localStores.add(spec.name())) {
+      warnLocal(spec.name(), why);
+    }
+  }
+
+  static void warnLocal(String store, String why) {
+    LOG.warn("The store {} stays local, in RocksDB: {}", store, why);
+  }
+
+  /**
+   * The record cache merges its rows with the store's by segment first. It was built for Tidemark's
+   * single segment, and must now use RocksDB's.
+   */
+  private void alignSegments(StateStore cache, String why) {
+    // That store is ordered by time, and needs another kind of cache.
+    if (stock instanceof RocksDbIndexedTimeOrderedWindowBytesStoreSupplier) {
+      throw cannotFallBack(why, null);
+    }
+    long segmentMs =
+        stock instanceof WindowBytesStoreSupplier windows
+            ? windows.segmentIntervalMs()
+            : spec.segmentMs();
+    try {
+      var function = field(cache, "cacheFunction").get(cache);
+      field(function, "segmentInterval").setLong(function, segmentMs);
+    } catch (ReflectiveOperationException e) {
+      throw cannotFallBack(why, e);
+    }
+  }
+
+  private static Field field(Object of, String name) throws NoSuchFieldException {
+    var field = of.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  private StreamsException cannotFallBack(String why, Throwable cause) {
+    return new StreamsException(
+        "The store %s cannot live in Tidemark, since %s. Keep it local, with Materialized.withStoreType(BuiltInDslStoreSuppliers.ROCKS_DB)"
+            .formatted(spec.name(), why),
+        cause);
   }
 }

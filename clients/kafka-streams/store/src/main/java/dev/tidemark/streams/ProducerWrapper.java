@@ -43,9 +43,13 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
     switch (method.getName()) {
       case "send" -> {
         var record = (ProducerRecord<byte[], byte[]>) args[0];
+        if (!threadContext.worker.transactional) {
+          threadContext.unflushed = inner;
+        }
         return inner.send(
             record, threadContext.sending(record, args.length > 1 ? (Callback) args[1] : null));
       }
+      case "flush" -> flush(threadContext);
       case "commitTransaction" -> commit(threadContext);
       case "abortTransaction", "close" -> {
         threadContext.lose("its transaction was aborted");
@@ -58,6 +62,16 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
       }
     }
     return null;
+  }
+
+  private void flush(ThreadContext threadContext) {
+    if (threadContext.worker.transactional) {
+      inner.flush();
+    } else {
+      threadContext.flush(inner);
+      // Streams commits the input's offsets next.
+      threadContext.checkReads();
+    }
   }
 
   private void commit(ThreadContext threadContext) {

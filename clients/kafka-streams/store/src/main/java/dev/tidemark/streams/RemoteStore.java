@@ -15,9 +15,7 @@ import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
-import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
 import org.apache.kafka.streams.processor.internals.RecordBatchingStateRestoreCallback;
-import org.apache.kafka.streams.processor.internals.Task.TaskType;
 import org.apache.kafka.streams.query.FailureReason;
 import org.apache.kafka.streams.query.Position;
 import org.apache.kafka.streams.query.PositionBound;
@@ -30,10 +28,6 @@ import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /** The base of all stores: the lifecycle within a task, and reading and writing rows. */
 abstract class RemoteStore implements StateStore {
-  private static final String KEEP_LOCAL =
-      "keep it local, with a supplier from Stores or with"
-          + " Materialized.withStoreType(BuiltInDslStoreSuppliers.ROCKS_DB)";
-
   final StoreSpec spec;
   private final Position position = Position.emptyPosition();
   private InternalProcessorContext<?, ?> context;
@@ -53,52 +47,35 @@ abstract class RemoteStore implements StateStore {
   @Override
   public void init(StateStoreContext storeContext, StateStore root) {
     context = (InternalProcessorContext<?, ?>) storeContext;
-    if (context.taskType() == TaskType.GLOBAL) {
-      throw unsupported("it is global. Instead, " + KEEP_LOCAL);
-    }
     var threadContext = ThreadContext.current();
     if (threadContext == null && context instanceof ProcessorContextImpl) {
-      throw unsupported(
-          "Tidemark cannot see the job's producer. Call Tidemark.configure on the job's properties,"
-              + " and pass no KafkaClientSupplier to KafkaStreams");
+      throw new StreamsException(
+          "The store %s cannot live in Tidemark, which cannot see the job's producer. %s"
+              .formatted(name(), TidemarkClientSupplier.HOW_TO_CONFIGURE));
     }
     if (threadContext != null) {
-      var changelog = new TopicPartition(changelogTopic(), context.taskId().partition());
+      var changelog =
+          new TopicPartition(context.changelogFor(name()), context.taskId().partition());
       ownership = new StoreOwnership(threadContext, spec, context, changelog);
       StoreMetrics.add(context.metrics(), context.taskId(), name(), ownership);
     }
-    for (var layer = root;
-        layer instanceof WrappedStateStore<?, ?, ?> wrapper;
-        layer = wrapper.wrapped()) {
-      // Those classes are not public, and share no type that the other layers lack.
-      cached |= layer.getClass().getSimpleName().startsWith("Caching");
-    }
+    cached = recordCache(root) != null;
     var bound = ownership;
     open = true;
     context.register(root, (RecordBatchingStateRestoreCallback) records -> bound.restore(records));
   }
 
-  private String changelogTopic() {
-    var topic = context.changelogFor(name());
-    if (topic == null) {
-      throw unsupported(
-          "its logging is off, and the changelog is Tidemark's write-ahead log. A new changelog would lack the rows that it has now, so unless it is empty, "
-              + KEEP_LOCAL);
+  /** Streams' record cache among the layers of {@code root}, or null. */
+  static StateStore recordCache(StateStore root) {
+    for (var layer = root;
+        layer instanceof WrappedStateStore<?, ?, ?> wrapper;
+        layer = wrapper.wrapped()) {
+      // Those classes are not public, and share no type that the other layers lack.
+      if (layer.getClass().getSimpleName().startsWith("Caching")) {
+        return layer;
+      }
     }
-    if (logsToSource(context, name())) {
-      throw unsupported("it uses its source topic as its changelog. Instead, " + KEEP_LOCAL);
-    }
-    return topic;
-  }
-
-  /** Whether Streams restores this store from an input topic, and logs none of its writes. */
-  static boolean logsToSource(InternalProcessorContext<?, ?> context, String name) {
-    var topic = context.taskType() == TaskType.GLOBAL ? null : context.changelogFor(name);
-    return topic != null && !topic.equals(ProcessorContextUtils.changelogFor(context, name, true));
-  }
-
-  private StreamsException unsupported(String why) {
-    return new StreamsException("The store " + name() + " cannot live in Tidemark: " + why);
+    return null;
   }
 
   @Override
@@ -106,9 +83,13 @@ abstract class RemoteStore implements StateStore {
     return spec.name();
   }
 
+  /**
+   * Before 4.3, Streams keeps the offsets of a persistent store in a checkpoint file, which RocksDB
+   * would later take for its own. It still makes the folders that a local fallback needs.
+   */
   @Override
   public final boolean persistent() {
-    return true;
+    return context == null || StreamsVersion.asksForOffsets();
   }
 
   @Override
@@ -127,6 +108,11 @@ abstract class RemoteStore implements StateStore {
    */
   @Override
   public final void commit(Map<TopicPartition, Long> offsets) {}
+
+  /** What versions before 4.3 call instead. */
+  @Override
+  @SuppressWarnings("deprecation")
+  public final void flush() {}
 
   @Override
   public final void close() {

@@ -11,12 +11,11 @@ import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
-import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
+import org.apache.kafka.streams.processor.internals.metrics.StreamsMetricsImpl;
 import org.apache.kafka.streams.processor.internals.metrics.TaskMetrics;
-import org.apache.kafka.streams.state.internals.WithRetentionPeriod;
 
 /** What window and session stores have in common: rows by key and then time, which expire. */
-abstract class RemoteTimedStore extends RemoteStore implements WithRetentionPeriod {
+abstract class RemoteTimedStore extends RemoteStore {
   private Sensor dropped;
 
   RemoteTimedStore(StoreSpec spec) {
@@ -25,15 +24,10 @@ abstract class RemoteTimedStore extends RemoteStore implements WithRetentionPeri
 
   @Override
   public void init(StateStoreContext context, StateStore root) {
-    var metrics = ProcessorContextUtils.metricsImpl(context);
+    var metrics = (StreamsMetricsImpl) context.metrics();
     var thread = Thread.currentThread().getName();
     dropped = TaskMetrics.droppedRecordsSensor(thread, context.taskId().toString(), metrics);
     super.init(context, root);
-  }
-
-  @Override
-  public final long retentionPeriod() {
-    return spec.retentionMs();
   }
 
   /** Kafka's stores show no row of this time or earlier. */

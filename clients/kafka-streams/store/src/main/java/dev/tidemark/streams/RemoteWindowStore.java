@@ -6,12 +6,11 @@ import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.kstream.internals.TimeWindow;
 import org.apache.kafka.streams.state.KeyValueIterator;
-import org.apache.kafka.streams.state.TimestampedBytesStore;
 import org.apache.kafka.streams.state.WindowStore;
 import org.apache.kafka.streams.state.WindowStoreIterator;
 
 /** A window store. */
-class RemoteWindowStore extends RemoteTimedStore implements WindowStore<Bytes, byte[]> {
+final class RemoteWindowStore extends RemoteTimedStore implements WindowStore<Bytes, byte[]> {
   private static final Comparator<Row> BY_START =
       Comparator.comparingLong(row -> RowLayout.WINDOW.time(row.key));
 
@@ -111,12 +110,5 @@ class RemoteWindowStore extends RemoteTimedStore implements WindowStore<Bytes, b
     long start = RowLayout.WINDOW.time(rowKey);
     long end = start + sizeMs < 0 ? Long.MAX_VALUE : start + sizeMs;
     return new Windowed<>(Bytes.wrap(RowLayout.WINDOW.userKey(rowKey)), new TimeWindow(start, end));
-  }
-
-  /** Without this marker interface Streams strips the timestamps. */
-  static final class Timestamped extends RemoteWindowStore implements TimestampedBytesStore {
-    Timestamped(StoreSpec spec, long sizeMs, boolean duplicates, boolean emitsFinal) {
-      super(spec, sizeMs, duplicates, emitsFinal);
-    }
   }
 }

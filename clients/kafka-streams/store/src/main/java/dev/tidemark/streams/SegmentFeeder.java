@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.IDLE_CHECK_NANOS;
 import static dev.tidemark.streams.Constants.QUIET_NANOS;
 import static dev.tidemark.streams.Constants.RENEWALS_PER_CHECKPOINT;
 import static dev.tidemark.streams.Constants.SHORTEST_RENEWAL_MS;
@@ -35,6 +36,7 @@ final class SegmentFeeder {
   private final FutureTimestampLimit timeLimit;
   private final TopicPartition changelog;
   private final Extent opened;
+  private final boolean transactional;
   private final RecordPacker sent = new RecordPacker();
   private final AckedOffsets ackedOffsets = new AckedOffsets();
   private final Deque<Gap> unverifiedGaps = new ArrayDeque<>();
@@ -50,7 +52,7 @@ final class SegmentFeeder {
    */
   private long unsent;
 
-  private boolean written;
+  private volatile boolean written;
   private int sends;
 
   /**
@@ -72,6 +74,7 @@ final class SegmentFeeder {
     timeLimit =
         layout == RowLayout.KEY_VALUE ? FutureTimestampLimit.NONE : opening.worker().timeLimit;
     changelog = opening.changelog();
+    transactional = opening.worker().transactional;
   }
 
   /** The offset at which a replay resumes. */
@@ -105,7 +108,7 @@ final class SegmentFeeder {
     };
   }
 
-  /** The producer's commit has returned. */
+  /** The producer's commit has returned, or without transactions its flush. */
   synchronized void committed() {
     if (!written) {
       return;
@@ -116,8 +119,7 @@ final class SegmentFeeder {
       if (unsent != 0 || runs.isEmpty() || runs.get(0).from() < start) {
         throw new Failure(Kind.REOPEN, "what was put is not what its changelog confirmed");
       }
-      // Streams restored all that was decided at the open before it let the task write.
-      long known = Math.max(start, opened.end());
+      long known = next();
       for (var run : runs) {
         if (run.from() > known + (markerDue ? 1 : 0)) {
           gap(new Gap(start, known, run.from()));
@@ -131,7 +133,7 @@ final class SegmentFeeder {
     }
     written = false;
     sends = 0;
-    markerDue = true;
+    markerDue = transactional;
     noteActive();
   }
 
@@ -221,7 +223,8 @@ final class SegmentFeeder {
     boolean quiet;
     synchronized (this) {
       gap = unverifiedGaps.peek();
-      quiet = !atLogEnd && System.nanoTime() - lastActive > QUIET_NANOS;
+      long idleNanos = System.nanoTime() - lastActive;
+      quiet = atLogEnd ? !transactional && idleNanos > IDLE_CHECK_NANOS : idleNanos > QUIET_NANOS;
     }
     if (gap != null) {
       resolve(gap, log.decidedEnd(changelog));
@@ -255,7 +258,7 @@ final class SegmentFeeder {
   private void resolve(Gap gap, long decided) {
     while (gap != null && gap.until <= decided) {
       if (emptyUntil(gap.from, gap.until) < gap.until) {
-        throw new Failure(Kind.REOPEN, "another producer has committed to " + changelog);
+        throw foreignRecords();
       }
       synchronized (this) {
         unverifiedGaps.remove();
@@ -267,6 +270,7 @@ final class SegmentFeeder {
 
   /**
    * Skips trailing transaction markers, so that an external read at the log's end gets an answer.
+   * For the same reason, a zombie's records force a new open even if the owner writes nothing.
    */
   private void passMarkers() {
     long start = partition.offsets().committed();
@@ -274,6 +278,10 @@ final class SegmentFeeder {
     long end = emptyUntil(Math.max(start, opened.start()), decided);
     synchronized (this) {
       if (partition.offsets().committed() == start) {
+        // If the log has not grown since the open, the record is one that Streams will restore.
+        if (!transactional && !written && end < decided && decided > opened.end()) {
+          throw foreignRecords();
+        }
         if (end > start) {
           partition.skip(end);
           markerDue = false;
@@ -282,6 +290,10 @@ final class SegmentFeeder {
         lastActive = System.nanoTime();
       }
     }
+  }
+
+  private Failure foreignRecords() {
+    return new Failure(Kind.REOPEN, "another producer has committed to " + changelog);
   }
 
   /** How far from {@code from} towards {@code until} the log has no committed record. */

@@ -97,7 +97,9 @@ record StoreOpener(
    * window changelog. With no transaction open, the log's last offset can only have been a marker.
    */
   private boolean lacksOnlyAMarker(long applied, Extent extent) {
-    return applied + 1 == extent.start() && extent.start() == worker.log.writtenEnd(changelog);
+    return worker.transactional
+        && applied + 1 == extent.start()
+        && extent.start() == worker.log.writtenEnd(changelog);
   }
 
   private void check(long applied, Extent extent) {
@@ -122,7 +124,7 @@ record StoreOpener(
   private RetentionCheckpoint findCheckpoint(
       long incarnation, long applied, Extent extent, boolean owned) {
     // An owner's last segment may end just before its transaction marker.
-    boolean inStep = applied + (owned ? 1 : 0) >= extent.end();
+    boolean inStep = applied + (owned && worker.transactional ? 1 : 0) >= extent.end();
     if (applied == 0 || inStep || !extent.forgetsDeletes()) {
       return extent.checkpoint(incarnation, applied);
     }

@@ -10,6 +10,7 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -47,8 +48,8 @@ final class StoreOwnership {
   /** The outcome of {@link #opening}, once it has been waited for. */
   private volatile SegmentFeeder feeder;
 
-  /** The open under way is of a task that Streams believes to be restored. */
-  private volatile boolean promoted;
+  /** Streams may run the task before the open under way has ended, so input must wait for it. */
+  private volatile boolean holdsInput;
 
   /** Streams has restored or skipped all records below this. */
   private volatile long restored;
@@ -83,7 +84,7 @@ final class StoreOwnership {
   /** For a {@code promotion} it also replays what Streams has skipped for the standby. */
   private synchronized void open(boolean promotion) {
     long catchUpTo = promotion ? restored : -1;
-    promoted = promotion;
+    holdsInput = promotion || !StreamsVersion.asksForOffsets();
     var attempt = new CompletableFuture<SegmentFeeder>();
     var member = threadContext.member;
     // A member loses a task only by giving it up or by being removed from the group.
@@ -120,10 +121,7 @@ final class StoreOwnership {
   /** The last offset that Streams need not restore. */
   long restoredOffset() {
     try {
-      // A standby task keeps no state, so it reports itself as caught up.
-      restored =
-          isActive() ? await(OPEN_WAIT).next() : threadContext.worker.log.decidedEnd(changelog);
-      return restored - 1;
+      return skipToStoredOffset(OPEN_WAIT) - 1;
     } catch (Failure failure) {
       if (failure.isFatal()) {
         throw forStreams(failure, this);
@@ -134,6 +132,25 @@ final class StoreOwnership {
       throw new org.apache.kafka.common.errors.TimeoutException(
           "Tidemark has not opened " + this + " yet: " + failure.getMessage());
     }
+  }
+
+  /**
+   * The first offset that Streams must restore, for a version that does not ask. It is empty after
+   * a failure, which a poll reports.
+   */
+  OptionalLong restoreStart() {
+    try {
+      return OptionalLong.of(skipToStoredOffset(threadContext.worker.client.config().timeout()));
+    } catch (Failure failure) {
+      fail(failure);
+      return OptionalLong.empty();
+    }
+  }
+
+  private long skipToStoredOffset(Duration limit) {
+    // A standby task keeps no state, so it reports itself as caught up.
+    restored = isActive() ? await(limit).next() : threadContext.worker.log.decidedEnd(changelog);
+    return restored;
   }
 
   /** On the state updater's thread, where an exception would end the job. A poll reports it. */
@@ -168,8 +185,8 @@ final class StoreOwnership {
       return false;
     }
     var attempt = promote();
-    if (!attempt.isDone() || (feeder == null && !promoted)) {
-      return promoted;
+    if (!attempt.isDone() || (feeder == null && !holdsInput)) {
+      return holdsInput;
     }
     try {
       var failure = await(Duration.ZERO).partition.failure();

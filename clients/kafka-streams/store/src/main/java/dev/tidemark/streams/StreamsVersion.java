@@ -2,31 +2,55 @@ package dev.tidemark.streams;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Properties;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.errors.StreamsException;
 
 /**
  * Every public way into the library checks the version of Kafka Streams. The stores use its
- * internal classes, and on another version a job can report RUNNING and yet do nothing.
+ * internal classes, and on an untested version a job can report RUNNING and yet do nothing.
  */
 final class StreamsVersion {
+  /** Oldest first. scripts/kafka-matrix tests each. */
+  private static final List<String> SUPPORTED = List.of("3.9", "4.0", "4.1", "4.2", "4.3", "4.4");
+
   private static final String RESOURCE = "/kafka/kafka-streams-version.properties";
   private static final String FOUND = find();
+  private static final int INDEX = SUPPORTED.indexOf(FOUND.replaceFirst("^(\\d+\\.\\d+).*", "$1"));
 
   private StreamsVersion() {}
 
   static void check() {
-    if (!FOUND.startsWith("4.3.") && !FOUND.startsWith("4.4.")) {
+    if (INDEX < 0) {
       throw new StreamsException(
-          "Tidemark needs Kafka Streams 4.3 or 4.4, but the class path has %s. Set the versions of kafka-streams and kafka-clients to 4.4.x"
-              .formatted(FOUND));
+          "Tidemark needs one of Kafka Streams %s, but the class path has %s. Set the versions of kafka-streams and kafka-clients"
+              .formatted(SUPPORTED, FOUND));
     }
   }
 
-  /** Interactive queries have had an isolation level since 4.4. */
+  /** KIP-1071: {@code group.protocol=streams}. */
+  static boolean hasStreamsProtocol() {
+    return isAtLeast("4.1");
+  }
+
+  /** KIP-1035: Streams asks a store where its restore starts. */
+  static boolean asksForOffsets() {
+    return isAtLeast("4.3");
+  }
+
+  /** {@code dsl.store.format}, and stores that keep headers. */
+  static boolean hasStoreFormats() {
+    return isAtLeast("4.3");
+  }
+
+  /** KIP-892: interactive queries have an isolation level. */
   static boolean hasQueryIsolation() {
-    return !FOUND.startsWith("4.3.");
+    return isAtLeast("4.4");
+  }
+
+  private static boolean isAtLeast(String version) {
+    return INDEX >= SUPPORTED.indexOf(version);
   }
 
   private static String find() {

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.FLUSH_EVERY_NANOS;
 import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
 
 import dev.tidemark.client.Backoff;
@@ -12,10 +13,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +43,10 @@ final class ThreadContext {
    */
   boolean mustRejoin;
 
+  /** Without transactions: the producer, if it has sent anything since it was last flushed. */
+  Producer<byte[], byte[]> unflushed;
+
+  private long lastCommit = System.nanoTime();
   private final List<StoreOwnership> ownerships = new CopyOnWriteArrayList<>();
   private volatile Map<TopicPartition, StoreOwnership> byChangelog = Map.of();
   private volatile Thread thread;
@@ -87,12 +94,21 @@ final class ThreadContext {
     byChangelog = index;
   }
 
+  /** Null unless it is the changelog of one of this thread's remote stores. */
+  StoreOwnership ownership(TopicPartition changelog) {
+    return byChangelog.get(changelog);
+  }
+
   /** Whether the thread may take more input. Throws if its tasks must be opened again. */
   boolean admitsInput() {
+    // Streams' own flushes are 30 s apart by default. Until one, writes escape the tails' bound.
+    if (unflushed != null && System.nanoTime() - lastCommit >= FLUSH_EVERY_NANOS) {
+      flush(unflushed);
+    }
     if (mustRejoin) {
       mustRejoin = false;
       throw StoreOwnership.forStreams(
-          new Failure(Failure.Kind.REOPEN, "a transaction has failed"), "the thread's tasks");
+          new Failure(Failure.Kind.REOPEN, "a commit has failed"), "the thread's tasks");
     }
     boolean opening = false;
     for (var ownership : ownerships) {
@@ -149,7 +165,7 @@ final class ThreadContext {
   Callback sending(ProducerRecord<byte[], byte[]> record, Callback callback) {
     var partition = record.partition();
     var ownership =
-        partition == null ? null : byChangelog.get(new TopicPartition(record.topic(), partition));
+        partition == null ? null : ownership(new TopicPartition(record.topic(), partition));
     var feeder = ownership == null ? null : ownership.openFeeder();
     return feeder == null ? callback : feeder.sending(record, callback);
   }
@@ -164,13 +180,28 @@ final class ThreadContext {
                 + ownership
                 + " failed in this transaction: "
                 + failure.getMessage();
-        throw failure.isFatal() ? new KafkaException(why) : new ProducerFencedException(why);
+        if (failure.isFatal()) {
+          throw new KafkaException(why);
+        }
+        throw worker.transactional
+            ? new ProducerFencedException(why)
+            : new TaskMigratedException(why);
       }
     }
   }
 
   void committed() {
     feeders().forEach(SegmentFeeder::committed);
+    lastCommit = System.nanoTime();
+  }
+
+  /** Without transactions, a record is committed once all in-sync replicas have acknowledged it. */
+  void flush(Producer<byte[], byte[]> producer) {
+    producer.flush();
+    unflushed = null;
+    committed();
+    // Streams may answer a failed send by reviving the task, as it does after a failed transaction.
+    mustRejoin |= feeders().anyMatch(feeder -> feeder.partition.failure() != null);
   }
 
   /** The open transaction has not committed, or may not have. */

@@ -9,8 +9,7 @@ public final class Tidemark {
   private Tidemark() {}
 
   /**
-   * Sets all that a job needs, except for {@code processing.guarantee=exactly_once_v2}: that
-   * changes what its consumers see, so the job must set it itself. Call it last, since it wraps any
+   * Sets all that a job needs. Call it last, since it reads {@code group.protocol}, and wraps any
    * {@code default.client.supplier} that is set already. The DSL's stores then live in Tidemark.
    * Give other stores a supplier from {@link TidemarkStores}.
    *
@@ -30,6 +29,11 @@ public final class Tidemark {
     var theirs = props.put(StreamsConfig.DEFAULT_CLIENT_SUPPLIER_CONFIG, ours);
     if (theirs != null && !theirs.equals(ours) && theirs != TidemarkClientSupplier.class) {
       props.put(TidemarkConfig.CLIENT_SUPPLIER, theirs);
+    }
+    if (TidemarkConfig.usesStreamsProtocol(props)) {
+      // The broker assigns the tasks.
+      props.put(TidemarkConfig.CONSUMER_WRAPPER, TidemarkConfig.STREAMS_PROTOCOL_CONSUMER);
+      return props;
     }
     // Any instance can take any task at once, so none needs warming up. This assignor does none,
     // and moves as few tasks as it can, so the others keep their caches.

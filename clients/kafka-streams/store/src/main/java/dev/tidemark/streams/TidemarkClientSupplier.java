@@ -1,7 +1,9 @@
 package dev.tidemark.streams;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -9,12 +11,29 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.Configurable;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaClientSupplier;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The value of {@code default.client.supplier}. It lets Tidemark see what a job polls and commits.
  * Streams makes one for each instance, so this is what the instance's stores share.
  */
 public final class TidemarkClientSupplier implements KafkaClientSupplier, Configurable {
+  static final String HOW_TO_CONFIGURE =
+      "Call Tidemark.configure on the job's properties, and pass KafkaStreams no"
+          + " KafkaClientSupplier but one from TidemarkClientSupplier.around";
+
+  private static final Logger LOG = LoggerFactory.getLogger(TidemarkClientSupplier.class);
+
+  /** A stream thread whose clients are being made. It gets its context with the last of them. */
+  private record NewThread(
+      TidemarkClientSupplier supplier, CompletableFuture<ThreadContext> context) {}
+
+  /** Streams makes all of a thread's clients in one call, and tells none of the others. */
+  private static final ThreadLocal<NewThread> NEW_THREAD = new ThreadLocal<>();
+
   private TidemarkConfig config;
   private KafkaClientSupplier clients;
   private Map<String, Object> adminConfig;
@@ -35,6 +54,12 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     StreamsVersion.check();
     config = new TidemarkConfig(props);
     config.checkStreams();
+    if (!config.isTransactional()) {
+      LOG.warn(
+          "With at_least_once, a store keeps the writes of input that is processed again after a"
+              + " failure. A job that drops duplicates then takes that input for repeats, and can"
+              + " lose its output. Such a job needs processing.guarantee=exactly_once_v2");
+    }
     clients =
         config.getConfiguredInstance(TidemarkConfig.CLIENT_SUPPLIER, KafkaClientSupplier.class);
   }
@@ -47,32 +72,61 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> props) {
+    TidemarkConfig.checkProducer(props);
     return ProducerWrapper.around(clients.getProducer(props));
   }
 
+  /** The first client that Streams makes for a new thread. */
   @Override
-  public synchronized Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
-    var consumer = clients.getConsumer(props);
-    if (threads++ == 0) {
-      var job = (String) props.get(ConsumerConfig.GROUP_ID_CONFIG);
-      var timeout = config.client.timeout();
-      worker =
-          new WorkerContext(
-              config, new KafkaChangelogs(job, clients, adminConfig, restoreConfig, timeout));
+  public synchronized Consumer<byte[], byte[]> getRestoreConsumer(Map<String, Object> props) {
+    // Without transactions of its own, Streams would restore the aborted records of earlier ones.
+    var committed = new HashMap<>(props);
+    committed.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    var consumer = clients.getRestoreConsumer(committed);
+    restoreConfig = committed;
+    var thread = new NewThread(this, new CompletableFuture<>());
+    NEW_THREAD.set(thread);
+    return StreamsVersion.asksForOffsets()
+        ? consumer
+        : RestoreConsumerWrapper.around(consumer, thread.context::join);
+  }
+
+  @Override
+  public Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
+    return wrapMainConsumer(clients.getConsumer(props));
+  }
+
+  /** The last client that Streams makes for a new thread. */
+  static Consumer<byte[], byte[]> wrapMainConsumer(Consumer<byte[], byte[]> consumer) {
+    var thread = NEW_THREAD.get();
+    if (thread == null) {
+      throw new StreamsException("Tidemark cannot see the job's producer. " + HOW_TO_CONFIGURE);
     }
-    return ConsumerWrapper.around(consumer, new ThreadContext(worker), this::leave);
+    NEW_THREAD.remove();
+    thread.context.complete(thread.supplier.join());
+    return ConsumerWrapper.around(consumer, thread.context.join(), thread.supplier::leave);
+  }
+
+  private synchronized ThreadContext join() {
+    if (threads++ == 0) {
+      var originals = config.originals();
+      var log =
+          new KafkaChangelogs(
+              String.valueOf(originals.get(StreamsConfig.APPLICATION_ID_CONFIG)).strip(),
+              TidemarkConfig.usesStreamsProtocol(originals),
+              clients,
+              adminConfig,
+              restoreConfig,
+              config.client.timeout());
+      worker = new WorkerContext(config, log);
+    }
+    return new ThreadContext(worker);
   }
 
   private synchronized void leave() {
     if (--threads == 0) {
       worker.close();
     }
-  }
-
-  @Override
-  public synchronized Consumer<byte[], byte[]> getRestoreConsumer(Map<String, Object> props) {
-    restoreConfig = props;
-    return clients.getRestoreConsumer(props);
   }
 
   @Override

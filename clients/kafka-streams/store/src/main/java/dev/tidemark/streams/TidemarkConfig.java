@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Type;
@@ -32,6 +33,11 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String TLS_CERTIFICATE_FILE = "tidemark.tls.certificate.file";
   public static final String TLS_KEY_FILE = "tidemark.tls.key.file";
   public static final String TOKEN_FILE = "tidemark.token.file";
+
+  static final String CONSUMER_WRAPPER = StreamsConfig.InternalConfig.INTERNAL_CONSUMER_WRAPPER;
+
+  /** By name, since it cannot be loaded before Kafka 4.1. */
+  static final String STREAMS_PROTOCOL_CONSUMER = "dev.tidemark.streams.StreamsProtocolConsumer";
 
   private static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
@@ -118,20 +124,31 @@ public final class TidemarkConfig extends AbstractConfig {
     return path;
   }
 
+  boolean isTransactional() {
+    var guarantee = streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG);
+    return guarantee != null && !guarantee.equals(StreamsConfig.AT_LEAST_ONCE);
+  }
+
+  static boolean usesStreamsProtocol(Map<?, ?> props) {
+    var protocol = String.valueOf(props.get(StreamsConfig.GROUP_PROTOCOL_CONFIG)).strip();
+    return StreamsVersion.hasStreamsProtocol() && protocol.equalsIgnoreCase("streams");
+  }
+
   /** Refuses the settings of Streams with which a promise would not hold. */
   void checkStreams() {
-    var guarantee = StreamsConfig.PROCESSING_GUARANTEE_CONFIG;
-    if (!StreamsConfig.EXACTLY_ONCE_V2.equals(streams(guarantee))) {
+    if ("exactly_once".equals(streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG))) {
       refuse(
-          guarantee,
-          "Tidemark takes only committed records: set it to exactly_once_v2. The job then writes in transactions, and consumers of its output need isolation.level=read_committed to skip the aborted ones");
+          StreamsConfig.PROCESSING_GUARANTEE_CONFIG,
+          "Tidemark needs one producer for each thread: upgrade to exactly_once_v2 first, on RocksDB");
     }
-    if ("streams".equalsIgnoreCase(streams(StreamsConfig.GROUP_PROTOCOL_CONFIG))) {
+    if (usesStreamsProtocol(originals())
+        && !String.valueOf(streams(CONSUMER_WRAPPER)).endsWith(STREAMS_PROTOCOL_CONSUMER)) {
       refuse(
-          StreamsConfig.GROUP_PROTOCOL_CONFIG,
-          "that protocol's consumer cannot be wrapped, as Tidemark needs: set it to classic");
+          CONSUMER_WRAPPER,
+          "with group.protocol=streams, call Tidemark.configure last, or set this to "
+              + STREAMS_PROTOCOL_CONSUMER);
     }
-    if (streams(StreamsConfig.UPGRADE_FROM_CONFIG) != null) {
+    if (StreamsVersion.asksForOffsets() && streams(StreamsConfig.UPGRADE_FROM_CONFIG) != null) {
       refuse(
           StreamsConfig.UPGRADE_FROM_CONFIG,
           "Streams could write Tidemark's offsets into RocksDB's checkpoint files:"
@@ -141,10 +158,16 @@ public final class TidemarkConfig extends AbstractConfig {
     if ("read_committed".equalsIgnoreCase(streams(isolation))) {
       refuse(isolation, "queries of Tidemark's stores see the open transaction: remove it");
     }
-    if ("headers".equalsIgnoreCase(streams(StreamsConfig.DSL_STORE_FORMAT_CONFIG))) {
-      refuse(
-          StreamsConfig.DSL_STORE_FORMAT_CONFIG,
-          "Tidemark stores no headers: remove it only if the job reads none from its stores");
+  }
+
+  /** Refuses a producer whose acknowledged records a new leader could replace with others. */
+  static void checkProducer(Map<String, Object> props) {
+    var acks = String.valueOf(props.getOrDefault(ProducerConfig.ACKS_CONFIG, "all")).strip();
+    if (!acks.equalsIgnoreCase("all") && !acks.equals("-1")) {
+      throw new ConfigException(
+          ProducerConfig.ACKS_CONFIG,
+          acks,
+          "Tidemark takes only records that all in-sync replicas have: set it to all");
     }
   }
 

@@ -22,51 +22,55 @@ public final class TidemarkStores {
   private TidemarkStores() {}
 
   public static KeyValueBytesStoreSupplier persistentKeyValueStore(String name) {
-    return new KeyValueSupplier(spec(name, RowLayout.KEY_VALUE, false, Duration.ZERO));
+    return new KeyValueSupplier(
+        spec(name, RowLayout.KEY_VALUE, false, 0), Stores.persistentKeyValueStore(name));
   }
 
   public static KeyValueBytesStoreSupplier persistentTimestampedKeyValueStore(String name) {
-    return new KeyValueSupplier(spec(name, RowLayout.KEY_VALUE, true, Duration.ZERO));
+    return new KeyValueSupplier(
+        spec(name, RowLayout.KEY_VALUE, true, 0), Stores.persistentTimestampedKeyValueStore(name));
   }
 
   public static WindowBytesStoreSupplier persistentWindowStore(
       String name, Duration retention, Duration windowSize, boolean retainDuplicates) {
-    return windows(
-        spec(name, RowLayout.WINDOW, false, retention), windowSize, retainDuplicates, false);
+    var stock = Stores.persistentWindowStore(name, retention, windowSize, retainDuplicates);
+    return windows(stock, false, false);
   }
 
   public static WindowBytesStoreSupplier persistentTimestampedWindowStore(
       String name, Duration retention, Duration windowSize, boolean retainDuplicates) {
-    return windows(
-        spec(name, RowLayout.WINDOW, true, retention), windowSize, retainDuplicates, false);
+    var stock =
+        Stores.persistentTimestampedWindowStore(name, retention, windowSize, retainDuplicates);
+    return windows(stock, true, false);
   }
 
   public static SessionBytesStoreSupplier persistentSessionStore(String name, Duration retention) {
-    return new SessionSupplier(spec(name, RowLayout.SESSION, false, retention));
+    return sessions(Stores.persistentSessionStore(name, retention));
   }
 
   static WindowBytesStoreSupplier windows(
-      StoreSpec spec, Duration size, boolean duplicates, boolean emitsFinal) {
-    if (size.isNegative() || size.toMillis() > spec.retentionMs()) {
-      throw new IllegalArgumentException(
-          "The window size of " + spec.name() + " must be between 0 and its retention");
-    }
-    return new WindowSupplier(spec, size.toMillis(), duplicates, emitsFinal);
+      WindowBytesStoreSupplier stock, boolean timestamped, boolean emitsFinal) {
+    var spec = spec(stock.name(), RowLayout.WINDOW, timestamped, stock.retentionPeriod());
+    return new WindowSupplier(spec, stock, emitsFinal);
   }
 
-  static StoreSpec spec(String name, RowLayout layout, boolean timestamped, Duration retention) {
+  static SessionBytesStoreSupplier sessions(SessionBytesStoreSupplier stock) {
+    var spec = spec(stock.name(), RowLayout.SESSION, false, stock.retentionPeriod());
+    return new SessionSupplier(spec, stock);
+  }
+
+  private static StoreSpec spec(
+      String name, RowLayout layout, boolean timestamped, long retentionMs) {
     StreamsVersion.check();
     if (!Objects.requireNonNull(name, "name cannot be null").matches("[\\w-][\\w.-]*")) {
       throw new IllegalArgumentException(
           name + " is not a store's name: use A-Za-z0-9._- and do not start with a dot");
     }
-    if (retention.isNegative()) {
-      throw new IllegalArgumentException("The retention of " + name + " cannot be negative");
-    }
-    return new StoreSpec(name, layout, timestamped, retention.toMillis());
+    return new StoreSpec(name, layout, timestamped, retentionMs);
   }
 
-  private record KeyValueSupplier(StoreSpec spec) implements KeyValueBytesStoreSupplier {
+  private record KeyValueSupplier(StoreSpec spec, KeyValueBytesStoreSupplier stock)
+      implements KeyValueBytesStoreSupplier {
     @Override
     public String name() {
       return spec.name();
@@ -74,9 +78,7 @@ public final class TidemarkStores {
 
     @Override
     public KeyValueStore<Bytes, byte[]> get() {
-      return spec.timestamped()
-          ? new LocalFallbackStore.Timestamped(spec)
-          : new LocalFallbackStore(spec);
+      return LocalFallbackStore.of(KeyValueStore.class, () -> new RemoteKeyValueStore(spec), stock);
     }
 
     @Override
@@ -85,8 +87,7 @@ public final class TidemarkStores {
     }
   }
 
-  private record WindowSupplier(
-      StoreSpec spec, long windowSize, boolean retainDuplicates, boolean emitsFinal)
+  private record WindowSupplier(StoreSpec spec, WindowBytesStoreSupplier stock, boolean emitsFinal)
       implements WindowBytesStoreSupplier {
     @Override
     public String name() {
@@ -95,9 +96,20 @@ public final class TidemarkStores {
 
     @Override
     public WindowStore<Bytes, byte[]> get() {
-      return spec.timestamped()
-          ? new RemoteWindowStore.Timestamped(spec, windowSize, retainDuplicates, emitsFinal)
-          : new RemoteWindowStore(spec, windowSize, retainDuplicates, emitsFinal);
+      return LocalFallbackStore.of(
+          WindowStore.class,
+          () -> new RemoteWindowStore(spec, windowSize(), retainDuplicates(), emitsFinal),
+          stock);
+    }
+
+    @Override
+    public long windowSize() {
+      return stock.windowSize();
+    }
+
+    @Override
+    public boolean retainDuplicates() {
+      return stock.retainDuplicates();
     }
 
     @Override
@@ -107,7 +119,7 @@ public final class TidemarkStores {
 
     @Override
     public long segmentIntervalMs() {
-      return SEGMENT_MS;
+      return LocalFallbackStore.isInTestDriver() ? stock.segmentIntervalMs() : SEGMENT_MS;
     }
 
     @Override
@@ -116,7 +128,8 @@ public final class TidemarkStores {
     }
   }
 
-  private record SessionSupplier(StoreSpec spec) implements SessionBytesStoreSupplier {
+  private record SessionSupplier(StoreSpec spec, SessionBytesStoreSupplier stock)
+      implements SessionBytesStoreSupplier {
     @Override
     public String name() {
       return spec.name();
@@ -124,7 +137,7 @@ public final class TidemarkStores {
 
     @Override
     public SessionStore<Bytes, byte[]> get() {
-      return new RemoteSessionStore(spec);
+      return LocalFallbackStore.of(SessionStore.class, () -> new RemoteSessionStore(spec), stock);
     }
 
     @Override
@@ -134,7 +147,7 @@ public final class TidemarkStores {
 
     @Override
     public long segmentIntervalMs() {
-      return SEGMENT_MS;
+      return LocalFallbackStore.isInTestDriver() ? stock.segmentIntervalMs() : SEGMENT_MS;
     }
 
     @Override

@@ -19,6 +19,10 @@ final class WorkerContext implements AutoCloseable {
 
   final Client client;
   final Changelogs log;
+
+  /** Exactly-once. Otherwise a record is committed once Kafka has acknowledged it. */
+  final boolean transactional;
+
   final boolean prefetches;
   final FutureTimestampLimit timeLimit;
 
@@ -39,6 +43,7 @@ final class WorkerContext implements AutoCloseable {
   WorkerContext(TidemarkConfig config, Changelogs log) {
     this.log = log;
     client = new Client(config.client);
+    transactional = config.isTransactional();
     prefetches = config.getBoolean(TidemarkConfig.PREFETCH);
     timeLimit = new FutureTimestampLimit(config.getLong(TidemarkConfig.MAX_TIMESTAMP_AHEAD_MS));
     prefetchKeys = config.getConfiguredInstance(TidemarkConfig.PREFETCH_KEYS, PrefetchKeys.class);

@@ -11,12 +11,14 @@
  *   <li>What a job names: the public classes.
  *   <li>The stores: {@code RemoteKeyValueStore}, {@code RemoteWindowStore} and {@code
  *       RemoteSessionStore} extend {@code RemoteStore}. {@code RowLayout} encodes their keys.
- *       {@code LocalFallbackStore} leaves a table in RocksDB if its source is its changelog.
+ *       {@code LocalFallbackStore} leaves a store in RocksDB if it has no changelog of its own.
  *   <li>Ownership: a store's {@code StoreOwnership} follows its task's role. A {@code StoreOpener}
  *       makes it the owner, and returns the {@code SegmentFeeder}. Both ask Kafka through a {@code
  *       Changelogs}, and keep a {@code RetentionCheckpoint} there.
  *   <li>A thread: its {@code ThreadContext} links its stores with its {@code ConsumerWrapper} and
- *       its {@code ProducerWrapper}. All threads share a {@code WorkerContext}.
+ *       its {@code ProducerWrapper}. All threads share a {@code WorkerContext}. {@code
+ *       StreamsProtocolConsumer} and {@code RestoreConsumerWrapper} stand in for hooks that a group
+ *       protocol or a {@code StreamsVersion} lacks.
  *   <li>Prefetch: a {@code Prefetcher} learns {@code KeyExtractionRule}s, and applies them to the
  *       {@code RecentPolls}.
  * </ul>

@@ -23,9 +23,10 @@ import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.apache.kafka.common.test.TestKitNodes;
 import org.apache.kafka.common.utils.Utils;
 
-/** A real broker in this process, for all tests. */
+/** A real broker for all tests: in this process, unless scripts/kafka-matrix names one. */
 final class Broker {
-  static final String ADDRESS = start();
+  static final String ADDRESS =
+      System.getProperty("tidemark.kafka") == null ? start() : System.getProperty("tidemark.kafka");
   static final Admin ADMIN = Admin.create(config());
   static final KafkaProducer<String, String> PRODUCER = producer(Map.of());
 
@@ -53,7 +54,8 @@ final class Broker {
       // The tests' records are of 1970, and window changelogs must not lose them.
       builder.setConfigProp("log.initial.task.delay.ms", "86400000");
       var cluster = builder.build();
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> Utils.closeQuietly(cluster, "broker")));
+      AutoCloseable closing = cluster;
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> Utils.closeQuietly(closing, "broker")));
       cluster.format();
       cluster.startup();
       cluster.waitForReadyBrokers();

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -13,9 +14,12 @@ import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.TopologyTestDriver;
 import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.KStream;
@@ -99,6 +103,30 @@ class DslTest {
             Collectors.toList());
     return Broker.committed(job + "-out").stream()
         .collect(Collectors.groupingBy(ConsumerRecord::key, values));
+  }
+
+  private static List<KeyValue<String, String>> drive(Properties props) {
+    var job = props.getProperty("application.id");
+    try (var driver = new TopologyTestDriver(topology(job), props)) {
+      var input =
+          driver.createInputTopic(job + "-in", new StringSerializer(), new StringSerializer());
+      var random = new Random(1);
+      for (int at = 0; at < RECORDS; at++) {
+        input.pipeInput("k" + random.nextInt(8), (at % 3 == 0 ? "l" : "r") + at, 1000 + 5L * at);
+      }
+      return driver
+          .createOutputTopic(job + "-out", new StringDeserializer(), new StringDeserializer())
+          .readKeyValuesToList();
+    }
+  }
+
+  @Test
+  void theTestDriverGivesTheSameOutputWithProductionPropertiesAndNoNode() {
+    var cached = new HashMap<>(UNPACED);
+    cached.put("statestore.cache.max.bytes", 1 << 20);
+    var expected = drive(Instance.onRocksDb("job", cached));
+    assertEquals(9, expected.stream().map(output -> output.key).distinct().count());
+    assertEquals(expected, drive(Tidemark.configure(Instance.onRocksDb("job", cached), "none:1")));
   }
 
   @Test

@@ -51,6 +51,7 @@ public final class FakeStreamThread implements AutoCloseable {
     var props = new HashMap<String, Object>(settings);
     props.putIfAbsent(TidemarkConfig.NODES, DevCluster.shared().nodes());
     props.putIfAbsent(TidemarkConfig.REQUEST_TIMEOUT_MS, (int) DevCluster.LIMIT.toMillis());
+    props.put("processing.guarantee", log.transactional ? "exactly_once_v2" : "at_least_once");
     threadContext = new ThreadContext(new WorkerContext(new TidemarkConfig(props), log));
     threadContext.polled(ConsumerRecords.empty(), UUID.randomUUID().toString());
     synchronized (log) {
@@ -148,12 +149,7 @@ public final class FakeStreamThread implements AutoCloseable {
   }
 
   StoreOwnership ownership() {
-    var layer = root;
-    while (layer instanceof WrappedStateStore<?, ?, ?> wrapper) {
-      layer = wrapper.wrapped();
-    }
-    return ((RemoteStore) (layer instanceof LocalFallbackStore table ? table.inner : layer))
-        .ownership();
+    return threadContext.ownership(changelog);
   }
 
   Partition partition() {

@@ -3,17 +3,23 @@ package dev.tidemark.streams;
 import dev.tidemark.client.DevCluster;
 import java.util.Map;
 import java.util.Properties;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
-import org.apache.kafka.test.TestUtils;
+import org.apache.kafka.streams.processor.StateRestoreListener;
 
 /** One running instance of a job, with a state folder of its own. */
 final class Instance implements AutoCloseable {
   final KafkaStreams streams;
   volatile Throwable death;
+
+  /** The records that Streams has read from changelogs for active tasks. */
+  final LongAdder restored = new LongAdder();
 
   Instance(Topology topology, Properties props) {
     this(topology, props, StreamThreadExceptionResponse.SHUTDOWN_CLIENT);
@@ -26,6 +32,20 @@ final class Instance implements AutoCloseable {
           death = onDeath == StreamThreadExceptionResponse.REPLACE_THREAD ? null : thrown;
           return onDeath;
         });
+    streams.setGlobalStateRestoreListener(
+        new StateRestoreListener() {
+          @Override
+          public void onRestoreStart(TopicPartition changelog, String store, long from, long to) {}
+
+          @Override
+          public void onBatchRestored(
+              TopicPartition changelog, String store, long end, long count) {
+            restored.add(count);
+          }
+
+          @Override
+          public void onRestoreEnd(TopicPartition changelog, String store, long count) {}
+        });
     streams.start();
   }
 
@@ -34,13 +54,16 @@ final class Instance implements AutoCloseable {
     props.putAll(Broker.config());
     props.put("application.id", job);
     props.put("processing.guarantee", "exactly_once_v2");
-    props.put("state.dir", TestUtils.tempDirectory().getPath());
+    props.put(
+        "state.dir", DevCluster.shared().folder.resolve("state-" + UUID.randomUUID()).toString());
     props.put("default.key.serde", Serdes.StringSerde.class);
     props.put("default.value.serde", Serdes.StringSerde.class);
     props.put("producer.transaction.timeout.ms", (int) DevCluster.LIMIT.toMillis());
     props.put("heartbeat.interval.ms", 100);
     props.put("fetch.max.wait.ms", 20);
     props.put("poll.ms", 20);
+    // Before 4.2, only this makes an instance leave its group when it closes.
+    props.put("internal.leave.group.on.close", true);
     props.putAll(more);
     return props;
   }
@@ -71,8 +94,8 @@ final class Instance implements AutoCloseable {
   }
 
   @Override
+  @SuppressWarnings("deprecation") // Its replacement came with 4.2.
   public void close() {
-    var leave = org.apache.kafka.streams.CloseOptions.GroupMembershipOperation.LEAVE_GROUP;
-    streams.close(org.apache.kafka.streams.CloseOptions.groupMembershipOperation(leave));
+    streams.close(new KafkaStreams.CloseOptions().leaveGroup(true));
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -22,7 +23,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.Serdes;
-import org.apache.kafka.common.utils.LogCaptureAppender;
 import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.StoreQueryParameters;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -39,6 +39,7 @@ import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small jobs on a real broker. */
@@ -81,10 +82,29 @@ class JobTest {
     }
   }
 
-  @Test
-  void aMovedTaskReplaysNothingThatTheStoreHasKeepsNoFilesAndAnswersQueries() throws Exception {
+  static Stream<Map<String, Object>> modes() {
+    return Stream.of("classic", "streams")
+        .filter(protocol -> protocol.equals("classic") || StreamsVersion.hasStreamsProtocol())
+        .flatMap(
+            protocol ->
+                Stream.of("exactly_once_v2", "at_least_once")
+                    .map(
+                        guarantee ->
+                            Map.of(
+                                "group.protocol",
+                                protocol,
+                                "processing.guarantee",
+                                guarantee,
+                                "commit.interval.ms",
+                                100)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("modes")
+  void aMovedTaskReplaysNothingThatTheStoreHasKeepsNoFilesAndAnswersQueries(
+      Map<String, Object> mode) throws Exception {
     IntStream.range(0, 100).forEach(at -> send("k" + at % 10, "v"));
-    try (var first = new Instance(counts(), Instance.onTidemark(job, Map.of()))) {
+    try (var first = new Instance(counts(), Instance.onTidemark(job, mode))) {
       awaitCount(first, "k9", 10);
       first.await(
           "the primary",
@@ -93,9 +113,10 @@ class JobTest {
                   && first.total("applied-offset") == first.total("committed-offset"));
     }
     send("k0", "v");
-    var props = Instance.onTidemark(job, Map.of());
+    var props = Instance.onTidemark(job, mode);
     try (var second = new Instance(counts(), props)) {
       awaitCount(second, "k0", 11);
+      assertEquals(0, second.restored.sum());
       assertEquals(0, second.total("replayed-record-total"));
       var type = QueryableStoreTypes.<String, Long>keyValueStore();
       var store = second.streams.store(StoreQueryParameters.fromNameAndType("counts", type));
@@ -107,7 +128,11 @@ class JobTest {
           StateQueryRequest.inStore("counts").withQuery(KeyQuery.<String, Long>withKey("k7"));
       assertEquals(10, second.streams.query(query).getOnlyPartitionResult().getResult());
       try (var files = Files.walk(Path.of(props.getProperty("state.dir"), job, "0_0"))) {
-        assertEquals(List.of(), files.filter(Files::isRegularFile).toList());
+        // Before 4.3, Streams writes a checkpoint file of its own. It must name no changelog.
+        for (var file : files.filter(Files::isRegularFile).toList()) {
+          assertFalse(
+              StreamsVersion.asksForOffsets() || Files.readString(file).contains(job), "" + file);
+        }
       }
     }
   }
@@ -318,38 +343,6 @@ class JobTest {
     }
   }
 
-  /** The second source is named like another job's changelog of the same store. */
-  @ParameterizedTest
-  @ValueSource(strings = {"-owners", "-other-cards-changelog"})
-  void aTableWhoseSourceIsItsChangelogStaysLocalAndKeepsItsRows(String ending) {
-    Broker.create(1, job + ending);
-    Broker.PRODUCER.send(new ProducerRecord<>(job + ending, 0, 1L, "card", "owner"));
-    Broker.PRODUCER.flush();
-    Map<String, Object> optimized = Map.of("topology.optimization", "all");
-    var before = Instance.onRocksDb(job, optimized);
-    var sameDisk = Instance.onTidemark(job, optimized);
-    sameDisk.put("state.dir", before.get("state.dir"));
-    int payments = 0;
-    for (var props : List.of(before, sameDisk, Instance.onTidemark(job, optimized))) {
-      var builder = new StreamsBuilder();
-      var cards = builder.<String, String>table(job + ending, Materialized.as("cards"));
-      var joined =
-          builder.<String, String>stream(in).leftJoin(cards, (payment, owner) -> "" + owner);
-      joined.groupByKey().reduce(String::concat, Materialized.as("all")).toStream().to(out);
-      send("card", "payment");
-      int sent = ++payments;
-      try (var logs = LogCaptureAppender.createAndRegister(LocalFallbackStore.class);
-          var instance = new Instance(builder.build(props), props)) {
-        instance.await("the join", () -> Broker.committed(out).size() == sent);
-        assertEquals("owner".repeat(sent), Broker.committed(out).get(sent - 1).value());
-        instance.await(
-            "the other store", () -> props == before || instance.total("committed-offset") > 0);
-        var said = logs.getMessages().stream().filter(line -> line.contains("cards stays local"));
-        assertEquals(props == before ? 0 : 1, said.count());
-      }
-    }
-  }
-
   /** What {@link Once} reads if it hashes. */
   public static final class Hashes implements PrefetchKeys {
     @Override
@@ -421,7 +414,8 @@ class JobTest {
     var partition = new TopicPartition(in, 0);
     var clients = new DefaultKafkaClientSupplier();
     try (var log =
-        new KafkaChangelogs(job, clients, Broker.config(), Broker.config(), DevCluster.LIMIT)) {
+        new KafkaChangelogs(
+            job, false, clients, Broker.config(), Broker.config(), DevCluster.LIMIT)) {
       assertNull(log.checkpoint(partition));
       log.saveCheckpoint(partition, new RetentionCheckpoint(3, 4, 5, 6));
       assertEquals(new RetentionCheckpoint(3, 4, 5, 6), log.checkpoint(partition));

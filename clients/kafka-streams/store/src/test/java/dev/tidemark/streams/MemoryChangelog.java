@@ -37,11 +37,23 @@ final class MemoryChangelog implements Changelogs {
   /** Runs once, after the next membership check. */
   volatile Runnable afterConfirm = () -> {};
 
+  final boolean transactional;
   private final List<Entry> entries = new ArrayList<>();
+
+  MemoryChangelog() {
+    this(true);
+  }
+
+  MemoryChangelog(boolean transactional) {
+    this.transactional = transactional;
+  }
 
   /** Writes at once, as Kafka's has by the time that it commits. */
   final class Writer extends MockProducer<byte[], byte[]> {
-    /** Thrown by the next commit, after it has taken effect if {@link #commitsAnyway}. */
+    /**
+     * Thrown by the next commit, after it has taken effect if {@link #commitsAnyway}. Without
+     * transactions, it fails the next send.
+     */
     RuntimeException nextError;
 
     boolean commitsAnyway;
@@ -50,7 +62,12 @@ final class MemoryChangelog implements Changelogs {
     @Override
     public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> sent, Callback callback) {
       synchronized (MemoryChangelog.this) {
+        if (!transactional && nextError != null) {
+          callback.onCompletion(null, nextError);
+          return CompletableFuture.failedFuture(nextError);
+        }
         open = open == null ? new Transaction() : open;
+        open.decided = open.committed = !transactional;
         var record =
             new ConsumerRecord<>(
                 sent.topic(),

@@ -17,16 +17,15 @@ import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.TopologyConfig;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** On the real jars of older versions, every way into the library fails and says why. */
+/** On the real jars of an older version, every way into the library fails and says why. */
 class StreamsVersionTest {
-  @ParameterizedTest
-  @ValueSource(strings = {"4.1.2", "4.2.2"})
+  @Test
   @SuppressWarnings("unchecked")
-  void anOlderKafkaStreamsIsRefusedAtTheStart(String version) throws Exception {
+  void anOlderKafkaStreamsIsRefusedAtTheStart() throws Exception {
+    var version = "3.8.1";
     var jars = new ArrayList<URL>();
     for (var name : List.of("kafka-clients-", "kafka-streams-")) {
       jars.add(Path.of("target", "older-kafka", name + version + ".jar").toUri().toURL());
@@ -65,7 +64,7 @@ class StreamsVersionTest {
               () -> TidemarkStores.persistentWindowStore("s", HOUR, HOUR, false),
               () -> TidemarkStores.persistentTimestampedWindowStore("s", HOUR, HOUR, false),
               () -> TidemarkStores.persistentSessionStore("s", HOUR));
-      var advice = "needs Kafka Streams 4.3 or 4.4, but the class path has " + version;
+      var advice = "4.4], but the class path has " + version;
       assertAll(
           ways.stream()
               .map(

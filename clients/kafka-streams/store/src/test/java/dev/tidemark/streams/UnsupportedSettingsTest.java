@@ -1,15 +1,22 @@
 package dev.tidemark.streams;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.common.utils.LogCaptureAppender;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.state.WindowStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,11 +46,9 @@ class UnsupportedSettingsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "processing.guarantee, at_least_once, set it to exactly_once_v2",
-    "group.protocol, streams, set it to classic",
+    "group.protocol, streams, call Tidemark.configure last",
     "upgrade.from, 4.1, finish the upgrade",
     "default.interactive.query.isolation.level, READ_COMMITTED, see the open transaction",
-    "dsl.store.format, HEADERS, stores no headers",
     "tidemark.nodes, http://a, host:port",
     "tidemark.memory, 1, is not one of",
     "tidemark.token.file, /no/such/file, cannot be read"
@@ -57,27 +62,38 @@ class UnsupportedSettingsTest {
   }
 
   @Test
-  void aStoreWithoutLogging() {
-    var named = Materialized.<Object, Object>as(TidemarkStores.persistentKeyValueStore("s"));
-    builder.table(job, named.withLoggingDisabled());
-    assertDies("its logging is off", Instance.onTidemark(job, Map.of()));
-  }
-
-  @Test
-  void aJobThatHasNotAskedForExactlyOnce() {
+  void aProducerThatWaitsForTheLeaderAlone() {
     builder.table(job, Materialized.as("s"));
-    var props = Instance.onRocksDb(job, Map.of());
-    props.remove("processing.guarantee");
-    Tidemark.configure(props, "localhost:1");
-    assertSays(
-        "set it to exactly_once_v2",
-        assertThrows(KafkaException.class, () -> new KafkaStreams(builder.build(), props)));
+    var settings = Map.<String, Object>of("processing.guarantee", "at_least_once", "acks", "1");
+    assertDies("set it to all", Instance.onTidemark(job, settings));
   }
 
   @Test
-  void aGlobalTable() {
-    builder.globalTable(job, Materialized.as("s"));
-    assertDies("it is global", Instance.onTidemark(job, Map.of()));
+  void cachedWindowsWithoutLoggingThatEmitOnClose() {
+    var store = Materialized.<Object, Long, WindowStore<Bytes, byte[]>>as("s");
+    builder.stream(job)
+        .groupByKey()
+        .windowedBy(TimeWindows.ofSizeWithNoGrace(Duration.ofMinutes(1)))
+        .emitStrategy(EmitStrategy.onWindowClose())
+        .count(store.withLoggingDisabled());
+    assertDies("its logging is off. Keep it local", Instance.onTidemark(job, Map.of()));
+  }
+
+  /** These do not fail, but stay local and say so. */
+  @ParameterizedTest
+  @CsvSource({
+    "dsl.store.format, HEADERS, asks for headers",
+    "topology.optimization, all, its source topic is its changelog"
+  })
+  void aSettingThatNeedsRocksDb(String name, String value, String why) {
+    Broker.create(1, job);
+    builder.table(job, Materialized.as("s"));
+    var props = Instance.onTidemark(job, Map.of(name, value));
+    try (var logs = LogCaptureAppender.createAndRegister(LocalFallbackStore.class);
+        var instance = new Instance(builder.build(props), props)) {
+      instance.await("the start", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
+      assertEquals(1, logs.getMessages().stream().filter(line -> line.contains(why)).count());
+    }
   }
 
   @Test

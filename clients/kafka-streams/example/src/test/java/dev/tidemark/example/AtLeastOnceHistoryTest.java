@@ -1,0 +1,55 @@
+package dev.tidemark.example;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.tidemark.example.AuditResult.Promise;
+import dev.tidemark.example.HistoryChecker.Beginning;
+import dev.tidemark.example.HistoryChecker.Life;
+import dev.tidemark.example.HistoryChecker.Step;
+import dev.tidemark.example.RecordedChangelog.Entry;
+import dev.tidemark.example.StoreCall.Store;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Life "a" saves input 1. Life "b" begins after that, and saves input 2. */
+class AtLeastOnceHistoryTest {
+  private final List<Entry> log =
+      new ArrayList<>(List.of(new Entry(0, 1, "01", "a.0:"), new Entry(1, 2, "01", "b.0:")));
+
+  private static Life life(String name, long input, Beginning began, String answer) {
+    var get = Step.parse(input + "\tGET 01 01 0 0 1\t-\t" + answer);
+    var steps = new ArrayList<>(Collections.nCopies(RecordingProcessor.CALLS_PER_INPUT, get));
+    steps.add(Step.parse(input + "\tPUT 01 01 0 0 1\t" + name + ".0:\t[]"));
+    return new Life(name, steps, Map.of(Store.VALUES, began));
+  }
+
+  private List<Promise> broken(long claimed, String answer) {
+    var first = life("a", 1, new Beginning(0, 0), "[]");
+    var second = life("b", 2, new Beginning(1, claimed), answer);
+    var logs = Map.of(Store.VALUES, new RecordedChangelog(log, 2));
+    var result = new AuditResult();
+    new HistoryChecker(List.of(1L, 2L), logs, List.of(first, second), List.of())
+        .checkWithoutTransactions(result);
+    return result.broken();
+  }
+
+  @Test
+  void aSoundHistoryPasses() {
+    assertEquals(List.of(), broken(1, "[01=a.0:]"));
+  }
+
+  @Test
+  void aTaskThatMissesAnEarlierOwnersWriteIsCaughtWhateverItsStoreClaims() {
+    assertEquals(List.of(Promise.FRESH), broken(1, "[]"));
+    assertEquals(List.of(Promise.FRESH), broken(0, "[]"));
+  }
+
+  @Test
+  void anInputWhoseWriteIsLostIsCaught() {
+    log.remove(1);
+    assertEquals(List.of(Promise.SAVED), broken(1, "[01=a.0:]"));
+  }
+}

@@ -1,0 +1,57 @@
+package dev.tidemark.streams;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.internals.AsyncKafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.StreamsRebalanceData;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * With {@code group.protocol=streams}, Streams makes its consumer without the client supplier, and
+ * only an internal setting can wrap it. This passes the calls that matter to a {@link
+ * ConsumerWrapper}. {@link Tidemark#configure} names it.
+ */
+public final class StreamsProtocolConsumer
+    extends org.apache.kafka.streams.internals.ConsumerWrapper {
+  private Consumer<byte[], byte[]> wrapped;
+
+  @Override
+  public void wrapConsumer(
+      AsyncKafkaConsumer<byte[], byte[]> consumer,
+      Map<String, Object> config,
+      Optional<StreamsRebalanceData> rebalances) {
+    super.wrapConsumer(consumer, config, rebalances);
+    wrapped = TidemarkClientSupplier.wrapMainConsumer(consumer);
+  }
+
+  @Override
+  public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+    return wrapped.poll(timeout);
+  }
+
+  @Override
+  public void pause(Collection<TopicPartition> partitions) {
+    wrapped.pause(partitions);
+  }
+
+  @Override
+  public void close() {
+    wrapped.close();
+  }
+
+  @Override
+  @SuppressWarnings("deprecation")
+  public void close(Duration timeout) {
+    wrapped.close(timeout);
+  }
+
+  @Override
+  public void close(CloseOptions options) {
+    wrapped.close(options);
+  }
+}

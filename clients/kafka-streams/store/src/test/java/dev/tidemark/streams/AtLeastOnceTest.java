@@ -1,0 +1,126 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.LogCaptureAppender;
+import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Without transactions: what is acknowledged is committed, a zombie's records too. */
+class AtLeastOnceTest {
+  private final String job = DevCluster.newJob();
+  private final MemoryChangelog log = new MemoryChangelog(false);
+  private final List<FakeStreamThread> threads = new ArrayList<>();
+  private final FakeStreamThread thread = another();
+  private final KeyValueStore<String, String> store = thread.start(newStore());
+
+  @AfterEach
+  void stop() {
+    threads.forEach(FakeStreamThread::close);
+  }
+
+  private static KeyValueStore<String, String> newStore() {
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    return Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();
+  }
+
+  private FakeStreamThread another() {
+    threads.add(new FakeStreamThread(job, log, Map.of()));
+    return threads.get(threads.size() - 1);
+  }
+
+  private long applied() {
+    var id = Wire.Partition.newBuilder().setJob(job).setStore("s").build();
+    return thread.threadContext.worker.client.describe(id).getApplied();
+  }
+
+  private void save(String key, String value) {
+    store.put(key, value);
+    thread.producer.flush();
+    DevCluster.flushAndEvict(thread.partition());
+  }
+
+  private void logAsZombie(String key, byte[] value) {
+    log.new Writer().send(new ProducerRecord<>("t", 0, 1L, key.getBytes(), value));
+  }
+
+  @Test
+  void pollsCommitWhatWasSentWithoutWaitingForStreamsToFlush() {
+    store.put("k", "v");
+    assertEquals(0, thread.partition().offsets().committed());
+    DevCluster.await("the segment", () -> thread.threadContext.admitsInput() && applied() == 1);
+  }
+
+  @Test
+  void aSendThatFailsEndsTheOwnershipAndTheLogDecides() {
+    save("k", "saved");
+    thread.writer.nextError = new TimeoutException();
+    store.put("k", "lost");
+    thread.producer.flush();
+    assertThrows(TaskMigratedException.class, () -> store.get("k"));
+    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
+    assertEquals("saved", another().start(newStore()).get("k"));
+  }
+
+  /** With transactions, one offset between two commits would be a marker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneRecordOfAZombieForcesANewOpenEvenOfAnIdleOwner(boolean idle) {
+    save("a", "1");
+    logAsZombie("zombie", "x".getBytes());
+    if (!idle) {
+      store.put("b", "2");
+      thread.producer.flush();
+    }
+    DevCluster.await("the record to be found", () -> thread.partition().failure() != null);
+    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
+    assertEquals(1, applied());
+    assertEquals("x", another().start(newStore()).get("zombie"));
+  }
+
+  @Test
+  void noOffsetsAreCommittedAfterAReadHasFailed() {
+    DevCluster.flushAndEvict(thread.partition());
+    another().start(newStore());
+    thread.threadContext.makeCurrent();
+    assertThrows(TaskMigratedException.class, () -> store.get("k"));
+    assertThrows(TaskMigratedException.class, thread.producer::flush);
+  }
+
+  @Test
+  void aForgottenDeleteAtTheLogsEndIsNotTakenForAMarker() {
+    save("deleted", "1");
+    store.close();
+    logAsZombie("deleted", null);
+    log.compact();
+    log.ageCheckpoint(2 * log.keepsDeletesMs);
+    assertNull(another().start(newStore()).get("deleted"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"at_least_once", "exactly_once_v2"})
+  void onlyAJobWithoutTransactionsIsWarnedAboutDeduplication(String guarantee) {
+    try (var logs = LogCaptureAppender.createAndRegister(TidemarkClientSupplier.class)) {
+      new TidemarkClientSupplier()
+          .configure(Map.of(TidemarkConfig.NODES, "a:1", "processing.guarantee", guarantee));
+      boolean warned = logs.getMessages().stream().anyMatch(line -> line.contains("for repeats"));
+      assertTrue(warned == guarantee.equals("at_least_once"));
+    }
+  }
+}
