@@ -7,7 +7,10 @@ import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Open;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** One worker's connections and memory. Calls wait for their answers, and throw {@link Failure}. */
@@ -55,13 +58,35 @@ public final class Client implements AutoCloseable {
     request(id, Request.newBuilder().setDropStore(drop.setUnlessOwned(unlessOwned)));
   }
 
+  /** The address of each task's primary. Empty unless all are found within a short time. */
+  public Map<Integer, String> primaries(String job, List<Integer> tasks) {
+    var located = tasks.stream().map(task -> router(job, task).refresh());
+    var all = CompletableFuture.allOf(located.toArray(CompletableFuture[]::new));
+    if (!CallError.await(all, Constants.LOCATE_TIMEOUT_NANOS) || all.isCompletedExceptionally()) {
+      return Map.of();
+    }
+    var addresses = new HashMap<Integer, String>();
+    for (int task : tasks) {
+      var primary = router(job, task).route().primary();
+      if (primary == null) {
+        return Map.of();
+      }
+      addresses.put(task, primary.address);
+    }
+    return addresses;
+  }
+
   /** As {@code job/store/number}. */
   public static String show(Wire.Partition id) {
     return id.getJob() + "/" + id.getStore() + "/" + id.getTask();
   }
 
   Router router(Wire.Partition id) {
-    var task = Locate.newBuilder().setJob(id.getJob()).setTask(id.getTask()).build();
+    return router(id.getJob(), id.getTask());
+  }
+
+  private Router router(String job, int number) {
+    var task = Locate.newBuilder().setJob(job).setTask(number).build();
     return routers.computeIfAbsent(task, key -> new Router(nodes, key));
   }
 

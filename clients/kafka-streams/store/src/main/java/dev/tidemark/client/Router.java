@@ -59,7 +59,7 @@ final class Router {
     return address.isEmpty() ? null : nodes.node(address);
   }
 
-  private synchronized CompletableFuture<?> refresh() {
+  synchronized CompletableFuture<?> refresh() {
     if (locating.isDone()) {
       locating = nodes.locate(task, route.primary).thenAccept(this::learn);
     }

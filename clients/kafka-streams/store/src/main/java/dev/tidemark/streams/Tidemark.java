@@ -2,7 +2,6 @@ package dev.tidemark.streams;
 
 import java.util.Properties;
 import org.apache.kafka.streams.StreamsConfig;
-import org.apache.kafka.streams.processor.assignment.assignors.StickyTaskAssignor;
 
 /** Moves a Kafka Streams job's state to Tidemark. docs/kafka-streams.md is the guide. */
 public final class Tidemark {
@@ -33,11 +32,9 @@ public final class Tidemark {
     if (TidemarkConfig.usesStreamsProtocol(props)) {
       // The broker assigns the tasks.
       props.put(TidemarkConfig.CONSUMER_WRAPPER, TidemarkConfig.STREAMS_PROTOCOL_CONSUMER);
-      return props;
+    } else {
+      props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, TidemarkAssignor.class.getName());
     }
-    // Any instance can take any task at once, so none needs warming up. This assignor does none,
-    // and moves as few tasks as it can, so the others keep their caches.
-    props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, StickyTaskAssignor.class.getName());
     return props;
   }
 }

@@ -11,7 +11,6 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.Configurable;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaClientSupplier;
-import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +111,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
       var originals = config.originals();
       var log =
           new KafkaChangelogs(
-              String.valueOf(originals.get(StreamsConfig.APPLICATION_ID_CONFIG)).strip(),
+              TidemarkConfig.job(originals),
               TidemarkConfig.usesStreamsProtocol(originals),
               clients,
               adminConfig,

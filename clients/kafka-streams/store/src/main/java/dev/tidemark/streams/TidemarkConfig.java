@@ -124,6 +124,10 @@ public final class TidemarkConfig extends AbstractConfig {
     return path;
   }
 
+  static String job(Map<String, ?> props) {
+    return String.valueOf(props.get(StreamsConfig.APPLICATION_ID_CONFIG)).strip();
+  }
+
   boolean isTransactional() {
     var guarantee = streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG);
     return guarantee != null && !guarantee.equals(StreamsConfig.AT_LEAST_ONCE);

@@ -19,6 +19,7 @@
  *       its {@code ProducerWrapper}. All threads share a {@code WorkerContext}. {@code
  *       StreamsProtocolConsumer} and {@code RestoreConsumerWrapper} stand in for hooks that a group
  *       protocol or a {@code StreamsVersion} lacks.
+ *   <li>Assignment: {@code TidemarkAssignor} asks {@code TaskPlacement}.
  *   <li>Prefetch: a {@code Prefetcher} learns {@code KeyExtractionRule}s, and applies them to the
  *       {@code RecentPolls}.
  * </ul>

@@ -1,0 +1,123 @@
+package dev.tidemark.streams;
+
+import static dev.tidemark.streams.TaskPlacement.NONE;
+
+import dev.tidemark.streams.TaskPlacement.Instance;
+import dev.tidemark.streams.TaskPlacement.Primary;
+import dev.tidemark.streams.TaskPlacement.Task;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.kafka.streams.processor.TaskId;
+import org.apache.kafka.streams.processor.assignment.ApplicationState;
+import org.apache.kafka.streams.processor.assignment.KafkaStreamsAssignment;
+import org.apache.kafka.streams.processor.assignment.KafkaStreamsAssignment.AssignedTask;
+import org.apache.kafka.streams.processor.assignment.KafkaStreamsState;
+import org.apache.kafka.streams.processor.assignment.ProcessId;
+import org.apache.kafka.streams.processor.assignment.TaskAssignmentUtils;
+import org.apache.kafka.streams.processor.assignment.TaskAssignor;
+import org.apache.kafka.streams.processor.assignment.TaskInfo;
+
+/**
+ * The value of {@code task.assignor.class}. It keeps tasks with the same primary on the same
+ * instances, and otherwise moves as few as it can. It warms none up, since any instance can take
+ * any task at once.
+ */
+public final class TidemarkAssignor implements TaskAssignor {
+  private static final Primary ANY = new Primary("", null);
+
+  /**
+   * Where this thread's last assignment put each task. Streams moves a task in two rebalances, each
+   * with a new assignor, and the task runs nowhere in between.
+   */
+  private static final ThreadLocal<Map<TaskId, ProcessId>> PLANNED =
+      ThreadLocal.withInitial(HashMap::new);
+
+  private String job;
+
+  @Override
+  public void configure(Map<String, ?> props) {
+    StreamsVersion.check();
+    job = TidemarkConfig.job(props);
+  }
+
+  @Override
+  public TaskAssignment assign(ApplicationState application) {
+    var assignments = new HashMap<ProcessId, KafkaStreamsAssignment>();
+    for (var id : application.kafkaStreamsStates(false).keySet()) {
+      assignments.put(id, KafkaStreamsAssignment.of(id, new HashSet<>()));
+    }
+    var stateful = tasks(application, true);
+    var primaries = locate(stateful);
+    // Routes name no zones yet.
+    place(
+        stateful,
+        task -> new Primary(primaries.getOrDefault(task.partition(), ANY.address()), null),
+        application,
+        assignments);
+    place(tasks(application, false), task -> ANY, application, assignments);
+    TaskAssignmentUtils.defaultStandbyTaskAssignment(application, assignments);
+    return new TaskAssignment(assignments.values());
+  }
+
+  /** By partition first, so that an instance gets some of each subtopology. */
+  private static List<TaskId> tasks(ApplicationState application, boolean stateful) {
+    return application.allTasks().values().stream()
+        .filter(task -> task.isStateful() == stateful)
+        .map(TaskInfo::id)
+        .sorted(Comparator.comparing(TaskId::partition).thenComparing(Comparator.naturalOrder()))
+        .toList();
+  }
+
+  /** Empty unless all are found: tasks then stay where they are. Streams calls this in a poll. */
+  private Map<Integer, String> locate(List<TaskId> tasks) {
+    var threadContext = ThreadContext.current();
+    var numbers = tasks.stream().map(TaskId::partition).distinct().toList();
+    return threadContext == null ? Map.of() : threadContext.worker.client.primaries(job, numbers);
+  }
+
+  private static void place(
+      List<TaskId> ids,
+      Function<TaskId, Primary> primary,
+      ApplicationState application,
+      Map<ProcessId, KafkaStreamsAssignment> assignments) {
+    var states = new ArrayList<>(application.kafkaStreamsStates(false).values());
+    states.sort(Comparator.comparing(KafkaStreamsState::processId));
+    var previous = previous(states);
+    var instances = new ArrayList<Instance>();
+    for (var state : states) {
+      int otherTasks = assignments.get(state.processId()).tasks().size();
+      instances.add(
+          new Instance(state.numProcessingThreads(), otherTasks, state.rackId().orElse(null)));
+    }
+    var tasks =
+        ids.stream().map(id -> new Task(primary.apply(id), previous.getOrDefault(id, NONE)));
+    // If the second rebalance of a move regrouped other tasks, rebalances might never end.
+    var running = new HashSet<TaskId>();
+    states.forEach(state -> running.addAll(state.previousActiveTasks()));
+    int[] chosen = TaskPlacement.place(tasks.toList(), instances, running.containsAll(ids));
+    for (int at = 0; at < chosen.length; at++) {
+      var task = new AssignedTask(ids.get(at), AssignedTask.Type.ACTIVE);
+      assignments.get(states.get(chosen[at]).processId()).assignTask(task);
+      PLANNED.get().put(task.id(), states.get(chosen[at]).processId());
+    }
+  }
+
+  /** Where each task runs, or else was to go, or else has a standby with its local stores. */
+  private static Map<TaskId, Integer> previous(List<KafkaStreamsState> states) {
+    var indexes = new HashMap<ProcessId, Integer>();
+    states.forEach(state -> indexes.put(state.processId(), indexes.size()));
+    var owners = new HashMap<TaskId, ProcessId>();
+    states.forEach(it -> it.previousStandbyTasks().forEach(id -> owners.put(id, it.processId())));
+    PLANNED.get().values().retainAll(indexes.keySet());
+    owners.putAll(PLANNED.get());
+    states.forEach(it -> it.previousActiveTasks().forEach(id -> owners.put(id, it.processId())));
+    var previous = new HashMap<TaskId, Integer>();
+    owners.forEach((task, owner) -> previous.put(task, indexes.get(owner)));
+    return previous;
+  }
+}
