@@ -73,6 +73,8 @@ either what was chosen or a target that was missed.
 | [kafka-streams](kafka-streams.md) | How does a store learn what Streams committed, and hide a round trip from it? | It watches the producer, and learns which keys to prefetch. |
 | [scanned-pages](scanned-pages.md) | Why did a punctuator wait for a node on each delete? | A scan forgot its rows. Its pages are now cached, and keys that come in order are read ahead. |
 | [forgotten-deletes](forgotten-deletes.md) | How does a Streams store know that it has been behind for too long? | By a mark that its owner renews, and never by timestamps in the log. |
+| [at-least-once](at-least-once.md) | What is committed, for a Streams job without transactions? | What all in-sync replicas have acknowledged. The client flushes the producer every 100 ms. |
+| [kafka-versions](kafka-versions.md) | How does one jar hook into Kafka 3.9 to 4.4, both group protocols, Spring and the test driver? | It is compiled against the newest, and stands in for each hook that is missing. |
 | [kafka-import](kafka-import.md) | When may an import go on, from a log that forgets its deletes? | Within half of `delete.retention.ms`, by a mark that is kept in a consumer group. |
 
 ## CPU
@@ -126,5 +128,6 @@ either what was chosen or a target that was missed.
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? | Workers send hashes to a model in another process. |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | No compression, and fewer hand-overs between threads. A row cache in the job gains 30% more. |
 | [shapes](shapes.md) | How is the next cliff found before a user finds it? | By random workloads that are data, checked against a model and run on RocksDB too. |
+| [kafka-matrix](kafka-matrix.md) | Does the Streams client hold on every version, guarantee and protocol, while brokers fail? | One command runs every cell. The results are there. |
 | [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB? | By a job whose output depends on its input alone. |
 | [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`, which the benchmarks use. |

@@ -2,6 +2,7 @@
 
 **The decision.** The Rust client ships `assign_by_primary`. It dedicates whole workers to each primary in proportion to weight, lets a
 task stay while its worker has room, and spills what is left onto as few other workers as it can. The benchmark calls it, and has no assignor of its own.
+Kafka Streams jobs get [`TidemarkAssignor`](#for-kafka-streams) by default.
 
 ## The problem
 
@@ -39,3 +40,21 @@ That is 1 to 5%, which any ratio to `e916ed7` now includes. It has nothing to do
 - A worker that joins gets only what others have too much of. One more among 150 may stay empty until the next change.
 - It is not quite a fixed point. In 2 of 20,000 random jobs a second call moved four tasks, and a third call none.
 - Nothing calls it when the planner moves a task between nodes. The job pays for one more message until its next rebalance.
+
+## For Kafka Streams
+
+Streams tells an assignor no weights, and its instances differ in threads. With equal weights the problem is a table of how many tasks of each
+primary each instance has, and a table without cycles has fewer pairs than instances and primaries together. So `TaskPlacement` keeps what fits,
+fills the rest greedily, and cancels cycles. Unlike a port of the Rust function, that is a fixed point, and an instance that leaves moves no other's task.
+Kafka's sticky assignor, the earlier default, knows no primaries.
+
+**The wrong guess** was that a greedy fill would find the same plan twice. Streams moves a task in two rebalances, and it runs nowhere in
+the second. In the 25th random job the second put tasks back where they had been, so every later rebalance would have moved them in vain. The
+leader now remembers its plan. If the leader changes in between, the fill is merely worse, and the next rebalance mends it.
+
+What is left undone:
+
+- **Zones.** `TaskPlacement` prefers an instance's zone, and is tested for it, but routes name no zone, so the assignor passes none. Until they do, reads cross
+  zones as before. A table without cycles is also not regrouped for zones alone.
+- With `group.protocol=streams` the broker assigns tasks, and knows no primaries.
+- Its gain in CPU was not measured in Java.

@@ -104,9 +104,6 @@ a stream thread has one, and prefetches are not hedged. A task that [stayed behi
   below a cache, scans of many keys are sorted into it as they stream.
 - **All iterators are snapshots.** Kafka's own test requires a window iterator to see writes until its first use.
 
-## Streams 4.3
+## Other versions and settings
 
-**The version check accepts 4.3 as well as 4.4.** At first it refused all but 4.4, though jobs had run on 4.3. The sources
-do not compile against 4.3, but users run the jar that was built against 4.4. So the profile `kafka-4.3` runs the library's
-tests on the jars of 4.3.2. It found one real fault: an IQv2 query threw `NoSuchMethodError`, since we asked for its isolation
-level, which 4.3 lacks. With that call left out there, all 214 tests pass. The example's fault tests have run only on 4.4.
+See [kafka-versions](kafka-versions.md) and [at-least-once](at-least-once.md).
