@@ -11,7 +11,9 @@ use tidemark_protocol::MAX_READS_PER_REQUEST;
 pub(crate) const MAX_SPAN_BYTES: usize = 16 << 10;
 /// A read brings a span up to this size into the processor's cache at once.
 pub(crate) const WARMED_SPAN_BYTES: usize = 4 << 10;
-/// The same for a single row.
+/// A search in a larger one prefetches this many rows at a time, evenly spaced.
+pub(crate) const SEARCHED_PARTS: usize = 20;
+/// A read brings in this much of a single row.
 pub(crate) const WARMED_ROW_BYTES: usize = 512;
 /// A store's filter of the prefixes in its ordered spans has this many words. It is of use up to a few
 /// hundred such prefixes.

@@ -3,7 +3,7 @@
 
 use tidemark_protocol::{Record, Timestamp};
 
-const HEADER_BYTES: usize = 14;
+pub(super) const HEADER_BYTES: usize = 14;
 /// In place of the value's length.
 const ABSENT: u32 = u32::MAX;
 

@@ -9,7 +9,7 @@ use super::budget::Credit;
 use super::inline_range::successor;
 use super::{Expiry, Key, packed_row};
 use crate::Rows;
-use crate::constants::{MAX_RING_SLACK_ROWS, MAX_SPAN_BYTES, WARMED_SPAN_BYTES};
+use crate::constants::{MAX_RING_SLACK_ROWS, MAX_SPAN_BYTES, SEARCHED_PARTS, WARMED_SPAN_BYTES};
 
 /// What a span takes beside its rows: itself, its share of its table, and its allocations' headers.
 const OVERHEAD_BYTES: usize = size_of::<Span>() * 3 / 2 + 32;
@@ -108,13 +108,35 @@ impl Span {
         self.slots[indexes].iter().map(|&slot| self.row(slot))
     }
 
-    /// Keys mostly arrive in order, so the last row is tried first.
+    /// Keys mostly arrive in order, so the last row is tried first. Each step of a binary search in a
+    /// large span would wait for memory, so it first narrows down among rows that are prefetched together.
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
         let order = |&slot: &u32| -> Ordering { compare_keys(self.row(slot).key, key) };
-        match self.slots.last() {
-            Some(&last) if order(&last).is_lt() => Err(self.slots.len()),
-            _ => self.slots.binary_search_by(order),
+        if self.slots.last().is_none_or(|last| order(last).is_lt()) {
+            return Err(self.slots.len());
         }
+        let (mut first, mut slots) = (0, &self.slots[..]);
+        while self.heap.len() > WARMED_SPAN_BYTES && slots.len() > 2 {
+            let step = slots.len().div_ceil(SEARCHED_PARTS);
+            let lasts = || slots.chunks(step).map(|part| &part[part.len() - 1]);
+            lasts().for_each(|&slot| {
+                prefetch(&self.heap[slot as usize + packed_row::HEADER_BYTES - 1])
+            });
+            if step == 1 {
+                break;
+            }
+            let (mut low, mut high) = (0, slots.len().div_ceil(step) - 1);
+            while low < high {
+                let middle = low.midpoint(high);
+                match order(&slots[middle * step + step - 1]).is_lt() {
+                    true => low = middle + 1,
+                    false => high = middle,
+                }
+            }
+            (first, slots) =
+                (first + low * step, &slots[low * step..slots.len().min((low + 1) * step)]);
+        }
+        slots.binary_search_by(order).map(|index| first + index).map_err(|index| first + index)
     }
 
     fn rows_below(&self, key: &[u8]) -> usize {
