@@ -98,6 +98,10 @@ impl Request {
             store: owner.stores[store].id.store.as_str().into(),
             at_least: state.partitions[store].tail.offsets().floor.0,
             incarnation: owner.stores[store].incarnation.0,
+            stream_time_ms: match owner.stores[store].settings.retention_ms {
+                0 => 0,
+                _ => state.partitions[store].overlay.settled_time().0,
+            },
             ..Default::default()
         };
         let (job, stores) = (task.job.as_str().into(), self.stores.iter().map(store).collect());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidemark_env::Env;
-use tidemark_protocol::{Epoch, Incarnation, Offset, Reason, Refusal, wire};
+use tidemark_protocol::{Epoch, Incarnation, Offset, Reason, Refusal, Timestamp, wire};
 use tidemark_tree::View;
 
 use super::{StandbyGate, StreamViews};
@@ -44,8 +44,7 @@ impl Sources {
             let at_hand = |(store, &count): (&wire::StoreRead, &usize)| {
                 let replica = replicas.iter().find(|it| it.id.store.as_str() == store.store)?;
                 let is_usual = store.view == 0 && store.incarnation != 0 && replica.tree.is_awake();
-                let (incarnation, floor) = (Incarnation(store.incarnation), Offset(store.at_least));
-                let source = check_view(is_usual.then(|| replica.tree.view())?, incarnation, floor);
+                let source = check_view(is_usual.then(|| replica.tree.view())?, store);
                 replica.note_use();
                 source.ok().inspect(|_| _ = replica.work.add(count))
             };
@@ -71,7 +70,7 @@ impl Sources {
             if source.offset < at_least { Err(behind(source.offset, at_least)) } else { Ok(source) }
         } else if store.incarnation != 0 {
             self.gate.admit(&replica).await?;
-            self.durable_state(&replica, Incarnation(store.incarnation), at_least).await
+            self.durable_state(&replica, store).await
         } else {
             Box::pin(async {
                 let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
@@ -85,16 +84,15 @@ impl Sources {
     async fn durable_state(
         &self,
         replica: &Replica,
-        incarnation: Incarnation,
-        floor: Offset,
+        store: &wire::StoreRead,
     ) -> Result<Source, Refusal> {
-        if let Ok(source) = check_view(replica.tree.view(), incarnation, floor) {
+        if let Ok(source) = check_view(replica.tree.view(), store) {
             return Ok(source);
         }
         // This replica may just be behind, so only the manifest in storage can fence the owner.
         Box::pin(self.gate.refuse_if_primary_alive(&replica.id.task)).await?;
         self.counters.reads_behind.add(1);
-        check_view(Box::pin(replica.tree.refresh()).await.map_err(refusal)?, incarnation, floor)
+        check_view(Box::pin(replica.tree.refresh()).await.map_err(refusal)?, store)
     }
 }
 
@@ -126,11 +124,9 @@ async fn applied_state(
     primary.wait_for(wait, fresh).await
 }
 
-fn check_view(
-    view: Option<View>,
-    incarnation: Incarnation,
-    floor: Offset,
-) -> Result<Source, Refusal> {
+/// For an owner's read.
+fn check_view(view: Option<View>, store: &wire::StoreRead) -> Result<Source, Refusal> {
+    let (incarnation, floor) = (Incarnation(store.incarnation), Offset(store.at_least));
     let Some(view) = view.filter(|view| view.meta().incarnation >= incarnation) else {
         return Err(Refusal::new(
             Reason::UnknownStore,
@@ -148,7 +144,9 @@ fn check_view(
         );
         return Err(Refusal::new(Reason::Fenced, message));
     }
-    Ok(Source { offset: meta.offset, epoch: meta.epoch, holds_batches: false, view })
+    let (offset, epoch) = (meta.offset, meta.epoch);
+    let view = view.for_reader_at(Timestamp(store.stream_time_ms));
+    Ok(Source { offset, epoch, holds_batches: false, view })
 }
 
 fn behind(offset: Offset, needed: Offset) -> Refusal {

@@ -176,7 +176,7 @@ impl<'a> Engine<'a> {
                         Stop::Parked => return false,
                         Stop::Yielded => return true,
                     };
-                    if source.caches_result(*has_missed) && source.view.is_durable() {
+                    if source.caches_result(*has_missed) && source.is_durable() {
                         let (keys, page) = (range.keys.into(), merge.to_page(more));
                         source.version.offer_page(&keys, range.direction, range.limit, &page);
                     }

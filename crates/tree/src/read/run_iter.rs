@@ -38,6 +38,8 @@ pub struct RunIter<'a> {
     is_loaded: bool,
     /// The current block's number, if more of its file may be in the range.
     unfinished: Option<u32>,
+    /// The number of the last block that the range can need of the current file, once that is known.
+    last: Option<u32>,
     /// The block at `next`, if it was cached but is too large to take without a loan.
     large: Option<Box<Block>>,
     /// Blocks that were read ahead, the next one last.
@@ -66,6 +68,7 @@ impl<'a> RunIter<'a> {
             block,
             is_loaded: false,
             unfinished,
+            last: None,
             large,
             ahead,
             block_loan,
@@ -258,7 +261,8 @@ impl<'a> RunIter<'a> {
             let file = query.first(self.files).ok_or(IterState::Done)?;
             if self.next.is_none() {
                 self.next = match self.unfinished.take() {
-                    Some(number) => block_after(file, number, query),
+                    Some(number) if self.blocks_left(file, number, query) == 0 => None,
+                    Some(number) => Some(block_after(file, number, query.direction)),
                     None => first_block(file, query)?,
                 };
             }
@@ -270,12 +274,30 @@ impl<'a> RunIter<'a> {
                 Direction::Reverse => self.files.split_off_last(),
             };
             self.ahead.clear();
+            self.last = None;
+        }
+    }
+
+    /// How many blocks of `file` the range can need after the one with this `number`.
+    fn blocks_left(&mut self, file: &TableFile, number: u32, query: &RangeQuery<'_>) -> u32 {
+        let last = *self.last.get_or_insert_with(|| match query.direction {
+            Direction::Forward => index(file).block_below(query.keys.end).number,
+            Direction::Reverse => index(file).block_of(query.keys.start).number,
+        });
+        match query.direction {
+            Direction::Forward => last.saturating_sub(number),
+            Direction::Reverse => number.saturating_sub(last),
         }
     }
 
     /// How many blocks after `next` it should ask storage for. Each GET is a long wait, and a page
     /// that began with single blocks would take several for each run.
-    fn likely_blocks(&self, file: &TableFile, next: BlockHandle, query: &RangeQuery<'_>) -> u32 {
+    fn likely_blocks(
+        &mut self,
+        file: &TableFile,
+        next: BlockHandle,
+        query: &RangeQuery<'_>,
+    ) -> u32 {
         let likely_bytes = match self.likely_bytes {
             0 if self.blocks_passed >= RANGE_CACHED_BLOCKS => {
                 let passed_bytes = self.blocks_passed.saturating_mul(next.end - next.start);
@@ -286,7 +308,7 @@ impl<'a> RunIter<'a> {
         if likely_bytes == 0 {
             return 0;
         }
-        let left = next.number.abs_diff(final_block(file, query));
+        let left = self.blocks_left(file, next.number, query);
         let block_bytes = (file.sst.meta.blocks_bytes / index(file).blocks()).max(1);
         if left < RANGE_CACHED_BLOCKS { 0 } else { left.min(likely_bytes / block_bytes + 1) }
     }
@@ -294,7 +316,7 @@ impl<'a> RunIter<'a> {
     /// The same for the disk cache, where a read costs as much as some tens of kilobytes more in
     /// another. It takes all that is left of the range if a page has room for that.
     fn likely_blocks_on_disk(
-        &self,
+        &mut self,
         file: &TableFile,
         next: BlockHandle,
         query: &RangeQuery<'_>,
@@ -303,7 +325,7 @@ impl<'a> RunIter<'a> {
             return 0;
         }
         let (left, block_bytes) =
-            (next.number.abs_diff(final_block(file, query)), (next.end - next.start).max(1));
+            (self.blocks_left(file, next.number, query), (next.end - next.start).max(1));
         let [whole, own] = self.page_bytes.map(|bytes| bytes / block_bytes);
         let likely = if left <= whole.saturating_add(1) { left } else { own };
         likely.min(DISK_READ_AHEAD_BYTES / block_bytes)
@@ -317,7 +339,7 @@ impl<'a> RunIter<'a> {
         likely: u32,
         query: &RangeQuery<'_>,
     ) -> Load<'a> {
-        let left = next.number.abs_diff(final_block(file, query));
+        let left = self.blocks_left(file, next.number, query);
         let more = left.min(self.blocks_passed.saturating_mul(READ_AHEAD_RATIO));
         let more = if likely > 0 { likely } else { more };
         let forward = query.direction == Direction::Forward;
@@ -354,19 +376,6 @@ fn first_block(file: &TableFile, query: &RangeQuery<'_>) -> Result<Option<BlockH
     }))
 }
 
-/// The number of the last block that the query can need of `file`.
-fn final_block(file: &TableFile, query: &RangeQuery<'_>) -> u32 {
-    match query.direction {
-        Direction::Forward => index(file).block_below(query.keys.end).number,
-        Direction::Reverse => index(file).block_of(query.keys.start).number,
-    }
-}
-
-fn block_after(file: &TableFile, number: u32, query: &RangeQuery<'_>) -> Option<BlockHandle> {
-    let last = final_block(file, query);
-    let next = match query.direction {
-        Direction::Forward => (number < last).then(|| number + 1),
-        Direction::Reverse => (number > last).then(|| number - 1),
-    };
-    next.map(|number| index(file).handle(number))
+fn block_after(file: &TableFile, number: u32, direction: Direction) -> BlockHandle {
+    index(file).handle(if direction == Direction::Forward { number + 1 } else { number - 1 })
 }

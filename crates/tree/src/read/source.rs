@@ -77,7 +77,12 @@ impl<'a> Source<'a> {
                 })),
             }
         }
-        Self { view, version, settings: view.meta().settings, now: view.now, table, unflushed }
+        // The row cache takes pages only as of the manifest, and a replica without a disk needs them.
+        let is_on_disk =
+            || version.io.resources.disk.is_some() && version.io.stats.demand.is_admitted();
+        let now =
+            if view.reader_time > view.now && is_on_disk() { view.reader_time } else { view.now };
+        Self { view, version, settings: view.meta().settings, now, table, unflushed }
     }
 
     /// Whether every row of `file` has expired. Stream time never falls, so whatever those rows hide
@@ -95,6 +100,11 @@ impl<'a> Source<'a> {
     /// disk cache costs less than keeping it.
     pub fn caches_result(&self, has_missed: bool) -> bool {
         has_missed || self.version.io.resources.disk.is_none()
+    }
+
+    /// Whether its pages are exactly those of the manifest.
+    pub fn is_durable(&self) -> bool {
+        self.view.is_durable() && self.now == self.view.now
     }
 
     /// As [`SuperVersion::cached_row`], and counted.

@@ -34,6 +34,8 @@ pub struct View {
     outdated: Arc<dyn OutdatedCheck>,
     unflushed: Option<Arc<[UnflushedBatch]>>,
     pub(super) now: Timestamp,
+    /// Its reader has no use for rows that have expired by then.
+    pub(super) reader_time: Timestamp,
 }
 
 /// The files that [`View::verify`] has read and found sound.
@@ -51,7 +53,7 @@ impl View {
         outdated: &Arc<dyn OutdatedCheck>,
     ) -> Option<Self> {
         let now = version.meta.as_ref()?.stream_time;
-        Some(Self { version, outdated: outdated.clone(), unflushed: None, now })
+        Some(Self { version, outdated: outdated.clone(), unflushed: None, now, reader_time: now })
     }
 
     /// What its manifest says.
@@ -101,6 +103,12 @@ impl View {
         let unflushed = self.batches().iter().cloned().chain(batches).collect();
         let now = stream_time.max(self.now);
         Self { unflushed: Some(unflushed), now, ..self.clone() }
+    }
+
+    /// The same state, but reads may leave out rows that have expired as of `stream_time`.
+    #[must_use]
+    pub fn for_reader_at(self, stream_time: Timestamp) -> Self {
+        Self { reader_time: stream_time, ..self }
     }
 
     /// One row, unless it is absent, deleted or expired.

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tidemark_protocol::{
     Direction, KeyRange, Prefix, QueryRef, RangeRef, ResultRef, Settings, Timestamp,
 };
-use tidemark_tree::{Config, ReadLimits, ReadOutput, multi_read};
+use tidemark_tree::{Config, PartitionMeta, ReadLimits, ReadOutput, multi_read};
 
 use crate::world::{Disk, Node, World, head, key, put, records, value};
 
@@ -138,5 +138,23 @@ async fn a_range_over_several_blocks_of_a_run_is_one_read_of_the_disk() {
         let range = RangeRef { keys: (&keys).into(), direction: Direction::Reverse, limit: 1000 };
         let found = read(&node, &[QueryRef::Range(0, range)], usize::MAX, false).await;
         assert_eq!((found[&0].len() as u64, node.metric("disk_hits") - before), (rows, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_have_expired_for_the_reader_use_up_no_limit_and_stay_for_others() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let node = world.node(&Config::default(), Some(disk.clone()));
+    let writer = node.claim().await;
+    let rows = (0..100).map(|number| (key(number).to_vec(), Some(value(number)), number));
+    let settings = Settings { retention_ms: 1000, ..Settings::default() };
+    let meta = PartitionMeta { stream_time: Timestamp(99), ..head(settings) };
+    writer.publish(vec![writer.batch(records(rows), Timestamp::ZERO)], meta).await.unwrap();
+    // A page that comes from storage is one that the row cache would take.
+    disk.files.lock().clear();
+    for (reader_ms, first) in [(1049, 50), (1049, 50), (0, 0)] {
+        let view = node.tree.view().unwrap().for_reader_at(Timestamp(reader_ms));
+        let page = view.page(&KeyRange::prefix(&[]), Direction::Forward, 1, usize::MAX).await;
+        assert_eq!(page.unwrap().rows.iter().next().unwrap().key, key(first));
     }
 }

@@ -167,6 +167,7 @@ impl NodeUnderTest {
             }],
             pin: random.bool(),
             view: if random.u32(..8) == 0 { self.view } else { 0 },
+            stream_time_ms: random.u64(..) >> random.u32(..64),
         }
     }
 }
