@@ -98,6 +98,7 @@ impl Followers {
         }
         let mut updates = primary.writer.manifest_update();
         let mut backoff = Backoff::new(FOLLOW_BACKOFF[0], FOLLOW_BACKOFF[1]);
+        let mut was_quick = true;
         loop {
             let (latest, sent) = (updates.borrow_and_update().clone(), env.now());
             let mut warm = true;
@@ -121,8 +122,10 @@ impl Followers {
                 backoff.reset();
                 warm = followed.warm;
                 primary.writer.note_followers_disk(followed.disk_percent);
-                let quick = env.now() - sent < self.standby_timeout;
-                let keeps_up = quick || !updates.has_changed().unwrap_or(false);
+                // The first quick answer after a slow one may be owed to loads that began before it.
+                let is_quick = env.now() - sent < self.standby_timeout;
+                let is_steady = std::mem::replace(&mut was_quick, is_quick) && is_quick;
+                let keeps_up = is_steady || !updates.has_changed().unwrap_or(false);
                 self.note_follower(&address, Some(&latest), warm && keeps_up);
             }
             tokio::select! {
