@@ -1,15 +1,15 @@
-//! Binary fuse filters over hashes of keys or prefixes.
+//! Binary fuse filters (Graf and Lemire, 2022) over hashes of keys or prefixes.
 
 use std::sync::Arc;
 
 use tidemark_env::Prefetches;
-use xorf::{BinaryFuse8, BinaryFuse16, Descriptor};
 
 use crate::error::Problem;
 
+/// About one seed in twenty fails. After this many the filter is left open.
+const SEEDS: u64 = 100;
+
 /// Says that a hash is certainly absent, or that it may be present. Cloning shares the fingerprints.
-///
-/// `xorf` builds filters. They are probed here, since it does not say which bytes a probe will touch.
 #[derive(Clone, Default)]
 pub struct Filter {
     /// Without any, as by default, everything passes.
@@ -38,23 +38,40 @@ pub struct StoredFilter {
 
 impl StoredFilter {
     pub fn coarse(hashes: Vec<u64>) -> Self {
-        let filter = distinct(hashes).and_then(|hashes| BinaryFuse8::try_from(hashes).ok());
-        filter.map_or_else(Self::default, |filter| {
-            Self::new(8, &filter.descriptor, filter.fingerprints.into())
-        })
+        Self::build::<1>(hashes)
     }
 
     pub fn fine(hashes: Vec<u64>) -> Self {
-        let filter = distinct(hashes).and_then(|hashes| BinaryFuse16::try_from(hashes).ok());
-        filter.map_or_else(Self::default, |filter| {
-            let bytes = filter.fingerprints.iter().flat_map(|print| print.to_le_bytes());
-            Self::new(16, &filter.descriptor, bytes.collect())
-        })
+        Self::build::<2>(hashes)
     }
 
-    fn new(bits: u32, descriptor: &Descriptor, fingerprints: Vec<u8>) -> Self {
-        let Descriptor { seed, segment_length, .. } = *descriptor;
-        Self { bits, seed, segment_length, fingerprints: fingerprints.into() }
+    fn build<const BYTES: usize>(mut hashes: Vec<u64>) -> Self {
+        for attempt in 0..if hashes.is_empty() { 0 } else { SEEDS } {
+            let layout = Filter::sized_for(hashes.len(), attempt);
+            let Some(peeled) = layout.peel(&hashes) else {
+                // No seed helps if a hash is there twice. That is too rare to sort for at first.
+                hashes.sort_unstable();
+                hashes.dedup();
+                continue;
+            };
+            let mut prints = vec![0u16; layout.slots()];
+            for &(mixed, own) in peeled.iter().rev() {
+                let others = layout.slots_of(mixed).map(|slot| prints[slot]);
+                prints[own] = others.into_iter().fold(fingerprint(mixed), |sum, it| sum ^ it);
+            }
+            let mut bytes = vec![0; BYTES * prints.len()];
+            for (stored, print) in bytes.as_chunks_mut::<BYTES>().0.iter_mut().zip(prints) {
+                stored.copy_from_slice(&print.to_le_bytes()[..BYTES]);
+            }
+            let Filter { seed, segment_length, .. } = layout;
+            return Self {
+                bits: 8 * BYTES as u32,
+                seed,
+                segment_length,
+                fingerprints: bytes.into(),
+            };
+        }
+        Self::default()
     }
 
     pub fn parse(&self) -> Result<Filter, Problem> {
@@ -77,24 +94,21 @@ impl StoredFilter {
     }
 }
 
-/// A filter cannot be built from no hashes, or from the same one twice.
-fn distinct(mut hashes: Vec<u64>) -> Option<Vec<u64>> {
-    hashes.sort_unstable();
-    hashes.dedup();
-    (!hashes.is_empty()).then_some(hashes)
+fn fingerprint(mixed: u64) -> u16 {
+    (mixed ^ mixed >> 32) as u16
 }
 
 impl Filter {
     #[inline]
     pub fn may_hold(&self, hash: u64) -> bool {
         let (mixed, positions) = self.positions(hash);
-        let (wanted, bytes) = (mixed ^ mixed >> 32, &*self.fingerprints);
+        let (wanted, bytes) = (fingerprint(mixed), &*self.fingerprints);
         match self.fingerprint_bytes {
             0 => true,
             1 => positions.iter().fold(wanted as u8, |sum, &at| sum ^ bytes[at]) == 0,
             _ => {
                 let pair = |at: usize| u16::from_le_bytes([bytes[at], bytes[at + 1]]);
-                positions.iter().fold(wanted as u16, |sum, &at| sum ^ pair(at)) == 0
+                positions.iter().fold(wanted, |sum, &at| sum ^ pair(at)) == 0
             }
         }
     }
@@ -110,16 +124,79 @@ impl Filter {
     /// The hash under this filter's seed, and where its three fingerprints start.
     #[inline]
     fn positions(&self, hash: u64) -> (u64, [usize; 3]) {
-        // MurmurHash3's finalizer.
+        let mixed = self.mix(hash);
+        (mixed, self.slots_of(mixed).map(|slot| slot * usize::from(self.fingerprint_bytes)))
+    }
+
+    /// MurmurHash3's finalizer.
+    #[inline]
+    fn mix(&self, hash: u64) -> u64 {
         let fold = |bits: u64| bits ^ bits >> 33;
-        let mixed = [0xff51_afd7_ed55_8ccd, 0xc4ce_b9fe_1a85_ec53]
+        [0xff51_afd7_ed55_8ccd, 0xc4ce_b9fe_1a85_ec53]
             .into_iter()
-            .fold(fold(hash.wrapping_add(self.seed)), |bits, by| fold(bits.wrapping_mul(by)));
+            .fold(fold(hash.wrapping_add(self.seed)), |bits, by| fold(bits.wrapping_mul(by)))
+    }
+
+    #[inline]
+    fn slots_of(&self, mixed: u64) -> [usize; 3] {
         let (length, mask) = (self.segment_length, self.segment_length.wrapping_sub(1));
         let first = ((u128::from(mixed) * u128::from(self.first_length)) >> 64) as u32;
         let second = (first + length) ^ ((mixed >> 18) as u32 & mask);
         let third = (first + 2 * length) ^ (mixed as u32 & mask);
-        (mixed, [first, second, third].map(|at| at as usize * usize::from(self.fingerprint_bytes)))
+        [first, second, third].map(|slot| slot as usize)
+    }
+
+    fn slots(&self) -> usize {
+        (self.first_length + 2 * self.segment_length) as usize
+    }
+
+    /// One without fingerprints, of the size that the paper gives for `count` hashes. Its segments
+    /// are half as long as there, since with those a few counts fail under nearly every seed.
+    fn sized_for(count: usize, attempt: u64) -> Self {
+        let count = count.max(2) as f64;
+        let segment_length = 1u32 << (count.log(3.33) + 1.25) as u32;
+        let slots = count * (0.875 + 0.25 * 1e6_f64.log(count)).max(1.125);
+        let segments = (slots.round() as u32).div_ceil(segment_length).max(3);
+        let (seed, first_length) =
+            (attempt.wrapping_mul(0x9e37_79b9_7f4a_7c15), (segments - 2) * segment_length);
+        Self { seed, segment_length, first_length, ..Self::default() }
+    }
+
+    /// Takes the hashes away one by one, each with a slot that no remaining hash has. `None` if it
+    /// comes to a point where there is no such hash.
+    fn peel(&self, hashes: &[u64]) -> Option<Vec<(u64, usize)>> {
+        // For each slot, how many hashes have it, and their XOR.
+        let (mut counts, mut sums) = (vec![0u32; self.slots()], vec![0u64; self.slots()]);
+        for &hash in hashes {
+            let mixed = self.mix(hash);
+            for slot in self.slots_of(mixed) {
+                counts[slot] += 1;
+                sums[slot] ^= mixed;
+            }
+        }
+        // A queue, so that the next slot does not depend on the last. It is written to whether or not
+        // it grows, since a branch there could not be predicted.
+        let (mut queue, mut head, mut end) = (vec![0u32; counts.len() + 1], 0, 0);
+        for (slot, &count) in (0..).zip(&counts) {
+            queue[end] = slot;
+            end += usize::from(count == 1);
+        }
+        let mut peeled = Vec::with_capacity(hashes.len());
+        while head < end {
+            let own = queue[head] as usize;
+            head += 1;
+            if counts[own] == 1 {
+                let mixed = sums[own];
+                peeled.push((mixed, own));
+                for slot in self.slots_of(mixed) {
+                    counts[slot] -= 1;
+                    sums[slot] ^= mixed;
+                    queue[end] = slot as u32;
+                    end += usize::from(counts[slot] == 1);
+                }
+            }
+        }
+        (peeled.len() == hashes.len()).then_some(peeled)
     }
 
     pub fn size_bytes(&self) -> usize {
