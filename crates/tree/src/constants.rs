@@ -110,6 +110,12 @@ pub const ROW_CACHE_HEAD_START: Duration = Duration::from_millis(250);
 pub const MAX_COMPRESSION: usize = 4;
 /// A block with this many rows may be closed early. That keeps the index near half a byte a row.
 pub const MIN_BLOCK_ROWS: usize = 12;
+/// lz4's acceleration: how many bytes it steps over at first, while it looks for a match.
+pub const LZ4_ACCELERATION: i32 = 5;
+/// An SST is packed with it unless that adds this part to its size.
+pub const LZ4_ACCELERATION_LOSS_PART: usize = 24;
+/// One in this many blocks is packed both ways, to find that out.
+pub const BLOCKS_PER_LZ4_TRIAL: u32 = 64;
 /// One in this many blocks from the disk cache enters the block cache. Inserting one costs about as
 /// much as reading it again, and a hot one is soon picked.
 pub const DISK_READS_PER_CACHED_BLOCK: u64 = 8;
@@ -343,6 +349,9 @@ pub const SPILL_READ_ATTEMPTS: usize = 4;
 pub const SPILL_PAUSE_AFTER_LOSS: Duration = Duration::from_secs(60);
 /// How many spilled runs are merged at once.
 pub const SPILL_FAN_IN: usize = 16;
+/// A flush merges the runs that are due with it if all come to no more than this. The task's tail
+/// waits for it, and this much adds about 0.1 s.
+pub const MAX_MERGING_FLUSH_BYTES: u64 = 8 << 20;
 /// A large flush is split by key into subflushes of at least this size, or of enough to fill an
 /// SST. Small filters take more bytes a row.
 pub const MIN_SUBFLUSH_BYTES: u64 = 16 << 20;
@@ -354,6 +363,8 @@ pub const SORT_BYTES_PER_RECORD: usize = 80;
 pub const FLUSH_PREFETCH_RECORDS: usize = 8;
 /// It prefetches this much of a value. The processor sees the rest coming.
 pub const FLUSH_PREFETCH_VALUE_BYTES: usize = 512;
+/// And this much of a batch, before it goes through that in log order.
+pub const FLUSH_PREFETCH_BATCH_BYTES: usize = 64 << 10;
 /// How many keys are sampled to find each boundary.
 pub const SAMPLES_PER_SUBFLUSH: usize = 64;
 

@@ -1,4 +1,6 @@
 //! Sorts unflushed batches into a run, and commits the manifest that adds it.
+//!
+//! If that run would at once be compacted with a few small ones, the flush merges into those instead.
 
 use std::sync::Arc;
 
@@ -8,18 +10,18 @@ use tidemark_env::{Pool, prefetch};
 use tidemark_protocol::{KeyRange, Timestamp};
 
 use crate::compaction::{
-    Cause, CompactionScheduler, DropRules, Output, compact, compaction_buffer_bytes, input_bytes,
+    Cause, CompactionScheduler, DropRules, NewRows, compact, compaction_buffer_bytes, input_bytes,
 };
 use crate::constants::{
-    FLUSH_PREFETCH_RECORDS, FLUSH_PREFETCH_VALUE_BYTES, MAX_SUBFLUSHES, MIN_SUBFLUSH_BYTES,
-    SAMPLES_PER_SUBFLUSH, SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
+    FLUSH_PREFETCH_BATCH_BYTES, MAX_SUBFLUSHES, MIN_SUBFLUSH_BYTES, SAMPLES_PER_SUBFLUSH,
+    SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
 };
 use crate::error::Error;
 use crate::format::{FlushId, PartitionMeta};
 use crate::manifest::ManifestWriter;
 use crate::resources::{BufferLimit, Priority};
 use crate::row_cache::{FlushBase, apply_flush};
-use crate::version::{Contents, MemoryBatch, Run, UnflushedBatch, Version, latest_by_key};
+use crate::version::{Contents, MemoryBatch, Run, UnflushedBatch, Version};
 
 /// Moves `batches` out of memory: to the disk cache if that has room, or else to storage.
 pub async fn spill(
@@ -28,8 +30,7 @@ pub async fn spill(
 ) -> Result<UnflushedBatch, Error> {
     let cause = spill_cause(&manifest, batches.iter().map(UnflushedBatch::memory_bytes).sum());
     let runs = write_runs(&manifest, &batches, &keep_all(&manifest), cause).await?;
-    let size_bytes = batches.iter().map(UnflushedBatch::size_bytes).sum();
-    let generation = manifest.generation;
+    let (generation, size_bytes) = (manifest.generation, size_bytes(&batches));
     Ok(UnflushedBatch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept: None })))
 }
 
@@ -39,8 +40,8 @@ pub async fn write_pipelined(
     batches: Vec<UnflushedBatch>,
 ) -> Result<UnflushedBatch, Error> {
     let (generation, rules) = (manifest.generation, keep_all(&manifest));
-    let runs = Vec::from_iter(flush(manifest, None, batches.clone(), rules).await?);
-    let (size_bytes, kept) = (batches.iter().map(UnflushedBatch::size_bytes).sum(), Some(batches));
+    let runs = Vec::from_iter(flush(manifest, Vec::new(), batches.clone(), rules).await?);
+    let (size_bytes, kept) = (size_bytes(&batches), Some(batches));
     Ok(UnflushedBatch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept })))
 }
 
@@ -62,21 +63,13 @@ pub async fn publish(
 ) -> Result<(), Error> {
     let (old, before) = (manifest.version().meta.clone(), FlushBase::of(&manifest.version()));
     let starts_empty = meta.dropped || old.is_none_or(|old| old.incarnation != meta.incarnation);
-    let (mut absorbed, mut run) = (None, None);
-    if !meta.dropped && batches.iter().any(|batch| batch.size_bytes() > 0) {
-        absorbed = if starts_empty { None } else { compactions.reserve_run_at_cap() };
-        let mut older = if starts_empty { Vec::new() } else { manifest.version().runs.clone() };
-        older.retain(|run| !is_same(absorbed.as_ref(), run));
-        let rules = DropRules { older: Some(older), ..DropRules::new(&meta, None) };
-        let flush = flush(manifest.clone(), absorbed.clone(), batches.clone(), rules);
-        run = match manifest.io.resources.env.spawn_on(Pool::Flush, flush).await {
-            Ok(run) => run,
+    let (mut absorbed, mut run) = (Vec::new(), None);
+    if !meta.dropped && size_bytes(&batches) > 0 {
+        (absorbed, run) = match write(manifest, compactions, &batches, &meta, starts_empty).await {
+            Ok(written) => written,
             Err(error) => return Err(manifest.explain(error).await),
         };
         assert!(!run.as_ref().is_some_and(|run| run.is_local()), "a flush is not in storage");
-        if let (Some(run), None) = (&run, &absorbed) {
-            compactions.note_flush(run.shape.bytes);
-        }
     }
     let change = |base: &Version| {
         let mut runs = Vec::new();
@@ -84,12 +77,12 @@ pub async fn publish(
             compactions.cancel_all();
         } else {
             runs = unexpired(compactions, base, &meta);
-            runs.retain(|run| !is_same(absorbed.as_ref(), run));
+            runs.retain(|run| !is_among(&absorbed, run));
         }
         let mut next = base.next(Some(meta), runs);
         next.flush_id = FlushId(next.number);
         next.runs.extend(run.map(|run| run.of_flush_id(next.flush_id)));
-        if absorbed.is_some() {
+        if !absorbed.is_empty() {
             next.purged = next.flush_id;
         }
         next.hot_set.take_if(|_| starts_empty);
@@ -106,8 +99,59 @@ pub async fn publish(
     Ok(())
 }
 
-fn is_same(absorbed: Option<&Arc<Run>>, run: &Arc<Run>) -> bool {
-    absorbed.is_some_and(|absorbed| Arc::ptr_eq(absorbed, run))
+/// Writes the run of `batches`. Returns the runs that it has absorbed too.
+async fn write(
+    manifest: &Arc<ManifestWriter>,
+    compactions: &CompactionScheduler,
+    batches: &[UnflushedBatch],
+    meta: &PartitionMeta,
+    starts_empty: bool,
+) -> Result<(Vec<Arc<Run>>, Option<Arc<Run>>), Error> {
+    let write_over = async |absorbed: Vec<Arc<Run>>| {
+        let mut older = if starts_empty { Vec::new() } else { manifest.version().runs.clone() };
+        older.retain(|run| !is_among(&absorbed, run));
+        let rules = DropRules { older: Some(older), ..DropRules::new(meta, None) };
+        let flush = flush(manifest.clone(), absorbed.clone(), batches.to_vec(), rules);
+        let run = manifest.io.resources.env.spawn_on(Pool::Flush, flush).await?;
+        Ok((absorbed, run))
+    };
+    if !starts_empty {
+        if let Some(youngest) = compactions.reserve_run_at_cap() {
+            return write_over(vec![youngest]).await;
+        }
+        if can_merge(batches)
+            && let due = compactions.reserve_due_runs(size_bytes(batches), meta)
+            && !due.is_empty()
+        {
+            // A corrupt run is left to a compaction, which can fail without ending the term.
+            match write_over(due).await {
+                Err(Error::Corrupt { .. }) => compactions.release_reserved(),
+                written => {
+                    compactions.note_flush(size_bytes(batches), None);
+                    return written;
+                }
+            }
+        }
+    }
+    let (absorbed, run) = write_over(Vec::new()).await?;
+    if let Some(run) = &run {
+        compactions.note_flush(size_bytes(batches), Some(run.shape.bytes));
+    }
+    Ok((absorbed, run))
+}
+
+fn is_among(runs: &[Arc<Run>], run: &Arc<Run>) -> bool {
+    runs.iter().any(|it| Arc::ptr_eq(it, run))
+}
+
+fn size_bytes(batches: &[UnflushedBatch]) -> u64 {
+    batches.iter().map(UnflushedBatch::size_bytes).sum()
+}
+
+/// Whether `batches` are all in memory, and so few that one job can merge them with runs.
+fn can_merge(batches: &[UnflushedBatch]) -> bool {
+    size_bytes(batches) < 2 * MIN_SUBFLUSH_BYTES
+        && batches.iter().all(|batch| in_memory(batch).is_some())
 }
 
 /// The runs of `base` without the files that have wholly expired.
@@ -133,20 +177,24 @@ fn unexpired(
 /// One run of `batches` on top of `under`, or none if no row is left.
 async fn flush(
     manifest: Arc<ManifestWriter>,
-    under: Option<Arc<Run>>,
+    under: Vec<Arc<Run>>,
     batches: Vec<UnflushedBatch>,
     rules: DropRules,
 ) -> Result<Option<Arc<Run>>, Error> {
+    if !under.is_empty() && can_merge(&batches) {
+        let (keys, cause) = (KeyRange::all(), Cause::Merge);
+        return write_part(&manifest, under, &batches, keys, 1, &rules, cause).await;
+    }
     // A tombstone may hide a row in another part of the same flush.
     let (partial, rules) = (&DropRules { older: None, ..rules }, &rules);
-    let is_whole = under.is_none() && batches.iter().all(|batch| in_memory(batch).is_some());
+    let is_whole = under.is_empty() && batches.iter().all(|batch| in_memory(batch).is_some());
     let is_local = batches.iter().any(UnflushedBatch::is_local);
     // The first run of these rows to reach storage counts as flushed, and any later as compacted.
     let (first, last) = match is_local {
-        true => (Cause::Spill, if under.is_none() { Cause::Flush } else { Cause::Overflow }),
-        false => (Cause::Flush, Cause::Overflow),
+        true => (Cause::Spill, if under.is_empty() { Cause::Flush } else { Cause::Merge }),
+        false => (Cause::Flush, Cause::Merge),
     };
-    let mut runs = Vec::from_iter(under);
+    let mut runs = under;
     let first_rules = if is_whole { rules } else { partial };
     runs.extend(write_runs(&manifest, &batches, first_rules, first).await?);
     while runs.len() > SPILL_FAN_IN {
@@ -156,7 +204,7 @@ async fn flush(
         let start = starts.min_by_key(|&start| input_bytes(&runs[start..][..count])).unwrap_or(0);
         let group = runs[start..][..count].to_vec();
         let has_room = is_local && manifest.io.can_spill_to_disk(input_bytes(&group));
-        let cause = if has_room { Cause::Spill } else { Cause::Overflow };
+        let cause = if has_room { Cause::Spill } else { Cause::Merge };
         runs.splice(start..start + count, merge(&manifest, group, partial, cause).await?);
     }
     if runs.len() > 1 || runs.iter().any(|run| run.is_local()) {
@@ -171,9 +219,9 @@ async fn merge(
     rules: &DropRules,
     cause: Cause,
 ) -> Result<Option<Arc<Run>>, Error> {
-    let buffer_bytes = compaction_buffer_bytes(&manifest.io.resources, &runs);
+    let buffer_bytes = compaction_buffer_bytes(&manifest.io.resources, &runs, 0);
     let grant = buffers(manifest, cause).acquire(buffer_bytes).await;
-    compact(manifest, runs, rules, cause, grant, |_| ready(Ok(()))).await
+    compact(manifest, runs, NewRows::default(), rules, cause, grant, |_| ready(Ok(()))).await
 }
 
 fn buffers(manifest: &ManifestWriter, cause: Cause) -> &BufferLimit {
@@ -181,7 +229,7 @@ fn buffers(manifest: &ManifestWriter, cause: Cause) -> &BufferLimit {
     match cause {
         Cause::Flush => &buffers.flushes,
         Cause::Spill => &buffers.spills,
-        Cause::Overflow | Cause::Compaction(_) => &buffers.overflows,
+        Cause::Merge | Cause::Compaction(_) => &buffers.merges,
     }
 }
 
@@ -228,17 +276,16 @@ async fn write_run(
     if batches.is_empty() {
         return Ok(None);
     }
-    let size_bytes: u64 = batches.iter().map(UnflushedBatch::size_bytes).sum();
     let part_bytes = MIN_SUBFLUSH_BYTES.min(2 * manifest.io.resources.config.file_bytes as u64);
-    let parts = (size_bytes / part_bytes).min(MAX_SUBFLUSHES);
+    let parts = (size_bytes(&batches) / part_bytes).min(MAX_SUBFLUSHES);
     if parts < 2 {
-        return write_part(manifest, &batches, KeyRange::all(), size_bytes, rules, cause).await;
+        return write_part(manifest, Vec::new(), &batches, KeyRange::all(), 1, rules, cause).await;
     }
     let write = |keys| {
         let (manifest, batches, rules) = (manifest.clone(), batches.clone(), rules.clone());
         let env = manifest.io.resources.env.clone();
         env.spawn_on(Pool::Flush, async move {
-            write_part(&manifest, &batches, keys, size_bytes / parts, &rules, cause).await
+            write_part(&manifest, Vec::new(), &batches, keys, parts, &rules, cause).await
         })
     };
     let runs = try_join_all(split(&batches, parts as usize).into_iter().map(write)).await?;
@@ -262,42 +309,30 @@ fn split(batches: &[UnflushedBatch], parts: usize) -> Vec<KeyRange> {
     (0..parts).map(range).collect()
 }
 
+/// The `keys` of `batches`, which are one of so many `parts`, merged with the runs `under` them.
 async fn write_part(
     manifest: &Arc<ManifestWriter>,
+    under: Vec<Arc<Run>>,
     batches: &[UnflushedBatch],
     keys: KeyRange,
-    size_bytes: u64,
+    parts: u64,
     rules: &DropRules,
     cause: Cause,
 ) -> Result<Option<Arc<Run>>, Error> {
-    let is_whole = keys == KeyRange::all();
     let in_memory = || batches.iter().filter_map(in_memory);
-    let (all_records, all_bytes) = (
-        in_memory().map(MemoryBatch::records).sum::<usize>(),
-        batches.iter().map(UnflushedBatch::size_bytes).sum::<u64>(),
-    );
-    let records = (all_records as f64 * size_bytes as f64 / all_bytes.max(1) as f64) as usize;
-    let buffer_bytes = Output::buffer_bytes(&manifest.io.resources, size_bytes);
+    let records = in_memory().map(MemoryBatch::records).sum::<usize>() / parts as usize;
+    let size_bytes = size_bytes(batches) / parts;
+    let buffer_bytes = compaction_buffer_bytes(&manifest.io.resources, &under, size_bytes);
     let sort_bytes = (records * SORT_BYTES_PER_RECORD) as u64;
     let grant = buffers(manifest, cause).acquire(buffer_bytes + sort_bytes).await;
     let mut entries = Vec::with_capacity(records);
     for batch in in_memory() {
+        // Its records have long left the processor's cache, and each is found through the one before.
+        prefetch(&batch.bytes()[..batch.bytes().len().min(FLUSH_PREFETCH_BATCH_BYTES)]);
         let all = batch.entries().map(|(_, entry)| entry);
-        entries.extend(all.filter(|entry| is_whole || keys.contains(entry.key)));
+        entries.extend(all.filter(|entry| parts == 1 || keys.contains(entry.key)));
     }
-    let order: Vec<_> = latest_by_key(&entries).collect();
-    let mut output = Output::new(manifest, rules, cause, size_bytes, grant);
-    for (position, &index) in order.iter().enumerate() {
-        if let Some(&ahead) = order.get(position + FLUSH_PREFETCH_RECORDS) {
-            let (key, value) = (entries[ahead].key, entries[ahead].value.unwrap_or_default());
-            prefetch(key);
-            prefetch(&value[..value.len().min(FLUSH_PREFETCH_VALUE_BYTES)]);
-        }
-        // Only a backfill's flush is split, and its blocks would evict those that other trees read.
-        if output.push(entries[index], is_whole) {
-            output.pause().await?;
-        }
-    }
-    drop((entries, order));
-    output.finish(0).await
+    // Only a backfill's flush is split, and its blocks would evict those that other trees read.
+    let new_rows = NewRows::new(entries, size_bytes, parts == 1);
+    compact(manifest, under, new_rows, rules, cause, grant, |_| ready(Ok(()))).await
 }

@@ -2,6 +2,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_env::{Pool, Spawned};
+use tidemark_protocol::compare_keys;
 
 use crate::constants::{
     DISK_CHUNKS_AHEAD, MAX_DISK_CHUNK_BYTES, MIN_CHUNK_GET_BYTES, STORAGE_CHUNKS_AHEAD,
@@ -63,7 +64,8 @@ impl Input {
                 let ends = [0, block.rows() - 1].map(|row| abbreviated_key::clip(block.key(row)));
                 let is_within = *file.meta.first <= *ends[0] && *ends[1] <= *file.meta.last;
                 let starts_well = number > 0 || *file.meta.first == *ends[0];
-                if !(is_within && starts_well && keys.is_sorted_by(|low, high| low < high)) {
+                let is_sorted = keys.is_sorted_by(|low, high| compare_keys(low, high).is_lt());
+                if !(is_within && starts_well && is_sorted) {
                     return Err(file.corrupt("its rows are out of order"));
                 }
                 return Ok(Some((block, file.io.resources.disk.is_none() && file.is_hot(number))));

@@ -8,7 +8,10 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use tidemark_protocol::compare_keys;
+
 use super::input::Input;
+use super::new_rows::NewRows;
 use super::output::{Cause, DropRules, Output};
 use crate::constants::{
     INPUT_FILES, INPUT_ROWS, MAX_CHUNKS_PER_SST, MAX_COMPACTION_STAGES, MIN_CHUNK_BYTES,
@@ -24,12 +27,13 @@ pub fn input_bytes(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.shape.bytes).sum()
 }
 
-/// The memory that it takes to [`compact`] `runs`.
-pub fn compaction_buffer_bytes(resources: &Resources, runs: &[Arc<Run>]) -> u64 {
+/// The memory that it takes to [`compact`] `runs` and `new_bytes` of records.
+pub fn compaction_buffer_bytes(resources: &Resources, runs: &[Arc<Run>], new_bytes: u64) -> u64 {
     let total_bytes = input_bytes(runs);
     let read_ahead_bytes = total_bytes.min(INPUT_FILES * resources.config.file_bytes as u64);
     let row_bytes: u64 = runs.iter().map(|run| run.shape.bytes / run.shape.rows.max(1)).sum();
-    read_ahead_bytes.max(INPUT_ROWS * row_bytes) + Output::buffer_bytes(resources, total_bytes)
+    let output_bytes = Output::buffer_bytes(resources, total_bytes + new_bytes);
+    read_ahead_bytes.max(INPUT_ROWS * row_bytes) + output_bytes
 }
 
 /// An input at its next row.
@@ -47,9 +51,12 @@ impl InputCursor {
         Self { rank, lead: abbreviated_key::lead(block.key(0)), block, is_hot, row: 0 }
     }
 
+    fn key(&self) -> &[u8] {
+        self.block.key(self.row)
+    }
+
     fn compare(&self, other: &Self) -> Ordering {
-        let whole = || self.block.key(self.row).cmp(other.block.key(other.row));
-        self.lead.cmp(&other.lead).then_with(whole)
+        self.lead.cmp(&other.lead).then_with(|| compare_keys(self.key(), other.key()))
     }
 
     /// Returns whether the block has another row.
@@ -74,11 +81,12 @@ fn settle(cursors: &mut [InputCursor]) {
     }
 }
 
-/// One run with the youngest row of each key of `runs`, which are oldest first. `commit_stage` gets
-/// the SSTs that can replace the oldest run so far, unless a flush is the cause.
+/// One run with the youngest row of each key of `runs`, which are oldest first, and `new_rows`.
+/// `commit_stage` gets the SSTs that can replace the oldest run so far, unless a flush is the cause.
 pub async fn compact<F: Future<Output = Result<(), Error>>>(
     manifest: &ManifestWriter,
     runs: Vec<Arc<Run>>,
+    mut new_rows: NewRows<'_>,
     rules: &DropRules,
     cause: Cause,
     grant: Grant,
@@ -86,7 +94,7 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
 ) -> Result<Option<Arc<Run>>, Error> {
     let config = &manifest.io.resources.config;
     let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
-    let mut output = Output::new(manifest, rules, cause, total_bytes, grant);
+    let mut output = Output::new(manifest, rules, cause, total_bytes + new_rows.size_bytes, grant);
     let mut inputs = open(runs, rules, file_bytes, cause).await?;
     let mut cursors = Vec::with_capacity(inputs.len());
     for (rank, input) in inputs.iter_mut().enumerate() {
@@ -97,9 +105,19 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
     let mut stage_end_bytes = stage_bytes;
     let (mut is_hidden, mut replaced_rows) = (false, 0);
     while let Some((cursor, others)) = cursors.split_last_mut() {
+        while let Some(&row) = new_rows.peek()
+            && let order @ (Ordering::Less | Ordering::Equal) = compare_keys(row.key, cursor.key())
+        {
+            is_hidden = order.is_eq();
+            new_rows.step();
+            if output.push_new(row, new_rows.are_hot) {
+                output.pause().await?;
+            }
+        }
         let mut passed: &[_] = &[];
         if cursor.row == 0 && !is_hidden {
-            let limit = others.last().map(|next| abbreviated_key::clip(next.block.key(next.row)));
+            let next_keys = [others.last().map(InputCursor::key), new_rows.peek().map(|it| it.key)];
+            let limit = next_keys.into_iter().flatten().min().map(abbreviated_key::clip);
             passed = inputs[cursor.rank].pass(|file| {
                 limit.is_none_or(|limit| *file.meta.last < *limit) && output.can_adopt(file)
             });
@@ -134,6 +152,13 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
         settle(&mut cursors);
     }
     drop(inputs);
+    while let Some(&row) = new_rows.peek() {
+        new_rows.step();
+        if output.push_new(row, new_rows.are_hot) {
+            output.pause().await?;
+        }
+    }
+    drop(new_rows);
     output.finish(replaced_rows).await
 }
 

@@ -1,16 +1,19 @@
 //! Compaction: the `picker` chooses runs, and the `scheduler` starts a `job` for them.
 //!
-//! A job merges an `input` for each run into one `output`. Flushes write through an `output` too.
+//! A job merges an `input` for each run into one `output`. A flush is a job too, whose youngest input
+//! is its `new_rows`.
 
 mod disk_pressure;
 mod input;
 mod job;
+mod new_rows;
 mod output;
 mod picker;
 mod scheduler;
 mod stats;
 
 pub(crate) use self::job::{compact, compaction_buffer_bytes, input_bytes};
-pub(crate) use self::output::{Cause, DropRules, Output};
+pub(crate) use self::new_rows::NewRows;
+pub(crate) use self::output::{Cause, DropRules};
 pub(crate) use self::picker::write_stall;
 pub(crate) use self::scheduler::CompactionScheduler;

@@ -52,8 +52,8 @@ pub enum Cause {
     Flush,
     /// Unflushed records leave memory for the disk cache, or for storage if that declines them.
     Spill,
-    /// A flush has to merge runs: spilled ones, or the youngest of a tree that is at its cap.
-    Overflow,
+    /// A flush merges runs: spilled ones, or the youngest of its tree.
+    Merge,
     /// The compaction that has this number.
     Compaction(u64),
 }
@@ -72,6 +72,8 @@ pub struct Output<'a> {
     written_bytes: u64,
     caches_hot_blocks: bool,
     builder: Option<SstBuilder>,
+    /// How many rows of the current SST are written for the first time.
+    new_rows: u32,
     step_bytes: usize,
     slices: u32,
     /// How much of the current SST has been paid for to the pacer.
@@ -103,6 +105,7 @@ impl<'a> Output<'a> {
             written_bytes: 0,
             caches_hot_blocks: caches_hot_blocks(manifest),
             builder: None,
+            new_rows: 0,
             step_bytes: 0,
             slices: 0,
             paced_bytes: 0,
@@ -134,6 +137,14 @@ impl<'a> Output<'a> {
         });
         builder.push(entry, is_hot && self.caches_hot_blocks);
         self.step_bytes >= OUTPUT_BYTES_PER_YIELD || builder.is_full()
+    }
+
+    /// As [`Output::push`], for a row that is in no run yet.
+    pub fn push_new(&mut self, entry: Entry<'_>, is_hot: bool) -> bool {
+        let rows = |output: &Self| output.builder.as_ref().map_or(0, SstBuilder::rows);
+        let (before, is_due) = (rows(self), self.push(entry, is_hot));
+        self.new_rows += rows(self) - before;
+        is_due
     }
 
     pub async fn pause(&mut self) -> Result<(), Error> {
@@ -236,6 +247,8 @@ impl<'a> Output<'a> {
             let file = (&mut self.uploads[0]).await?;
             self.end_upload(file);
         }
+        let new_rows = u64::from(std::mem::take(&mut self.new_rows));
+        let new_bytes = meta.size_bytes() * new_rows / u64::from(meta.rows);
         let file = Sst::open(io, meta);
         file.set_obsolete(true);
         file.cache_index_filter(index_filter);
@@ -244,7 +257,7 @@ impl<'a> Output<'a> {
         let size_bytes = bytes.len() as u64;
         let filled = io.resources.memory.filled(size_bytes);
         let (mut hand_over, grant) = oneshot::channel();
-        let store = store(file, bytes, self.cause).inspect(|_| drop((filled, grant)));
+        let store = store(file, bytes, self.cause, new_bytes).inspect(|_| drop((filled, grant)));
         self.uploads.push_back(io.resources.env.spawn_on(self.cause.pool(), store));
         // The job's memory is free for the next SST once this one is stored, or has a grant of its
         // own. So a job has as many uploads under way as the node has memory for, and at least one.
@@ -258,16 +271,23 @@ impl<'a> Output<'a> {
 }
 
 /// Sends a new SST to storage and the disk cache, or a spilled one to the disk cache alone.
-async fn store(file: Arc<Sst>, bytes: Bytes, cause: Cause) -> Result<Arc<Sst>, Error> {
-    let counter = match cause {
-        Cause::Spill if file.spill_to_disk(bytes.clone()).await => Counter::SpilledBytes,
-        Cause::Flush | Cause::Spill => Counter::FlushedBytes,
-        Cause::Overflow | Cause::Compaction(_) => Counter::CompactedBytes,
-    };
-    if !file.is_local() {
-        join(file.upload(bytes.clone()), file.cache_on_disk(bytes)).await.0?;
+/// `new_bytes` is the share of it that is written for the first time.
+async fn store(
+    file: Arc<Sst>,
+    bytes: Bytes,
+    cause: Cause,
+    new_bytes: u64,
+) -> Result<Arc<Sst>, Error> {
+    let (stats, size_bytes) = (&file.io.stats, file.meta.size_bytes());
+    if matches!(cause, Cause::Spill) && file.spill_to_disk(bytes.clone()).await {
+        stats.count(Counter::SpilledBytes, size_bytes);
+        return Ok(file);
     }
-    file.io.stats.count(counter, file.meta.size_bytes());
+    join(file.upload(bytes.clone()), file.cache_on_disk(bytes)).await.0?;
+    let is_flush = matches!(cause, Cause::Flush | Cause::Spill);
+    let flushed_bytes = if is_flush { size_bytes } else { new_bytes };
+    stats.count(Counter::FlushedBytes, flushed_bytes);
+    stats.count(Counter::CompactedBytes, size_bytes - flushed_bytes);
     Ok(file)
 }
 

@@ -10,16 +10,19 @@ use tidemark_env::{Instant, Pool, Spawned};
 
 use super::disk_pressure::ReclaimThreshold;
 use super::job::{compact, compaction_buffer_bytes, input_bytes};
+use super::new_rows::NewRows;
 use super::output::{Cause, DropRules};
 use super::picker;
 use super::stats::CompactionStats;
-use crate::constants::{CORRUPT_RUN_QUARANTINE, READ_TRIGGER_INTERVAL, TARGET_RUNS};
+use crate::constants::{
+    CORRUPT_RUN_QUARANTINE, MAX_MERGING_FLUSH_BYTES, READ_TRIGGER_INTERVAL, TARGET_RUNS,
+};
 use crate::error::Error;
-use crate::format::{FlushId, MAX_RUNS, SstId};
+use crate::format::{FlushId, MAX_RUNS, PartitionMeta, SstId};
 use crate::manifest::{ManifestWriter, Upcoming};
 use crate::resources::{Counter, GaugeGuard};
 use crate::sst::Sst;
-use crate::version::{Run, Version};
+use crate::version::{Run, RunShape, Version};
 
 /// One for each tree of which this node is the primary. Its tasks keep it alive until it is stopped.
 pub struct CompactionScheduler {
@@ -67,6 +70,12 @@ impl State {
         inputs.chain(&self.reserved).any(|taken| Arc::ptr_eq(taken, run))
     }
 
+    /// How many of `runs`, from the oldest, no new compaction may take.
+    fn busy(&self, runs: &[Arc<Run>]) -> usize {
+        let is_busy = |run: &Arc<Run>| self.is_taken(run) || self.is_quarantined(run);
+        runs.iter().take(MAX_RUNS - 1).rposition(is_busy).map_or(0, |index| index + 1)
+    }
+
     fn is_quarantined(&self, run: &Run) -> bool {
         self.quarantined.iter().any(|(path, _)| run.files.iter().any(|file| file.path == *path))
     }
@@ -96,10 +105,12 @@ impl CompactionScheduler {
         self.state.lock().followers_disk_percent = percent;
     }
 
-    pub fn note_flush(&self, size_bytes: u64) {
-        let resources = &self.manifest.io.resources;
+    /// Notes a flush of `record_bytes`, with the size of its run if that has no other rows.
+    pub fn note_flush(&self, record_bytes: u64, run_bytes: Option<u64>) {
+        let (resources, stats) = (&self.manifest.io.resources, &mut self.state.lock().stats);
+        run_bytes.inspect(|&run_bytes| stats.note_packing(record_bytes, run_bytes));
+        let size_bytes = run_bytes.unwrap_or(stats.run_bytes(record_bytes));
         resources.pacer.note_flush(size_bytes);
-        let stats = &mut self.state.lock().stats;
         stats.note_flush(size_bytes);
         stats.note_flush_time(resources.env.now());
     }
@@ -121,6 +132,29 @@ impl CompactionScheduler {
         youngest
     }
 
+    /// Reserves the runs that would be compacted with a flush of `record_bytes` as soon as it ended,
+    /// if they are small and in the disk cache. Merging into those spares an SST and a commit.
+    pub fn reserve_due_runs(&self, record_bytes: u64, meta: &PartitionMeta) -> Vec<Arc<Run>> {
+        let mut state = self.state.lock();
+        let (version, now) = (self.manifest.version(), meta.stream_time);
+        // The flush's commit is going to drop these.
+        let is_gone = |run: &&Arc<Run>| meta.settings.expired(run.shape.newest, now);
+        let runs = &version.runs[version.runs.iter().take_while(is_gone).count()..];
+        let bytes = state.stats.run_bytes(record_bytes);
+        let flush = RunShape { bytes, oldest: now, newest: now, ..RunShape::default() };
+        let shapes = Vec::from_iter(runs.iter().map(|run| run.shape).chain([flush]));
+        let choice = picker::choose(&shapes, state.busy(runs), meta.settings, now, &state.stats);
+        let due =
+            choice.filter(|it| it.end == shapes.len()).map_or(&[][..], |it| &runs[it.start..]);
+        let is_quick = input_bytes(due) + bytes <= MAX_MERGING_FLUSH_BYTES
+            && due.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk());
+        if !is_quick || self.manifest.io.resources.pacer.is_limited() {
+            return Vec::new();
+        }
+        state.reserved.extend_from_slice(due);
+        due.to_vec()
+    }
+
     pub fn release_reserved(&self) {
         self.state.lock().reserved.clear();
     }
@@ -138,9 +172,7 @@ impl CompactionScheduler {
         let shapes: Vec<_> = version.runs.iter().map(|run| run.shape).collect();
         state.stats.skipped_rows += io.stats.skipped_tombstones.take();
         loop {
-            let is_busy = |run: &Arc<Run>| state.is_taken(run) || state.is_quarantined(run);
-            let last_busy = version.runs.iter().take(MAX_RUNS - 1).rposition(is_busy);
-            let busy = last_busy.map_or(0, |index| index + 1);
+            let busy = state.busy(&version.runs);
             let (settings, now, stats) = (meta.settings, meta.stream_time, &state.stats);
             let reclaim = || {
                 let threshold = ReclaimThreshold::new(&io.resources, state.followers_disk_percent);
@@ -218,7 +250,7 @@ impl CompactionScheduler {
         if !inputs.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()) {
             resources.gets.wait_for_background_queue().await;
         }
-        let buffer_bytes = compaction_buffer_bytes(resources, &inputs);
+        let buffer_bytes = compaction_buffer_bytes(resources, &inputs, 0);
         let grant = resources
             .compactions
             .acquire(&io.paths.partition.task.job, input_bytes, buffer_bytes)
@@ -228,7 +260,9 @@ impl CompactionScheduler {
         let files = inputs.iter().flat_map(|run| &run.files);
         let files: Vec<_> = files.map(|file| (file.meta.id(), file.meta.rows)).collect();
         let commit_stage = |files| self.commit_stage(number, files);
-        let compacted = compact(manifest, inputs, &rules, cause, grant, commit_stage).await?;
+        let compacted =
+            compact(manifest, inputs, NewRows::default(), &rules, cause, grant, commit_stage)
+                .await?;
         let is_purge = rules.older.as_ref().is_some_and(Vec::is_empty);
         let read_rows = rewritten_rows(&files, compacted.as_deref());
         drop(rules);

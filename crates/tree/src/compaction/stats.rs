@@ -20,6 +20,8 @@ pub struct CompactionStats {
     /// The rows that the last purge read.
     pub purged_rows: Option<u64>,
     per_flush: Ratio,
+    /// The size of a flush's run, for each byte of its records.
+    packing: Ratio,
     intake: Ratio,
     last_flush: Option<Instant>,
     /// Between the last two flushes.
@@ -45,6 +47,15 @@ impl CompactionStats {
     pub fn note_flush(&mut self, size_bytes: u64) {
         self.flushed_bytes += size_bytes;
         self.per_flush.add(size_bytes, 1);
+    }
+
+    pub fn note_packing(&mut self, record_bytes: u64, run_bytes: u64) {
+        self.packing.add(run_bytes, record_bytes);
+    }
+
+    /// The likely size of the run that a flush of `record_bytes` makes.
+    pub fn run_bytes(&self, record_bytes: u64) -> u64 {
+        (record_bytes as f64 * self.packing.value().unwrap_or(1.0)) as u64
     }
 
     pub fn note_flush_time(&mut self, now: Instant) {

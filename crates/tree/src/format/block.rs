@@ -12,12 +12,13 @@
 use std::ops::Deref;
 
 use bytes::Bytes;
-use lz4::block::{compress_bound, compress_to_buffer, decompress_to_buffer};
+use lz4::block::{CompressionMode, compress_bound, compress_to_buffer, decompress_to_buffer};
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp, compare_keys};
 
 use super::checksum::{append_checksum, verify_checksum};
 use super::index::BlockHandle;
 use super::sst_meta::SstMeta;
+use crate::constants::{BLOCKS_PER_LZ4_TRIAL, LZ4_ACCELERATION, LZ4_ACCELERATION_LOSS_PART};
 use crate::error::Problem;
 
 /// A block is closed at this size at the latest, so that every row's start fits 16 bits.
@@ -82,15 +83,18 @@ impl<B: Deref<Target = [u8]>> Block<B> {
         self.bytes.len() as u64
     }
 
+    #[inline]
     pub fn rows(&self) -> usize {
         (self.bytes.len() - self.table) / 2 - 1
     }
 
+    #[inline]
     pub fn key(&self, row: usize) -> &[u8] {
         let start = self.start(row);
         &self.bytes[start + HEADER_BYTES..][..self.key_bytes(start)]
     }
 
+    #[inline]
     pub fn entry(&self, row: usize) -> Entry<'_> {
         let end = if row + 1 < self.rows() { self.start(row + 1) } else { self.table };
         let (header, rest) = self.bytes[self.start(row)..end]
@@ -123,14 +127,17 @@ impl<B: Deref<Target = [u8]>> Block<B> {
         (row < self.rows()).then(|| self.entry(row)).filter(|entry| entry.key == key)
     }
 
+    #[inline]
     fn start(&self, row: usize) -> usize {
         self.u16_at(self.table + 2 * row).into()
     }
 
+    #[inline]
     fn key_bytes(&self, start: usize) -> usize {
         (self.u16_at(start + HEADER_BYTES - 2) & !TOMBSTONE).into()
     }
 
+    #[inline]
     fn u16_at(&self, position: usize) -> u16 {
         u16::from_le_bytes([self.bytes[position], self.bytes[position + 1]])
     }
@@ -217,9 +224,13 @@ pub struct BlockBuilder {
     rows: Vec<u8>,
     starts: Vec<u16>,
     compressed: Vec<u8>,
+    blocks: u32,
+    /// The packed sizes of the blocks that were tried both ways: thoroughly, and accelerated.
+    tried_bytes: [usize; 2],
 }
 
 impl BlockBuilder {
+    #[inline]
     pub fn push(&mut self, entry: Entry<'_>) {
         self.starts.push(u16::try_from(self.rows.len()).expect("a full block was not closed"));
         let length = entry.key.len() as u16 | if entry.value.is_none() { TOMBSTONE } else { 0 };
@@ -241,10 +252,7 @@ impl BlockBuilder {
     pub fn finish(&mut self, out: &mut Vec<u8>, seed: u32, keep: bool) -> Option<Block> {
         let (table, count) = (self.rows.len(), self.starts.len() as u16);
         self.rows.extend(self.starts.drain(..).chain([count]).flat_map(u16::to_le_bytes));
-        let room = compress_bound(self.rows.len()).expect("a block is a few megabytes at most");
-        self.compressed.resize(room.max(self.compressed.len()), 0);
-        let compressed_bytes = compress_to_buffer(&self.rows, None, false, &mut self.compressed)
-            .expect("there is room for the worst case");
+        let compressed_bytes = self.compress();
         let (payload, length) = if compressed_bytes < self.rows.len() - self.rows.len() / 8 {
             (&self.compressed[..compressed_bytes], self.rows.len() as u32)
         } else {
@@ -257,5 +265,28 @@ impl BlockBuilder {
         let block = keep.then(|| Block { bytes: Bytes::copy_from_slice(&self.rows), table });
         self.rows.clear();
         block
+    }
+
+    /// Accelerated lz4 looks for fewer matches. That nearly halves its time on values with random
+    /// stretches, and would cost text an eighth of its space. So it is used where trials show no loss.
+    fn compress(&mut self) -> usize {
+        let room = compress_bound(self.rows.len()).expect("a block is a few megabytes at most");
+        self.compressed.resize(room.max(self.compressed.len()), 0);
+        let mut compress = |acceleration| {
+            let mode = Some(CompressionMode::FAST(acceleration));
+            compress_to_buffer(&self.rows, mode, false, &mut self.compressed)
+                .expect("there is room for the worst case")
+        };
+        let [thorough_bytes, fast_bytes] = &mut self.tried_bytes;
+        self.blocks += 1;
+        // A larger block is one huge row, which is too dear to pack twice.
+        if self.blocks % BLOCKS_PER_LZ4_TRIAL == 1 && room <= 2 * MAX_TARGET_BYTES {
+            *fast_bytes += compress(LZ4_ACCELERATION);
+            let size_bytes = compress(1);
+            *thorough_bytes += size_bytes;
+            return size_bytes;
+        }
+        let loses = *fast_bytes >= *thorough_bytes + *thorough_bytes / LZ4_ACCELERATION_LOSS_PART;
+        compress(if loses { 1 } else { LZ4_ACCELERATION })
     }
 }

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use tidemark_protocol::Prefix;
+use tidemark_protocol::{Prefix, compare_keys};
 
 use super::abbreviated_key;
 use super::block::{Block, BlockBuilder, Entry, MAX_TARGET_BYTES};
@@ -74,7 +74,9 @@ impl SstBuilder {
         // A read of a small row must not have to fetch a huge one.
         let is_huge = entry.value.is_some_and(|value| value.len() > MAX_TARGET_BYTES);
         let prefix = self.meta.prefix_of(entry.key);
-        let is_new_prefix = prefix.is_none_or(|prefix| !self.last_key.starts_with(prefix));
+        let is_new_prefix = prefix.is_none_or(|prefix| {
+            self.last_key.get(..prefix.len()).is_none_or(|last| compare_keys(last, prefix).is_ne())
+        });
         // A read costs by the size of its block, and a range by the number of blocks that it spans.
         let is_enough =
             self.block.rows() >= MIN_BLOCK_ROWS && 2 * self.block.size_bytes() >= self.block_bytes;
@@ -85,7 +87,7 @@ impl SstBuilder {
         if meta.rows == 0 {
             self.first_key = entry.key.into();
         } else {
-            assert!(*self.last_key < *entry.key, "rows came out of order");
+            assert!(compare_keys(&self.last_key, entry.key).is_lt(), "rows came out of order");
         }
         if self.block.size_bytes() == 0 {
             self.index.open(&self.last_key, entry.key);
@@ -109,6 +111,10 @@ impl SstBuilder {
         if self.block.size_bytes() >= self.block_bytes {
             self.close_block();
         }
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.meta.rows
     }
 
     /// The packed size of the blocks so far.

@@ -51,8 +51,8 @@ impl BufferLimit {
 /// A queue for each kind of work, so that no kind waits behind another.
 pub struct BufferLimits {
     pub flushes: BufferLimit,
-    /// Compactions that a flush has to do itself, as when its tree is at the cap of runs.
-    pub overflows: BufferLimit,
+    /// Flushes that merge runs.
+    pub merges: BufferLimit,
     /// Spills to the disk cache, which are quick, and which segments wait for.
     pub spills: BufferLimit,
     /// New SSTs on their way to storage. Flushes and compactions take turns, or a fast writer's
@@ -71,7 +71,7 @@ impl BufferLimits {
         let limit = |class| BufferLimit::new(memory, class);
         Self {
             flushes: limit(Class::Flush),
-            overflows: limit(Class::Flush),
+            merges: limit(Class::Flush),
             spills: limit(Class::Flush),
             uploads: limit(Class::Flush),
             reloads: limit(Class::Background),

@@ -64,6 +64,10 @@ impl CompactionPacer {
         self.state.lock().limit_bytes_per_s = bytes_per_s;
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.state.lock().limit_bytes_per_s.is_some()
+    }
+
     /// The most that compactions may write now.
     pub fn bytes_per_s(&self) -> u64 {
         let state = self.state.lock();

@@ -49,6 +49,46 @@ async fn small_compactions_pass_a_large_one_in_the_same_tree_and_in_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn beside_a_disk_a_flush_merges_the_small_runs_that_are_due_in_its_own_commit() {
+    let world = World::new(1);
+    let node = world.node(&Config::default(), Some(Disk::new(u64::MAX)));
+    let writer = node.claim().await;
+    put(&writer, (0..1000).step_by(7)).await.unwrap();
+    for number in 1..60 {
+        let requests = node.requests();
+        match number % 10 {
+            9 => delete(&writer, (0..1000).filter(|row| row % 10 == 9)).await,
+            _ => put(&writer, (number % 7..1000).step_by(7)).await.unwrap(),
+        }
+        assert_eq!(node.metric("compaction_debt_bytes"), 0);
+        assert!(node.metric("max_runs") <= 8 && node.requests() - requests <= 2);
+    }
+    assert!(node.metric("compacted_bytes") > 0);
+    let rows = all_rows(&writer.view().unwrap()).await.unwrap();
+    let expected = (0..1000).filter(|row| row % 10 != 9).map(key);
+    assert!(rows.into_iter().map(|row| row.key).eq(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_leaves_a_corrupt_run_to_a_compaction() {
+    let (world, disk) = (World::new(1), Disk::new(u64::MAX));
+    let node = world.node(&Config::default(), Some(disk.clone()));
+    let writer = node.claim().await;
+    for first in 0..8 {
+        put(&writer, (first..1000).step_by(9)).await.unwrap();
+    }
+    for file in world.files().await {
+        let zeros = vec![0; file.size_bytes as usize];
+        disk.files.lock().insert(file.path.clone(), zeros.clone().into());
+        world.write(&file.path, zeros).await;
+    }
+    put(&writer, (8..1000).step_by(9)).await.unwrap();
+    world.settle().await;
+    assert_eq!(node.metric("runs"), 9);
+    assert!(node.metric("failed_compactions") > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn expired_files_are_dropped_unread() {
     let world = World::new(1);
     let node = world.node(&Config::default(), None);

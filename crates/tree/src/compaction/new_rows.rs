@@ -1,0 +1,48 @@
+//! A flush's own rows in key order, as the youngest input of a merge.
+
+use tidemark_env::prefetch;
+
+use crate::constants::{FLUSH_PREFETCH_RECORDS, FLUSH_PREFETCH_VALUE_BYTES};
+use crate::format::Entry;
+use crate::version::latest_by_key;
+
+/// A compaction has none, which is the default.
+#[derive(Default)]
+pub struct NewRows<'a> {
+    /// In log order.
+    entries: Vec<Entry<'a>>,
+    order: Vec<usize>,
+    position: usize,
+    /// Of the records that they came from.
+    pub size_bytes: u64,
+    /// Whether their blocks are worth caching.
+    pub are_hot: bool,
+}
+
+impl<'a> NewRows<'a> {
+    /// Sorts `entries`, which are in log order, and keeps the last for each key.
+    pub fn new(entries: Vec<Entry<'a>>, size_bytes: u64, are_hot: bool) -> Self {
+        let order = latest_by_key(&entries).collect();
+        Self { entries, order, position: 0, size_bytes, are_hot }
+    }
+
+    #[inline]
+    pub fn peek(&self) -> Option<&Entry<'a>> {
+        self.order.get(self.position).map(|&index| &self.entries[index])
+    }
+
+    #[inline]
+    pub fn step(&mut self) {
+        self.position += 1;
+        // A record is found through its entry, so that is prefetched twice as far ahead.
+        if let Some(&ahead) = self.order.get(self.position + 2 * FLUSH_PREFETCH_RECORDS) {
+            prefetch(&self.entries[ahead]);
+        }
+        if let Some(&ahead) = self.order.get(self.position + FLUSH_PREFETCH_RECORDS) {
+            let Entry { key, value, .. } = self.entries[ahead];
+            let value = value.unwrap_or_default();
+            prefetch(key);
+            prefetch(&value[..value.len().min(FLUSH_PREFETCH_VALUE_BYTES)]);
+        }
+    }
+}
