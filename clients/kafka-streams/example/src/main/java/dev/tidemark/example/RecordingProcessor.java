@@ -33,6 +33,7 @@ import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.SessionStore;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowStore;
+import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /**
  * A processor that makes random store calls, and records each with its answer. A life lasts from
@@ -244,10 +245,16 @@ final class RecordingProcessor implements Processor<Bytes, String, Void, Void> {
       case SESSION_PUT -> none(() -> sessions.put(session(key, from, to), value));
       case SESSION_DELETE -> none(() -> sessions.remove(session(key, from, to)));
       case SESSIONS -> many(call, sessions.findSessions(key, from, to), timed);
-      case SESSIONS_BACK -> many(call, sessions.backwardFindSessions(key, from, to), timed);
+      case SESSIONS_BACK -> many(call, undecorated().backwardFindSessions(key, from, to), timed);
       case SESSIONS_OF_KEYS ->
           sorted(many(call, sessions.findSessions(key, last, from, to), timed));
     };
+  }
+
+  /** Before 4.3, the decorator that Streams hands a processor has no backward reads of sessions. */
+  @SuppressWarnings("unchecked")
+  private SessionStore<Bytes, String> undecorated() {
+    return (SessionStore<Bytes, String>) ((WrappedStateStore<?, ?, ?>) sessions).wrapped();
   }
 
   private static Windowed<Bytes> session(Bytes key, long start, long end) {
