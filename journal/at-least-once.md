@@ -23,6 +23,7 @@ Only the last was built.
 - **A zombie's records are committed,** so the store must take them. The owner gives its tasks up and opens again. Replaying them in place
   would leave Streams' record cache stale. An idle owner has no gap to notice, so it asks for the log's end every 5 s.
 - **A failed send** ends the ownership, since the record may be in the log. The thread joins again, as after [a failed transaction](audit.md#what-it-found).
+  A record that Kafka will never take, such as one that is too large, stops the job instead, whatever its `ProductionExceptionHandler` says.
 - **A failed read that a processor caught** throws from Streams' next flush, before the input's offsets are committed.
 - **Restores read only committed records.** Streams would read the aborted ones of a job that once had transactions, and an import would not.
 - **`acks=1` is refused.** A new leader may put other records at offsets that the store has, and nothing would show it.

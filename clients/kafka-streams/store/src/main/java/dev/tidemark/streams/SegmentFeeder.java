@@ -101,7 +101,11 @@ final class SegmentFeeder {
     unsent -= digest(key, value);
     sends++;
     return (metadata, error) -> {
-      ackedOffsets.add(error == null ? metadata.offset() : -1);
+      if (error == null) {
+        ackedOffsets.add(metadata.offset());
+      } else {
+        ackedOffsets.fail(error);
+      }
       if (callback != null) {
         callback.onCompletion(metadata, error);
       }

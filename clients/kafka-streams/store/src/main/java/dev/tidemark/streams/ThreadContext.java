@@ -201,7 +201,10 @@ final class ThreadContext {
     unflushed = null;
     committed();
     // Streams may answer a failed send by reviving the task, as it does after a failed transaction.
-    mustRejoin |= feeders().anyMatch(feeder -> feeder.partition.failure() != null);
+    mustRejoin |=
+        feeders()
+            .map(feeder -> feeder.partition.failure())
+            .anyMatch(failure -> failure != null && !failure.isFatal());
   }
 
   /** The open transaction has not committed, or may not have. */

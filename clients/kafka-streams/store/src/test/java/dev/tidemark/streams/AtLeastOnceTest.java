@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.LogCaptureAppender;
+import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
@@ -76,6 +78,16 @@ class AtLeastOnceTest {
     assertThrows(TaskMigratedException.class, () -> store.get("k"));
     assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
     assertEquals("saved", another().start(newStore()).get("k"));
+  }
+
+  @Test
+  void aRecordThatKafkaWillNeverTakeStopsTheJob() {
+    thread.writer.nextError = new RecordTooLargeException("on purpose");
+    store.put("k", "v");
+    thread.producer.flush();
+    var thrown = assertThrows(StreamsException.class, thread.threadContext::admitsInput);
+    assertEquals(StreamsException.class, thrown.getClass());
+    UnsupportedSettingsTest.assertSays("RecordTooLargeException", thrown);
   }
 
   /** With transactions, one offset between two commits would be a marker. */
