@@ -4,9 +4,13 @@ import dev.tidemark.example.operators.Job;
 import dev.tidemark.streams.Tidemark;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsConfig;
@@ -17,6 +21,11 @@ final class JobInstance {
   static final String INPUT = "events";
   static final String DIED = "a thread has died: ";
   static final String WAITS = "reads that waited for a node: ";
+  static final String STALLED = "milliseconds with full tails: ";
+  static final String STORE = "store: ";
+
+  private static final Set<String> SHOWN_METRICS =
+      Set.of("cache-miss-total", "read-wait-ms-total", "prefetch-total", "prefetch-used-total");
 
   private JobInstance() {}
 
@@ -86,12 +95,29 @@ final class JobInstance {
     new CountDownLatch(1).await();
   }
 
+  private static LongStream metric(KafkaStreams streams, String name) {
+    return streams.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals(name))
+        .mapToLong(metric -> (Long) metric.metricValue());
+  }
+
   @SuppressWarnings("deprecation") // Its replacement came with 4.2.
   private static void close(KafkaStreams streams) {
-    var waits =
-        streams.metrics().values().stream()
-            .filter(metric -> metric.metricName().name().equals("cache-miss-total"));
-    System.out.println(WAITS + waits.mapToLong(metric -> (Long) metric.metricValue()).sum());
+    System.out.println(WAITS + metric(streams, "cache-miss-total").sum());
+    System.out.println(STALLED + metric(streams, "blocked-ms-total").max().orElse(0));
+    var byStore = new TreeMap<String, Map<String, Long>>();
+    streams
+        .metrics()
+        .forEach(
+            (name, metric) -> {
+              if (SHOWN_METRICS.contains(name.name())) {
+                var sums =
+                    byStore.computeIfAbsent(
+                        name.tags().get("tidemark-state-id"), none -> new TreeMap<>());
+                sums.merge(name.name(), (Long) metric.metricValue(), Long::sum);
+              }
+            });
+    byStore.forEach((store, sums) -> System.out.println(STORE + store + " " + sums));
     FailingCommitProducer.isClosing = true;
     streams.close(new KafkaStreams.CloseOptions().leaveGroup(true));
   }

@@ -13,8 +13,10 @@ public final class Main {
                  [--keys uneven|even] [--sessions yes|no] [--threads 2]
           Times the job on RocksDB and on Tidemark.
       operators [--jobs NAME,...] [--megabytes 32] [--round-trip-us 1000] [--seed N]
+                [--stores yes|no]
           Times each kind of stateful job on tuned RocksDB and on Tidemark, with state of four
-          times the client's --megabytes or more, and compares their output.
+          times the client's --megabytes or more, and compares their output. --stores prints
+          how much each store waited.
       move [--runs 3] [--megabytes 5000] [--by stop|kill]
           Times a large task's move to a new instance, on Tidemark and on RocksDB.
           All three take [--dir DIR] [--only rocksdb|tidemark] [--java 'FLAGS'] [--node 'FLAGS'],

@@ -24,8 +24,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 final class OperatorBenchmark {
   private static final String HEAD =
       """
-                         thousands of events/s         CPU for each event, us      waits for
-      job                RocksDB Tidemark  ratio   RocksDB Tidemark and nodes   1,000 events  output
+                         thousands of events/s         CPU for each event, us      waits for  tails
+      job                RocksDB Tidemark  ratio   RocksDB Tidemark and nodes   1,000 events   full  output
       """;
 
   private final LocalCluster cluster;
@@ -35,8 +35,14 @@ final class OperatorBenchmark {
 
   /** CPU time is in microseconds for each event. */
   private record Run(
-      double perSecond, double instanceCpu, double nodesCpu, double waits, List<Long> output) {
-    static final Run NONE = new Run(Double.NaN, Double.NaN, Double.NaN, Double.NaN, null);
+      double perSecond,
+      double instanceCpu,
+      double nodesCpu,
+      double waits,
+      double stalled,
+      List<Long> output) {
+    static final Run NONE =
+        new Run(Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN, null);
   }
 
   private record Reading(long nanos, long events, Duration instanceCpu, Duration nodesCpu) {}
@@ -51,7 +57,16 @@ final class OperatorBenchmark {
   static void run(List<String> words) throws Exception {
     var options =
         new Options(
-            words, "dir", "jobs", "megabytes", "round-trip-us", "seed", "only", "java", "node");
+            words,
+            "dir",
+            "jobs",
+            "megabytes",
+            "round-trip-us",
+            "seed",
+            "stores",
+            "only",
+            "java",
+            "node");
     var jobs =
         options.find("jobs").map(names -> Stream.of(names.split(",")).map(Job::named).toList());
     long seed = options.number("seed", (int) (System.nanoTime() & Integer.MAX_VALUE));
@@ -83,7 +98,7 @@ final class OperatorBenchmark {
     boolean isCompared = local.output != null && remote.output != null;
     boolean isSame = isCompared && local.output.equals(remote.output) && local.output.get(0) > 0;
     System.out.printf(
-        "%-18s %7.1f %8.1f %6.2f %9.1f %8.1f %9.1f %14.1f  %s%n",
+        "%-18s %7.1f %8.1f %6.2f %9.1f %8.1f %9.1f %14.1f %5.0f%%  %s%n",
         job.name() + (job.isOptIn() ? " *" : ""),
         local.perSecond / 1e3,
         remote.perSecond / 1e3,
@@ -92,6 +107,7 @@ final class OperatorBenchmark {
         remote.instanceCpu,
         remote.nodesCpu,
         remote.waits * 1e3,
+        remote.stalled * 100,
         isSame ? "same " + local.output.get(0) + " keys" : isCompared ? "DIFFERS" : "");
     return isSame || !isCompared;
   }
@@ -123,6 +139,7 @@ final class OperatorBenchmark {
         "--operator %s num.stream.threads=2 topic.retention.ms=-1 %s %s"
             .formatted(job.name(), store, options.propertyWords());
     ChildProcess instance = cluster.instance(name, name, engine == StoreEngine.TIDEMARK, more);
+    long startedNanos = System.nanoTime();
     long topics = job.topics().size();
     Wait.until(name + "'s state", () -> read(name, instance).events >= topics * input.cards());
     Reading from = read(name, instance);
@@ -130,13 +147,16 @@ final class OperatorBenchmark {
     Wait.until(name + "'s repartitions", () -> isDrained(name));
     Reading to = read(name, instance);
     instance.stop();
-    instance.showWarnings();
+    if (options.find("stores").orElse("no").equals("yes")) {
+      instance.said(JobInstance.STORE).forEach(line -> System.out.println("  " + line));
+    }
     double count = to.events - from.events;
     return new Run(
         count * 1e9 / (to.nanos - from.nanos),
         to.instanceCpu.minus(from.instanceCpu).toNanos() / 1e3 / count,
         to.nodesCpu.minus(from.nodesCpu).toNanos() / 1e3 / count,
         Double.parseDouble(instance.await(JobInstance.WAITS)) / to.events,
+        Double.parseDouble(instance.await(JobInstance.STALLED)) * 1e6 / (to.nanos - startedNanos),
         digest(FraudTopology.output(name)));
   }
 

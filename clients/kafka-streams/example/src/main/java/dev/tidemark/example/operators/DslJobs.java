@@ -3,6 +3,7 @@ package dev.tidemark.example.operators;
 import static dev.tidemark.example.operators.Parts.fold;
 
 import java.time.Duration;
+import java.util.Arrays;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.kstream.Aggregator;
@@ -18,6 +19,7 @@ import org.apache.kafka.streams.kstream.Suppressed;
 import org.apache.kafka.streams.kstream.TimeWindowedKStream;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.kstream.Windowed;
+import org.apache.kafka.streams.state.SessionStore;
 import org.apache.kafka.streams.state.WindowStore;
 
 /** The DSL's stateful operators. Each keeps at least one event for each card. */
@@ -95,7 +97,10 @@ final class DslJobs {
   }
 
   static void sessionsOnClose(Parts parts) {
-    parts.emit(bySession(parts).emitStrategy(EmitStrategy.onWindowClose()).reduce(Parts::fold));
+    // With the least retention, Streams loses sessions that expire before it next emits.
+    Materialized<String, byte[], SessionStore<Bytes, byte[]>> store = Materialized.as("sessions");
+    var sessions = bySession(parts).emitStrategy(EmitStrategy.onWindowClose());
+    parts.emit(sessions.reduce(Parts::fold, store.withRetention(ROUND.multipliedBy(2))));
   }
 
   private static SessionWindowedKStream<String, byte[]> bySession(Parts parts) {
@@ -137,6 +142,6 @@ final class DslJobs {
 
   /** Gives each result a key of its own, so that all are compared. */
   private static void byId(Parts parts, KStream<String, byte[]> results) {
-    parts.emit(results.selectKey((card, event) -> Format.id(event) + event[event.length - 1]));
+    parts.emit(results.selectKey((card, event) -> card + " " + Arrays.hashCode(event)));
   }
 }

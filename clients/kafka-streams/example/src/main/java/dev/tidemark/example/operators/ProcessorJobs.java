@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.streams.processor.PunctuationType;
@@ -70,14 +71,18 @@ final class ProcessorJobs {
     Start start =
         context -> {
           KeyValueStore<String, byte[]> timers = context.getStateStore(ROWS);
+          // From the start, RocksDB would step over all the deleted timers each time.
+          var fired = new AtomicLong();
           context.schedule(
               Duration.ofMillis(100),
               PunctuationType.STREAM_TIME,
               now -> {
-                try (var due = timers.range("0", Long.toString(now))) {
+                try (var due =
+                    timers.range(Long.toString(fired.getAndSet(now)), Long.toString(now))) {
                   while (due.hasNext()) {
                     var timer = due.next();
-                    context.forward(new Record<>(timer.key, timer.value, now));
+                    long dueMs = Long.parseLong(timer.key.substring(0, timer.key.indexOf('/')));
+                    context.forward(new Record<>(timer.key, timer.value, dueMs));
                     timers.delete(timer.key);
                   }
                 }
@@ -102,19 +107,26 @@ final class ProcessorJobs {
                 try (var all = cards.all()) {
                   while (all.hasNext()) {
                     var card = all.next();
-                    if (ByteBuffer.wrap(card.value).getLong() < now - ROUND_MS * 3 / 2) {
+                    if (isIdle(card.value, now - Duration.ofSeconds(1).toMillis())) {
                       cards.delete(card.key);
                     }
                   }
                 }
               });
           return record -> {
-            var row = fold(cards.get(record.key()), record.value());
+            // When a punctuator runs depends on the clock, so the output must not depend on that.
+            var old = cards.get(record.key());
+            var row =
+                fold(old == null || isIdle(old, record.timestamp()) ? null : old, record.value());
             cards.put(record.key(), ByteBuffer.wrap(row).putLong(record.timestamp()).array());
             context.forward(record.withValue(row));
           };
         };
     run(parts, start, parts.store(ROWS));
+  }
+
+  private static boolean isIdle(byte[] card, long now) {
+    return ByteBuffer.wrap(card).getLong() < now - ROUND_MS * 3 / 2;
   }
 
   static void byField(Parts parts) {
@@ -153,7 +165,7 @@ final class ProcessorJobs {
     chain(parts, ProcessorJobs::hash);
   }
 
-  /** Looks up the card's account, and then the account's row. */
+  /** Looks up the card's account, and then the account's row. Its first event names the account. */
   private static void chain(Parts parts, UnaryOperator<String> key) {
     Start start =
         context -> {
@@ -163,7 +175,8 @@ final class ProcessorJobs {
             String card = key.apply(record.key());
             var account = accounts.get(card);
             if (account == null) {
-              account = "{\"account\":\"%s\"}".formatted(hash(record.key() + "!")).getBytes(UTF_8);
+              account =
+                  "{\"account\":\"%s\"}".formatted("a" + Format.id(record.value())).getBytes(UTF_8);
               accounts.put(card, account);
             }
             var row = add(rows, key.apply(Format.text(account, "account")), record);
