@@ -97,7 +97,7 @@ final class CacheFill {
     var row = owner.overlay.get(key);
     if (row == null) {
       var value = lookup.hasValue() ? lookup.getValue().toByteArray() : null;
-      row = new Row(key, value, lookup.getWrittenMs(), 0);
+      row = new Row(key, value, lookup.getWrittenMs());
     }
     cache.learn(row, isPrefetch);
     return row;

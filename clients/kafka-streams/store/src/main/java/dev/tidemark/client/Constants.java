@@ -110,6 +110,11 @@ final class Constants {
   /** The most keys and values that are read ahead of a page that its limit cut. */
   static final long MAX_READ_AHEAD_BYTES = 128 << 10;
 
+  // The overlay
+
+  /** An overlay has room for this many writes at least. A power of two. */
+  static final int MIN_LOGGED_WRITES = 16;
+
   // Known ranges
 
   /**
@@ -125,6 +130,9 @@ final class Constants {
 
   /** A full cache takes no more than this of one page, so that a long scan does not empty it. */
   static final long MAX_ADMITTED_PAGE_BYTES = 2 * MAX_READ_AHEAD_BYTES;
+
+  /** Caches keep room for a few such pages, unless that is over half of the worker's memory. */
+  static final long MIN_CACHE_BYTES = 4 * MAX_ADMITTED_PAGE_BYTES;
 
   /** What a round trip saved is worth, in bytes kept for one pass of the CLOCK's hand. */
   static final int HIT_CREDIT_BYTES = 1 << 10;

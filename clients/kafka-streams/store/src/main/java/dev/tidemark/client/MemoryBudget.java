@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import static dev.tidemark.client.Constants.EVICTION_STEPS;
 import static dev.tidemark.client.Constants.LARGEST_PAGE_SHARE;
 import static dev.tidemark.client.Constants.MAX_ADMITTED_PAGE_BYTES;
+import static dev.tidemark.client.Constants.MIN_CACHE_BYTES;
 
 import java.time.Duration;
 import java.util.List;
@@ -13,11 +14,12 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * One worker's memory budget. Caches have what tails and open transactions leave of it, and at
- * least half.
+ * least a quarter. Tails may have more, since they limit what is written during one flush.
  */
 public final class MemoryBudget {
 
   private final long budgetBytes;
+  private final long leastCacheBytes;
   private final List<Partition> partitions = new CopyOnWriteArrayList<>();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong cacheBytes = new AtomicLong();
@@ -26,6 +28,7 @@ public final class MemoryBudget {
 
   MemoryBudget(long budgetBytes) {
     this.budgetBytes = budgetBytes;
+    leastCacheBytes = Math.min(Math.max(budgetBytes / 4, MIN_CACHE_BYTES), budgetBytes / 2);
   }
 
   public long usedBytes() {
@@ -34,7 +37,7 @@ public final class MemoryBudget {
 
   /** Whether tasks should take no more input. */
   public boolean isFull() {
-    return tailBytes.get() >= budgetBytes / 2;
+    return tailBytes.get() >= budgetBytes - leastCacheBytes;
   }
 
   /** Whether tails have taken all of the budget, as they can if tasks write without input. */
@@ -78,7 +81,7 @@ public final class MemoryBudget {
 
   /** What caches may still take. Negative if they must evict. */
   private long freeBytes() {
-    return Math.max(budgetBytes - usedBytes.get(), budgetBytes / 2 - cacheBytes.get());
+    return Math.max(budgetBytes - usedBytes.get(), leastCacheBytes - cacheBytes.get());
   }
 
   /** How much of one page to cache. */
@@ -100,7 +103,9 @@ public final class MemoryBudget {
     return tailBytes.get() / (2L * Math.max(1, partitions.size())) + 1;
   }
 
-  /** Asks for flushes if the tails are half full, and evicts what is over the budget. */
+  /**
+   * Asks for flushes once tails have a quarter of the budget, and evicts what is over the budget.
+   */
   void balance() {
     if (tailBytes.get() >= budgetBytes / 4) {
       long worthwhileBytes = worthwhileBytes();

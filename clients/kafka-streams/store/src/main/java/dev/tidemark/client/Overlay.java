@@ -3,52 +3,43 @@ package dev.tidemark.client;
 import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /**
- * The newest of the owner's writes above the floor, deletes included. A node may lack them, so they
- * are laid over each of its answers. No I/O.
+ * The owner's writes above the floor, deletes included. A node may lack them, so the newest of each
+ * key is laid over each of its answers. No I/O.
+ *
+ * <p>Committed writes are read from the tail's packed records. The tail's size limits how much can
+ * be written while a flush is under way, so they are not kept twice.
  */
 final class Overlay {
-  /** The groups that one transaction wrote, and the bytes that it pinned. */
-  record Sealed(long transaction, List<Group> groups, long pinnedBytes) {}
+  /**
+   * A transaction whose writes end before number {@code end}, and what they pin beside the tail.
+   */
+  record Sealed(long end, long pinnedBytes, long copiedBytes) {}
 
-  /** The writes that share one prefix. In a store without prefixes, one key's. */
-  static final class Group extends Prefix {
-    /** This object, its array, and its entries in the map and in a transaction's list. */
-    private static final int OVERHEAD_BYTES = 144;
-
-    private final SortedRows rows = new SortedRows();
-
-    /** The last transaction that wrote here. */
-    private long transaction;
-
-    /** The transactions up to this one have been removed from it. */
-    private long released;
-
-    private Group(Prefix prefix) {
-      super(prefix);
-    }
-
-    private long sizeBytes() {
-      return rows.count() == 0 ? 0 : OVERHEAD_BYTES + rows.sizeBytes();
-    }
-  }
+  /** The header of a write's own array. */
+  private static final int ARRAY_BYTES = 20;
 
   private final boolean escaped;
   private final long retentionMs;
-  private final Map<Prefix, Group> groups = new HashMap<>();
 
-  /** The same groups, sorted. Null until a range that crosses prefixes needs it. */
-  private TreeSet<Prefix> sorted;
+  /** Hashed by prefix. */
+  private final WriteLog log = new WriteLog();
 
-  private List<Group> open = new ArrayList<>();
+  /** The writes before {@link #orderedEnd}. It grows only when a range crosses prefixes. */
+  private final WriteOrder ordered = new WriteOrder(log);
+
+  private long orderedEnd;
+
+  /** The open transaction's first write. */
+  private long open = log.end;
+
+  /** Of the writes that have a copy of their own. */
+  private long copiedBytes;
+
   private long openBytes;
-  private long transaction = 1;
-  private long sizeBytes;
   long time;
 
   Overlay(Wire.Settings settings, long time) {
@@ -58,7 +49,7 @@ final class Overlay {
   }
 
   long sizeBytes() {
-    return sizeBytes;
+    return log.sizeBytes() + ordered.sizeBytes() + copiedBytes;
   }
 
   Prefix prefix(byte[] key) {
@@ -78,60 +69,52 @@ final class Overlay {
 
   /** Null if {@code key} has not been written above the floor. */
   Row get(byte[] key) {
-    var group = groups.get(prefix(key));
-    return group == null ? null : group.rows.get(key);
+    long write = log.newest(prefix(key).hashCode());
+    while (write != WriteLog.NONE && log.compare(write, key) != 0) {
+      write = log.older(write);
+    }
+    return write == WriteLog.NONE ? null : log.row(write);
   }
 
   /** Adds a write to the open transaction, and returns its row. */
   Row put(byte[] key, byte[] value, long timestamp) {
     time = Math.max(time, timestamp);
-    var prefix = prefix(key);
-    var group = groups.get(prefix);
-    if (group == null) {
-      group = new Group(prefix);
-      groups.put(group, group);
-      if (sorted != null) {
-        sorted.add(group);
-      }
-    }
-    long before = group.sizeBytes();
-    var row = new Row(isSingle(prefix) ? group.key : key, value, time, transaction);
-    group.rows.put(row);
-    sizeBytes += group.sizeBytes() - before;
-    openBytes += Math.max(0, group.sizeBytes() - before);
-    if (group.transaction != transaction) {
-      group.transaction = transaction;
-      open.add(group);
-    }
+    var row = new Row(key, value, time);
+    log.add(row, prefix(key).hashCode());
+    long bytes = ARRAY_BYTES + log.sizeBytes(log.end - 1);
+    copiedBytes += bytes;
+    openBytes += bytes;
     return row;
   }
 
-  /** Ends the open transaction. */
-  Sealed seal() {
-    var sealed = new Sealed(transaction++, open, openBytes);
-    open = new ArrayList<>();
-    openBytes = 0;
-    return sealed;
-  }
-
-  /** The floor has passed {@code sealed}, and all transactions up to {@code last}. */
-  void release(Sealed sealed, long last) {
-    for (var group : sealed.groups) {
-      // A hot group is in many transactions, and is visited once for all that are released
-      // together.
-      if (group.released < last && group.rows.count() > 0) {
-        group.released = last;
-        sizeBytes -= group.sizeBytes();
-        group.rows.removeIf(row -> row.transaction <= last);
-        sizeBytes += group.sizeBytes();
-        if (group.rows.count() == 0) {
-          groups.remove(group);
-          if (sorted != null) {
-            sorted.remove(group);
-          }
+  /**
+   * Ends the open transaction, whose records are in {@code batches}. A write keeps its copy unless
+   * the record in the same place is its own.
+   */
+  Sealed seal(List<byte[]> batches) {
+    long writes = log.end - open;
+    long sharedBytes = 0;
+    for (var batch : batches) {
+      for (var record = new RecordPacker.Cursor(batch); open < log.end && record.next(); open++) {
+        if (log.share(open, batch, record.start, record.keyBytes, record.valueBytes)) {
+          sharedBytes += ARRAY_BYTES + log.sizeBytes(open);
         }
       }
     }
+    long keptBytes = openBytes - sharedBytes;
+    copiedBytes -= sharedBytes;
+    openBytes = 0;
+    open = log.end;
+    return new Sealed(open, keptBytes + writes * WriteLog.SLOT_BYTES, keptBytes);
+  }
+
+  /** The floor has passed these transactions, which are the oldest. */
+  void release(List<Sealed> passed) {
+    for (var sealed : passed) {
+      copiedBytes -= sealed.copiedBytes;
+    }
+    log.forget(passed.stream().mapToLong(Sealed::end).max().orElse(0));
+    ordered.trim();
   }
 
   /**
@@ -165,37 +148,40 @@ final class Overlay {
   /** The writes in {@code range}, up to a page of puts. */
   private Slice scan(Range range, boolean reverse) {
     var writes = new Slice(range, reverse, new ArrayList<>());
-    int puts = 0;
-    for (var prefix : groupsOf(range, reverse)) {
-      var rows = ((Group) prefix).rows;
-      int from = rows.position(range.start());
-      int to = rows.position(range.end());
-      while (from < to) {
-        var row = rows.at(reverse ? --to : from++);
-        writes.rows().add(row);
-        if (row.value != null && ++puts == MAX_PAGE_ROWS) {
-          return writes.first(writes.rows().size());
-        }
+    var order = orderOf(range);
+    int from = order == null ? 0 : order.position(range.start());
+    int to = order == null ? 0 : order.position(range.end());
+    for (int puts = 0; from < to; ) {
+      var row = log.row(order.at(reverse ? --to : from++));
+      writes.rows().add(row);
+      if (row.value != null && ++puts == MAX_PAGE_ROWS) {
+        return writes.first(writes.rows().size());
       }
     }
     return writes;
   }
 
-  /** The groups that may have keys of {@code range}, in the order of its scan. */
-  private Iterable<Prefix> groupsOf(Range range, boolean reverse) {
-    var first = prefix(range.start());
-    if (!isSingle(first) && first.contains(range)) {
-      var group = groups.get(first);
-      return group == null ? List.of() : List.of(group);
+  /**
+   * It has all the writes in {@code range}, and may have others. It may be null if there are none.
+   */
+  private WriteOrder orderOf(Range range) {
+    var prefix = prefix(range.start());
+    if (isSingle(prefix) || !prefix.contains(range)) {
+      if (orderedEnd < log.end) {
+        ordered.add(LongStream.range(Math.max(orderedEnd, log.first), log.end));
+        orderedEnd = log.end;
+      }
+      return ordered;
     }
-    if (sorted == null) {
-      sorted = new TreeSet<>(groups.keySet());
+    long newest = log.newest(prefix.hashCode());
+    if (newest == WriteLog.NONE) {
+      return null;
     }
-    var end = range.end();
-    var within =
-        end == null
-            ? sorted.tailSet(first, true)
-            : sorted.subSet(first, true, new Prefix(end, end.length), false);
-    return reverse ? within.descendingSet() : within;
+    var own = new WriteOrder(log);
+    own.add(
+        LongStream.iterate(newest, write -> write != WriteLog.NONE, log::older)
+            .filter(write -> log.compare(write, range.start()) >= 0)
+            .filter(write -> log.compare(write, range.end()) < 0));
+    return own;
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import static dev.tidemark.client.Constants.SAMPLED_ROWS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidemark.client.Tail.Segment;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.Wire.Progress;
@@ -19,7 +20,7 @@ import java.util.function.BooleanSupplier;
  * <p>There is no abort: an owner whose transaction did not commit closes this, and opens again.
  */
 public final class Partition implements AutoCloseable {
-  private static final Overlay.Sealed NO_ROWS = new Overlay.Sealed(0, List.of(), 0);
+  private static final Overlay.Sealed NO_ROWS = new Overlay.Sealed(0, 0, 0);
 
   /** The partition's progress in its changelog. */
   public record Offsets(long committed, long applied, long durable, long floor) {}
@@ -92,17 +93,31 @@ public final class Partition implements AutoCloseable {
 
   /**
    * Starts to fetch what is not cached of these keys, and of all that follows each within its
-   * prefix. It never waits and never fails.
+   * prefix. It never waits and never fails. Returns whether it asked for any.
    */
-  public void prefetch(List<byte[]> keys) {
-    reader.prefetch(keys, false);
+  public boolean prefetch(List<byte[]> keys) {
+    boolean hasAsked = reader.prefetch(keys, false);
     settle();
+    return hasAsked;
   }
 
   /** The same for the prefixes that {@link #range(Range, boolean, byte[])} will be given. */
-  public void prefetchShared(List<byte[]> prefixes) {
-    reader.prefetch(prefixes, true);
+  public boolean prefetchShared(List<byte[]> prefixes) {
+    boolean hasAsked = reader.prefetch(prefixes, true);
     settle();
+    return hasAsked;
+  }
+
+  /** The row of {@code key}, with no value if it is absent. Null if that needs a node. */
+  public synchronized Row peek(byte[] key) {
+    var row = reader.knownRow(key.clone());
+    return row == null || row.isLive(overlay.expired()) ? row : Row.ABSENT;
+  }
+
+  /** The last rows of {@code range}, backwards, as far as they are in memory. */
+  public synchronized List<Row> peek(Range range, int limit) {
+    var slice = cache.read(range, true, limit, dead());
+    return slice == null ? List.of() : slice.rows();
   }
 
   /** Exact for a small partition. For a large one, from its stored size and its first rows. */
@@ -153,7 +168,10 @@ public final class Partition implements AutoCloseable {
   public void commit(long end, RecordPacker records) {
     var batches = records.take();
     synchronized (this) {
-      add(end, batches, overlay.seal());
+      add(
+          end,
+          batches.stream().map(UnsafeByteOperations::unsafeWrap).toList(),
+          overlay.seal(batches));
     }
     settle();
   }
@@ -218,20 +236,11 @@ public final class Partition implements AutoCloseable {
     synchronized (this) {
       check();
       left = tail.progress(progress);
-      notifyAll();
-    }
-    long last = left.stream().mapToLong(segment -> segment.rows().transaction()).max().orElse(0);
-    // Rows of a segment that is not yet released are harmless, so the lock is dropped between
-    // segments.
-    for (var segment : left) {
-      synchronized (this) {
-        check();
-        if (segment.rows() != NO_ROWS) {
-          overlay.release(segment.rows(), last);
-        }
-        account(segment, -1);
-        notifyAll();
+      if (!left.isEmpty()) {
+        overlay.release(left.stream().map(Segment::rows).toList());
+        left.forEach(segment -> account(segment, -1));
       }
+      notifyAll();
     }
     if (!left.isEmpty()) {
       settle();

@@ -76,7 +76,8 @@ final class PartitionReader {
     return fill.firstRow;
   }
 
-  private Row knownRow(byte[] key) {
+  /** Null if that needs a node. Needs the lock. */
+  Row knownRow(byte[] key) {
     var row = cache.get(key);
     if (row == null && (row = overlay.get(key)) != null) {
       cache.learn(row, false);
@@ -94,7 +95,9 @@ final class PartitionReader {
     if (range.isEmpty()) {
       return RowIterator.of(List.of());
     }
-    boolean isWithin = prefix != null && prefix.contains(range);
+    boolean isWithin =
+        prefix != null
+            && (overlay.isSingle(prefix) ? prefix.coversScan(range) : prefix.contains(range));
     return new ScanCursor(owner, range, reverse, isWithin ? prefix : null);
   }
 
@@ -205,8 +208,12 @@ final class PartitionReader {
     return answer.getOffset() < tail.floor ? null : answer;
   }
 
-  /** Each of {@code starts} is a key, or if they {@code areShared}, a prefix. */
-  void prefetch(List<byte[]> starts, boolean areShared) {
+  /**
+   * Each of {@code starts} is a key, or if they {@code areShared}, a prefix. Returns whether it
+   * asked.
+   */
+  boolean prefetch(List<byte[]> starts, boolean areShared) {
+    boolean hasAsked = false;
     for (int next = 0, piece = FIRST_PREFETCH_KEYS; next < starts.size(); ) {
       var prefetch = new Prefetch(owner);
       synchronized (owner) {
@@ -225,14 +232,22 @@ final class PartitionReader {
       if (!prefetch.prefixes.isEmpty()) {
         counters.prefetches.add(prefetch.prefixes.size());
         send(prefetch);
+        hasAsked = true;
       }
       piece = Math.min(2 * piece, MAX_PREFETCH_KEYS);
     }
+    return hasAsked;
   }
 
   /** Returns false if there is nothing to ask for. */
   private boolean addKey(Prefetch prefetch, byte[] key) {
-    if (cache.knows(key) || overlay.get(key) != null) {
+    if (cache.knows(key)) {
+      return false;
+    }
+    // The floor may pass a write before its key is read.
+    var written = overlay.get(key);
+    if (written != null) {
+      cache.learn(written, false);
       return false;
     }
     prefetch.fill.addKey(key);
@@ -241,7 +256,8 @@ final class PartitionReader {
 
   /** The same for the last gap from {@code start} to the end of its prefix, newest rows first. */
   private boolean addPrefix(Prefetch prefetch, byte[] start, Prefix prefix) {
-    var end = prefix.end();
+    // The spans of a declared prefix have no other keys.
+    var end = overlay.isSingle(prefix) ? prefix.scanEnd() : prefix.end();
     var unknown = end == null ? null : cache.skipKnown(new Range(start, end), true);
     if (unknown == null) {
       return false;

@@ -58,10 +58,27 @@ class Prefix implements Comparable<Prefix> {
     return Range.beyond(key, length);
   }
 
+  /**
+   * Behind the next key of the same length, or null. Kafka's ranges include their ends, so that is
+   * where a scan of a prefix by {@code range} ends.
+   */
+  final byte[] scanEnd() {
+    var end = end();
+    return end == null ? null : Arrays.copyOf(end, length + 1);
+  }
+
   /** Whether all keys of {@code range} have this prefix. */
   final boolean contains(Range range) {
+    return contains(range, end());
+  }
+
+  /** The same, up to {@link #scanEnd}. */
+  final boolean coversScan(Range range) {
+    return contains(range, scanEnd());
+  }
+
+  private boolean contains(Range range, byte[] beyond) {
     var start = range.start();
-    var beyond = end();
     return Arrays.equals(key, 0, length, start, 0, Math.min(length, start.length))
         && beyond != null
         && range.end() != null

@@ -29,6 +29,16 @@ public record Range(byte[] start, byte[] end) {
     return null;
   }
 
+  /** What its keys start with. It may go a little beyond that, as {@link Prefix#scanEnd} does. */
+  public byte[] sharedPrefix() {
+    if (end == null || isEmpty()) {
+      return new byte[0];
+    }
+    int length = Arrays.mismatch(start, end);
+    boolean isWhole = new Prefix(start, start.length).coversScan(this);
+    return isWhole ? start : Arrays.copyOf(start, length);
+  }
+
   static int compare(byte[] left, byte[] right) {
     return Arrays.compareUnsigned(left, right);
   }

@@ -1,7 +1,6 @@
 package dev.tidemark.client;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,12 +10,16 @@ import java.util.zip.CRC32C;
 /** Packs records as an {@code Append} carries them, in batches that each fit one message. */
 public final class RecordPacker {
   static final int TARGET_MESSAGE_BYTES = 1 << 20;
+
+  /** Small enough that Java's collectors take a batch for an ordinary object. */
+  private static final int BATCH_BYTES = 256 << 10;
+
   private static final int MAX_KEY_BYTES = 16 << 10;
   private static final int MAX_VALUE_BYTES = 8 << 20;
   private static final int MAX_HEADER_BYTES = 20;
   private static final int SMALL_BYTES = 4096;
 
-  private List<ByteString> batches = new ArrayList<>();
+  private List<byte[]> batches = new ArrayList<>();
   private byte[] open = new byte[SMALL_BYTES];
   private int length;
 
@@ -24,7 +27,7 @@ public final class RecordPacker {
   public void add(byte[] key, byte[] value, long timestamp) {
     check(key, value);
     int most = MAX_HEADER_BYTES + key.length + (value == null ? 0 : value.length);
-    if (length + most > TARGET_MESSAGE_BYTES) {
+    if (length + most > BATCH_BYTES) {
       seal();
     }
     if (length + most > open.length) {
@@ -57,7 +60,7 @@ public final class RecordPacker {
   }
 
   /** Removes and returns all that was added. */
-  List<ByteString> take() {
+  List<byte[]> take() {
     // The buffer is kept only while transactions fill a good part of it.
     boolean roomy = batches.isEmpty() && open.length > SMALL_BYTES && length < open.length / 8;
     seal();
@@ -69,6 +72,47 @@ public final class RecordPacker {
     return taken;
   }
 
+  /** Steps through the records of one batch. */
+  static final class Cursor {
+    private final byte[] batch;
+    private int at;
+
+    /** Where the key is. The value follows it. */
+    int start;
+
+    int keyBytes;
+
+    /** -1 for a delete. */
+    int valueBytes;
+
+    Cursor(byte[] batch) {
+      this.batch = batch;
+    }
+
+    /** Returns false at the end. */
+    boolean next() {
+      if (at == batch.length) {
+        return false;
+      }
+      keyBytes = (int) varint();
+      valueBytes = (int) varint() - 1;
+      varint();
+      start = at;
+      at += keyBytes + Math.max(0, valueBytes);
+      return true;
+    }
+
+    private long varint() {
+      long number = 0;
+      for (int shift = 0; ; shift += 7) {
+        number |= (batch[at] & 0x7fL) << shift;
+        if (batch[at++] >= 0) {
+          return number;
+        }
+      }
+    }
+  }
+
   /** The rows of a packed page, in its order. */
   static List<Row> unpack(ByteString packed) {
     var rows = new ArrayList<Row>();
@@ -78,7 +122,7 @@ public final class RecordPacker {
         int keyBytes = input.readRawVarint32();
         int valueBytes = input.readRawVarint32() - 1;
         long written = input.readRawVarint64();
-        rows.add(new Row(input.readRawBytes(keyBytes), input.readRawBytes(valueBytes), written, 0));
+        rows.add(new Row(input.readRawBytes(keyBytes), input.readRawBytes(valueBytes), written));
       }
     } catch (IOException e) {
       throw Failure.malformed("a page is torn");
@@ -94,7 +138,7 @@ public final class RecordPacker {
 
   private void seal() {
     if (length > 0) {
-      batches.add(UnsafeByteOperations.unsafeWrap(Arrays.copyOf(open, length)));
+      batches.add(Arrays.copyOf(open, length));
       length = 0;
     }
   }

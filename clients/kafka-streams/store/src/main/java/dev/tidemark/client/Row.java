@@ -3,10 +3,10 @@ package dev.tidemark.client;
 /** One version of one key. Its arrays are shared, and must not be changed. */
 public final class Row {
   /** The object headers of the row and its arrays, the reference to it, and its abbreviated key. */
-  private static final int OVERHEAD_BYTES = 88;
+  private static final int OVERHEAD_BYTES = 80;
 
   /** Stands for any key that is known to have no row. */
-  static final Row ABSENT = new Row(new byte[0], null, 0, 0);
+  static final Row ABSENT = new Row(new byte[0], null, 0);
 
   public final byte[] key;
 
@@ -16,18 +16,14 @@ public final class Row {
   /** Stream time when it was written. */
   final long written;
 
-  /** The owner's own count of the transaction that wrote it, or 0 if it came from a node. */
-  final long transaction;
-
-  Row(byte[] key, byte[] value, long written, long transaction) {
+  Row(byte[] key, byte[] value, long written) {
     this.key = key;
     this.value = value;
     this.written = written;
-    this.transaction = transaction;
   }
 
   Row(Wire.Row row) {
-    this(row.getKey().toByteArray(), row.getValue().toByteArray(), row.getWrittenMs(), 0);
+    this(row.getKey().toByteArray(), row.getValue().toByteArray(), row.getWrittenMs());
   }
 
   /** Whether a read shows it, when rows written up to {@code expired} are gone. */

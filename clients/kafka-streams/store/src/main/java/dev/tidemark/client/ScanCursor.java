@@ -56,7 +56,7 @@ final class ScanCursor implements RowIterator {
     if (thread == Thread.currentThread() && range != null && range.contains(key)) {
       var old = owner.reader.row(key);
       synchronized (owner) {
-        before.putIfAbsent(key, new Row(key, old.value, old.written, 0));
+        before.putIfAbsent(key, new Row(key, old.value, old.written));
       }
     }
   }

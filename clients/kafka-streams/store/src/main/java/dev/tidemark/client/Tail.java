@@ -67,9 +67,9 @@ final class Tail {
     flushTo = committed;
   }
 
-  /** As {@link #flush}, unless an earlier request is still pending. Returns whether it asked. */
+  /** As {@link #flush}, unless an earlier request is not yet durable. Returns whether it asked. */
   boolean flushUnlessPending() {
-    boolean due = flushTo <= floor && !segments.isEmpty();
+    boolean due = flushTo <= durable && durable < committed;
     if (due) {
       flush();
     }

@@ -45,17 +45,35 @@ final class Constants {
 
   // Prefetch
 
-  /** Streams has processed a poll's records long before this many more have come. */
+  /** Streams has processed a partition's records long before this many more polls have had some. */
   static final int POLLS_KEPT = 4;
+
+  /** A thread keeps no more than this of them, beside its last poll. */
+  static final long POLLED_BYTES_KEPT = 8 << 20;
 
   /** A rule other than the record's key is adopted once it would have avoided this many misses. */
   static final int MISSES_TO_ADOPT_RULE = 8;
 
-  /** The rules of one store whose avoided misses are counted. */
-  static final int MAX_CANDIDATE_RULES = 256;
+  /** The last misses, which rules are tried on; and the examples that a rule must go on fitting. */
+  static final int MAX_EXAMPLES = 32;
 
-  /** The rules of one store that are in use. */
-  static final int MAX_RULES = 4;
+  /** A rule is looked for from this many misses. More would seldom all be of one kind. */
+  static final int EXAMPLES_PER_SEARCH = 3;
+
+  /** While nothing helps, it is tried again after at most this many misses. */
+  static final int MAX_MISSES_PER_SEARCH = 256;
+
+  /** The rules of one store and topic that are in use. */
+  static final int MAX_RULES = 8;
+
+  /** One read in this many is checked for which rule gave its key. */
+  static final int READS_PER_SAMPLE = 32;
+
+  /** A key may come from a row whose key came from a row. */
+  static final int MAX_CHAIN_LINKS = 2;
+
+  /** Keys are taken from at most this many rows of a range. */
+  static final int MAX_CHAINED_ROWS = 32;
 
   /**
    * Prefetching pays if one key in 32 is then read: a miss costs as much as dozens of batched keys.
@@ -67,6 +85,12 @@ final class Constants {
 
   /** How long no rule is learned after a store's rules were dropped. */
   static final long RELEARN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** The log says so if a store has waited this often, for one record in two or more. */
+  static final int WAITS_TO_WARN = 1000;
+
+  static final int RECORDS_PER_WARNED_WAIT = 2;
+  static final long WARN_OF_WAITS_EVERY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private Constants() {}
 }

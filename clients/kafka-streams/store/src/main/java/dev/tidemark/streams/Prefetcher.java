@@ -1,36 +1,46 @@
 package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.JUDGE_AFTER_KEYS;
-import static dev.tidemark.streams.Constants.MAX_CANDIDATE_RULES;
-import static dev.tidemark.streams.Constants.MAX_RULES;
-import static dev.tidemark.streams.Constants.MISSES_TO_ADOPT_RULE;
+import static dev.tidemark.streams.Constants.MAX_CHAINED_ROWS;
+import static dev.tidemark.streams.Constants.MAX_CHAIN_LINKS;
+import static dev.tidemark.streams.Constants.MAX_MISSES_PER_SEARCH;
+import static dev.tidemark.streams.Constants.READS_PER_SAMPLE;
 import static dev.tidemark.streams.Constants.RELEARN_AFTER_NANOS;
 import static dev.tidemark.streams.Constants.WORTHWHILE_ONE_IN;
 
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Row;
+import dev.tidemark.streams.KeyRule.Input;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.processor.StateStoreContext;
 
 /**
- * Learns how one store's keys derive from its task's input, and prefetches them as that is polled.
- * It learns only from cache misses, and only on the stream thread.
+ * Prefetches one store's keys for its task's polled input, by rules that it learns from reads that
+ * waited. Only the stream thread uses it.
+ *
+ * <p>A chained key is in a row that has yet to arrive when its record is polled. So the first read
+ * of one waits, and then prefetches for all the records behind it.
  */
 final class Prefetcher {
-
   private final StoreOwnership ownership;
   private final StoreSpec spec;
   private final StateStoreContext context;
+
+  /** Its keys are the prefixes that a key-value store is scanned by. */
   private final boolean scans;
+
   private final PrefetchKeys named;
-  private final Map<TopicPartition, List<KeyExtractionRule>> rules = new HashMap<>();
-  private final Map<KeyExtractionRule, Integer> votes = new HashMap<>();
+  private final WaitWarning warning;
+  private final Map<TopicPartition, KeyRules<Prefetcher>> rules = new HashMap<>();
 
   /** The earliest time that windows or sessions were read from, since the last poll and before. */
   private long earliest = Long.MAX_VALUE;
@@ -41,75 +51,172 @@ final class Prefetcher {
   private long judgedUses;
   private long restUntil = System.nanoTime();
 
+  /** Since the poll, how many misses prefetched again and found nothing to ask for. */
+  private int idleRetries;
+
+  private int missesUntilRetry;
+
   Prefetcher(StoreOwnership ownership, StoreSpec spec, StateStoreContext context, boolean scans) {
     this.ownership = ownership;
     this.spec = spec;
     this.context = context;
     this.scans = scans;
     named = scans ? null : ownership.threadContext.worker.prefetchKeys;
+    warning = new WaitWarning(ownership.threadContext.worker, spec.name(), scans);
   }
 
   /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
   void read(byte[] key, long time, boolean waited) {
     earliest = Math.min(earliest, time);
-    // No rule would have helped a read that goes further back than the others.
-    if (waited && time >= prefetchedFrom && System.nanoTime() - restUntil >= 0) {
-      var records = inputFromNow();
-      if (!records.isEmpty()) {
-        learn(records, key);
+    if (!waited) {
+      // At random, since a record's reads come in a fixed order.
+      if (ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0) {
+        inputFromNow().stream().limit(1).forEach(record -> covering(record, key));
       }
+      return;
+    }
+    context.recordMetadata().ifPresent(warning::noteWait);
+    var records = inputFromNow();
+    // No rule would have helped a read that goes further back than the others.
+    if (records.isEmpty() || time < prefetchedFrom || System.nanoTime() - restUntil < 0) {
+      return;
+    }
+    var record = records.get(0);
+    var known = rules.computeIfAbsent(source(record), none -> new KeyRules<>(scans));
+    if (covering(record, key) != null) {
+      retry(records);
+    } else if (known.learn(new KeyRules.Miss<>(record, key, earlierRows(record)))) {
+      prefetch(records);
     }
   }
 
+  /** The prefetch failed, was evicted, or came before the rule or the row that it needs. */
+  private void retry(List<ConsumerRecord<byte[], byte[]>> records) {
+    if (missesUntilRetry-- <= 0) {
+      idleRetries += prefetch(records) ? 0 : 1;
+      missesUntilRetry = Math.min(idleRetries * idleRetries, MAX_MISSES_PER_SEARCH);
+    }
+  }
+
+  /** The prefix of {@code shared} that was prefetched for the record in hand, or null. */
+  byte[] prefetchedPrefix(byte[] shared) {
+    var records = rules.isEmpty() ? List.<ConsumerRecord<byte[], byte[]>>of() : inputFromNow();
+    return records.isEmpty() ? null : covering(records.get(0), shared);
+  }
+
   /** The record that is being processed, and those that were polled behind it. Empty if unknown. */
-  List<ConsumerRecord<byte[], byte[]>> inputFromNow() {
+  private List<ConsumerRecord<byte[], byte[]>> inputFromNow() {
     var input = context.recordMetadata().filter(metadata -> metadata.topic() != null);
     return input.map(ownership.threadContext.polls::from).orElse(List.of());
   }
 
-  /** The first of {@code records} has needed {@code key}. */
-  private void learn(List<ConsumerRecord<byte[], byte[]>> records, byte[] key) {
-    var record = records.get(0);
-    var source = new TopicPartition(record.topic(), record.partition());
-    var known = rules.computeIfAbsent(source, none -> new ArrayList<>());
-    if (keys(record, known).stream().anyMatch(named -> Arrays.equals(named, key))) {
-      // The prefetch failed or was cut short, or the record was polled before the rule was known.
-      prefetch(records, known);
-      return;
+  private static TopicPartition source(ConsumerRecord<byte[], byte[]> record) {
+    return new TopicPartition(record.topic(), record.partition());
+  }
+
+  /** What a rule gives for {@code record} that covers a read of {@code key}, or null. */
+  private byte[] covering(ConsumerRecord<byte[], byte[]> record, byte[] key) {
+    var known = rules.get(source(record));
+    if (known == null) {
+      return null;
     }
-    if (votes.size() > MAX_CANDIDATE_RULES) {
-      votes.clear();
-    }
-    for (var rule : KeyExtractionRule.explaining(record, key)) {
-      if (rule instanceof KeyExtractionRule.WholeKey
-          || votes.merge(rule, 1, Integer::sum) >= MISSES_TO_ADOPT_RULE) {
-        votes.clear();
-        if (known.size() == MAX_RULES) {
-          known.remove(0);
+    for (var adopted : known.adopted) {
+      var keys = new ArrayList<byte[]>();
+      addKeys(adopted, record, MAX_CHAIN_LINKS, keys);
+      for (var given : keys) {
+        if (known.covers(given, key)) {
+          adopted.isUsed = true;
+          return given;
         }
-        known.add(rule);
-        prefetch(records, known);
-        return;
       }
+    }
+    return namedKeys(record).stream().filter(it -> known.covers(it, key)).findAny().orElse(null);
+  }
+
+  /** What the task's stores have prefetched for {@code record}. */
+  private Map<Prefetcher, List<Row>> earlierRows(ConsumerRecord<byte[], byte[]> record) {
+    var earlier = new LinkedHashMap<Prefetcher, List<Row>>();
+    for (var store : ownership.threadContext.ownerships()) {
+      earlier.put(store.prefetcher, store.prefetcher.rows(record, MAX_CHAIN_LINKS - 1));
+      earlier.put(store.scanPrefetcher, store.scanPrefetcher.rows(record, MAX_CHAIN_LINKS - 1));
+    }
+    earlier.values().removeIf(List::isEmpty);
+    return earlier;
+  }
+
+  /** The rows of {@code record}'s keys that are in memory, by chains of at most so many links. */
+  private List<Row> rows(ConsumerRecord<byte[], byte[]> record, int links) {
+    var feeder = ownership.openFeeder();
+    var known = rules.get(source(record));
+    if (feeder == null || known == null) {
+      return List.of();
+    }
+    var keys = new ArrayList<byte[]>(1);
+    known.adopted.forEach(adopted -> addKeys(adopted, record, links, keys));
+    var rows = new ArrayList<Row>(1);
+    for (var key : keys) {
+      if (scans) {
+        rows.addAll(feeder.partition.peek(Range.prefix(key), MAX_CHAINED_ROWS));
+      } else if (spec.layout() == RowLayout.KEY_VALUE) {
+        rows.add(feeder.partition.peek(key));
+      } else {
+        var times = new Range(RowLayout.bound(key, prefetchedFrom), RowLayout.bound(key, -1));
+        rows.addAll(feeder.partition.peek(times, MAX_CHAINED_ROWS));
+      }
+    }
+    rows.removeIf(row -> row == null || row.value == null);
+    return rows;
+  }
+
+  private static void addKeys(
+      KeyRules.Adopted<Prefetcher> adopted,
+      ConsumerRecord<byte[], byte[]> record,
+      int links,
+      List<byte[]> keys) {
+    if (adopted.origin == null) {
+      addKey(adopted.rule.apply(new Input(record, null)), keys);
+    } else if (links > 0) {
+      for (var row : adopted.origin.rows(record, links - 1)) {
+        addKey(adopted.rule.apply(new Input(record, row)), keys);
+      }
+    }
+  }
+
+  private static void addKey(byte[] key, List<byte[]> keys) {
+    if (key != null) {
+      keys.add(key);
+    }
+  }
+
+  private List<byte[]> namedKeys(ConsumerRecord<byte[], byte[]> record) {
+    try {
+      return named == null
+          ? List.of()
+          : named.keys(spec.name(), record).stream().filter(Objects::nonNull).toList();
+    } catch (RuntimeException e) {
+      // A record that cannot be parsed is for the job's own handler to deal with.
+      return List.of();
     }
   }
 
   void polled(ConsumerRecords<byte[], byte[]> records) {
     judge();
-    rules.forEach((source, known) -> prefetch(records.records(source), known));
+    idleRetries = missesUntilRetry = 0;
+    rules.keySet().forEach(source -> prefetch(records.records(source)));
     if (earliest != Long.MAX_VALUE) {
       earliestBefore = earliest;
       earliest = Long.MAX_VALUE;
     }
   }
 
-  /** Drops the rules if too few prefetched keys are read, as behind a selective filter. */
+  /** Drops all rules if too few prefetched keys are read, as behind a selective filter. */
   private void judge() {
     long prefetches = ownership.counters.prefetches.sum() - judgedPrefetches;
     if (prefetches >= JUDGE_AFTER_KEYS) {
       long uses = ownership.counters.usedPrefetches.sum() - judgedUses;
       judgedPrefetches += prefetches;
       judgedUses += uses;
+      rules.values().forEach(KeyRules::dropUnused);
       if (uses * WORTHWHILE_ONE_IN < prefetches) {
         rules.clear();
         restUntil = System.nanoTime() + RELEARN_AFTER_NANOS;
@@ -117,38 +224,26 @@ final class Prefetcher {
     }
   }
 
-  private void prefetch(
-      List<ConsumerRecord<byte[], byte[]>> records, List<KeyExtractionRule> known) {
+  /** For records of one partition. Returns whether it asked for anything. */
+  private boolean prefetch(List<ConsumerRecord<byte[], byte[]>> records) {
     var feeder = ownership.openFeeder();
-    if (feeder == null || records.isEmpty() || (known.isEmpty() && named == null)) {
-      return;
+    if (feeder == null || records.isEmpty()) {
+      return false;
     }
     // Late records read behind stream time, so the prefetch starts as far back as recent reads did.
     long lately = Math.min(earliest, earliestBefore);
     long from = Math.max(0, lately - Math.max(0, feeder.partition.streamTime() - lately));
     prefetchedFrom = from;
-    var starts = new ArrayList<byte[]>(records.size());
+    var known = rules.get(source(records.get(0)));
+    var keys = new ArrayList<byte[]>(records.size());
     for (var record : records) {
-      for (var key : keys(record, known)) {
-        starts.add(spec.layout() == RowLayout.KEY_VALUE ? key.clone() : RowLayout.bound(key, from));
+      for (var adopted : known.adopted) {
+        addKeys(adopted, record, MAX_CHAIN_LINKS, keys);
       }
+      keys.addAll(namedKeys(record));
     }
-    if (scans) {
-      feeder.partition.prefetchShared(starts);
-    } else {
-      feeder.partition.prefetch(starts);
-    }
-  }
-
-  private List<byte[]> keys(ConsumerRecord<byte[], byte[]> record, List<KeyExtractionRule> known) {
-    var keys = new ArrayList<byte[]>(2);
-    known.forEach(rule -> keys.add(rule.apply(record)));
-    try {
-      keys.addAll(named == null ? List.of() : named.keys(spec.name(), record));
-    } catch (RuntimeException e) {
-      // A record that cannot be parsed is for the job's own handler to deal with.
-    }
-    keys.removeIf(Objects::isNull);
-    return keys;
+    keys.replaceAll(
+        key -> spec.layout() == RowLayout.KEY_VALUE ? key.clone() : RowLayout.bound(key, from));
+    return scans ? feeder.partition.prefetchShared(keys) : feeder.partition.prefetch(keys);
   }
 }

@@ -1,44 +1,80 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.POLLED_BYTES_KEPT;
 import static dev.tidemark.streams.Constants.POLLS_KEPT;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.processor.api.RecordMetadata;
 
 /**
- * One thread's last four polls. Streams tells a store the offset of its input, but not the bytes.
+ * What one thread has polled lately. Streams tells a store the offset of its input, but not the
+ * bytes. A quiet partition's records can wait for many polls of a busy one, so each has its share.
  */
 final class RecentPolls {
+  /** A record's objects. */
+  private static final int RECORD_BYTES = 160;
 
-  private final Deque<ConsumerRecords<byte[], byte[]>> polls = new ArrayDeque<>();
+  private record Batch(List<ConsumerRecord<byte[], byte[]>> records, long sizeBytes) {}
 
-  void add(ConsumerRecords<byte[], byte[]> records) {
-    polls.add(records);
-    if (polls.size() > POLLS_KEPT) {
-      polls.remove();
+  private static final class Kept {
+    final Deque<Batch> batches = new ArrayDeque<>();
+    long sizeBytes;
+  }
+
+  private final Map<TopicPartition, Kept> partitions = new HashMap<>();
+  private long sizeBytes;
+
+  void add(ConsumerRecords<byte[], byte[]> polled) {
+    while (sizeBytes > POLLED_BYTES_KEPT) {
+      dropOldest(Collections.max(partitions.values(), Comparator.comparing(it -> it.sizeBytes)));
     }
+    for (var source : polled.partitions()) {
+      var records = polled.records(source);
+      long bytes = 0;
+      for (var record : records) {
+        bytes += RECORD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+      }
+      var kept = partitions.computeIfAbsent(source, none -> new Kept());
+      if (kept.batches.size() == POLLS_KEPT) {
+        dropOldest(kept);
+      }
+      kept.batches.addFirst(new Batch(records, bytes));
+      kept.sizeBytes += bytes;
+      sizeBytes += bytes;
+    }
+  }
+
+  private void dropOldest(Kept kept) {
+    long bytes = kept.batches.removeLast().sizeBytes;
+    kept.sizeBytes -= bytes;
+    sizeBytes -= bytes;
   }
 
   /** The record at {@code input}, and those that were polled behind it. Empty if it is not here. */
   List<ConsumerRecord<byte[], byte[]>> from(RecordMetadata input) {
-    var source = new TopicPartition(input.topic(), input.partition());
+    var kept = partitions.get(new TopicPartition(input.topic(), input.partition()));
+    if (kept == null) {
+      return List.of();
+    }
     long offset = input.offset();
-    for (var poll : polls) {
-      var records = poll.records(source);
-      if (!records.isEmpty() && offset <= records.get(records.size() - 1).offset()) {
+    for (var batch : kept.batches) {
+      var records = batch.records;
+      if (!records.isEmpty() && offset >= records.get(0).offset()) {
         // Offsets rise by at least one, so the record is no later than this.
         int at = (int) Math.min(offset - records.get(0).offset(), records.size() - 1);
-        while (at >= 0 && records.get(at).offset() > offset) {
+        while (records.get(at).offset() > offset) {
           at--;
         }
-        if (at >= 0 && records.get(at).offset() == offset) {
-          return records.subList(at, records.size());
-        }
+        return records.get(at).offset() == offset ? records.subList(at, records.size()) : List.of();
       }
     }
     return List.of();

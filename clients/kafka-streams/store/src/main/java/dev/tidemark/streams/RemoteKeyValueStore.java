@@ -3,7 +3,6 @@ package dev.tidemark.streams;
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.RowIterator;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.serialization.Serializer;
@@ -79,7 +78,7 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
   public <S extends Serializer<P>, P> KeyValueIterator<Bytes, byte[]> prefixScan(
       P prefix, S serializer) {
     var shared = serializer.serialize(null, prefix).clone();
-    return entries(within(shared, Range.prefix(shared), false));
+    return entries(within(shared, shared, Range.prefix(shared), false));
   }
 
   @Override
@@ -93,28 +92,27 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
         from == null ? new byte[0] : copy(from), to == null ? null : Range.after(to.get()));
   }
 
-  /**
-   * A range whose ends both start with the key of the record in hand is prefetched by that prefix.
-   */
+  /** A range is prefetched by a prefix that its ends share. */
   private KeyValueIterator<Bytes, byte[]> entries(Range range, boolean reverse) {
     var bound = ownership();
-    var input = bound.threadContext.isCurrent() ? bound.prefetcher.inputFromNow() : null;
-    var key = input == null || input.isEmpty() ? null : input.get(0).key();
-    boolean shared = key != null && startsWith(range.start(), key) && startsWith(range.end(), key);
-    return entries(shared ? within(key.clone(), range, reverse) : scan(range, reverse));
+    var shared = range.sharedPrefix();
+    if (shared.length == 0 || !bound.threadContext.isCurrent()) {
+      return entries(scan(range, reverse));
+    }
+    var prefix = bound.scanPrefetcher.prefetchedPrefix(shared);
+    return entries(within(shared, prefix == null ? null : prefix.clone(), range, reverse));
   }
 
-  private static boolean startsWith(byte[] bytes, byte[] prefix) {
-    return bytes != null
-        && Arrays.equals(bytes, 0, Math.min(bytes.length, prefix.length), prefix, 0, prefix.length);
-  }
-
-  private RowIterator within(byte[] prefix, Range range, boolean reverse) {
+  /** {@code prefix} may be null. */
+  private RowIterator within(byte[] shared, byte[] prefix, Range range, boolean reverse) {
     return read(
         ownership().scanPrefetcher,
-        prefix,
+        shared,
         0,
-        partition -> partition.range(range, reverse, prefix));
+        partition ->
+            prefix == null
+                ? partition.range(range, reverse)
+                : partition.range(range, reverse, prefix));
   }
 
   private KeyValueIterator<Bytes, byte[]> entries(RowIterator rows) {

@@ -88,6 +88,10 @@ final class ThreadContext {
     index();
   }
 
+  List<StoreOwnership> ownerships() {
+    return ownerships;
+  }
+
   private void index() {
     var index = new HashMap<TopicPartition, StoreOwnership>();
     ownerships.forEach(ownership -> index.put(ownership.changelog, ownership));

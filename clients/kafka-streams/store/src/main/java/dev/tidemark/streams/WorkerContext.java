@@ -4,6 +4,7 @@ import static dev.tidemark.streams.Constants.VERIFY_EVERY_MS;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.Failure;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -36,6 +37,9 @@ final class WorkerContext implements AutoCloseable {
 
   /** The stores that were left local, so that each is logged once. */
   final Set<String> localStores = ConcurrentHashMap.newKeySet();
+
+  /** When the log last said of each store that it waits on most records. */
+  final Map<String, Long> warnedOfWaits = new ConcurrentHashMap<>();
 
   private final ScheduledExecutorService verifier =
       Executors.newSingleThreadScheduledExecutor(task -> thread(task, "verifier"));

@@ -78,7 +78,7 @@ class OverloadTest {
   @Test
   void aReplayThatWaitsForRoomEndsWithItsPartition() {
     try (var owner = owner(DevCluster.LIMIT)) {
-      IntStream.range(0, 4).forEach(at -> owner.put("k" + at, "v".repeat(3 << 20)).commit());
+      IntStream.range(0, 8).forEach(at -> owner.put("k" + at, "v".repeat(3 << 20)).commit());
       assertTrue(owner.partition.drain(DevCluster.LIMIT));
       var memory = owner.client.memory();
       var replay =

@@ -21,7 +21,7 @@ class RecordPackerTest {
         records.add(
             bytes(words.get(at)), bytes(words.get(at + 1)), Long.parseLong(words.get(at + 2)));
       }
-      var packed = ByteString.copyFrom(records.take());
+      var packed = ByteString.copyFrom(records.take().stream().map(ByteString::copyFrom).toList());
       assertArrayEquals(bytes(words.get(arrow + 1)), packed.toByteArray());
       assertEquals(words.get(arrow + 2), "%08x".formatted(RecordPacker.checksum(packed)));
     }

@@ -379,7 +379,7 @@ class JobTest {
       var settings =
           Map.<String, Object>of(
               TidemarkConfig.MEMORY_BYTES,
-              1 << 20,
+              1 << 18,
               "max.poll.records",
               100,
               "statestore.cache.max.bytes",

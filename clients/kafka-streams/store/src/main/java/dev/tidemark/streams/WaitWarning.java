@@ -1,0 +1,72 @@
+package dev.tidemark.streams;
+
+import static dev.tidemark.streams.Constants.RECORDS_PER_WARNED_WAIT;
+import static dev.tidemark.streams.Constants.WAITS_TO_WARN;
+import static dev.tidemark.streams.Constants.WARN_OF_WAITS_EVERY_NANOS;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.streams.processor.api.RecordMetadata;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells a job's owner when one store makes most of a topic's records wait for a node. */
+final class WaitWarning {
+  private static final Logger LOG = LoggerFactory.getLogger(WaitWarning.class);
+
+  /** The waits since an offset. */
+  private static final class Count {
+    long offset;
+    int waits;
+  }
+
+  private final WorkerContext worker;
+  private final String store;
+  private final boolean scans;
+  private final Map<String, Count> byTopic = new HashMap<>();
+
+  WaitWarning(WorkerContext worker, String store, boolean scans) {
+    this.worker = worker;
+    this.store = store;
+    this.scans = scans;
+  }
+
+  void noteWait(RecordMetadata input) {
+    if (input.topic() == null) {
+      return;
+    }
+    var count = byTopic.computeIfAbsent(input.topic(), topic -> new Count());
+    if (count.waits++ == 0) {
+      count.offset = input.offset();
+    } else if (count.waits == WAITS_TO_WARN) {
+      count.waits = 0;
+      long records = input.offset() - count.offset + 1;
+      if (records > 0 && records < WAITS_TO_WARN * RECORDS_PER_WARNED_WAIT && isDue()) {
+        LOG.warn(
+            "The store {} waited for a node {} times in {} records of {}, which limits a thread to"
+                + " about one record for each round trip. {}",
+            store,
+            WAITS_TO_WARN,
+            records,
+            input.topic(),
+            cure());
+      }
+    }
+  }
+
+  /** For all of the instance's tasks together. */
+  private boolean isDue() {
+    Long now = System.nanoTime();
+    return now.equals(
+        worker.warnedOfWaits.merge(
+            store, now, (last, next) -> next - last < WARN_OF_WAITS_EVERY_NANOS ? last : next));
+  }
+
+  private String cure() {
+    if (!worker.prefetches) {
+      return "Remove " + TidemarkConfig.PREFETCH + "=false";
+    }
+    return "Tidemark cannot find the %s that it reads in the records. Name them with %s"
+        .formatted(scans ? "ranges" : "keys", TidemarkConfig.PREFETCH_KEYS);
+  }
+}
