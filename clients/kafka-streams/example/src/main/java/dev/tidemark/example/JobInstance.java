@@ -83,6 +83,9 @@ final class JobInstance {
         probe
             .or(() -> operator.map(it -> it.topology(FraudTopology.output(job), nodes.isPresent())))
             .orElseGet(() -> FraudTopology.topology(job, input, nodes.isPresent(), hasSprees));
+    if (nodes.isPresent() && operator.filter(Job::isOptIn).isPresent()) {
+      Tidemark.rehearse(props, topology);
+    }
     var streams = new KafkaStreams(topology, props);
     streams.setUncaughtExceptionHandler(
         error -> {

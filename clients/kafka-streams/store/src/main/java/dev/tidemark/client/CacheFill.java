@@ -13,7 +13,7 @@ import java.util.List;
 
 /** One request for keys and ranges that are not known. It needs the partition's lock. */
 final class CacheFill {
-  private record Scan(Range range, boolean reverse, int limit, Prefix prefix) {}
+  record Scan(Range range, boolean reverse, int limit, Prefix prefix) {}
 
   private final Partition owner;
   private final KnownRanges cache;
@@ -93,12 +93,7 @@ final class CacheFill {
   }
 
   private Row learn(byte[] key, Wire.Lookup lookup) {
-    // The owner may have written the key since it asked.
-    var row = owner.overlay.get(key);
-    if (row == null) {
-      var value = lookup.hasValue() ? lookup.getValue().toByteArray() : null;
-      row = new Row(key, value, lookup.getWrittenMs());
-    }
+    var row = owner.overlay.layOver(key, lookup);
     cache.learn(row, isPrefetch);
     return row;
   }
@@ -115,7 +110,7 @@ final class CacheFill {
   }
 
   /** Its first rows, up to the one that exceeds {@code roomBytes}. */
-  private static Slice shorten(Slice page, long roomBytes) {
+  static Slice shorten(Slice page, long roomBytes) {
     for (int count = 1; count < page.rows().size(); count++) {
       roomBytes -= page.rows().get(count - 1).sizeBytes();
       if (roomBytes < 0) {

@@ -93,6 +93,9 @@ final class Constants {
   /** The longest of those pages. */
   static final int MAX_PAGE_ROWS = 4096;
 
+  /** A scan that has needed a node for this many pages in a row asks for each next one ahead. */
+  static final int PAGES_BEFORE_READ_AHEAD = 3;
+
   /** A partition's rows are counted up to this many, and estimated beyond. */
   static final int SAMPLED_ROWS = 4096;
 

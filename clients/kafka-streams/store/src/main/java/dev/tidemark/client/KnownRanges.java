@@ -136,6 +136,11 @@ final class KnownRanges {
     return spans;
   }
 
+  /** Evicts the spans that start in {@code range}. */
+  void forget(Range range, Prefix prefix) {
+    spansFor(prefix).within(range).forEach(this::evict);
+  }
+
   /** See {@link EvictionClock#advance}. */
   void evict(int share) {
     clock.advance(share, this::evict);

@@ -80,14 +80,17 @@ public final class MemoryBudget {
   }
 
   /** What caches may still take. Negative if they must evict. */
-  private long freeBytes() {
+  long freeBytes() {
     return Math.max(budgetBytes - usedBytes.get(), leastCacheBytes - cacheBytes.get());
   }
 
   /** How much of one page to cache. */
   long pageRoomBytes() {
-    return Math.min(
-        Math.max(freeBytes(), MAX_ADMITTED_PAGE_BYTES), budgetBytes / LARGEST_PAGE_SHARE);
+    return Math.min(Math.max(freeBytes(), MAX_ADMITTED_PAGE_BYTES), largestPageBytes());
+  }
+
+  long largestPageBytes() {
+    return budgetBytes / LARGEST_PAGE_SHARE;
   }
 
   void addTailBytes(long bytes) {

@@ -117,6 +117,16 @@ final class Overlay {
     ordered.trim();
   }
 
+  /** The present row of a key that a node has looked up. The owner may have written it since. */
+  Row layOver(byte[] key, Wire.Lookup lookup) {
+    var row = get(key);
+    if (row != null) {
+      return row;
+    }
+    var value = lookup.hasValue() ? lookup.getValue().toByteArray() : null;
+    return new Row(key, value, lookup.getWrittenMs());
+  }
+
   /**
    * Applies the owner's writes to what a node returned at or above the floor. The result has no
    * deletes. It ends sooner than {@code stored} if the writes alone fill a page.

@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
  *
  * <p>There is no abort: an owner whose transaction did not commit closes this, and opens again.
  */
-public final class Partition implements AutoCloseable {
+public final class Partition implements RowReader, AutoCloseable {
   private static final Overlay.Sealed NO_ROWS = new Overlay.Sealed(0, 0, 0);
 
   /** The partition's progress in its changelog. */
@@ -42,6 +42,7 @@ public final class Partition implements AutoCloseable {
   private volatile Failure failure;
   private volatile long time;
   private volatile long tailBytes;
+  private volatile long indexBytes;
   private long packedBytes;
 
   /** The sizes last reported to the worker's memory budget: of all, and of the cache alone. */
@@ -76,17 +77,17 @@ public final class Partition implements AutoCloseable {
     thread.start();
   }
 
-  /** The value of {@code key}, or null. It shows the open transaction. */
+  @Override
   public byte[] get(byte[] key) {
     return reader.get(key);
   }
 
-  /** The rows of {@code range}. */
+  @Override
   public RowIterator range(Range range, boolean reverse) {
     return reader.range(range, reverse);
   }
 
-  /** The same, for a range within {@code shared}, which is treated as a declared prefix. */
+  @Override
   public RowIterator range(Range range, boolean reverse, byte[] shared) {
     return reader.range(range, reverse, new Prefix(shared, shared.length));
   }
@@ -108,6 +109,22 @@ public final class Partition implements AutoCloseable {
     return hasAsked;
   }
 
+  /** The rows of those {@code keys} that have one, in their order. They are not cached. */
+  public List<Row> getAll(List<byte[]> keys) {
+    return new MultiGet(this, keys).rows();
+  }
+
+  /** Reads {@code range} a page at a time, past the cache. Each page is as of when it is taken. */
+  public PageCursor pages(Range range) {
+    return new PageCursor(this, range);
+  }
+
+  /** Counts memory that the caller keeps for this partition, as part of its cache. */
+  public void setIndexBytes(long bytes) {
+    indexBytes = bytes;
+    settle();
+  }
+
   /** The row of {@code key}, with no value if it is absent. Null if that needs a node. */
   public synchronized Row peek(byte[] key) {
     var row = reader.knownRow(key.clone());
@@ -120,7 +137,7 @@ public final class Partition implements AutoCloseable {
     return slice == null ? List.of() : slice.rows();
   }
 
-  /** Exact for a small partition. For a large one, from its stored size and its first rows. */
+  @Override
   public long estimateRows() {
     long count = 0;
     long sizeBytes = 0;
@@ -254,7 +271,7 @@ public final class Partition implements AutoCloseable {
   }
 
   synchronized void report() {
-    long cacheBytes = failure == null ? cache.sizeBytes() : 0;
+    long cacheBytes = failure == null ? cache.sizeBytes() + indexBytes : 0;
     long sizeBytes = failure == null ? cacheBytes + overlay.sizeBytes() + packedBytes : 0;
     client.memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
     reportedBytes = sizeBytes;
@@ -273,7 +290,7 @@ public final class Partition implements AutoCloseable {
     }
   }
 
-  /** The highest timestamp so far, with the open transaction's. */
+  @Override
   public long streamTime() {
     return time;
   }
@@ -283,7 +300,7 @@ public final class Partition implements AutoCloseable {
     return offset < ceiling.getEnd() && timestamp > ceiling.getMaxTimestampMs() ? 0 : timestamp;
   }
 
-  /** No row's own timestamp is above this. It is stream time, unless a ceiling has ignored some. */
+  @Override
   public synchronized long latestTimestamp() {
     boolean mayBeLive = ceiling.getEnd() > 0 && overlay.expired() < ceiling.getMaxTimestampMs();
     return mayBeLive ? Long.MAX_VALUE : time;

@@ -14,6 +14,8 @@ import dev.tidemark.client.Wire.StoreRead;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -32,6 +34,8 @@ final class PartitionReader {
 
   /** The same by each prefix, which may have the same bytes as a key. */
   private final Map<Prefix, Prefetch> comingPrefixes = new HashMap<>();
+
+  private final Set<Prefetch> underWay = ConcurrentHashMap.newKeySet();
 
   PartitionReader(Partition owner, Tail tail) {
     this.owner = owner;
@@ -109,7 +113,7 @@ final class PartitionReader {
   /** What {@code lookup} finds, if need be after the prefetch of {@code prefix}. Or else null. */
   private <T> T known(Map<Prefix, Prefetch> coming, Prefix prefix, Supplier<T> lookup) {
     for (boolean waited = false; ; waited = true) {
-      Prefetch underWay;
+      Prefetch prefetch;
       synchronized (owner) {
         owner.check();
         var found = lookup.get();
@@ -117,14 +121,14 @@ final class PartitionReader {
           counters.hits.increment();
           return found;
         }
-        underWay = waited || prefix == null ? null : coming.get(prefix);
+        prefetch = waited || prefix == null ? null : coming.get(prefix);
       }
-      if (underWay == null) {
+      if (prefetch == null) {
         return null;
       }
       long started = System.nanoTime();
-      if (underWay.await()) {
-        abandon(underWay);
+      if (prefetch.await()) {
+        abandon(prefetch);
       }
       counters.waitNanos.add(System.nanoTime() - started);
     }
@@ -159,14 +163,21 @@ final class PartitionReader {
 
   /** Retries until an answer is at or above the floor, and uses it under the same lock. */
   <T> T ask(Lane lane, StoreRead.Builder read, Function<Answer, T> use) {
+    return ask(lane, read, null, use);
+  }
+
+  /** The same, if need be after the request that was {@code sentEarly}. That may be null. */
+  <T> T ask(Lane lane, StoreRead.Builder read, HedgedRead sentEarly, Function<Answer, T> use) {
     long started = System.nanoTime();
     counters.misses.increment();
     try {
-      while (true) {
+      for (var early = answerOrNull(sentEarly); ; early = null) {
         var reply =
-            owner.router.retryFor(
-                owner.client.config.timeout(),
-                left -> hedge(lane, read, Math.min(left, READ_ATTEMPT_NANOS)).answer());
+            early != null
+                ? early
+                : owner.router.retryFor(
+                    owner.client.config.timeout(),
+                    left -> hedge(lane, read, Math.min(left, READ_ATTEMPT_NANOS)).answer());
         synchronized (owner) {
           var answer = current(reply);
           if (answer != null) {
@@ -178,6 +189,23 @@ final class PartitionReader {
       throw failure.kind() == Failure.Kind.FENCED ? owner.fail(failure) : failure;
     } finally {
       counters.waitNanos.add(System.nanoTime() - started);
+    }
+  }
+
+  /** Null if that fails. */
+  HedgedRead sendEarly(StoreRead.Builder read) {
+    try {
+      return hedge(Lane.BULK, read, READ_ATTEMPT_NANOS);
+    } catch (CallError e) {
+      return null;
+    }
+  }
+
+  private static Reply answerOrNull(HedgedRead sent) {
+    try {
+      return sent == null ? null : sent.answer();
+    } catch (CallError e) {
+      return null;
     }
   }
 
@@ -239,6 +267,29 @@ final class PartitionReader {
     return hasAsked;
   }
 
+  /** For ranges within no prefix. A read that comes before the answer asks again. */
+  void prefetchScans(List<CacheFill.Scan> scans) {
+    for (int from = 0; from < scans.size(); from += MAX_PREFETCH_KEYS) {
+      var prefetch = new Prefetch(owner);
+      var piece = scans.subList(from, Math.min(scans.size(), from + MAX_PREFETCH_KEYS));
+      piece.forEach(
+          scan -> prefetch.fill.addRange(scan.range(), scan.reverse(), scan.limit(), null));
+      counters.prefetches.add(piece.size());
+      send(prefetch);
+    }
+  }
+
+  /** Waits for all that are under way, unless their node is silent or slow. */
+  void awaitPrefetches() {
+    long started = System.nanoTime();
+    for (var prefetch : List.copyOf(underWay)) {
+      if (prefetch.await()) {
+        abandon(prefetch);
+      }
+    }
+    counters.waitNanos.add(System.nanoTime() - started);
+  }
+
   /** Returns false if there is nothing to ask for. */
   private boolean addKey(Prefetch prefetch, byte[] key) {
     if (cache.knows(key)) {
@@ -273,6 +324,7 @@ final class PartitionReader {
 
   /** A prefetch is tried once. If it fails, the reads ask for themselves. */
   private void send(Prefetch prefetch) {
+    underWay.add(prefetch);
     try {
       prefetch.hedge = hedge(Lane.QUICK, prefetch.fill.toWire(), READ_ATTEMPT_NANOS);
       prefetch.hedge.reply.whenComplete((reply, thrown) -> finish(prefetch, reply));
@@ -303,6 +355,7 @@ final class PartitionReader {
         comingKeys.remove(prefix, prefetch);
         comingPrefixes.remove(prefix, prefetch);
       }
+      underWay.remove(prefetch);
       prefetch.done.complete(null);
     }
   }

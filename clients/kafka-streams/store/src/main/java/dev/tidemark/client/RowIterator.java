@@ -77,6 +77,29 @@ public interface RowIterator extends Iterator<Row>, AutoCloseable {
     };
   }
 
+  /** The rows of each iterator that {@code parts} gives, until that is null. */
+  static RowIterator concat(Supplier<RowIterator> parts) {
+    return new RowIterator() {
+      private RowIterator part = of(List.of());
+
+      @Override
+      public boolean hasNext() {
+        while (part != null && !part.hasNext()) {
+          part = parts.get();
+        }
+        return part != null;
+      }
+
+      @Override
+      public Row next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return part.next();
+      }
+    };
+  }
+
   /** Rows that are all in memory. */
   static RowIterator of(List<Row> rows) {
     var iterator = rows.iterator();

@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.FIRST_SCAN_ROWS;
 import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+import static dev.tidemark.client.Constants.PAGES_BEFORE_READ_AHEAD;
 import static dev.tidemark.client.Constants.PAGE_GROWTH;
 
 import java.util.ArrayList;
@@ -33,7 +34,13 @@ final class ScanCursor implements RowIterator {
 
   private Iterator<Row> page;
   private int pageRows = FIRST_SCAN_ROWS;
-  private boolean hasAskedNode;
+  private int fetchedPages;
+
+  /** Of {@link #unread}, or null. */
+  private PageAhead ahead;
+
+  /** What was cached of the page in use only so that its rows can be deleted. May be null. */
+  private Range lent;
 
   /** Reads the first page. Most ranges end there, and then no write needs to know of the cursor. */
   ScanCursor(Partition owner, Range range, boolean reverse, Prefix prefix) {
@@ -67,7 +74,7 @@ final class ScanCursor implements RowIterator {
       pageRows = Math.min(PAGE_GROWTH * pageRows, MAX_PAGE_ROWS);
       readPage();
       if (unread == null) {
-        close();
+        owner.cursors.remove(this);
       }
     }
     return page.hasNext();
@@ -84,14 +91,48 @@ final class ScanCursor implements RowIterator {
     if (!owner.cursors.isEmpty()) {
       owner.cursors.remove(this);
     }
+    if (ahead != null) {
+      ahead.cancel();
+      ahead = null;
+    }
+  }
+
+  private Slice nextSlice() {
+    if (ahead != null) {
+      var next = ahead;
+      ahead = null;
+      returnLent();
+      owner.settle();
+      return next.take(this::cache);
+    }
+    var slice = owner.reader.knownPage(unread, reverse, pageRows, prefix);
+    if (slice == null) {
+      return owner.reader.fetchPage(unread, reverse, pageRows, prefix, fetchedPages++ > 0);
+    }
+    fetchedPages = Math.min(fetchedPages, 1);
+    return slice;
+  }
+
+  /** A full cache keeps a long scan's page only while it is in use. */
+  private void cache(Slice page) {
+    var memory = owner.client.memory;
+    var kept = CacheFill.shorten(page, memory.largestPageBytes());
+    boolean hasRoom = CacheFill.shorten(page, memory.freeBytes()) == page;
+    lent = hasRoom ? null : kept.range();
+    owner.cache.learn(kept, prefix, false);
+    owner.report();
+  }
+
+  private void returnLent() {
+    if (lent != null) {
+      synchronized (owner) {
+        owner.cache.forget(lent, prefix);
+      }
+    }
   }
 
   private void readPage() {
-    var slice = owner.reader.knownPage(unread, reverse, pageRows, prefix);
-    if (slice == null) {
-      slice = owner.reader.fetchPage(unread, reverse, pageRows, prefix, hasAskedNode);
-      hasAskedNode = true;
-    }
+    var slice = nextSlice();
     var range = slice.range();
     var rows = slice.rows();
     synchronized (owner) {
@@ -107,6 +148,9 @@ final class ScanCursor implements RowIterator {
         rows.sort((left, right) -> (reverse ? -1 : 1) * Range.compare(left.key, right.key));
         changed.clear();
       }
+    }
+    if (unread != null && fetchedPages >= PAGES_BEFORE_READ_AHEAD) {
+      ahead = new PageAhead(owner, unread, reverse, MAX_PAGE_ROWS);
     }
     rows.removeIf(row -> !row.isLive(expired));
     page = rows.iterator();

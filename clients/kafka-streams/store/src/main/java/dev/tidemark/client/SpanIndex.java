@@ -92,6 +92,12 @@ final class SpanIndex {
     return range.intersection(new Range(range.start(), spans.higherKey(range.start())));
   }
 
+  /** The spans that start in {@code range}. */
+  List<Span> within(Range range) {
+    var from = spans.tailMap(range.start(), true);
+    return List.copyOf((range.end() == null ? from : from.headMap(range.end())).values());
+  }
+
   /** The span that ends at {@code bound}, or null. */
   Span endingAt(byte[] bound) {
     var span = bound == null ? null : lastBelow(bound);

@@ -45,11 +45,20 @@ final class Constants {
 
   // Prefetch
 
-  /** Streams has processed a partition's records long before this many more polls have had some. */
-  static final int POLLS_KEPT = 4;
+  /** A partition's polls are kept until Streams' record cache is likely to have been flushed. */
+  static final int POLLS_KEPT = 32;
 
   /** A thread keeps no more than this of them, beside its last poll. */
   static final long POLLED_BYTES_KEPT = 8 << 20;
+
+  /** The most records of one partition that are prefetched ahead of the task. */
+  static final int MAX_PREFETCH_REACH = 2048;
+
+  /** Evictions shorten that to no less than this. */
+  static final int MIN_PREFETCH_REACH = 32;
+
+  /** It grows again by 1/16 with each poll. */
+  static final int REACH_GROWTH_DIVISOR = 16;
 
   /** A rule other than the record's key is adopted once it would have avoided this many misses. */
   static final int MISSES_TO_ADOPT_RULE = 8;
@@ -91,6 +100,42 @@ final class Constants {
 
   static final int RECORDS_PER_WARNED_WAIT = 2;
   static final long WARN_OF_WAITS_EVERY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  // Rehearsal
+
+  /** The longest chain of reads, each with a key from the one before, that is prefetched. */
+  static final int MAX_REHEARSAL_ROUNDS = 4;
+
+  /** One poll in this many has all the rounds that it needs, to learn how many that is. */
+  static final int POLLS_PER_EXTRA_ROUND = 16;
+
+  /** Requests leave during a round, after this many records have missed something. */
+  static final int REHEARSED_PER_PREFETCH = 256;
+
+  // Windows that are emitted as they close
+
+  /** The indexes by time share 1/8 of the worker's memory. */
+  static final int INDEX_MEMORY_SHARE = 8;
+
+  /** An index has this many buckets for a store's retention. */
+  static final int TIME_BUCKETS = 1024;
+
+  /** The rows of an index's keys are read in requests of this size. */
+  static final int KEYS_PER_LOOKUP = 1024;
+
+  // Retention of key-value stores
+
+  /** How often a store looks whether to start a sweep. */
+  static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** A sweep reads a page this often, and the task runs in between. */
+  static final Duration SWEEP_PAGE_INTERVAL = Duration.ofMillis(10);
+
+  /** A sweep is due once stream time has moved by a quarter of the retention since the last. */
+  static final int SWEEPS_PER_RETENTION = 4;
+
+  /** Or sooner, as long as sweeps take only 1/100 of the thread's time. */
+  static final int SWEEP_REST_FACTOR = 100;
 
   private Constants() {}
 }

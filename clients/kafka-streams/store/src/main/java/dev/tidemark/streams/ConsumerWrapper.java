@@ -42,6 +42,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       case "pause" -> pausedByUs.removeAll((Collection<?>) args[0]);
       case "close" -> {
         try {
+          threadContext.rehearsals.close();
           return forward(method, args);
         } finally {
           onClose.run();

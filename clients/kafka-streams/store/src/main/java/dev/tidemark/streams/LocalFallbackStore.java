@@ -72,6 +72,9 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
     if (!(storeContext instanceof InternalProcessorContext<?, ?> context)) {
       return "it belongs to no task";
     }
+    if (CopyContext.rehearsed(storeContext, spec.name()) != null) {
+      return null;
+    }
     if (context.taskType() == TaskType.GLOBAL) {
       return "it is global";
     }

@@ -42,6 +42,9 @@ final class Prefetcher {
   private final WaitWarning warning;
   private final Map<TopicPartition, KeyRules<Prefetcher>> rules = new HashMap<>();
 
+  /** For each of the task's inputs that it has read this store for. */
+  private final Map<TopicPartition, PrefetchWindow> windows = new LinkedHashMap<>();
+
   /** The earliest time that windows or sessions were read from, since the last poll and before. */
   private long earliest = Long.MAX_VALUE;
 
@@ -62,40 +65,62 @@ final class Prefetcher {
     this.context = context;
     this.scans = scans;
     named = scans ? null : ownership.threadContext.worker.prefetchKeys;
-    warning = new WaitWarning(ownership.threadContext.worker, spec.name(), scans);
+    warning = new WaitWarning(ownership.threadContext.worker, spec.name());
   }
 
   /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
   void read(byte[] key, long time, boolean waited) {
     earliest = Math.min(earliest, time);
-    if (!waited) {
-      // At random, since a record's reads come in a fixed order.
-      if (ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0) {
+    var input = context.recordMetadata().filter(metadata -> metadata.topic() != null).orElse(null);
+    if (input != null) {
+      var source = new TopicPartition(input.topic(), input.partition());
+      var window = windows.computeIfAbsent(source, none -> new PrefetchWindow());
+      if (waited) {
+        warning.noteWait(input);
+      } else if (window.isDue(input.offset())) {
+        long from = Math.max(window.end(), input.offset());
+        prefetch(window.slide(ownership.threadContext.polls.since(source, from)));
+      } else if (ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0) {
+        // At random, since a record's reads come in a fixed order.
         inputFromNow().stream().limit(1).forEach(record -> covering(record, key));
       }
-      return;
     }
-    context.recordMetadata().ifPresent(warning::noteWait);
-    var records = inputFromNow();
     // No rule would have helped a read that goes further back than the others.
-    if (records.isEmpty() || time < prefetchedFrom || System.nanoTime() - restUntil < 0) {
+    if (waited && time >= prefetchedFrom && System.nanoTime() - restUntil >= 0) {
+      missed(key);
+    }
+  }
+
+  private void missed(byte[] key) {
+    var records = inputFromNow();
+    boolean isCovered = !records.isEmpty() && covering(records.get(0), key) != null;
+    if (isCovered && !hasChains(source(records.get(0)))) {
+      windows.get(source(records.get(0))).noteMiss(records.get(0).offset());
+    } else if (!isCovered && ownership.isCached && !scans) {
+      // As the record cache is flushed it reads each old value, while any other record is in hand.
+      var own = ownership.threadContext.polls.fromKey(windows.keySet(), key);
+      records = own.isEmpty() ? records : own;
+    }
+    if (records.isEmpty()) {
       return;
     }
     var record = records.get(0);
     var known = rules.computeIfAbsent(source(record), none -> new KeyRules<>(scans));
-    if (covering(record, key) != null) {
-      retry(records);
-    } else if (known.learn(new KeyRules.Miss<>(record, key, earlierRows(record)))) {
-      prefetch(records);
+    var window = windows.get(source(record));
+    if (covering(record, key) == null) {
+      if (known.learn(new KeyRules.Miss<>(record, key, earlierRows(record)))) {
+        prefetch(window.start(records));
+      }
+    } else if (missesUntilRetry-- <= 0) {
+      // The prefetch failed, was evicted, or came before the rule or the row that it needs.
+      idleRetries += prefetch(window.start(records)) ? 0 : 1;
+      missesUntilRetry = Math.min(idleRetries * idleRetries, MAX_MISSES_PER_SEARCH);
     }
   }
 
-  /** The prefetch failed, was evicted, or came before the rule or the row that it needs. */
-  private void retry(List<ConsumerRecord<byte[], byte[]>> records) {
-    if (missesUntilRetry-- <= 0) {
-      idleRetries += prefetch(records) ? 0 : 1;
-      missesUntilRetry = Math.min(idleRetries * idleRetries, MAX_MISSES_PER_SEARCH);
-    }
+  private boolean hasChains(TopicPartition source) {
+    var known = rules.get(source);
+    return known != null && known.adopted.stream().anyMatch(rule -> rule.origin != null);
   }
 
   /** The prefix of {@code shared} that was prefetched for the record in hand, or null. */
@@ -202,7 +227,11 @@ final class Prefetcher {
   void polled(ConsumerRecords<byte[], byte[]> records) {
     judge();
     idleRetries = missesUntilRetry = 0;
-    rules.keySet().forEach(source -> prefetch(records.records(source)));
+    for (var source : records.partitions()) {
+      if (rules.containsKey(source) && windows.get(source).notePoll()) {
+        prefetch(windows.get(source).start(records.records(source)));
+      }
+    }
     if (earliest != Long.MAX_VALUE) {
       earliestBefore = earliest;
       earliest = Long.MAX_VALUE;
@@ -227,14 +256,14 @@ final class Prefetcher {
   /** For records of one partition. Returns whether it asked for anything. */
   private boolean prefetch(List<ConsumerRecord<byte[], byte[]>> records) {
     var feeder = ownership.openFeeder();
-    if (feeder == null || records.isEmpty()) {
+    var known = records.isEmpty() ? null : rules.get(source(records.get(0)));
+    if (feeder == null || known == null) {
       return false;
     }
     // Late records read behind stream time, so the prefetch starts as far back as recent reads did.
     long lately = Math.min(earliest, earliestBefore);
     long from = Math.max(0, lately - Math.max(0, feeder.partition.streamTime() - lately));
     prefetchedFrom = from;
-    var known = rules.get(source(records.get(0)));
     var keys = new ArrayList<byte[]>(records.size());
     for (var record : records) {
       for (var adopted : known.adopted) {

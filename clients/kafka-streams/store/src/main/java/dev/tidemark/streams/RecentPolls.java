@@ -4,12 +4,14 @@ import static dev.tidemark.streams.Constants.POLLED_BYTES_KEPT;
 import static dev.tidemark.streams.Constants.POLLS_KEPT;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -39,6 +41,9 @@ final class RecentPolls {
     }
     for (var source : polled.partitions()) {
       var records = polled.records(source);
+      if (records.isEmpty()) {
+        continue;
+      }
       long bytes = 0;
       for (var record : records) {
         bytes += RECORD_BYTES + record.serializedKeySize() + record.serializedValueSize();
@@ -61,20 +66,45 @@ final class RecentPolls {
 
   /** The record at {@code input}, and those that were polled behind it. Empty if it is not here. */
   List<ConsumerRecord<byte[], byte[]>> from(RecordMetadata input) {
-    var kept = partitions.get(new TopicPartition(input.topic(), input.partition()));
-    if (kept == null) {
-      return List.of();
-    }
-    long offset = input.offset();
-    for (var batch : kept.batches) {
+    var records = since(new TopicPartition(input.topic(), input.partition()), input.offset());
+    return records.isEmpty() || records.get(0).offset() == input.offset() ? records : List.of();
+  }
+
+  /** The same from the first record at or above {@code offset}. */
+  List<ConsumerRecord<byte[], byte[]>> since(TopicPartition source, long offset) {
+    List<ConsumerRecord<byte[], byte[]>> later = List.of();
+    for (var batch : batches(source)) {
       var records = batch.records;
-      if (!records.isEmpty() && offset >= records.get(0).offset()) {
+      if (offset > records.get(records.size() - 1).offset()) {
+        break;
+      } else if (offset >= records.get(0).offset()) {
         // Offsets rise by at least one, so the record is no later than this.
         int at = (int) Math.min(offset - records.get(0).offset(), records.size() - 1);
-        while (records.get(at).offset() > offset) {
+        while (at > 0 && records.get(at - 1).offset() >= offset) {
           at--;
         }
-        return records.get(at).offset() == offset ? records.subList(at, records.size()) : List.of();
+        return records.subList(at, records.size());
+      }
+      later = records;
+    }
+    return later;
+  }
+
+  /** The newest first. None is empty. */
+  private Iterable<Batch> batches(TopicPartition source) {
+    var kept = partitions.get(source);
+    return kept == null ? List.of() : kept.batches;
+  }
+
+  /** A record of {@code sources} with {@code key}, and those that were polled behind it. */
+  List<ConsumerRecord<byte[], byte[]>> fromKey(Set<TopicPartition> sources, byte[] key) {
+    for (var source : sources) {
+      for (var batch : batches(source)) {
+        for (int at = 0; at < batch.records.size(); at++) {
+          if (Arrays.equals(batch.records.get(at).key(), key)) {
+            return batch.records.subList(at, batch.records.size());
+          }
+        }
       }
     }
     return List.of();

@@ -1,31 +1,76 @@
 package dev.tidemark.streams;
 
-import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.RowIterator;
+import dev.tidemark.client.RowReader;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KeyValue;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.state.KeyValueIterator;
 import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /** A key-value store. */
 final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Bytes, byte[]> {
+  private StateStore root;
+
+  /** Null without a retention, and until the task has used the store. */
+  private RowExpiry expiry;
+
   RemoteKeyValueStore(StoreSpec spec) {
     super(spec);
   }
 
   @Override
+  public void init(StateStoreContext context, StateStore root) {
+    if (spec.retentionMs() > 0 && recordCache(root) != null) {
+      throw new StreamsException(
+          "The store %s has a retention, but Streams' record cache would go on showing its expired rows. Build it withCachingDisabled()"
+              .formatted(name()));
+    }
+    this.root = root;
+    super.init(context, root);
+  }
+
+  /** Null unless rows expire, and a processor of the task is the caller. */
+  @SuppressWarnings("unchecked")
+  private RowExpiry expiry() {
+    if (spec.retentionMs() == 0 || !isTask() || context.currentNode() == null) {
+      return null;
+    }
+    var feeder = feeder();
+    if (expiry == null || expiry.feeder != feeder) {
+      var logged = ((WrappedStateStore<?, ?, ?>) root).wrapped();
+      expiry = new RowExpiry(this, feeder, context, (KeyValueStore<Bytes, byte[]>) logged);
+    }
+    return expiry;
+  }
+
+  @Override
   public byte[] get(Bytes key) {
     var copy = copy(key);
-    return value(read(copy, 0, partition -> partition.get(copy)));
+    var stamped = read(copy, 0, partition -> partition.get(copy));
+    var expiry = expiry();
+    return expiry != null && expiry.expire(copy, stamped) ? null : value(stamped);
   }
 
   @Override
   public void put(Bytes key, byte[] value) {
-    write(copy(key), value);
+    var expiry = expiry();
+    if (expiry == null || value == null) {
+      write(copy(key), value);
+    } else {
+      // As the changelog will have it.
+      var stamped =
+          spec.timestamped() ? value : RowLayout.stamp(context.recordContext().timestamp(), value);
+      writeStamped(copy(key), stamped);
+      expiry.noteWrite(RowLayout.timestamp(stamped));
+    }
   }
 
   /** The cache keeps the key, and a serializer may use its array again. */
@@ -83,7 +128,7 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
 
   @Override
   public long approximateNumEntries() {
-    return read(Partition::estimateRows);
+    return read(RowReader::estimateRows);
   }
 
   private Range between(Bytes from, Bytes to) {
@@ -94,12 +139,11 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
 
   /** A range is prefetched by a prefix that its ends share. */
   private KeyValueIterator<Bytes, byte[]> entries(Range range, boolean reverse) {
-    var bound = ownership();
     var shared = range.sharedPrefix();
-    if (shared.length == 0 || !bound.threadContext.isCurrent()) {
+    if (shared.length == 0 || !isTask()) {
       return entries(scan(range, reverse));
     }
-    var prefix = bound.scanPrefetcher.prefetchedPrefix(shared);
+    var prefix = ownership().scanPrefetcher.prefetchedPrefix(shared);
     return entries(within(shared, prefix == null ? null : prefix.clone(), range, reverse));
   }
 
@@ -116,6 +160,8 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
   }
 
   private KeyValueIterator<Bytes, byte[]> entries(RowIterator rows) {
-    return new EntryIterator<>(this, rows, key -> Bytes.wrap(key.clone()));
+    var expiry = expiry();
+    var live = expiry == null ? rows : rows.filter(row -> !expiry.expire(row.key, row.value));
+    return new EntryIterator<>(this, live, key -> Bytes.wrap(key.clone()));
   }
 }

@@ -1,8 +1,6 @@
 package dev.tidemark.streams;
 
-import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
-import java.util.Comparator;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.kstream.internals.SessionWindow;
@@ -11,10 +9,6 @@ import org.apache.kafka.streams.state.SessionStore;
 
 /** A session store. */
 final class RemoteSessionStore extends RemoteTimedStore implements SessionStore<Bytes, byte[]> {
-  private static final Comparator<Row> BY_END =
-      Comparator.<Row>comparingLong(row -> RowLayout.SESSION.time(row.key))
-          .thenComparingLong(row -> RowLayout.sessionStart(row.key));
-
   RemoteSessionStore(StoreSpec spec) {
     super(spec);
   }
@@ -70,8 +64,7 @@ final class RemoteSessionStore extends RemoteTimedStore implements SessionStore<
   @Override
   public KeyValueIterator<Windowed<Bytes>, byte[]> findSessions(long earliestEnd, long latestEnd) {
     long kept = expired() / spec.segmentMs() * spec.segmentMs();
-    var rows = rows(null, null, Math.max(earliestEnd, kept), latestEnd, false);
-    return entries(sorted(rows, BY_END), Long.MAX_VALUE);
+    return entries(rowsByTime(Math.max(0, Math.max(earliestEnd, kept)), latestEnd), Long.MAX_VALUE);
   }
 
   @Override

@@ -1,9 +1,10 @@
 package dev.tidemark.streams;
 
 import dev.tidemark.client.Failure;
-import dev.tidemark.client.Partition;
+import dev.tidemark.client.Lookahead;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.RowIterator;
+import dev.tidemark.client.RowReader;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
@@ -30,7 +31,10 @@ import org.apache.kafka.streams.state.internals.WrappedStateStore;
 abstract class RemoteStore implements StateStore {
   final StoreSpec spec;
   private final Position position = Position.emptyPosition();
-  private InternalProcessorContext<?, ?> context;
+  InternalProcessorContext<?, ?> context;
+
+  /** Null but in a rehearsal's copy, which reads only through this, and writes nothing. */
+  private Lookahead lookahead;
 
   /** Null when closed, and while Streams only inspects the store at startup. */
   private volatile StoreOwnership ownership;
@@ -47,6 +51,14 @@ abstract class RemoteStore implements StateStore {
   @Override
   public void init(StateStoreContext storeContext, StateStore root) {
     context = (InternalProcessorContext<?, ?>) storeContext;
+    cached = recordCache(root) != null;
+    var rehearsed = CopyContext.rehearsed(storeContext, name());
+    if (rehearsed != null) {
+      ownership = rehearsed.ownership();
+      lookahead = rehearsed.rows();
+      open = true;
+      return;
+    }
     var threadContext = ThreadContext.current();
     if (threadContext == null && context instanceof ProcessorContextImpl) {
       throw new StreamsException(
@@ -57,9 +69,9 @@ abstract class RemoteStore implements StateStore {
       var changelog =
           new TopicPartition(context.changelogFor(name()), context.taskId().partition());
       ownership = new StoreOwnership(threadContext, spec, context, changelog);
+      ownership.isCached = cached;
       StoreMetrics.add(context.metrics(), context.taskId(), name(), ownership);
     }
-    cached = recordCache(root) != null;
     var bound = ownership;
     open = true;
     context.register(root, (RecordBatchingStateRestoreCallback) records -> bound.restore(records));
@@ -153,10 +165,20 @@ abstract class RemoteStore implements StateStore {
     return bound;
   }
 
-  final <T> T read(Function<Partition, T> read) {
+  /** Whether the caller is the task itself, and neither a query nor a rehearsal. */
+  final boolean isTask() {
+    return lookahead == null && ownership().threadContext.isCurrent();
+  }
+
+  /** For the task itself. */
+  final SegmentFeeder feeder() {
+    return read(rows -> ownership().feeder());
+  }
+
+  final <T> T read(Function<RowReader, T> read) {
     var bound = ownership();
     try {
-      return read.apply(bound.feeder().partition);
+      return read.apply(lookahead != null ? lookahead : bound.feeder().partition);
     } catch (Failure failure) {
       throw bound.readFailed(failure);
     }
@@ -165,15 +187,15 @@ abstract class RemoteStore implements StateStore {
   /**
    * Reads rows of the user's {@code key} from {@code time} on, which the prefetcher learns from.
    */
-  final <T> T read(byte[] key, long time, Function<Partition, T> read) {
+  final <T> T read(byte[] key, long time, Function<RowReader, T> read) {
     return read(ownership().prefetcher, key, time, read);
   }
 
-  final <T> T read(Prefetcher prefetcher, byte[] key, long time, Function<Partition, T> read) {
+  final <T> T read(Prefetcher prefetcher, byte[] key, long time, Function<RowReader, T> read) {
     var bound = ownership();
     long misses = bound.counters.misses.sum();
     var result = read(read);
-    if (bound.threadContext.isCurrent()) {
+    if (isTask()) {
       prefetcher.read(key, time, bound.counters.misses.sum() != misses);
     }
     return result;
@@ -192,8 +214,14 @@ abstract class RemoteStore implements StateStore {
 
   /** Streams logs the write next, and only that gives it its timestamp and takes it to Tidemark. */
   final void write(byte[] rowKey, byte[] value) {
+    writeStamped(rowKey, spec.timestamped() ? value : RowLayout.stamp(0, value));
+  }
+
+  final void writeStamped(byte[] rowKey, byte[] stamped) {
+    if (lookahead != null) {
+      return;
+    }
     var bound = ownership();
-    var stamped = spec.timestamped() ? value : RowLayout.stamp(0, value);
     try {
       bound.feeder().put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
     } catch (Failure failure) {

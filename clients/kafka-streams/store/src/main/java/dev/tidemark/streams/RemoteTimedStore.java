@@ -1,9 +1,9 @@
 package dev.tidemark.streams;
 
-import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
+import dev.tidemark.client.RowReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +17,9 @@ import org.apache.kafka.streams.processor.internals.metrics.TaskMetrics;
 /** What window and session stores have in common: rows by key and then time, which expire. */
 abstract class RemoteTimedStore extends RemoteStore {
   private Sensor dropped;
+
+  /** Null until the task reads rows by their times. */
+  private TimeIndex index;
 
   RemoteTimedStore(StoreSpec spec) {
     super(spec);
@@ -32,12 +35,15 @@ abstract class RemoteTimedStore extends RemoteStore {
 
   /** Kafka's stores show no row of this time or earlier. */
   final long expired() {
-    return read(Partition::streamTime) - spec.retentionMs();
+    return read(RowReader::streamTime) - spec.retentionMs();
   }
 
   /** A row that has expired already is logged, so it is written too. No read shows it. */
   final void write(byte[] rowKey, byte[] value, long time) {
     write(rowKey, value);
+    if (index != null && value != null) {
+      index.add(rowKey);
+    }
     if (time < expired()) {
       dropped.record();
     }
@@ -83,8 +89,21 @@ abstract class RemoteTimedStore extends RemoteStore {
             .filter(row -> layout.time(row.key) >= from && layout.time(row.key) <= to);
     return cached
         ? new ChangelogOrderIterator(
-            rows, layout, reverse, Math.min(to, read(Partition::latestTimestamp)))
+            rows, layout, reverse, Math.min(to, read(RowReader::latestTimestamp)))
         : rows;
+  }
+
+  /** All rows of these times, in the order of {@link RowLayout#timeOrder}. */
+  final RowIterator rowsByTime(long from, long to) {
+    if (!isTask() || cached) {
+      var order = Comparator.comparing((Row row) -> row.key, spec.layout().timeOrder());
+      return sorted(rows(null, null, from, to, false), order);
+    }
+    var partition = feeder().partition;
+    if (index == null || index.partition != partition || !index.canRead(from)) {
+      index = read(rows -> new TimeIndex(partition, spec, ownership().threadContext.worker, from));
+    }
+    return read(rows -> index.rows(from, to));
   }
 
   final RowIterator sorted(RowIterator rows, Comparator<Row> order) {

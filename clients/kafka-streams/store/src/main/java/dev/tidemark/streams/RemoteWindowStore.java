@@ -99,7 +99,11 @@ final class RemoteWindowStore extends RemoteTimedStore implements WindowStore<By
 
   private KeyValueIterator<Windowed<Bytes>, byte[]> entries(
       Bytes keyFrom, Bytes keyTo, long from, long to, boolean reverse) {
-    var rows = rows(keyFrom, keyTo, Math.max(from, earliest()), to, reverse);
+    long start = Math.max(from, earliest());
+    if (emitsFinal && !cached && keyFrom == null && keyTo == null && !reverse) {
+      return new EntryIterator<>(this, rowsByTime(start, to), this::windowed);
+    }
+    var rows = rows(keyFrom, keyTo, start, to, reverse);
     if (emitsFinal && !cached) {
       rows = sorted(rows, reverse ? BY_START.reversed() : BY_START);
     }

@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /** How each kind of store's records become rows: docs/kafka-rows.md. */
 enum RowLayout {
@@ -51,6 +52,17 @@ enum RowLayout {
   /** A window's start, or a session's end. */
   long time(byte[] rowKey) {
     return (long) LONGS.get(rowKey, rowKey.length - suffixBytes);
+  }
+
+  /** The order in which windows and sessions close: by time, a session's start, and then key. */
+  Comparator<byte[]> timeOrder() {
+    return (left, right) -> {
+      int order = Long.compare(time(left), time(right));
+      if (order == 0 && this == SESSION) {
+        order = Long.compare(sessionStart(left), sessionStart(right));
+      }
+      return order != 0 ? order : Arrays.compareUnsigned(left, right);
+    };
   }
 
   /** The key as the user gave it. */
@@ -105,6 +117,10 @@ enum RowLayout {
     LONGS.set(stamped, 0, timestamp);
     System.arraycopy(value, 0, stamped, Long.BYTES, value.length);
     return stamped;
+  }
+
+  static long timestamp(byte[] stamped) {
+    return (long) LONGS.get(stamped, 0);
   }
 
   static byte[] unstamp(byte[] stamped) {

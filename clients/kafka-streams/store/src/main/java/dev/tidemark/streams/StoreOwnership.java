@@ -38,9 +38,12 @@ final class StoreOwnership {
   final Prefetcher scanPrefetcher;
 
   final PartitionCounters counters = new PartitionCounters();
-  private final StoreSpec spec;
+  final StoreSpec spec;
+  final InternalProcessorContext<?, ?> context;
   private final Wire.Partition id;
-  private final InternalProcessorContext<?, ?> context;
+
+  /** Whether Streams' record cache is above the store. */
+  boolean isCached;
 
   /** Null while the task is a standby. */
   private volatile CompletableFuture<SegmentFeeder> opening;

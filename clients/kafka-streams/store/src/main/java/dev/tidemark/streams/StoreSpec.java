@@ -6,7 +6,8 @@ import dev.tidemark.client.Wire.Settings;
  * A store as the topology asks for it.
  *
  * @param timestamped whether Streams puts and expects values that start with their timestamp
- * @param retentionMs Kafka's, for windows and sessions
+ * @param retentionMs Kafka's, for windows and sessions. A key-value store's is {@link RowExpiry}'s,
+ *     or 0
  */
 record StoreSpec(String name, RowLayout layout, boolean timestamped, long retentionMs) {
   private static final long SHORTEST_SEGMENT_MS = 60_000;

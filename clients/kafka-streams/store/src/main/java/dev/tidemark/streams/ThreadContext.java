@@ -32,6 +32,7 @@ final class ThreadContext {
 
   final WorkerContext worker;
   final RecentPolls polls = new RecentPolls();
+  final Rehearsals rehearsals;
 
   /** This thread's group member id at the last poll. */
   volatile String member = "";
@@ -57,6 +58,7 @@ final class ThreadContext {
 
   ThreadContext(WorkerContext worker) {
     this.worker = worker;
+    rehearsals = new Rehearsals(worker.rehearsed);
   }
 
   /** Null on any but a stream thread of a job that was configured for Tidemark. */
@@ -161,6 +163,9 @@ final class ThreadContext {
       for (var ownership : ownerships) {
         ownership.prefetcher.polled(records);
         ownership.scanPrefetcher.polled(records);
+      }
+      if (worker.rehearsed != null) {
+        rehearsals.polled(records, ownerships);
       }
     }
   }

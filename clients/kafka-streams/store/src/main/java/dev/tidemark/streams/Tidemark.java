@@ -2,6 +2,7 @@ package dev.tidemark.streams;
 
 import java.util.Properties;
 import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.Topology;
 
 /** Moves a Kafka Streams job's state to Tidemark. docs/kafka-streams.md is the guide. */
 public final class Tidemark {
@@ -35,6 +36,20 @@ public final class Tidemark {
     } else {
       props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, TidemarkAssignor.class.getName());
     }
+    return props;
+  }
+
+  /**
+   * Prefetches keys that Tidemark cannot learn, such as hashes, by running each polled record
+   * through a second copy of the job's processors first. The copy's writes and output go nowhere,
+   * and it runs no punctuators. But <b>any other side effect of the job's code is repeated</b>, and
+   * in the copy a row that has yet to arrive looks absent.
+   *
+   * @param topology the one that is passed to {@code KafkaStreams}
+   * @return {@code props}
+   */
+  public static Properties rehearse(Properties props, Topology topology) {
+    props.put(TidemarkConfig.REHEARSED_TOPOLOGY, topology);
     return props;
   }
 }

@@ -16,6 +16,7 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 
 /** The properties that Tidemark reads, and its checks on those of Streams. */
@@ -24,6 +25,10 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String MEMORY_BYTES = "tidemark.memory.bytes";
   public static final String PREFETCH = "tidemark.prefetch";
   public static final String PREFETCH_KEYS = "tidemark.prefetch.keys";
+
+  /** Not text, but the object that {@link Tidemark#rehearse} was given. */
+  static final String REHEARSED_TOPOLOGY = "tidemark.rehearsed.topology";
+
   public static final String HEDGE_AFTER_MS = "tidemark.hedge.after.ms";
   public static final String REQUEST_TIMEOUT_MS = "tidemark.request.timeout.ms";
   public static final String MAX_TIMESTAMP_AHEAD_MS = "tidemark.max.timestamp.ahead.ms";
@@ -86,7 +91,8 @@ public final class TidemarkConfig extends AbstractConfig {
   TidemarkConfig(Map<String, ?> props) {
     super(DEFINITIONS, props, false);
     for (var name : props.keySet()) {
-      if (name.startsWith("tidemark.") && !DEFINITIONS.names().contains(name)) {
+      boolean isTopology = name.equals(REHEARSED_TOPOLOGY) && props.get(name) instanceof Topology;
+      if (name.startsWith("tidemark.") && !isTopology && !DEFINITIONS.names().contains(name)) {
         throw new ConfigException(name + " is not one of " + DEFINITIONS.names());
       }
     }

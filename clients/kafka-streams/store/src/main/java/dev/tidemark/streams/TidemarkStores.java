@@ -31,6 +31,32 @@ public final class TidemarkStores {
         spec(name, RowLayout.KEY_VALUE, true, 0), Stores.persistentTimestampedKeyValueStore(name));
   }
 
+  /**
+   * Its rows are deleted, from the changelog too, once the task's stream time is {@code retention}
+   * past their timestamps. Its builder must have caching off.
+   */
+  public static KeyValueBytesStoreSupplier persistentKeyValueStore(
+      String name, Duration retention) {
+    return new KeyValueSupplier(
+        spec(name, RowLayout.KEY_VALUE, false, positiveMs(name, retention)),
+        Stores.persistentKeyValueStore(name));
+  }
+
+  /** The same, by the timestamp that is put with each value. */
+  public static KeyValueBytesStoreSupplier persistentTimestampedKeyValueStore(
+      String name, Duration retention) {
+    return new KeyValueSupplier(
+        spec(name, RowLayout.KEY_VALUE, true, positiveMs(name, retention)),
+        Stores.persistentTimestampedKeyValueStore(name));
+  }
+
+  private static long positiveMs(String name, Duration retention) {
+    if (retention.toMillis() <= 0) {
+      throw new IllegalArgumentException("The retention of " + name + " must be at least 1 ms");
+    }
+    return retention.toMillis();
+  }
+
   public static WindowBytesStoreSupplier persistentWindowStore(
       String name, Duration retention, Duration windowSize, boolean retainDuplicates) {
     var stock = Stores.persistentWindowStore(name, retention, windowSize, retainDuplicates);

@@ -22,13 +22,11 @@ final class WaitWarning {
 
   private final WorkerContext worker;
   private final String store;
-  private final boolean scans;
   private final Map<String, Count> byTopic = new HashMap<>();
 
-  WaitWarning(WorkerContext worker, String store, boolean scans) {
+  WaitWarning(WorkerContext worker, String store) {
     this.worker = worker;
     this.store = store;
-    this.scans = scans;
   }
 
   void noteWait(RecordMetadata input) {
@@ -66,7 +64,11 @@ final class WaitWarning {
     if (!worker.prefetches) {
       return "Remove " + TidemarkConfig.PREFETCH + "=false";
     }
-    return "Tidemark cannot find the %s that it reads in the records. Name them with %s"
-        .formatted(scans ? "ranges" : "keys", TidemarkConfig.PREFETCH_KEYS);
+    if (worker.rehearsed != null) {
+      return "Its rehearsal does not find the keys: name them with " + TidemarkConfig.PREFETCH_KEYS;
+    }
+    return "Tidemark cannot find its keys in the records. Call Tidemark.rehearse(props, topology)"
+        + " if the job's code has no side effects, or name the keys with "
+        + TidemarkConfig.PREFETCH_KEYS;
   }
 }

@@ -4,6 +4,7 @@ import static dev.tidemark.streams.Constants.VERIFY_EVERY_MS;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.Partition;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.streams.Topology;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,12 @@ final class WorkerContext implements AutoCloseable {
   /** The stores that were left local, so that each is logged once. */
   final Set<String> localStores = ConcurrentHashMap.newKeySet();
 
+  /** Null unless the job has opted in to rehearsals. */
+  final Topology rehearsed;
+
+  /** The partitions that have a {@link TimeIndex}, which share its memory. */
+  final Set<Partition> indexed = ConcurrentHashMap.newKeySet();
+
   /** When the log last said of each store that it waits on most records. */
   final Map<String, Long> warnedOfWaits = new ConcurrentHashMap<>();
 
@@ -50,6 +58,7 @@ final class WorkerContext implements AutoCloseable {
     transactional = config.isTransactional();
     prefetches = config.getBoolean(TidemarkConfig.PREFETCH);
     timeLimit = new FutureTimestampLimit(config.getLong(TidemarkConfig.MAX_TIMESTAMP_AHEAD_MS));
+    rehearsed = (Topology) config.originals().get(TidemarkConfig.REHEARSED_TOPOLOGY);
     prefetchKeys = config.getConfiguredInstance(TidemarkConfig.PREFETCH_KEYS, PrefetchKeys.class);
     verifier.scheduleWithFixedDelay(this::verify, 0, VERIFY_EVERY_MS, TimeUnit.MILLISECONDS);
   }

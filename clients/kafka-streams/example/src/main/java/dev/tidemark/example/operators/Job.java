@@ -45,6 +45,7 @@ public record Job(
           of("left-join", DslJobs::leftJoin).ofTwoTopics().emittingAfter(DslJobs.WINDOW_MS),
           of("outer-join", DslJobs::outerJoin).ofTwoTopics().emittingAfter(DslJobs.WINDOW_MS),
           of("deduplicate", ProcessorJobs::deduplicate),
+          of("retention", ProcessorJobs::retention),
           of("timers", ProcessorJobs::timers).emittingAfter(0),
           of("sweep", ProcessorJobs::sweep),
           of("json-field", ProcessorJobs::byField),

@@ -9,6 +9,7 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.KStream;
 import org.apache.kafka.streams.kstream.KTable;
 import org.apache.kafka.streams.kstream.Produced;
+import org.apache.kafka.streams.state.KeyValueBytesStoreSupplier;
 import org.apache.kafka.streams.state.Stores;
 
 /** What a job is built from. */
@@ -23,13 +24,21 @@ record Parts(StreamsBuilder builder, Format format, String output, boolean inTid
 
   /** Adds a key-value store, and returns its name. */
   String store(String name) {
-    var supplier =
+    return add(
         inTidemark
             ? TidemarkStores.persistentKeyValueStore(name)
-            : Stores.persistentKeyValueStore(name);
+            : Stores.persistentKeyValueStore(name));
+  }
+
+  /** The same for one that only Tidemark has. */
+  String expiringStore(String name, Duration retention) {
+    return add(TidemarkStores.persistentKeyValueStore(name, retention));
+  }
+
+  private String add(KeyValueBytesStoreSupplier supplier) {
     builder.addStateStore(
         Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.ByteArray()));
-    return name;
+    return supplier.name();
   }
 
   /** The same for a window store. */

@@ -113,16 +113,33 @@ final class ProcessorJobs {
                   }
                 }
               });
-          return record -> {
-            // When a punctuator runs depends on the clock, so the output must not depend on that.
-            var old = cards.get(record.key());
-            var row =
-                fold(old == null || isIdle(old, record.timestamp()) ? null : old, record.value());
-            cards.put(record.key(), ByteBuffer.wrap(row).putLong(record.timestamp()).array());
-            context.forward(record.withValue(row));
-          };
+          return touching(context, cards);
         };
     run(parts, start, parts.store(ROWS));
+  }
+
+  /** The same job, where Tidemark's store deletes the idle cards itself. */
+  static void retention(Parts parts) {
+    if (!parts.inTidemark()) {
+      sweep(parts);
+      return;
+    }
+    Start start = context -> touching(context, context.getStateStore(ROWS));
+    run(
+        parts,
+        start,
+        parts.expiringStore(ROWS, Duration.ofMillis(ROUND_MS * 3 / 2).plusSeconds(1)));
+  }
+
+  private static Processor<String, byte[], String, byte[]> touching(
+      ProcessorContext<String, byte[]> context, KeyValueStore<String, byte[]> cards) {
+    return record -> {
+      // When a punctuator runs depends on the clock, so the output must not depend on that.
+      var old = cards.get(record.key());
+      var row = fold(old == null || isIdle(old, record.timestamp()) ? null : old, record.value());
+      cards.put(record.key(), ByteBuffer.wrap(row).putLong(record.timestamp()).array());
+      context.forward(record.withValue(row));
+    };
   }
 
   private static boolean isIdle(byte[] card, long now) {

@@ -1,0 +1,90 @@
+package dev.tidemark.client;
+
+import static dev.tidemark.client.Constants.FIRST_SCAN_ROWS;
+import static dev.tidemark.client.Constants.PREFIX_PAGE_ROWS;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads that never wait, for finding out what real ones will need. What is not in memory looks
+ * absent, and is noted to be prefetched. One thread uses it.
+ */
+public final class Lookahead implements RowReader {
+  private final Partition owner;
+  private final List<byte[]> starts = new ArrayList<>();
+  private final List<CacheFill.Scan> scans = new ArrayList<>();
+
+  public Lookahead(Partition owner) {
+    this.owner = owner;
+  }
+
+  /** How many reads have missed since the last {@link #prefetch}. */
+  public int misses() {
+    return starts.size() + scans.size();
+  }
+
+  /** Starts to fetch what they missed. */
+  public void prefetch() {
+    if (misses() > 0) {
+      owner.reader.prefetchScans(scans);
+      owner.prefetch(starts);
+      starts.clear();
+      scans.clear();
+    }
+  }
+
+  /** Waits for that, unless its node is silent or slow. */
+  public void await() {
+    owner.reader.awaitPrefetches();
+  }
+
+  @Override
+  public byte[] get(byte[] key) {
+    var row = owner.peek(key);
+    if (row == null) {
+      starts.add(key);
+    }
+    return row == null ? null : row.value;
+  }
+
+  @Override
+  public RowIterator range(Range range, boolean reverse) {
+    if (range.isEmpty()) {
+      return RowIterator.of(List.of());
+    }
+    Slice known;
+    synchronized (owner) {
+      known = owner.cache.read(range, reverse, PREFIX_PAGE_ROWS, owner.dead());
+    }
+    var rows = known == null ? List.<Row>of() : known.rows();
+    var rest = known == null ? range : range.rest(known.range(), reverse);
+    var prefix = owner.overlay.prefix(range.start());
+    if (rest != null && !owner.overlay.isSingle(prefix) && prefix.contains(range)) {
+      starts.add(range.start());
+    } else if (rest != null && rows.size() < FIRST_SCAN_ROWS) {
+      scans.add(new CacheFill.Scan(rest, reverse, FIRST_SCAN_ROWS, null));
+    }
+    return RowIterator.of(rows);
+  }
+
+  @Override
+  public RowIterator range(Range range, boolean reverse, byte[] shared) {
+    return range(range, reverse);
+  }
+
+  @Override
+  public long estimateRows() {
+    return 0;
+  }
+
+  @Override
+  public long streamTime() {
+    return owner.streamTime();
+  }
+
+  @Override
+  public long latestTimestamp() {
+    return owner.latestTimestamp();
+  }
+}

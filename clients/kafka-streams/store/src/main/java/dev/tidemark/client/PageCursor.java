@@ -1,0 +1,51 @@
+package dev.tidemark.client;
+
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+
+import java.util.List;
+
+/**
+ * Goes through a range without caching it, and costs writes nothing meanwhile. It is no snapshot:
+ * each page has the rows as they are when it is taken.
+ */
+public final class PageCursor {
+  private final Partition owner;
+
+  /** Null at the end. */
+  private Range unread;
+
+  private PageAhead ahead;
+
+  PageCursor(Partition owner, Range range) {
+    this.owner = owner;
+    unread = range;
+  }
+
+  /** The next rows, which may be none. Null at the end. */
+  public List<Row> next() {
+    if (unread == null) {
+      return null;
+    }
+    Slice page = null;
+    long expired;
+    synchronized (owner) {
+      owner.check();
+      expired = owner.overlay.expired();
+      // Between small spans, each gap would cost a round trip.
+      if (ahead == null && owner.cache.skipKnown(unread, false) == null) {
+        page = owner.cache.read(unread, false, MAX_PAGE_ROWS, owner.dead());
+      }
+    }
+    boolean isKnown = page != null;
+    if (!isKnown) {
+      page = (ahead == null ? request() : ahead).take(none -> {});
+    }
+    unread = unread.rest(page.range(), false);
+    ahead = isKnown || unread == null ? null : request();
+    return page.rows().stream().filter(row -> row.isLive(expired)).toList();
+  }
+
+  private PageAhead request() {
+    return new PageAhead(owner, unread, false, MAX_PAGE_ROWS);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.tidemark.streams;
+
+import dev.tidemark.client.Lookahead;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.streams.processor.Cancellable;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.StateStoreContext;
+import org.apache.kafka.streams.processor.TaskId;
+import org.apache.kafka.streams.processor.api.FixedKeyRecord;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.ProcessorNode;
+import org.apache.kafka.streams.processor.internals.ProcessorRecordContext;
+import org.apache.kafka.streams.processor.internals.metrics.StreamsMetricsImpl;
+import org.apache.kafka.streams.state.internals.ThreadCache;
+
+/**
+ * The context of a {@link TaskCopy}. It passes on to the task's own only the calls that are known
+ * to change nothing, and ignores the rest: logging, punctuators and commits among them.
+ */
+final class CopyContext implements InvocationHandler {
+  /**
+   * The DSL keeps some state by task id, outside its processors. So the copy has an id of its own.
+   */
+  private static final int COPIED_SUBTOPOLOGIES = 1_000_000;
+
+  /** A store of the task, and how its copy reads. */
+  record Rehearsed(StoreOwnership ownership, Lookahead rows) {}
+
+  final InternalProcessorContext<Object, Object> proxy;
+  final Map<String, StateStore> stores = new HashMap<>();
+  final Map<String, Rehearsed> rehearsed = new HashMap<>();
+  final Set<ProcessorNode<?, ?, ?, ?>> running = new HashSet<>();
+  ProcessorNode<?, ?, ?, ?> node;
+  ProcessorRecordContext record;
+
+  private final InternalProcessorContext<?, ?> real;
+  private final TaskId taskId;
+
+  /** Nothing reports these. */
+  private final StreamsMetricsImpl metrics;
+
+  /** It has no room, so each write goes on to the next processor at once. */
+  private final ThreadCache cache;
+
+  @SuppressWarnings("unchecked")
+  CopyContext(InternalProcessorContext<?, ?> real) throws ReflectiveOperationException {
+    this.real = real;
+    taskId =
+        new TaskId(real.taskId().subtopology() + COPIED_SUBTOPOLOGIES, real.taskId().partition());
+    metrics = construct(StreamsMetricsImpl.class, new Metrics(), "latest", Time.SYSTEM);
+    cache = construct(ThreadCache.class, metrics);
+    Class<?>[] types = {InternalProcessorContext.class};
+    proxy =
+        (InternalProcessorContext<Object, Object>)
+            Proxy.newProxyInstance(types[0].getClassLoader(), types, this);
+  }
+
+  /** Null unless {@code context} is a copy's. */
+  static Rehearsed rehearsed(StateStoreContext context, String store) {
+    return Proxy.isProxyClass(context.getClass())
+            && Proxy.getInvocationHandler(context) instanceof CopyContext copy
+        ? copy.rehearsed.get(store)
+        : null;
+  }
+
+  /**
+   * The parameters differ between versions. Each gets the argument of its type, or an empty one.
+   */
+  private static <T> T construct(Class<T> type, Object... known)
+      throws ReflectiveOperationException {
+    var constructor = type.getConstructors()[0];
+    var arguments = new ArrayList<Object>();
+    for (var parameter : constructor.getParameterTypes()) {
+      Object argument = parameter == long.class ? 0L : null;
+      for (var candidate : known) {
+        argument = parameter.isInstance(candidate) ? candidate : argument;
+      }
+      arguments.add(argument != null ? argument : parameter.getConstructor().newInstance());
+    }
+    return type.cast(constructor.newInstance(arguments.toArray()));
+  }
+
+  @Override
+  public Object invoke(Object self, Method method, Object[] args) throws Throwable {
+    return switch (method.getName()) {
+      case "recordContext" -> record;
+      case "recordMetadata" -> Optional.ofNullable(record);
+      case "currentNode" -> node;
+      case "timestamp" -> record.timestamp();
+      case "headers" -> record.headers();
+      case "topic" -> record.topic();
+      case "partition" -> record.partition();
+      case "offset" -> record.offset();
+      case "taskId" -> taskId;
+      case "metrics" -> metrics;
+      case "cache" -> cache;
+      case "getStateStore" -> stores.get((String) args[0]);
+      case "schedule" -> (Cancellable) () -> {};
+      case "hashCode", "equals", "toString" -> method.invoke(this, args);
+      case "applicationId",
+          "appConfigs",
+          "appConfigsWithPrefix",
+          "keySerde",
+          "valueSerde",
+          "stateDir",
+          "taskType",
+          "changelogFor",
+          "currentSystemTimeMs",
+          "currentStreamTimeMs" ->
+          method.invoke(real, args);
+      default -> {
+        act(method.getName(), args);
+        yield null;
+      }
+    };
+  }
+
+  private void act(String name, Object[] args) {
+    switch (name) {
+      case "forward" -> forward(args);
+      case "setRecordContext" -> record = (ProcessorRecordContext) args[0];
+      case "setCurrentNode" -> node = (ProcessorNode<?, ?, ?, ?>) args[0];
+      case "registerCacheFlushListener" ->
+          cache.addDirtyEntryFlushListener(
+              (String) args[0], (ThreadCache.DirtyEntryFlushListener) args[1]);
+      default -> {}
+    }
+  }
+
+  private void forward(Object[] args) {
+    Record<?, ?> next;
+    Object child = args.length > 1 ? args[1] : null;
+    if (args[0] instanceof Record<?, ?> whole) {
+      next = whole;
+    } else if (args[0] instanceof FixedKeyRecord<?, ?> fixed) {
+      next = new Record<>(fixed.key(), fixed.value(), fixed.timestamp(), fixed.headers());
+    } else {
+      next = new Record<>(args[0], args[1], record.timestamp(), record.headers());
+      child = null;
+    }
+    for (var receiver : node.children()) {
+      if (running.contains(receiver) && (child == null || receiver.name().equals(child))) {
+        process(receiver, next);
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  void process(ProcessorNode<?, ?, ?, ?> receiver, Record<?, ?> next) {
+    var sender = node;
+    node = receiver;
+    try {
+      ((ProcessorNode<Object, Object, ?, ?>) receiver).process((Record<Object, Object>) next);
+    } finally {
+      node = sender;
+    }
+  }
+}

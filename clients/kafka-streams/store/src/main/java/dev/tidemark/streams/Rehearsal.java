@@ -1,0 +1,79 @@
+package dev.tidemark.streams;
+
+import static dev.tidemark.streams.Constants.MAX_REHEARSAL_ROUNDS;
+import static dev.tidemark.streams.Constants.POLLS_PER_EXTRA_ROUND;
+import static dev.tidemark.streams.Constants.REHEARSED_PER_PREFETCH;
+
+import dev.tidemark.client.Lookahead;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Runs one task's polled records through a copy of its processors, to prefetch whatever keys they
+ * read. The copy's reads never wait, and its writes and output go nowhere.
+ *
+ * <p>A key may depend on a row that was missing. So the records that missed something run again
+ * once it has come, for as many rounds as have lately found more to fetch.
+ */
+final class Rehearsal {
+  private final TaskCopy copy;
+  private final List<Lookahead> stores;
+  private int rounds = MAX_REHEARSAL_ROUNDS;
+
+  /** The most rounds that have fetched something, since {@link #rounds} was set. */
+  private int usefulRounds = 1;
+
+  private long polls;
+
+  Rehearsal(TaskCopy copy) {
+    this.copy = copy;
+    stores = copy.lookaheads();
+  }
+
+  TaskCopy copy() {
+    return copy;
+  }
+
+  void run(List<ConsumerRecord<byte[], byte[]>> records) {
+    boolean probes = polls++ % POLLS_PER_EXTRA_ROUND == 0;
+    int limit = probes ? MAX_REHEARSAL_ROUNDS : rounds;
+    for (int round = 1; round <= limit && !records.isEmpty(); round++) {
+      if (round > 1) {
+        stores.forEach(Lookahead::await);
+      }
+      records = runOnce(records);
+      usefulRounds = records.isEmpty() ? usefulRounds : Math.max(usefulRounds, round);
+    }
+    if (probes) {
+      rounds = usefulRounds;
+      usefulRounds = 1;
+    }
+  }
+
+  /** Returns the records that missed something. */
+  private List<ConsumerRecord<byte[], byte[]>> runOnce(
+      List<ConsumerRecord<byte[], byte[]>> records) {
+    var missed = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+    for (var record : records) {
+      int before = misses();
+      copy.process(record);
+      if (misses() > before) {
+        missed.add(record);
+        if (missed.size() % REHEARSED_PER_PREFETCH == 0) {
+          stores.forEach(Lookahead::prefetch);
+        }
+      }
+    }
+    stores.forEach(Lookahead::prefetch);
+    return missed;
+  }
+
+  private int misses() {
+    int misses = 0;
+    for (var store : stores) {
+      misses += store.misses();
+    }
+    return misses;
+  }
+}

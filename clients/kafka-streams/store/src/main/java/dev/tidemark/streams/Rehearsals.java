@@ -1,0 +1,73 @@
+package dev.tidemark.streams;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.streams.Topology;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rehearsal of each of one thread's tasks, for as long as the task's stores stay open. */
+final class Rehearsals {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsals.class);
+
+  /** A store, as of one open. */
+  record Opened(StoreOwnership ownership, SegmentFeeder feeder) {}
+
+  private final Topology topology;
+
+  /** By each task's stores. Empty if its copy could not be made. */
+  private final Map<List<Opened>, Optional<Rehearsal>> byTask = new HashMap<>();
+
+  Rehearsals(Topology topology) {
+    this.topology = topology;
+  }
+
+  void polled(ConsumerRecords<byte[], byte[]> polled, List<StoreOwnership> ownerships) {
+    var tasks =
+        ownerships.stream()
+            .map(ownership -> new Opened(ownership, ownership.openFeeder()))
+            .collect(Collectors.groupingBy(store -> store.ownership.context))
+            .values();
+    tasks.removeIf(stores -> stores.stream().anyMatch(store -> store.feeder == null));
+    for (var gone : List.copyOf(byTask.keySet())) {
+      if (!tasks.contains(gone)) {
+        byTask.remove(gone).ifPresent(rehearsal -> rehearsal.copy().close());
+      }
+    }
+    for (var stores : tasks) {
+      byTask.computeIfAbsent(stores, this::start).ifPresent(rehearsal -> run(rehearsal, polled));
+    }
+  }
+
+  private static void run(Rehearsal rehearsal, ConsumerRecords<byte[], byte[]> polled) {
+    var records = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+    for (var source : polled.partitions()) {
+      if (rehearsal.copy().reads(source)) {
+        records.addAll(polled.records(source));
+      }
+    }
+    if (!records.isEmpty()) {
+      rehearsal.run(records);
+    }
+  }
+
+  private Optional<Rehearsal> start(List<Opened> stores) {
+    try {
+      return Optional.of(new Rehearsal(new TaskCopy(topology, stores)));
+    } catch (ReflectiveOperationException | RuntimeException e) {
+      var task = stores.get(0).ownership.context.taskId();
+      LOG.warn("Task {} is not rehearsed, since a copy of it could not be started", task, e);
+      return Optional.empty();
+    }
+  }
+
+  void close() {
+    polled(ConsumerRecords.empty(), List.of());
+  }
+}

@@ -1,0 +1,216 @@
+package dev.tidemark.streams;
+
+import static dev.tidemark.streams.Constants.INDEX_MEMORY_SHARE;
+import static dev.tidemark.streams.Constants.KEYS_PER_LOOKUP;
+import static dev.tidemark.streams.Constants.TIME_BUCKETS;
+
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.RowIterator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * The keys of the windows or sessions that close next, by their times. Rows are stored by key, so
+ * without it the whole store would be scanned each time that some are emitted.
+ *
+ * <p>One scan fills it, and writes keep it complete. When it is full it drops the keys of its
+ * latest times, which another scan brings back when their turn comes. Deletes are not noted: each
+ * key is looked up. Only the stream thread uses it.
+ */
+final class TimeIndex {
+  /** The rows of a short span of time. */
+  private final class Bucket {
+    long earliest = Long.MAX_VALUE;
+    long latest = Long.MIN_VALUE;
+
+    /** Each behind its length. Null if they have been dropped. */
+    ByteBuffer keys = ByteBuffer.allocate(0);
+
+    void add(byte[] key, long time) {
+      earliest = Math.min(earliest, time);
+      latest = Math.max(latest, time);
+      if (keys != null) {
+        int bytes = Character.BYTES + key.length;
+        if (keys.remaining() < bytes) {
+          repack(bytes);
+        }
+        keys.putChar((char) key.length).put(key);
+      }
+    }
+
+    /** Makes room, and removes the repeats of rows that are written again and again. */
+    private void repack(int moreBytes) {
+      var distinct = sortedKeys();
+      int bytes = distinct.stream().mapToInt(key -> Character.BYTES + key.length).sum();
+      setKeys(ByteBuffer.allocate(bytes + bytes / 2 + moreBytes));
+      distinct.forEach(key -> keys.putChar((char) key.length).put(key));
+    }
+
+    void setKeys(ByteBuffer next) {
+      sizeBytes += (next == null ? 0 : next.capacity()) - (keys == null ? 0 : keys.capacity());
+      keys = next;
+    }
+
+    List<byte[]> sortedKeys() {
+      var all = new ArrayList<byte[]>();
+      for (var packed = keys.duplicate().flip(); packed.hasRemaining(); ) {
+        var key = new byte[packed.getChar()];
+        packed.get(key);
+        all.add(key);
+      }
+      all.sort(order);
+      var distinct = new ArrayList<byte[]>(all.size());
+      for (var key : all) {
+        if (distinct.isEmpty() || !Arrays.equals(distinct.get(distinct.size() - 1), key)) {
+          distinct.add(key);
+        }
+      }
+      return distinct;
+    }
+
+    /** Windows of one start can be read in order straight from a scan. */
+    boolean isInKeyOrder() {
+      return earliest == latest && layout == RowLayout.WINDOW;
+    }
+  }
+
+  final Partition partition;
+  private final RowLayout layout;
+  private final Comparator<byte[]> order;
+  private final long bucketMs;
+  private final WorkerContext worker;
+  private final TreeMap<Long, Bucket> buckets = new TreeMap<>();
+
+  /** It knows of all rows from this time on. */
+  private long from;
+
+  private long sizeBytes;
+  private long reportedBytes;
+  private boolean isReading;
+
+  /** A scan is under way for the keys of the first bucket. */
+  private boolean needsFirst;
+
+  TimeIndex(Partition partition, StoreSpec spec, WorkerContext worker, long from) {
+    this.partition = partition;
+    this.worker = worker;
+    this.from = from;
+    layout = spec.layout();
+    order = layout.timeOrder();
+    bucketMs = Math.max(1, spec.retentionMs() / TIME_BUCKETS);
+    worker.indexed.removeIf(other -> other.failure() != null);
+    worker.indexed.add(partition);
+    fill();
+  }
+
+  /** Reading moves it on, so it serves one iterator at a time. */
+  boolean canRead(long time) {
+    return time >= from && !isReading;
+  }
+
+  /** Notes a put. */
+  void add(byte[] key) {
+    long time = layout.time(key);
+    if (time >= from) {
+      buckets.computeIfAbsent(time / bucketMs, none -> new Bucket()).add(key, time);
+      if (sizeBytes != reportedBytes) {
+        shrink();
+      }
+    }
+  }
+
+  private void shrink() {
+    long limitBytes =
+        worker.client.config().memoryBytes()
+            / INDEX_MEMORY_SHARE
+            / Math.max(1, worker.indexed.size());
+    var first = buckets.firstEntry().getValue();
+    for (var bucket : buckets.descendingMap().values()) {
+      if (sizeBytes <= limitBytes) {
+        break;
+      } else if (bucket != first || (bucket.isInKeyOrder() && !needsFirst)) {
+        bucket.setKeys(null);
+      }
+    }
+    reportedBytes = sizeBytes;
+    partition.setIndexBytes(sizeBytes);
+  }
+
+  private void fill() {
+    buckets.clear();
+    sizeBytes = 0;
+    var pages = partition.pages(Range.ALL);
+    for (List<Row> page; (page = pages.next()) != null; ) {
+      page.forEach(row -> add(row.key));
+    }
+  }
+
+  /**
+   * The rows of these times, in the order of {@link RowLayout#timeOrder}. It forgets earlier ones.
+   */
+  RowIterator rows(long earliest, long latest) {
+    advance(earliest);
+    isReading = true;
+    return RowIterator.concat(() -> nextRows(Math.min(latest, Long.MAX_VALUE - 1)));
+  }
+
+  private void advance(long time) {
+    from = time;
+    while (!buckets.isEmpty() && buckets.firstEntry().getValue().latest < time) {
+      buckets.pollFirstEntry().getValue().setKeys(null);
+    }
+  }
+
+  /** Null at the end. */
+  private RowIterator nextRows(long latest) {
+    var first = buckets.firstEntry();
+    if (first == null || Math.max(from, first.getValue().earliest) > latest) {
+      isReading = false;
+      return null;
+    }
+    var bucket = first.getValue();
+    if (bucket.keys == null && !bucket.isInKeyOrder()) {
+      needsFirst = true;
+      fill();
+      needsFirst = false;
+      // Or a write could drop them again before the next call.
+      return nextRows(latest);
+    }
+    long start = from;
+    long end = Math.min(latest, bucket.latest);
+    var keys = bucket.keys == null ? null : bucket.sortedKeys();
+    advance(end + 1);
+    if (keys == null) {
+      return RowIterator.concat(pagesOf(end));
+    }
+    keys.removeIf(key -> layout.time(key) < start || layout.time(key) > end);
+    return lookUp(keys);
+  }
+
+  private Supplier<RowIterator> pagesOf(long time) {
+    var pages = partition.pages(Range.ALL);
+    return () -> {
+      var page = pages.next();
+      return page == null ? null : RowIterator.of(page).filter(row -> layout.time(row.key) == time);
+    };
+  }
+
+  private RowIterator lookUp(List<byte[]> keys) {
+    var rest = keys.listIterator();
+    return RowIterator.concat(
+        () -> {
+          var batch = new ArrayList<byte[]>();
+          while (rest.hasNext() && batch.size() < KEYS_PER_LOOKUP) {
+            batch.add(rest.next());
+          }
+          return batch.isEmpty() ? null : RowIterator.of(partition.getAll(batch));
+        });
+  }
+}

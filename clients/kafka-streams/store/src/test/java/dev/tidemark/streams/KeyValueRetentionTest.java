@@ -1,0 +1,178 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.KeyValueBytesStoreSupplier;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key-value store's expired rows leave the store and its changelog alike. */
+class KeyValueRetentionTest {
+  private static final Duration RETENTION = Duration.ofSeconds(10);
+
+  private final String job = DevCluster.newJob();
+  private final String in = job + "-in";
+  private final String out = job + "-out";
+
+  @BeforeEach
+  void createTopics() {
+    Broker.create(1, in, out);
+  }
+
+  /** Obeys each record's value, and answers what it reads. */
+  private static final class Obey extends ContextualProcessor<String, String, String, String> {
+    @Override
+    public void process(Record<String, String> record) {
+      KeyValueStore<String, String> rows = context().getStateStore("rows");
+      switch (record.value()) {
+        case "put" -> rows.put(record.key(), "v");
+        case "get" -> context().forward(record.withValue("" + rows.get(record.key())));
+        default -> {
+          var keys = new TreeSet<String>();
+          try (var all = rows.all()) {
+            all.forEachRemaining(row -> keys.add(row.key));
+          }
+          context().forward(record.withValue(keys.toString()));
+        }
+      }
+    }
+  }
+
+  private Topology topology(KeyValueBytesStoreSupplier supplier) {
+    return new Topology()
+        .addSource("in", in)
+        .addProcessor("obey", Obey::new, "in")
+        .addSink("out", out, "obey")
+        .addStateStore(
+            Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "obey");
+  }
+
+  private Instance start(Map<String, Object> settings) {
+    var supplier = TidemarkStores.persistentKeyValueStore("rows", RETENTION);
+    return new Instance(topology(supplier), Instance.onTidemark(job, settings));
+  }
+
+  private void send(long time, String command, String key) {
+    Broker.PRODUCER.send(new ProducerRecord<>(in, 0, time, key, command));
+  }
+
+  private List<String> answers(Instance instance, int count) {
+    instance.await("the answers", () -> Broker.committed(out).size() == count);
+    return Broker.committed(out).stream().map(ConsumerRecord::value).toList();
+  }
+
+  private Set<String> logged() {
+    var keys = new TreeSet<String>();
+    for (var record : Broker.committed(job + "-rows-changelog")) {
+      if (record.value() == null) {
+        keys.remove(record.key());
+      } else {
+        keys.add(record.key());
+      }
+    }
+    return keys;
+  }
+
+  @Test
+  void whatAReadFindsExpiredIsDeletedInTheSameTransaction() {
+    List.of("a", "b", "c").forEach(key -> send(1000, "put", key));
+    send(2000, "put", "c");
+    send(10_999, "get", "a");
+    send(11_000, "get", "a");
+    send(11_000, "all", "");
+    try (var instance = start(Map.of())) {
+      assertEquals(List.of("v", "null", "[c]"), answers(instance, 3));
+      assertEquals(Set.of("c"), logged());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
+  void rowsThatNobodyReadsAreSweptAfterARestartAndDoNotReturnOnRocksDb(String guarantee) {
+    Map<String, Object> settings =
+        Map.of("processing.guarantee", guarantee, "commit.interval.ms", 100);
+    // Several pages.
+    IntStream.range(0, 10_000).forEach(at -> send(1000, "put", "k" + at));
+    send(5000, "put", "k77");
+    send(5000, "get", "k1");
+    try (var instance = start(settings)) {
+      assertEquals(List.of("v"), answers(instance, 1));
+    }
+    assertEquals(10_000, logged().size());
+    send(12_000, "put", "new");
+    try (var instance = start(settings)) {
+      instance.await("the sweep", () -> logged().equals(Set.of("k77", "new")));
+      send(15_000, "put", "new");
+      instance.await("the next sweep", () -> logged().equals(Set.of("new")));
+    }
+    send(15_000, "all", "");
+    var local = topology(Stores.persistentKeyValueStore("rows"));
+    try (var instance = new Instance(local, Instance.onRocksDb(job, settings))) {
+      assertEquals("[new]", answers(instance, 2).get(1));
+    }
+  }
+
+  @Test
+  void aRecordFromTheFutureExpiresNothingThatTheClockKeeps() {
+    long soon = System.currentTimeMillis() + Duration.ofMinutes(20).toMillis();
+    send(soon, "put", "a");
+    send(soon + Duration.ofMinutes(20).toMillis(), "get", "a");
+    try (var instance = start(Map.of())) {
+      assertEquals(List.of("v"), answers(instance, 1));
+    }
+  }
+
+  private Topology counts(boolean isCached) {
+    var builder = new StreamsBuilder();
+    var store =
+        Materialized.<String, Long>as(
+            TidemarkStores.persistentTimestampedKeyValueStore("rows", RETENTION));
+    builder.<String, String>stream(in)
+        .groupByKey()
+        .count(isCached ? store : store.withCachingDisabled())
+        .toStream()
+        .mapValues(count -> Long.toString(count))
+        .to(out);
+    return builder.build();
+  }
+
+  @Test
+  void anAggregateStartsOverOnceItHasExpired() {
+    List.of(1000L, 9000L, 18_000L, 28_000L).forEach(time -> send(time, "v", "a"));
+    try (var instance = new Instance(counts(false), Instance.onTidemark(job, Map.of()))) {
+      assertEquals(List.of("1", "2", "3", "1"), answers(instance, 4));
+    }
+  }
+
+  @Test
+  void aRecordCacheAboveItIsRefused() {
+    try (var instance = new Instance(counts(true), Instance.onTidemark(job, Map.of()))) {
+      DevCluster.await("the refusal", () -> instance.death != null);
+      var messages = new StringBuilder();
+      for (var cause = instance.death; cause != null; cause = cause.getCause()) {
+        messages.append(cause.getMessage());
+      }
+      assertTrue(messages.toString().contains("withCachingDisabled"), messages::toString);
+    }
+  }
+}

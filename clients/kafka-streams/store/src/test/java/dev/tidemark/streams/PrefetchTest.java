@@ -1,0 +1,221 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.kstream.JoinWindows;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.apache.logging.log4j.LogManager;
+import org.apache.logging.log4j.core.LogEvent;
+import org.apache.logging.log4j.core.Logger;
+import org.apache.logging.log4j.core.appender.AbstractAppender;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Jobs whose keys are not their records' own, restarted with empty caches, seldom wait. */
+class PrefetchTest {
+  private static final int RECORDS = 2000;
+  private static final UnaryOperator<String> HASH =
+      key -> Integer.toHexString(key.hashCode() * 977);
+
+  private final String job = DevCluster.newJob();
+  private final String in = job + "-in";
+  private final String other = job + "-other";
+  private final String out = job + "-out";
+
+  /** A prefetch that a slow machine is late with must not count as a miss. */
+  private Properties props() {
+    return Instance.onTidemark(job, Map.of(TidemarkConfig.HEDGE_AFTER_MS, 60_000));
+  }
+
+  @BeforeEach
+  void createTopics() {
+    Broker.create(1, in, other, out);
+  }
+
+  private void sendAll(String topic, long time, UnaryOperator<String> value) {
+    for (int at = 0; at < RECORDS; at++) {
+      // In no order, or reading ahead would do.
+      var key = "k" + at * 7919 % RECORDS;
+      Broker.PRODUCER.send(
+          new ProducerRecord<>(topic, 0, time + at * 31 % 997, key, value.apply(key)));
+    }
+    Broker.PRODUCER.flush();
+  }
+
+  private Map<String, String> output() {
+    var last = new HashMap<String, String>();
+    Broker.committed(out).forEach(record -> last.put(record.key(), record.value()));
+    return last;
+  }
+
+  /** Runs until each key's output is {@code expected}, and returns how many reads waited. */
+  private long run(Topology topology, Properties props, UnaryOperator<String> expected) {
+    try (var instance = new Instance(topology, props)) {
+      instance.await(
+          "the output",
+          () ->
+              output().entrySet().stream()
+                      .filter(it -> expected.apply(it.getKey()).equals(it.getValue()))
+                      .count()
+                  == RECORDS);
+      instance.await(
+          "the primary",
+          () -> instance.total("applied-offset") == instance.total("committed-offset"));
+      return instance.total("cache-miss-total");
+    }
+  }
+
+  private static void assertFew(long waits) {
+    assertTrue(waits < RECORDS / 10, waits + " waits");
+  }
+
+  /** Finds a card's account, which its first record names, and appends to that account's row. */
+  private Topology chain(UnaryOperator<String> key) {
+    class Chain extends ContextualProcessor<String, String, String, String> {
+      @Override
+      public void process(Record<String, String> record) {
+        KeyValueStore<String, String> cards = context().getStateStore("cards");
+        KeyValueStore<String, String> accounts = context().getStateStore("accounts");
+        cards.putIfAbsent(key.apply(record.key()), "id=" + record.value());
+        var account = cards.get(key.apply(record.key()));
+        // In a rehearsal the put above is lost, and this throws.
+        var id = key.apply(account.substring(3));
+        var row = accounts.get(id);
+        accounts.put(id, row == null ? "x" : row + "x");
+        context().forward(record.withValue(row + " before"));
+      }
+    }
+    var topology =
+        new Topology()
+            .addSource("in", in)
+            .addProcessor("chain", Chain::new, "in")
+            .addSink("out", out, "chain");
+    for (var name : List.of("cards", "accounts")) {
+      var supplier = TidemarkStores.persistentKeyValueStore(name);
+      topology.addStateStore(
+          Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "chain");
+    }
+    return topology;
+  }
+
+  private void fill(UnaryOperator<String> key) {
+    sendAll(in, 0, HASH);
+    run(chain(key), props(), card -> "null before");
+    sendAll(in, 0, card -> "again");
+  }
+
+  @Test
+  void aKeyThatComesFromAnotherRowIsLearned() {
+    fill(UnaryOperator.identity());
+    assertFew(run(chain(UnaryOperator.identity()), props(), card -> "x before"));
+  }
+
+  @Test
+  void aRehearsalFindsAChainOfHashesAndLeavesNoTrace() {
+    fill(HASH);
+    var topology = chain(HASH);
+    assertFew(run(topology, Tidemark.rehearse(props(), topology), card -> "x before"));
+    assertEquals(2 * RECORDS, Broker.committed(out).size());
+    assertEquals(2 * RECORDS, Broker.committed(job + "-accounts-changelog").size());
+  }
+
+  @Test
+  void withoutOneTheLogNamesTheStoreAndTheCure() {
+    fill(HASH);
+    var lines = new CopyOnWriteArrayList<String>();
+    var appender =
+        new AbstractAppender(job, null, null, true, null) {
+          @Override
+          public void append(LogEvent event) {
+            lines.add(event.getMessage().getFormattedMessage());
+          }
+        };
+    appender.start();
+    var logger = (Logger) LogManager.getLogger(WaitWarning.class);
+    logger.addAppender(appender);
+    try {
+      run(chain(HASH), props(), card -> "x before");
+    } finally {
+      logger.removeAppender(appender);
+    }
+    lines.removeIf(line -> !line.startsWith("The store accounts waited"));
+    assertEquals(1, lines.size(), lines::toString);
+    assertTrue(lines.get(0).contains("Tidemark.rehearse"), lines::toString);
+  }
+
+  private Topology outerJoin() {
+    var builder = new StreamsBuilder();
+    var windows =
+        JoinWindows.ofTimeDifferenceAndGrace(Duration.ofSeconds(5), Duration.ofSeconds(5));
+    builder.<String, String>stream(in)
+        .outerJoin(builder.<String, String>stream(other), (left, right) -> left + right, windows)
+        .to(out);
+    return builder.build();
+  }
+
+  private void storeLeftSide(Topology topology, int stores) {
+    try (var instance = new Instance(topology, props())) {
+      instance.await("the rows", () -> instance.total("applied-offset") >= stores * RECORDS);
+    }
+  }
+
+  @Test
+  void anOuterJoinsSharedStoreIsPrefetched() {
+    sendAll(in, 1000, key -> "left ");
+    storeLeftSide(outerJoin(), 2);
+    sendAll(other, 1500, key -> key);
+    assertFew(run(outerJoin(), props(), key -> "left " + key));
+  }
+
+  /** The DSL shares a join's stream time by task id, which a rehearsal must not move. */
+  @Test
+  void aRehearsalDoesNotCloseAnOuterJoinsWindowsEarly() {
+    sendAll(in, 1000, key -> "left ");
+    sendAll(other, 3000, key -> key);
+    Broker.PRODUCER.send(new ProducerRecord<>(other, 0, 60_000L, "late", "v"));
+    var topology = outerJoin();
+    run(topology, Tidemark.rehearse(props(), topology), key -> "left " + key);
+    assertEquals(RECORDS, Broker.committed(out).size());
+  }
+
+  private Topology foreignKeyJoin() {
+    var builder = new StreamsBuilder();
+    builder
+        .<String, String>table(in, Materialized.as("left"))
+        .join(
+            builder.<String, String>table(other, Materialized.as("right")),
+            (String value) -> value.split(" ")[0],
+            (left, right) -> left + right)
+        .toStream()
+        .to(out);
+    return builder.build();
+  }
+
+  @Test
+  void aForeignKeyJoinIsPrefetchedFromBothSides() {
+    sendAll(other, 0, key -> "a");
+    sendAll(in, 0, key -> key + " 1");
+    run(foreignKeyJoin(), props(), key -> key + " 1a");
+    sendAll(other, 0, key -> "b");
+    assertFew(run(foreignKeyJoin(), props(), key -> key + " 1b"));
+    sendAll(in, 0, key -> key + " 2");
+    assertFew(run(foreignKeyJoin(), props(), key -> key + " 2b"));
+  }
+}
