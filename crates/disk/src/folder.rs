@@ -177,9 +177,14 @@ fn write_in_slices(mut file: File, bytes: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
+/// The allocator starts a large buffer on a page, and then only its last page has to be copied.
 fn write_aligned(mut file: File, bytes: &[u8]) -> io::Result<()> {
-    let mut buffer = Buffer::covering(0..bytes.len().min(WRITE_BYTES) as u64, PAGE_BYTES);
-    for part in bytes.chunks(WRITE_BYTES) {
+    let is_aligned = bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES);
+    let (direct, rest) =
+        bytes.split_at(if is_aligned { bytes.len() / PAGE_BYTES * PAGE_BYTES } else { 0 });
+    direct.chunks(WRITE_BYTES).try_for_each(|part| file.write_all(part))?;
+    let mut buffer = Buffer::covering(0..rest.len().min(WRITE_BYTES) as u64, PAGE_BYTES);
+    for part in rest.chunks(WRITE_BYTES) {
         buffer.aligned()[..part.len()].copy_from_slice(part);
         file.write_all(&buffer.aligned()[..part.len().next_multiple_of(PAGE_BYTES)])?;
     }

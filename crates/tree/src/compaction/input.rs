@@ -29,6 +29,8 @@ pub struct Input {
     pool: Pool,
     /// The block that was returned last.
     previous: Option<Block>,
+    /// The same, as it is in its file.
+    pub packed: Option<PackedBlock>,
     /// The position of that block's SST, if it is the SST's first block.
     fresh: Option<usize>,
 }
@@ -44,6 +46,7 @@ impl Input {
             chunk_bytes,
             pool,
             previous: None,
+            packed: None,
             fresh: None,
         }
     }
@@ -68,9 +71,10 @@ impl Input {
                 if !(is_within && starts_well && is_sorted) {
                     return Err(file.corrupt("its rows are out of order"));
                 }
+                self.packed = Some(packed);
                 return Ok(Some((block, file.io.resources.disk.is_none() && file.is_hot(number))));
             }
-            self.chunk = None;
+            (self.chunk, self.packed) = (None, None);
             self.read_ahead().await?;
             let Some(read) = self.reads.pop_front() else { return Ok(None) };
             self.chunk = Some(read.await?);

@@ -1,5 +1,5 @@
 //! A k-way merge of runs into one, a few blocks at a time. An SST that overlaps no other input is
-//! reused as it is (a trivial move).
+//! reused as it is (a trivial move), and such a block is copied without being packed again.
 //!
 //! A long compaction commits its output in stages, each replacing the SSTs of the oldest input that
 //! it has passed. The younger inputs stay whole until the end, and only repeat what the output has.
@@ -59,6 +59,14 @@ impl InputCursor {
         self.lead.cmp(&other.lead).then_with(|| compare_keys(self.key(), other.key()))
     }
 
+    /// Gives `output` its whole block if that ends below `limit`. Returns whether it did.
+    fn copy_block(&self, input: &Input, limit: Option<&[u8]>, output: &mut Output<'_>) -> bool {
+        let last = self.block.key(self.block.rows() - 1);
+        limit.is_none_or(|limit| compare_keys(last, limit).is_lt())
+            && (input.packed.as_ref())
+                .is_some_and(|it| output.copy_block(&self.block, it, self.is_hot))
+    }
+
     /// Returns whether the block has another row.
     fn step(&mut self) -> bool {
         self.row += 1;
@@ -96,46 +104,47 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
     let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
     let mut output = Output::new(manifest, rules, cause, total_bytes + new_rows.size_bytes, grant);
     let mut inputs = open(runs, rules, file_bytes, cause).await?;
-    let mut cursors = Vec::with_capacity(inputs.len());
-    for (rank, input) in inputs.iter_mut().enumerate() {
-        cursors.extend(input.next().await?.map(|block| InputCursor::new(rank, block)));
-        settle(&mut cursors);
-    }
+    let mut cursors = first_rows(&mut inputs).await?;
     let stage_bytes = (total_bytes / MAX_COMPACTION_STAGES).max(config.stage_files * file_bytes);
     let mut stage_end_bytes = stage_bytes;
     let (mut is_hidden, mut replaced_rows) = (false, 0);
     while let Some((cursor, others)) = cursors.split_last_mut() {
-        while let Some(&row) = new_rows.peek()
-            && let order @ (Ordering::Less | Ordering::Equal) = compare_keys(row.key, cursor.key())
+        while let Some(order) = new_rows.peek().map(|row| compare_keys(row.key, cursor.key()))
+            && order.is_le()
         {
             is_hidden = order.is_eq();
-            new_rows.step();
-            if output.push_new(row, new_rows.are_hot) {
+            if output.take_new(&mut new_rows) {
                 output.pause().await?;
             }
         }
-        let mut passed: &[_] = &[];
+        let (input, mut is_done) = (&mut inputs[cursor.rank], false);
         if cursor.row == 0 && !is_hidden {
             let next_keys = [others.last().map(InputCursor::key), new_rows.peek().map(|it| it.key)];
-            let limit = next_keys.into_iter().flatten().min().map(abbreviated_key::clip);
-            passed = inputs[cursor.rank].pass(|file| {
-                limit.is_none_or(|limit| *file.meta.last < *limit) && output.can_adopt(file)
+            let limit = next_keys.into_iter().flatten().min_by(|a, b| compare_keys(a, b));
+            let passed = input.pass(|file| {
+                limit.is_none_or(|limit| *file.meta.last < *abbreviated_key::clip(limit))
+                    && output.can_adopt(file)
             });
+            if !passed.is_empty() {
+                output.adopt(passed).await?;
+                if cursor.rank > 0 {
+                    // Another stage would name those files in two runs.
+                    stage_end_bytes = u64::MAX;
+                }
+            }
+            is_done = !passed.is_empty() || cursor.copy_block(input, limit, &mut output);
         }
-        if passed.is_empty() {
+        if !is_done {
             replaced_rows += u64::from(is_hidden);
-            if !is_hidden && output.push(cursor.block.entry(cursor.row), cursor.is_hot) {
-                output.pause().await?;
+            if !is_hidden {
+                output.push(cursor.block.entry(cursor.row), cursor.is_hot);
             }
             is_hidden = others.last().is_some_and(|next| next.compare(cursor).is_eq());
-        } else {
-            output.adopt(passed).await?;
-            if cursor.rank > 0 {
-                // Another stage would name those files in two runs.
-                stage_end_bytes = u64::MAX;
-            }
         }
-        if !passed.is_empty() || !cursor.step() {
+        if output.is_pause_due() {
+            output.pause().await?;
+        }
+        if is_done || !cursor.step() {
             let Some(block) = inputs[cursor.rank].next().await? else {
                 cursors.pop();
                 continue;
@@ -152,14 +161,22 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
         settle(&mut cursors);
     }
     drop(inputs);
-    while let Some(&row) = new_rows.peek() {
-        new_rows.step();
-        if output.push_new(row, new_rows.are_hot) {
+    while new_rows.peek().is_some() {
+        if output.take_new(&mut new_rows) {
             output.pause().await?;
         }
     }
     drop(new_rows);
     output.finish(replaced_rows).await
+}
+
+async fn first_rows(inputs: &mut [Input]) -> Result<Vec<InputCursor>, Error> {
+    let mut cursors = Vec::with_capacity(inputs.len());
+    for (rank, input) in inputs.iter_mut().enumerate() {
+        cursors.extend(input.next().await?.map(|block| InputCursor::new(rank, block)));
+        settle(&mut cursors);
+    }
+    Ok(cursors)
 }
 
 async fn open(

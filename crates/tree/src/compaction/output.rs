@@ -10,11 +10,14 @@ use tidemark_env::{Pool, Spawned, yield_now};
 use tidemark_protocol::{Settings, Timestamp};
 use tokio::sync::oneshot;
 
+use super::new_rows::NewRows;
 use crate::constants::{
     COMPACTION_UPLOADS_AT_ONCE, FLUSH_SLICES_PER_CORE_YIELD, OUTPUT_BYTES_PER_YIELD,
 };
 use crate::error::Error;
-use crate::format::{BuiltSst, Entry, PartitionMeta, SstBuilder, SstId, abbreviated_key};
+use crate::format::{
+    Block, BuiltSst, Entry, PackedBlock, PartitionMeta, SstBuilder, SstId, abbreviated_key,
+};
 use crate::manifest::ManifestWriter;
 use crate::resources::{Counter, Grant, Resources};
 use crate::sst::Sst;
@@ -33,6 +36,12 @@ pub struct DropRules {
 impl DropRules {
     pub fn new(meta: &PartitionMeta, older: Option<&[Arc<Run>]>) -> Self {
         Self { settings: meta.settings, now: meta.stream_time, older: older.map(Vec::from) }
+    }
+
+    #[inline]
+    fn drops(&self, entry: Entry<'_>) -> bool {
+        self.settings.expired(entry.written, self.now)
+            || entry.value.is_none() && self.is_absent(entry.key)
     }
 
     /// Whether the filters in memory show that a tombstone for `key` would hide nothing.
@@ -115,36 +124,56 @@ impl<'a> Output<'a> {
         }
     }
 
-    /// Takes the next row in key order. Returns whether [`Output::pause`] is due.
+    /// Takes the next row in key order. Returns whether it was kept.
     pub fn push(&mut self, entry: Entry<'_>, is_hot: bool) -> bool {
-        let DropRules { settings, now, .. } = *self.rules;
         self.step_bytes +=
             size_of::<Entry>() + entry.key.len() + entry.value.map_or(0, <[u8]>::len);
-        if settings.expired(entry.written, now)
-            || entry.value.is_none() && self.rules.is_absent(entry.key)
-        {
-            return self.step_bytes >= OUTPUT_BYTES_PER_YIELD;
+        let (is_kept, is_hot) = (!self.rules.drops(entry), is_hot && self.caches_hot_blocks);
+        if is_kept {
+            self.builder().push(entry, is_hot);
         }
-        let builder = self.builder.get_or_insert_with(|| {
+        is_kept
+    }
+
+    /// Takes all rows of `block` without packing them again, if none is to be dropped. Returns
+    /// whether it did.
+    pub fn copy_block(&mut self, block: &Block, packed: &PackedBlock, is_hot: bool) -> bool {
+        let is_hot = is_hot && self.caches_hot_blocks;
+        // If it starts an SST and declines, that gets the same rows one by one.
+        let is_whole = (0..block.rows()).all(|row| !self.rules.drops(block.entry(row)))
+            && self.builder().takes_block(block);
+        if is_whole {
+            self.step_bytes += block.bytes().len();
+            self.builder().push_block(block, packed, is_hot);
+        }
+        is_whole
+    }
+
+    pub fn is_pause_due(&self) -> bool {
+        self.step_bytes >= OUTPUT_BYTES_PER_YIELD
+            || self.builder.as_ref().is_some_and(SstBuilder::is_full)
+    }
+
+    fn builder(&mut self) -> &mut SstBuilder {
+        self.builder.get_or_insert_with(|| {
             let resources = &self.manifest.io.resources;
             let id = SstId { generation: self.manifest.generation, nonce: resources.env.random() };
             SstBuilder::new(
                 id,
-                settings.prefix,
+                self.rules.settings.prefix,
                 &resources.config,
                 self.expected_bytes.saturating_sub(self.written_bytes) as usize,
             )
-        });
-        builder.push(entry, is_hot && self.caches_hot_blocks);
-        self.step_bytes >= OUTPUT_BYTES_PER_YIELD || builder.is_full()
+        })
     }
 
-    /// As [`Output::push`], for a row that is in no run yet.
-    pub fn push_new(&mut self, entry: Entry<'_>, is_hot: bool) -> bool {
-        let rows = |output: &Self| output.builder.as_ref().map_or(0, SstBuilder::rows);
-        let (before, is_due) = (rows(self), self.push(entry, is_hot));
-        self.new_rows += rows(self) - before;
-        is_due
+    /// Takes the next of `rows`. Returns whether [`Output::pause`] is due.
+    pub fn take_new(&mut self, rows: &mut NewRows<'_>) -> bool {
+        if let Some(&entry) = rows.peek() {
+            rows.step();
+            self.new_rows += u32::from(self.push(entry, rows.are_hot));
+        }
+        self.is_pause_due()
     }
 
     pub async fn pause(&mut self) -> Result<(), Error> {

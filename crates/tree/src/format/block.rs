@@ -165,6 +165,13 @@ impl PackedBlock {
         Self::check(checksummed, meta.id().seed(handle.start))
     }
 
+    /// Appends it to another file, where its checksum has `seed`.
+    pub fn append(&self, out: &mut Vec<u8>, seed: u32) {
+        let start = out.len();
+        out.extend_from_slice(&self.0);
+        append_checksum(out, start, seed);
+    }
+
     pub fn payload(&self) -> Result<Payload<'_>, Problem> {
         Payload::of(&self.0)
     }

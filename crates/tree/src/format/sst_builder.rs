@@ -2,7 +2,7 @@ use bytes::Bytes;
 use tidemark_protocol::{Prefix, compare_keys};
 
 use super::abbreviated_key;
-use super::block::{Block, BlockBuilder, Entry, MAX_TARGET_BYTES};
+use super::block::{Block, BlockBuilder, Entry, MAX_TARGET_BYTES, PackedBlock};
 use super::fuse_filter::StoredFilter;
 use super::index::IndexBuilder;
 use super::index_filter::{FILE_FORMAT, IndexFilter, StoredIndexFilter};
@@ -73,24 +73,61 @@ impl SstBuilder {
     pub fn push(&mut self, entry: Entry<'_>, hot: bool) {
         // A read of a small row must not have to fetch a huge one.
         let is_huge = entry.value.is_some_and(|value| value.len() > MAX_TARGET_BYTES);
-        let prefix = self.meta.prefix_of(entry.key);
-        let is_new_prefix = prefix.is_none_or(|prefix| {
-            self.last_key.get(..prefix.len()).is_none_or(|last| compare_keys(last, prefix).is_ne())
-        });
+        let is_new_prefix = self.is_new_prefix(entry.key);
         // A read costs by the size of its block, and a range by the number of blocks that it spans.
         let is_enough =
             self.block.rows() >= MIN_BLOCK_ROWS && 2 * self.block.size_bytes() >= self.block_bytes;
         if (is_huge && self.block.size_bytes() > 0) || (is_enough && is_new_prefix) {
             self.close_block();
         }
-        let meta = &mut self.meta;
+        if self.block.size_bytes() == 0 {
+            self.index.open(&self.last_key, entry.key);
+        }
+        self.note(entry, is_new_prefix);
+        self.block.push(entry);
+        self.block_is_hot |= hot;
+        if self.block.size_bytes() >= self.block_bytes {
+            self.close_block();
+        }
+    }
+
+    /// Whether [`SstBuilder::push_block`] would leave no block that is under half full.
+    pub fn takes_block(&self, block: &Block) -> bool {
+        let sizes = [self.block.size_bytes(), block.bytes().len()];
+        sizes.into_iter().all(|bytes| bytes == 0 || 2 * bytes >= self.block_bytes)
+    }
+
+    /// Takes all rows of `block`, which is `packed` already.
+    pub fn push_block(&mut self, block: &Block, packed: &PackedBlock, hot: bool) {
+        if self.block.size_bytes() > 0 {
+            self.close_block();
+        }
+        self.index.open(&self.last_key, block.key(0));
+        for entry in (0..block.rows()).map(|row| block.entry(row)) {
+            self.note(entry, self.is_new_prefix(entry.key));
+        }
+        let start = self.out.len();
+        self.unpacked_bytes += block.bytes().len();
+        packed.append(&mut self.out, self.meta.id().seed(start as u32));
+        let number = self.index.close(self.out.len() - start);
+        self.hot.extend(hot.then(|| (number, block.clone())));
+    }
+
+    #[inline]
+    fn is_new_prefix(&self, key: &[u8]) -> bool {
+        self.meta.prefix_of(key).is_none_or(|prefix| {
+            self.last_key.get(..prefix.len()).is_none_or(|last| compare_keys(last, prefix).is_ne())
+        })
+    }
+
+    /// Adds a row to the file's bounds and filters.
+    #[inline]
+    fn note(&mut self, entry: Entry<'_>, is_new_prefix: bool) {
+        let (prefix, meta) = (self.meta.prefix_of(entry.key), &mut self.meta);
         if meta.rows == 0 {
             self.first_key = entry.key.into();
         } else {
             assert!(compare_keys(&self.last_key, entry.key).is_lt(), "rows came out of order");
-        }
-        if self.block.size_bytes() == 0 {
-            self.index.open(&self.last_key, entry.key);
         }
         if let Some(prefix) = prefix {
             if is_new_prefix {
@@ -106,15 +143,6 @@ impl SstBuilder {
         meta.newest = meta.newest.max(entry.written.0);
         self.key_hashes.push(abbreviated_key::hash(entry.key));
         entry.key.clone_into(&mut self.last_key);
-        self.block.push(entry);
-        self.block_is_hot |= hot;
-        if self.block.size_bytes() >= self.block_bytes {
-            self.close_block();
-        }
-    }
-
-    pub fn rows(&self) -> u32 {
-        self.meta.rows
     }
 
     /// The packed size of the blocks so far.
