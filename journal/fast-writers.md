@@ -50,8 +50,9 @@ the allocator returning pages, since the node is always at its limit. Without a 
 - **Separate grants for the uploads of flushes and of compactions.** Flushes took all that was spare, compactions ran one at a time, and trees reached their cap. They share one queue now.
 - **Calling any partition fast just after its flush.** In `peak` on a node that was short of memory, three quarters of all rows spilled.
 
-## An open transaction has no bound
+## The bound on an open transaction
 
 Draw 89 writes 90 MB a second and commits every 30 s. The task must keep those rows to read them, and cannot commit by itself, since only the job knows its input position.
-So the job has to commit by size too, as Kafka Streams' KIP-892 proposes. [The sizing guide](../docs/sizing.md#large-transactions) says so. **Not built:** a client that reports the open
-transaction's size, and refuses a write beyond a limit.
+So the job has to commit by size too, as Kafka Streams' KIP-892 proposes. [The sizing guide](../docs/sizing.md#large-transactions) says so. The client reports the open
+transaction's size, and refuses a write beyond 2 GiB. Blocking that write could never end, and spilling would give a worker a disk. The limit is high since a job that
+meets it fails, where it might have had the memory.

@@ -16,6 +16,9 @@ pub struct Config {
     pub cache_bytes: u64,
     /// A task blocks while its tails hold this much.
     pub tail_bytes: u64,
+    /// A write that would take a task's open transaction above this is refused. That stays in memory
+    /// until it ends, and only the job can end it: see [`Task::transaction_bytes`](crate::Task::transaction_bytes).
+    pub max_transaction_bytes: u64,
     /// Writes go to the log, uncommitted, whenever a store has this much unsent, or a megabyte.
     pub send_bytes: usize,
     /// An owner's read goes to the standby too once the primary has been silent for this long. A
@@ -38,6 +41,7 @@ impl Config {
             credentials: Credentials::default(),
             cache_bytes: 64 << 20,
             tail_bytes: 128 << 20,
+            max_transaction_bytes: 2 << 30,
             send_bytes: 512 << 10,
             hedge_after: Duration::from_millis(10),
             timeout: Duration::from_secs(30),

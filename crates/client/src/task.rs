@@ -33,6 +33,7 @@ pub struct Task {
     _senders: Vec<Spawned<()>>,
     /// Some of the open transaction has gone to the log.
     has_sent: bool,
+    transaction_bytes: u64,
     /// A read has begun and not completed.
     is_reading: bool,
     node_reads: u64,
@@ -54,6 +55,7 @@ impl Task {
             committer,
             _senders: senders,
             has_sent: false,
+            transaction_bytes: 0,
             is_reading: false,
             node_reads: 0,
             spare: ReadBatch::default(),
@@ -84,6 +86,12 @@ impl Task {
     /// How many of this task's queries so far have needed a node's answer, prefetched or not.
     pub fn node_reads(&self) -> u64 {
         self.node_reads
+    }
+
+    /// The size of the open transaction's records. A job that writes fast should commit by this as
+    /// well as by time, long before [its limit](crate::Config::max_transaction_bytes).
+    pub fn transaction_bytes(&self) -> u64 {
+        self.transaction_bytes
     }
 
     /// One value.
@@ -248,8 +256,17 @@ impl Task {
             self.time_limit.check_write(&opened.id, record.timestamp)?;
         }
         let partition = &mut self.owner.lock()?.partitions[store.0];
-        let send_bytes = self.owner.client.config.send_bytes.min(TARGET_MESSAGE_BYTES);
-        if partition.write(record)? >= send_bytes
+        let config = &self.owner.client.config;
+        let transaction_bytes = self.transaction_bytes + record.size_bytes() as u64;
+        if transaction_bytes > config.max_transaction_bytes {
+            let most_bytes = config.max_transaction_bytes;
+            let why =
+                format!("a transaction may hold {most_bytes} bytes; commit before this write");
+            return Err(Error::Invalid(why));
+        }
+        let batch_bytes = partition.write(record)?;
+        self.transaction_bytes = transaction_bytes;
+        if batch_bytes >= config.send_bytes.min(TARGET_MESSAGE_BYTES)
             && let Some(records) = partition.seal()
         {
             self.has_sent = true;
@@ -277,6 +294,7 @@ impl Task {
             partition.settle();
         }
         (self.has_sent, self.time_limit) = (false, TimeLimit::now(&self.owner.client));
+        self.transaction_bytes = 0;
         Ok(self.end(&mut state, Ending::Commit { position }))
     }
 
@@ -285,6 +303,7 @@ impl Task {
         let pending = {
             let mut state = self.owner.lock()?;
             state.partitions.iter_mut().for_each(Partition::abort);
+            self.transaction_bytes = 0;
             if !std::mem::take(&mut self.has_sent) {
                 return Ok(());
             }

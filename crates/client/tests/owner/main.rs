@@ -567,3 +567,23 @@ async fn a_busy_node_blocks_opens_and_reads_for_longer_than_their_timeout() {
     be_busy();
     assert_eq!(get(&mut task, "key").await, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_transaction_refuses_writes_until_it_ends_and_loses_none() {
+    let world = World::new(|config| config.max_transaction_bytes = 2500);
+    let (mut task, value) = (world.open().await.unwrap(), "v".repeat(1000));
+    let fill = |task: &mut Task| {
+        assert_eq!(task.transaction_bytes(), 0);
+        ["a", "b"].iter().for_each(|key| put(task, key, &value));
+        let refused = task.put(STORE, b"c", value.as_bytes(), Timestamp::ZERO);
+        assert!(matches!(refused, Err(Error::Invalid(_))), "{refused:?}");
+        assert!((2000..2500).contains(&task.transaction_bytes()));
+    };
+    fill(&mut task);
+    task.abort().await.unwrap();
+    fill(&mut task);
+    task.commit(0).await.unwrap();
+    fill(&mut task);
+    task.flush().await.unwrap();
+    assert_eq!((world.applied("b"), get(&mut task, "c").await), (Some(value.into()), None));
+}
