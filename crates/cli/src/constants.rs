@@ -37,6 +37,8 @@ pub(crate) const REQUEST_MEMORY_PART: u64 = 4;
 /// But a small node allows this much: half is for buffers, which may hold two of the largest
 /// messages.
 pub(crate) const MIN_REQUEST_MEMORY: ByteSize = ByteSize::mib(64);
+/// Idle connections to object storage may keep one part in this many.
+pub(crate) const IDLE_CONNECTIONS_PART: u64 = 48;
 /// The longest time between two measurements. Allocating much brings the next one forward.
 pub(crate) const MEASURE_INTERVAL: Duration = Duration::from_millis(50);
 /// However near its limit, the process may allocate this much between two measurements.

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tidemark_env::Env;
+use tidemark_limits::MemoryLedger;
 use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Refusal, Timestamp};
@@ -64,6 +65,7 @@ struct Rig {
     storage: Storage,
     session: Arc<dyn Session>,
     node: Node,
+    ledger: MemoryLedger,
 }
 
 fn partition() -> Option<wire::Partition> {
@@ -113,10 +115,11 @@ impl Rig {
     async fn start_with_disk(env: Env, storage: Storage, disk: Option<Arc<dyn FileCache>>) -> Self {
         let mut config = Config::new("node".into());
         (config.tree.memory_bytes, config.flush_bytes) = (32 << 20, 4 << 20);
+        let ledger = config.tree.ledger.clone();
         let node = Node::start(env.clone(), storage.clone(), disk, Arc::new(NoNetwork), config)
             .await
             .unwrap();
-        let rig = Self { env, storage, session: node.session(), node };
+        let rig = Self { env, storage, session: node.session(), node, ledger };
         while reason(rig.describe().await) == Some(Reason::NotPrimary) {
             rig.env.sleep(Duration::from_millis(100)).await;
         }
@@ -273,6 +276,23 @@ async fn a_partition_that_fills_the_memory_is_refused_while_its_neighbour_is_not
         assert_eq!(rig.append(segment(1, offset, offset + 1, &["a"], 1)).await, Some(Reason::Busy));
     };
     tokio::task::unconstrained(fill).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_memory_serves_its_partitions_and_takes_no_new_one_until_it_has_some() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    let partition = Some(PartitionId::new("job", "other", 0).unwrap().to_wire());
+    let proof = Some(wire::open::Proof::LogEpoch(1));
+    let open = request::Body::Open(wire::Open { partition, proof, ..Default::default() });
+    let taken_bytes = rig.ledger.free_bytes() as u64 + 1;
+    rig.ledger.take(taken_bytes);
+    rig.node.fit_memory();
+    assert_eq!(reason(rig.description(open.clone()).await), Some(Reason::Busy));
+    assert_eq!(rig.append(segment(1, 0, 1, &["a"], 1000)).await, None);
+    rig.ledger.give_back(taken_bytes);
+    rig.node.fit_memory();
+    assert_eq!(reason(rig.description(open).await), None);
 }
 
 #[tokio::test(start_paused = true)]

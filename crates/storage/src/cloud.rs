@@ -19,7 +19,9 @@ use tidemark_env::Env;
 use url::Url;
 
 use crate::aws_profile::{self, variable};
-use crate::constants::{IDLE_LONG_CONNECTIONS, IDLE_SHORT_CONNECTIONS, LONG_RANGE_BYTES};
+use crate::constants::{
+    IDLE_LONG_CONNECTIONS, IDLE_SHORT_CONNECTIONS, LONG_CONNECTION_BYTES, LONG_RANGE_BYTES,
+};
 use crate::credential_refresh::Refreshing;
 use crate::{Bucket, Condition, Error, Listed, Object, Tag};
 
@@ -44,6 +46,12 @@ impl Cloud {
     /// Requests run on `io`, whoever makes them. Otherwise a connection that a low-priority compaction
     /// opened would go on running on its threads when a lease renewal reuses it.
     pub fn open(url: &str, io: Env) -> Result<Self, OpenError> {
+        Self::open_within(url, io, u64::MAX)
+    }
+
+    /// As [`Cloud::open`], with about `idle_bytes` at most in the large buffers of idle connections.
+    pub fn open_within(url: &str, io: Env, idle_bytes: u64) -> Result<Self, OpenError> {
+        let idle_long = (idle_bytes / LONG_CONNECTION_BYTES).clamp(1, IDLE_LONG_CONNECTIONS);
         let url = Url::parse(url)
             .map_err(|error| OpenError(format!("{error}; try s3://bucket/prefix")))?;
         let open = || {
@@ -52,7 +60,7 @@ impl Cloud {
                 let store = connect(idle_connections.to_string())?;
                 Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(prefix)?)))
             };
-            Ok((open(IDLE_SHORT_CONNECTIONS)?, open(IDLE_LONG_CONNECTIONS)?))
+            Ok((open(IDLE_SHORT_CONNECTIONS)?, open(idle_long as usize)?))
         };
         let (store, bulk) = open().map_err(|error: AnyError| OpenError(error.to_string()))?;
         Ok(Self { store, bulk, io })

@@ -35,8 +35,10 @@ pub(crate) const SILENCE_WARN_AFTER: Duration = Duration::from_secs(2);
 /// A connection that has carried a long response keeps a buffer of up to 400 kB. So ranged GETs
 /// above this size use a separate, smaller pool.
 pub(crate) const LONG_RANGE_BYTES: u64 = 32 << 10;
-/// Idle connections kept in the pool for long ranges.
-pub(crate) const IDLE_LONG_CONNECTIONS: usize = 24;
+/// What such a connection keeps.
+pub(crate) const LONG_CONNECTION_BYTES: u64 = 400 << 10;
+/// The most idle connections kept in the pool for long ranges.
+pub(crate) const IDLE_LONG_CONNECTIONS: u64 = 24;
 /// Idle connections kept for all other requests, so that a burst of misses needs few handshakes.
 pub(crate) const IDLE_SHORT_CONNECTIONS: usize = 256;
 

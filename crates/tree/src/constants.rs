@@ -355,8 +355,10 @@ pub const MAX_MERGING_FLUSH_BYTES: u64 = 8 << 20;
 /// A large flush is split by key into subflushes of at least this size, or of enough to fill an
 /// SST. Small filters take more bytes a row.
 pub const MIN_SUBFLUSH_BYTES: u64 = 16 << 20;
-/// They run in parallel, so this is the most threads that one flush takes.
+/// They run in parallel, so there are no more than this, unless their sorts would be too large.
 pub const MAX_SUBFLUSHES: u64 = 8;
+/// However small the budget, a subflush may take this much to sort. Each reads all the records.
+pub const MIN_SUBFLUSH_SORT_BYTES: u64 = 8 << 20;
 /// The memory that a flush takes to sort each record, and to build its filters.
 pub const SORT_BYTES_PER_RECORD: usize = 80;
 /// A flush prefetches the record this far ahead in key order. They lie in log order.

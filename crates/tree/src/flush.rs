@@ -13,15 +13,15 @@ use crate::compaction::{
     Cause, CompactionScheduler, DropRules, NewRows, compact, compaction_buffer_bytes, input_bytes,
 };
 use crate::constants::{
-    FLUSH_PREFETCH_BATCH_BYTES, MAX_SUBFLUSHES, MIN_SUBFLUSH_BYTES, SAMPLES_PER_SUBFLUSH,
-    SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
+    FLUSH_PREFETCH_BATCH_BYTES, HEADROOM_PART, MAX_SUBFLUSHES, MIN_SUBFLUSH_BYTES,
+    MIN_SUBFLUSH_SORT_BYTES, SAMPLES_PER_SUBFLUSH, SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
 };
 use crate::error::Error;
-use crate::format::{FlushId, PartitionMeta};
+use crate::format::{Entry, FlushId, PartitionMeta};
 use crate::manifest::ManifestWriter;
 use crate::resources::{BufferLimit, Priority};
 use crate::row_cache::{FlushBase, apply_flush};
-use crate::version::{Contents, MemoryBatch, Run, UnflushedBatch, Version};
+use crate::version::{Contents, MemoryBatch, Run, UnflushedBatch, Version, latest_by_key};
 
 /// Moves `batches` out of memory: to the disk cache if that has room, or else to storage.
 pub async fn spill(
@@ -119,7 +119,7 @@ async fn write(
         if let Some(youngest) = compactions.reserve_run_at_cap() {
             return write_over(vec![youngest]).await;
         }
-        if can_merge(batches)
+        if can_merge(manifest, batches)
             && let due = compactions.reserve_due_runs(size_bytes(batches), meta)
             && !due.is_empty()
         {
@@ -149,9 +149,17 @@ fn size_bytes(batches: &[UnflushedBatch]) -> u64 {
 }
 
 /// Whether `batches` are all in memory, and so few that one job can merge them with runs.
-fn can_merge(batches: &[UnflushedBatch]) -> bool {
+fn can_merge(manifest: &ManifestWriter, batches: &[UnflushedBatch]) -> bool {
     size_bytes(batches) < 2 * MIN_SUBFLUSH_BYTES
         && batches.iter().all(|batch| in_memory(batch).is_some())
+        && sort_parts(manifest, batches) <= 1
+}
+
+/// In how many parts `batches` must be sorted, for each to fit in the budget's headroom.
+fn sort_parts(manifest: &ManifestWriter, batches: &[UnflushedBatch]) -> u64 {
+    let records: usize = batches.iter().filter_map(in_memory).map(MemoryBatch::records).sum();
+    let headroom_bytes = manifest.io.resources.config.memory_bytes / HEADROOM_PART;
+    ((records * SORT_BYTES_PER_RECORD) as u64).div_ceil(headroom_bytes.max(MIN_SUBFLUSH_SORT_BYTES))
 }
 
 /// The runs of `base` without the files that have wholly expired.
@@ -181,7 +189,7 @@ async fn flush(
     batches: Vec<UnflushedBatch>,
     rules: DropRules,
 ) -> Result<Option<Arc<Run>>, Error> {
-    if !under.is_empty() && can_merge(&batches) {
+    if !under.is_empty() && can_merge(&manifest, &batches) {
         let (keys, cause) = (KeyRange::all(), Cause::Merge);
         return write_part(&manifest, under, &batches, keys, 1, &rules, cause).await;
     }
@@ -278,6 +286,7 @@ async fn write_run(
     }
     let part_bytes = MIN_SUBFLUSH_BYTES.min(2 * manifest.io.resources.config.file_bytes as u64);
     let parts = (size_bytes(&batches) / part_bytes).min(MAX_SUBFLUSHES);
+    let parts = parts.max(sort_parts(manifest, &batches));
     if parts < 2 {
         return write_part(manifest, Vec::new(), &batches, KeyRange::all(), 1, rules, cause).await;
     }
@@ -325,14 +334,31 @@ async fn write_part(
     let buffer_bytes = compaction_buffer_bytes(&manifest.io.resources, &under, size_bytes);
     let sort_bytes = (records * SORT_BYTES_PER_RECORD) as u64;
     let grant = buffers(manifest, cause).acquire(buffer_bytes + sort_bytes).await;
-    let mut entries = Vec::with_capacity(records);
+    let mut entries = Vec::with_capacity(if parts == 1 { records } else { records + records / 4 });
     for batch in in_memory() {
         // Its records have long left the processor's cache, and each is found through the one before.
         prefetch(&batch.bytes()[..batch.bytes().len().min(FLUSH_PREFETCH_BATCH_BYTES)]);
         let all = batch.entries().map(|(_, entry)| entry);
-        entries.extend(all.filter(|entry| parts == 1 || keys.contains(entry.key)));
+        match parts {
+            1 => entries.extend(all),
+            _ => {
+                all.filter(|it| keys.contains(it.key)).for_each(|it| push_within(&mut entries, it))
+            }
+        }
     }
     // Only a backfill's flush is split, and its blocks would evict those that other trees read.
     let new_rows = NewRows::new(entries, size_bytes, parts == 1);
     compact(manifest, under, new_rows, rules, cause, grant, |_| ready(Ok(()))).await
+}
+
+/// Drops overwritten entries before it lets `entries` grow. A split by key cannot share out the
+/// records of one key, however many they are.
+fn push_within<'a>(entries: &mut Vec<Entry<'a>>, entry: Entry<'a>) {
+    if entries.len() == entries.capacity() {
+        let latest: Vec<_> = latest_by_key(entries).map(|index| entries[index]).collect();
+        entries.clear();
+        entries.reserve_exact(2 * latest.len());
+        entries.extend(latest);
+    }
+    entries.push(entry);
 }

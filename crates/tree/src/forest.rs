@@ -128,6 +128,11 @@ impl Forest {
         self.resources.memory.fit();
     }
 
+    /// Whether memory has run out, and the trees can give up no more of theirs.
+    pub fn is_out_of_memory(&self) -> bool {
+        self.resources.memory.is_exhausted()
+    }
+
     /// Holds compactions, but not flushes, to this rate. `None` lifts the limit.
     pub fn limit_compactions(&self, bytes_per_s: Option<u64>) {
         self.resources.pacer.limit(bytes_per_s);

@@ -16,7 +16,7 @@ pub struct BucketArgs {
 
 impl BucketArgs {
     pub async fn open(&self, env: &Env) -> anyhow::Result<Storage> {
-        match Striped::find(env, buckets(&self.storage, env)?).await {
+        match Striped::find(env, buckets(&self.storage, env, u64::MAX)?).await {
             Ok(Some(bucket)) => Ok(Storage::new(env.clone(), Arc::new(bucket))),
             Ok(None) => Err(Exit::Absent.because("no cluster keeps its objects at this URL")),
             Err(ProbeError::Storage(error)) => Err(error.into()),
@@ -25,9 +25,11 @@ impl BucketArgs {
     }
 }
 
-/// One for each of `urls`, which has commas between them. Their requests run on `io`.
-pub fn buckets(urls: &str, io: &Env) -> anyhow::Result<Vec<Arc<dyn Bucket>>> {
-    let open = |url| match Cloud::open(url, io.clone()) {
+/// One for each of `urls`, which has commas between them. Their requests run on `io`, and
+/// their idle connections share `idle_bytes`.
+pub fn buckets(urls: &str, io: &Env, idle_bytes: u64) -> anyhow::Result<Vec<Arc<dyn Bucket>>> {
+    let idle_bytes = idle_bytes / urls.split(',').count() as u64;
+    let open = |url| match Cloud::open_within(url, io.clone(), idle_bytes) {
         Ok(cloud) => Ok(Arc::new(cloud) as _),
         Err(error) => Err(Exit::Usage.because(error.to_string())),
     };

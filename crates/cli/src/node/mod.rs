@@ -25,7 +25,7 @@ use self::auth_flags::call_self;
 pub use self::flags::Args;
 use self::memory::NodeMemory;
 use crate::connect::buckets;
-use crate::constants::STARTUP_STORAGE_TIMEOUT;
+use crate::constants::{IDLE_CONNECTIONS_PART, STARTUP_STORAGE_TIMEOUT};
 use crate::exit_code::Exit;
 use crate::signals::Signals;
 
@@ -63,7 +63,8 @@ async fn start(
     storage_env: Env,
 ) -> anyhow::Result<Node> {
     let env = Env::system();
-    let buckets = buckets(&args.storage, &storage_env)?;
+    let buckets =
+        buckets(&args.storage, &storage_env, args.memory.as_u64() / IDLE_CONNECTIONS_PART)?;
     let disk = disk_cache::open(args).await?;
     let config = Config { disk_bytes: disk.as_ref().map(|disk| disk.capacity_bytes()), ..config };
     let attempt = async || {

@@ -9,7 +9,7 @@ use tidemark_protocol::{MAX_ENTRIES_PER_MESSAGE, MAX_VALUE_BYTES, Timestamp};
 
 use crate::raw_grpc::{framed_requests, header};
 use crate::raw_stream::Stream;
-use crate::{STORE, Transport, World, eventually, on_each_transport, read};
+use crate::{STORE, TIMEOUT, Transport, World, eventually, on_each_transport, partition, read};
 
 const MEMORY_BYTES: u64 = 256 << 20;
 const LARGE_ROWS: u8 = 40;
@@ -48,7 +48,7 @@ impl Siege {
         assert!(peak_bytes <= MEMORY_BYTES, "{what} took the node to {} MiB", peak_bytes >> 20);
     }
 
-    /// Rows of the largest size that do not compress, and a transaction of very many tiny ones.
+    /// Rows of the largest size that do not compress, and transactions of very many tiny ones.
     async fn write_rows(&self) {
         let mut task = self.world.open(&self.hostile, "hostile").await;
         let mut value = vec![0; MAX_VALUE_BYTES];
@@ -65,6 +65,15 @@ impl Siege {
         task.commit(0).await.unwrap();
         task.flush().await.unwrap();
         self.expect_within_memory("tiny rows");
+        for number in 0..3_000_000_u32 {
+            task.put(STORE, b"hot", &number.to_le_bytes()[..3], Timestamp::ZERO).unwrap();
+        }
+        task.commit(0).await.unwrap();
+        task.flush().await.unwrap();
+        let (client, at) = (self.world.client(&self.hostile), task.offsets(STORE).committed);
+        let found = client.reader(partition("hostile"), at, TIMEOUT).get(b"hot").await.unwrap();
+        assert_eq!(found.value.unwrap(), 2_999_999_u32.to_le_bytes()[..3]);
+        self.expect_within_memory("one tiny row, overwritten");
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, TaskId, wire};
+use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Refusal, TaskId, wire};
 use tidemark_tree::Forest;
 
 use super::{Replica, UnknownPartitions};
@@ -33,6 +33,11 @@ impl Registry {
             Some(replica) => replica,
             None => {
                 let id = PartitionId::new(job, store, task)?;
+                // What a replica holds beside its rows and filters can be neither evicted nor flushed.
+                if self.forest.is_out_of_memory() {
+                    let message = "the node has no memory for another partition";
+                    return Err(Refusal::new(Reason::Busy, message));
+                }
                 let mut unknown = self.unknown.lock();
                 unknown.check_limit(&id.task.job)?;
                 let mut jobs = self.jobs.write();

@@ -216,6 +216,11 @@ impl MemoryBudget {
             .clamp(self.budget_bytes / MIN_BUDGET_PART, self.budget_bytes)
     }
 
+    /// Whether the process is deep in its reserve, although the budget is as small as it gets.
+    pub fn is_exhausted(&self) -> bool {
+        self.ledger.urgent_bytes() < 0 && self.offered_bytes.load(Relaxed) < self.fitted_bytes()
+    }
+
     /// How far the caches may fill the budget: they leave headroom in the ledger.
     fn fill_bytes(&self) -> u64 {
         let headroom_bytes = self.budget_bytes / HEADROOM_PART;
