@@ -52,7 +52,11 @@ pub(crate) async fn eviction_loop(
     loop {
         env.sleep(EVICTION_INTERVAL).await;
         let mut unknown = UnknownPartitions::default();
-        for replica in registry.all() {
+        let (replicas, before) = {
+            let counted = registry.unknown.lock();
+            (registry.all(), counted.clone())
+        };
+        for replica in replicas {
             let is_wanted = match replica.primary() {
                 Some(primary) => {
                     primary.writer.view().is_some() || primary.state().offsets.applied().exists()
@@ -66,7 +70,7 @@ pub(crate) async fn eviction_loop(
                 unknown.add(&replica.id.task.job);
             }
         }
-        *registry.unknown.lock() = unknown;
+        registry.unknown.lock().recount(&before, unknown);
         idle.review(registry);
     }
 }

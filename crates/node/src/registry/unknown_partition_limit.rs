@@ -8,7 +8,7 @@ use tidemark_protocol::{Name, Reason, Refusal};
 use crate::constants::{MAX_UNKNOWN_PARTITIONS, MAX_UNKNOWN_PARTITIONS_PER_JOB};
 
 /// Counts those that the eviction loop last found in use, and every replica that was made since.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct UnknownPartitions {
     by_job: BTreeMap<Name, usize>,
     total: usize,
@@ -28,6 +28,18 @@ impl UnknownPartitions {
         *self.by_job.entry(job.clone()).or_default() += 1;
         self.total += 1;
     }
+
+    /// Replaces the count as it was `before` with what was `found` of those replicas. The ones that
+    /// were made meanwhile still count.
+    pub fn recount(&mut self, before: &Self, mut found: Self) {
+        for (job, count) in &self.by_job {
+            if let made @ 1.. = count - before.by_job.get(job).unwrap_or(&0) {
+                *found.by_job.entry(job.clone()).or_default() += made;
+                found.total += made;
+            }
+        }
+        *self = found;
+    }
 }
 
 #[cfg(test)]
@@ -41,5 +53,16 @@ mod tests {
             (0..2 * MAX_UNKNOWN_PARTITIONS).map(|number| Name::new(&number.to_string()).unwrap());
         let added = jobs.filter(|job| unknown.check_limit(job).map(|()| unknown.add(job)).is_ok());
         assert_eq!(added.count(), MAX_UNKNOWN_PARTITIONS);
+    }
+
+    #[test]
+    fn replicas_that_are_made_during_a_recount_still_count() {
+        let (job, mut unknown) = (Name::new("job").unwrap(), UnknownPartitions::default());
+        (0..10).for_each(|_| unknown.add(&job));
+        let (before, mut found) = (unknown.clone(), UnknownPartitions::default());
+        (0..3).for_each(|_| unknown.add(&job));
+        found.add(&job);
+        unknown.recount(&before, found);
+        assert_eq!((unknown.total, unknown.by_job[&job]), (4, 4));
     }
 }
