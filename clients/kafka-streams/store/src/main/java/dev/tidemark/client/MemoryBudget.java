@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 
 /**
  * One worker's memory budget. Caches have what tails and open transactions leave of it, and at
@@ -50,8 +51,19 @@ public final class MemoryBudget {
    * before the tails are full, so that they never stall running tasks.
    */
   public synchronized boolean awaitMemoryToReplay(Partition partition, Duration limit) {
+    return await(
+        () -> tailBytes.get() < budgetBytes * 3 / 8 || partition.tailBytes() < worthwhileBytes(),
+        limit);
+  }
+
+  /** Waits until it is not {@link #isFull}, or for {@code limit}. */
+  public synchronized void awaitRoom(Duration limit) {
+    await(() -> !isFull(), limit);
+  }
+
+  private boolean await(BooleanSupplier ready, Duration limit) {
     long deadline = System.nanoTime() + limit.toNanos();
-    while (tailBytes.get() >= budgetBytes * 3 / 8 && partition.tailBytes() >= worthwhileBytes()) {
+    while (!ready.getAsBoolean()) {
       if (deadline - System.nanoTime() <= 0) {
         return false;
       }
@@ -112,9 +124,11 @@ public final class MemoryBudget {
   void balance() {
     if (tailBytes.get() >= budgetBytes / 4) {
       long worthwhileBytes = worthwhileBytes();
+      // Before they are full, the next flush is to start as soon as the one under way has ended.
+      long nextBytes = tailBytes.get() >= budgetBytes / 2 ? worthwhileBytes / 2 : Long.MAX_VALUE;
       partitions.stream()
-          .filter(p -> p.tailBytes() >= worthwhileBytes)
-          .forEach(Partition::flushUnlessPending);
+          .filter(partition -> partition.tailBytes() >= worthwhileBytes)
+          .forEach(partition -> partition.askForFlush(nextBytes));
     }
     wake();
     if (freeBytes() < 0 && evicting.tryLock()) {

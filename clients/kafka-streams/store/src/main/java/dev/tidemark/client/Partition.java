@@ -94,19 +94,17 @@ public final class Partition implements RowReader, AutoCloseable {
 
   /**
    * Starts to fetch what is not cached of these keys, and of all that follows each within its
-   * prefix. It never waits and never fails. Returns whether it asked for any.
+   * prefix. It never waits and never fails.
    */
-  public boolean prefetch(List<byte[]> keys) {
-    boolean hasAsked = reader.prefetch(keys, false);
+  public void prefetch(List<byte[]> keys) {
+    reader.prefetch(keys, false);
     settle();
-    return hasAsked;
   }
 
   /** The same for the prefixes that {@link #range(Range, boolean, byte[])} will be given. */
-  public boolean prefetchShared(List<byte[]> prefixes) {
-    boolean hasAsked = reader.prefetch(prefixes, true);
+  public void prefetchShared(List<byte[]> prefixes) {
+    reader.prefetch(prefixes, true);
     settle();
-    return hasAsked;
   }
 
   /** The rows of those {@code keys} that have one, in their order. They are not cached. */
@@ -284,8 +282,9 @@ public final class Partition implements RowReader, AutoCloseable {
     report();
   }
 
-  synchronized void flushUnlessPending() {
-    if (tail.flushUnlessPending()) {
+  /** See {@link Tail#askForFlush}. */
+  synchronized void askForFlush(long nextBytes) {
+    if (tail.askForFlush(nextBytes)) {
       sender.wake();
     }
   }

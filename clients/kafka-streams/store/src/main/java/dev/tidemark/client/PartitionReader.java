@@ -236,12 +236,8 @@ final class PartitionReader {
     return answer.getOffset() < tail.floor ? null : answer;
   }
 
-  /**
-   * Each of {@code starts} is a key, or if they {@code areShared}, a prefix. Returns whether it
-   * asked.
-   */
-  boolean prefetch(List<byte[]> starts, boolean areShared) {
-    boolean hasAsked = false;
+  /** Each of {@code starts} is a key, or if they {@code areShared}, a prefix. */
+  void prefetch(List<byte[]> starts, boolean areShared) {
     for (int next = 0, piece = FIRST_PREFETCH_KEYS; next < starts.size(); ) {
       var prefetch = new Prefetch(owner);
       synchronized (owner) {
@@ -260,11 +256,9 @@ final class PartitionReader {
       if (!prefetch.prefixes.isEmpty()) {
         counters.prefetches.add(prefetch.prefixes.size());
         send(prefetch);
-        hasAsked = true;
       }
       piece = Math.min(2 * piece, MAX_PREFETCH_KEYS);
     }
-    return hasAsked;
   }
 
   /** For ranges within no prefix. A read that comes before the answer asks again. */

@@ -40,6 +40,9 @@ final class Tail {
   /** The primary is asked to flush until this is durable. */
   private long flushTo;
 
+  /** What has been committed since that was asked. */
+  private long unaskedBytes;
+
   /** The primary refused the last request. */
   private boolean wasRefused;
 
@@ -55,6 +58,7 @@ final class Tail {
     }
     segments.put(segment.end, segment);
     committed = segment.end;
+    unaskedBytes += segment.packedBytes();
   }
 
   /** Delays sending segments that end above {@code offset}. */
@@ -65,11 +69,15 @@ final class Tail {
   /** Asks for all that is committed to be made durable. */
   void flush() {
     flushTo = committed;
+    unaskedBytes = 0;
   }
 
-  /** As {@link #flush}, unless an earlier request is not yet durable. Returns whether it asked. */
-  boolean flushUnlessPending() {
-    boolean due = flushTo <= durable && durable < committed;
+  /**
+   * As {@link #flush}. While an earlier request is not yet durable, only if {@code nextBytes} have
+   * been committed since. Returns whether it asked.
+   */
+  boolean askForFlush(long nextBytes) {
+    boolean due = flushTo <= durable ? durable < committed : unaskedBytes >= nextBytes;
     if (due) {
       flush();
     }

@@ -57,8 +57,8 @@ final class Constants {
   /** Evictions shorten that to no less than this. */
   static final int MIN_PREFETCH_REACH = 32;
 
-  /** It grows again by 1/16 with each poll. */
-  static final int REACH_GROWTH_DIVISOR = 16;
+  /** It grows again by 1/8 with each poll. */
+  static final int REACH_GROWTH_DIVISOR = 8;
 
   /** A rule other than the record's key is adopted once it would have avoided this many misses. */
   static final int MISSES_TO_ADOPT_RULE = 8;

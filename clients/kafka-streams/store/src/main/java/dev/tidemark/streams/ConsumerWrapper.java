@@ -56,7 +56,15 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
 
   private ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
     threadContext.makeCurrent();
-    if (!threadContext.admitsInput()) {
+    boolean admitsInput = threadContext.admitsInput();
+    var memory = threadContext.worker.client.memory();
+    if (!admitsInput && memory.isFull()) {
+      // A paused poll would take all of its time, however soon a flush made room.
+      memory.awaitRoom(timeout);
+      timeout = Duration.ZERO;
+      admitsInput = threadContext.admitsInput();
+    }
+    if (!admitsInput) {
       pausedByUs.addAll(inner.assignment());
       pausedByUs.removeAll(inner.paused());
       inner.pause(pausedByUs);

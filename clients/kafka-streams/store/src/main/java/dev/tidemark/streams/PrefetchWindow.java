@@ -8,8 +8,9 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
- * How far ahead of the task one input partition is prefetched. That is all of a poll, unless rows
- * are evicted before they are read. Then the window is halved, and slides on as the task reads.
+ * How far ahead of the task one input partition is prefetched. That is all of a poll, unless most
+ * rows are evicted before they are read. Then the window is halved, and slides on as the task
+ * reads.
  */
 final class PrefetchWindow {
   private int reach = MAX_PREFETCH_REACH;
@@ -30,9 +31,16 @@ final class PrefetchWindow {
     return trigger == Long.MAX_VALUE;
   }
 
-  /** A read for this offset has waited, though a rule gives its key. */
-  void noteMiss(long offset) {
-    if (offset < end) {
+  /** Those of {@code records} that have been prefetched. */
+  List<ConsumerRecord<byte[], byte[]>> within(List<ConsumerRecord<byte[], byte[]>> records) {
+    return records.stream().takeWhile(record -> record.offset() < end).toList();
+  }
+
+  /**
+   * So many keys of so many records had to be fetched again. A short reach costs more than a few.
+   */
+  void noteRefetched(long keys, int records) {
+    if (keys >= MIN_PREFETCH_REACH / 2 && keys > records / 2) {
       reach = Math.max(reach / 2, MIN_PREFETCH_REACH);
     }
   }

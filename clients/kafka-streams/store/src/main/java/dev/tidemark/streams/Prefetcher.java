@@ -94,9 +94,7 @@ final class Prefetcher {
   private void missed(byte[] key) {
     var records = inputFromNow();
     boolean isCovered = !records.isEmpty() && covering(records.get(0), key) != null;
-    if (isCovered && !hasChains(source(records.get(0)))) {
-      windows.get(source(records.get(0))).noteMiss(records.get(0).offset());
-    } else if (!isCovered && ownership.isCached && !scans) {
+    if (!isCovered && ownership.isCached && !scans) {
       // As the record cache is flushed it reads each old value, while any other record is in hand.
       var own = ownership.threadContext.polls.fromKey(windows.keySet(), key);
       records = own.isEmpty() ? records : own;
@@ -113,7 +111,14 @@ final class Prefetcher {
       }
     } else if (missesUntilRetry-- <= 0) {
       // The prefetch failed, was evicted, or came before the rule or the row that it needs.
-      idleRetries += prefetch(window.start(records)) ? 0 : 1;
+      long before = ownership.counters.prefetches.sum();
+      if (isCovered && !hasChains(source(record))) {
+        var again = window.within(records);
+        prefetch(again);
+        window.noteRefetched(ownership.counters.prefetches.sum() - before, again.size());
+      }
+      prefetch(window.start(records));
+      idleRetries += ownership.counters.prefetches.sum() > before ? 0 : 1;
       missesUntilRetry = Math.min(idleRetries * idleRetries, MAX_MISSES_PER_SEARCH);
     }
   }
@@ -253,12 +258,12 @@ final class Prefetcher {
     }
   }
 
-  /** For records of one partition. Returns whether it asked for anything. */
-  private boolean prefetch(List<ConsumerRecord<byte[], byte[]>> records) {
+  /** For records of one partition. */
+  private void prefetch(List<ConsumerRecord<byte[], byte[]>> records) {
     var feeder = ownership.openFeeder();
     var known = records.isEmpty() ? null : rules.get(source(records.get(0)));
     if (feeder == null || known == null) {
-      return false;
+      return;
     }
     // Late records read behind stream time, so the prefetch starts as far back as recent reads did.
     long lately = Math.min(earliest, earliestBefore);
@@ -273,6 +278,10 @@ final class Prefetcher {
     }
     keys.replaceAll(
         key -> spec.layout() == RowLayout.KEY_VALUE ? key.clone() : RowLayout.bound(key, from));
-    return scans ? feeder.partition.prefetchShared(keys) : feeder.partition.prefetch(keys);
+    if (scans) {
+      feeder.partition.prefetchShared(keys);
+    } else {
+      feeder.partition.prefetch(keys);
+    }
   }
 }
