@@ -5,6 +5,15 @@ use crate::KeyRangeRef;
 /// Ends an escaped prefix.
 const TERMINATOR: [u8; 2] = [0x00, 0x01];
 
+/// A guess compares this many keys, evenly spaced, so that events a little out of order do no harm.
+const SAMPLED_KEYS: usize = 32;
+/// This many of them may be out of order all the same.
+const MAX_DESCENTS: usize = 2;
+/// A guess gives up at a stretch of this many deletes.
+const MAX_DELETES: usize = 128;
+/// A longer prefix is not looked for.
+const MAX_GUESSED_BYTES: usize = 128;
+
 /// The leading part of a key within which ranges mostly stay. Filters and caches go by it, so it
 /// changes how fast an answer comes, never the answer.
 ///
@@ -33,6 +42,20 @@ impl Prefix {
             Self::Bytes(len) => (len, false),
             Self::Escaped => (0, true),
         }
+    }
+
+    /// Guesses the prefix of a store that declares none, from `count` records in the order of writing:
+    /// the shortest after which keys rise with time. `put` gives the key of a record that is no delete.
+    /// `None` if there are too few to tell.
+    pub fn guess<'a>(count: usize, put: impl Fn(usize) -> Option<&'a [u8]>) -> Option<Self> {
+        let start = |part| count * part / SAMPLED_KEYS;
+        let first_put = |part| (start(part)..start(part + 1)).take(MAX_DELETES).find_map(&put);
+        let keys: Vec<_> = (0..SAMPLED_KEYS).map(first_put).collect::<Option<_>>()?;
+        let rises_after = |&len: &usize| {
+            keys.windows(2).filter(|pair| pair[0][len..] > pair[1][len..]).count() <= MAX_DESCENTS
+        };
+        let shortest = keys.iter().map(|key| key.len()).fold(MAX_GUESSED_BYTES, usize::min);
+        Some(Self::Bytes((0..shortest).find(rises_after).unwrap_or(0) as u32))
     }
 
     /// The prefix of `key`, if it has one. It is never empty.
@@ -83,6 +106,21 @@ mod tests {
         assert_eq!(of(b"a\0\xff\x01\0\x01time\0\x01"), Some(&b"a\0\xff\x01\0\x01"[..]));
         assert_eq!(of(b"\0\x01"), Some(&b"\0\x01"[..]));
         assert_eq!(of(b"a\x01\0"), None);
+    }
+
+    #[test]
+    fn a_guess_is_what_comes_before_the_time() {
+        let scattered = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
+        let guess = |count: u64, parts: &dyn Fn(u64) -> Vec<u64>| {
+            let key = |number| parts(number).into_iter().flat_map(u64::to_be_bytes).collect();
+            let keys: Vec<Vec<u8>> = (0..count).map(key).collect();
+            Prefix::guess(keys.len(), |index| (index % 3 > 0).then(|| &keys[index][..]))
+        };
+        let late = |number: u64| number + scattered(number) % 20;
+        assert_eq!(guess(1000, &|it| vec![scattered(it), late(it), 7]), Some(Prefix::Bytes(8)));
+        assert_eq!(guess(1000, &|it| vec![late(it), scattered(it)]), Some(Prefix::NONE));
+        assert_eq!(guess(1000, &|it| vec![scattered(it)]), Some(Prefix::NONE));
+        assert_eq!(guess(20, &|it| vec![scattered(it), it]), None);
     }
 
     proptest! {

@@ -126,6 +126,12 @@ impl StoreCache {
         outcome
     }
 
+    /// For a store that has had none.
+    pub(crate) fn set_prefix(&mut self, prefix: Prefix) {
+        self.prefix = prefix;
+        self.index.lock().set_prefix(prefix);
+    }
+
     /// For prefetching.
     pub(crate) fn index(&self) -> MutexGuard<'_, StoreIndex> {
         self.index.lock()
@@ -158,12 +164,12 @@ impl StoreCache {
     }
 
     /// Applies a put or a delete, and says whether its key was known to be absent.
-    pub(crate) fn write(&mut self, row: Record<'_>) -> bool {
+    pub(crate) fn write(&mut self, row: Record<'_>, expiry: Expiry) -> bool {
         if !self.budget.fits(row.size_bytes()) {
             self.forget(&mut [row.key]);
             return false;
         }
-        self.change(|index| index.write(row, self.budget.is_scarce()))
+        self.change(|index| index.write(row, expiry, self.budget.is_scarce()))
     }
 
     /// Makes `keys` unknown, and whatever lies between two of them in one span.

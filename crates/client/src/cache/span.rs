@@ -196,7 +196,7 @@ impl Span {
         let lowest = if range.direction == Direction::Forward { low } else { high - passed };
         self.note_read(lowest, rows.size_bytes() - before.1);
         if has_dead_rows {
-            self.remove_dead_rows(expiry);
+            self.remove_dead_rows(lowest..lowest + passed, expiry);
         }
         rows.len() - before.0 == range.limit
             || match range.direction {
@@ -205,20 +205,27 @@ impl Span {
             }
     }
 
-    fn remove_dead_rows(&mut self, expiry: Expiry) {
+    fn remove_dead_rows(&mut self, indexes: std::ops::Range<usize>, expiry: Expiry) {
         let Self { slots, heap, live_bytes, .. } = self;
-        slots.retain(|&slot| {
+        let dead = slots.extract_if(indexes, |&mut slot| {
             let row = packed_row::first(&heap[slot as usize..]);
             let is_dead = expiry.is_dead(&row);
             *live_bytes -= if is_dead { packed_row::size_bytes(&row) as u32 } else { 0 };
-            !is_dead
+            is_dead
         });
-        self.unread = 0;
-        self.shrink_if_sparse();
+        if dead.count() > 0 {
+            self.unread = 0;
+            self.shrink_if_sparse();
+        }
     }
 
     /// Applies a put or a delete of a key that it contains, and says whether it had no row of that.
-    pub(super) fn write(&mut self, row: &Record<'_>, is_scarce: bool) -> bool {
+    pub(super) fn write(&mut self, row: &Record<'_>, expiry: Expiry, is_scarce: bool) -> bool {
+        // A large span is about to be packed again, which need not keep what has expired.
+        let is_full = self.heap.len() + packed_row::size_bytes(row) > self.heap.capacity();
+        if is_full && self.heap.len() > WARMED_SPAN_BYTES && expiry.settings.retention_ms > 0 {
+            self.remove_dead_rows(0..self.slots.len(), expiry);
+        }
         let found = self.search(row.key);
         if let Ok(index) = found {
             let old = &mut self.heap[self.slots[index] as usize..];

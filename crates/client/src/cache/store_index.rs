@@ -1,7 +1,7 @@
 //! Finds one store's known ranges, in one of three places:
 //!
 //! - single keys, present or absent, in a hash table;
-//! - the newest span within each declared prefix, in another;
+//! - the newest span within each prefix, in another;
 //! - all other spans in a B-tree, where they do not overlap.
 //!
 //! A key may be in all three. A write goes to each, and an empty one costs nothing.
@@ -98,6 +98,12 @@ impl StoreIndex {
             size_bytes: 0,
             hand: Hand::Rows(0),
         }
+    }
+
+    /// Without a prefix all spans were ordered, and the filter has let every key pass. They stay so.
+    pub(super) fn set_prefix(&mut self, prefix: Prefix) {
+        assert_eq!(self.prefix, Prefix::NONE, "spans would be lost in the hash table");
+        self.prefix = prefix;
     }
 
     pub(super) fn size_bytes(&self) -> usize {
@@ -271,7 +277,7 @@ impl StoreIndex {
 
     /// Applies a put or a delete wherever its key is known, and says whether it was known to be
     /// absent. See `Span::insert` for `is_scarce`.
-    pub(super) fn write(&mut self, row: Record<'_>, is_scarce: bool) -> bool {
+    pub(super) fn write(&mut self, row: Record<'_>, expiry: Expiry, is_scarce: bool) -> bool {
         let mut was_absent = false;
         if let Some(hash) = (!self.rows.is_empty()).then(|| self.hash(row.key))
             && let Some(entry) = self.rows.find_mut(widen(hash), |it| it.is_of(hash, row.key))
@@ -283,7 +289,7 @@ impl StoreIndex {
                 self.size_bytes += entry.size_bytes();
             }
         }
-        let write = |span: &mut Span| span.write(&row, is_scarce);
+        let write = |span: &mut Span| span.write(&row, expiry, is_scarce);
         if self.may_be_ordered(self.prefix.of(row.key))
             && let Some(span) = ordered_at(&mut self.ordered, row.key)
         {

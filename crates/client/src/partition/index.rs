@@ -80,6 +80,19 @@ impl Index {
         Self { prefix, hasher, buckets, links, first: u32::MAX - 20, open: 0, walked: 0, ordered }
     }
 
+    /// See [`Prefix::guess`]. If there is one, keys are hashed by it from now on.
+    pub(crate) fn guess_prefix(&mut self, batches: &Batches) -> Option<Prefix> {
+        let put = |index: usize| {
+            Some(batches.row(self.links[index].handle)).filter(|row| row.value.is_some())
+        };
+        self.prefix = Prefix::guess(self.links.len(), |index| Some(put(index)?.key))?;
+        for index in 0..self.links.len() {
+            self.links[index].hash = self.hash(batches.key(self.links[index].handle));
+        }
+        self.resize(self.buckets.len());
+        Some(self.prefix)
+    }
+
     pub(crate) fn hash(&self, key: &[u8]) -> u32 {
         self.hasher.hash_one(self.prefix.of(key).unwrap_or(key)) as u32
     }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidemark_env::Prefetches;
 use tidemark_protocol::{
-    Invalid, Offset, QueryRef, RangeRef, Record, Records, ResultRef, Settings,
+    Invalid, Offset, Prefix, QueryRef, RangeRef, Record, Records, ResultRef, Settings,
     TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
 };
 
@@ -42,6 +42,8 @@ pub(crate) struct Partition {
     pub(crate) sequence: SequenceDetector,
     cache: StoreCache,
     settings: Settings,
+    /// The store has declared no prefix, and has yet to write enough for a guess.
+    needs_prefix: bool,
     /// How many more writes are likely to be of keys that were just read.
     warm_writes: usize,
     /// For each indexed record of the open transaction, whether the cache knew its key to be absent.
@@ -63,6 +65,7 @@ impl Partition {
             sequence: SequenceDetector::default(),
             cache: StoreCache::new(budget, settings.prefix, durable == Offset::ZERO, seed),
             settings,
+            needs_prefix: settings.prefix == Prefix::NONE,
             warm_writes: 0,
             were_absent: Vec::new(),
         }
@@ -89,17 +92,24 @@ impl Partition {
         self.overlay.settle();
         self.were_absent.clear();
         self.were_absent.shrink_to(MAX_KEPT_BUFFER_BYTES);
+        if self.needs_prefix
+            && let Some(prefix) = self.overlay.guess_prefix()
+        {
+            self.needs_prefix = false;
+            self.cache.set_prefix(prefix);
+        }
     }
 
     /// Discards the open transaction. Rows that it added are deleted, which leaves their ranges whole.
     /// What other keys were before is not kept, so they are read again.
     pub(crate) fn abort(&mut self) {
         self.seal();
+        let expiry = self.expiry();
         self.overlay.abort(|mut keys| {
             assert_eq!(keys.len(), self.were_absent.len(), "each write was applied to the cache");
             let mut were_absent = self.were_absent.drain(..);
             for key in keys.extract_if(.., |_| were_absent.next() == Some(true)) {
-                self.cache.write(Record { key, value: None, timestamp: Timestamp::ZERO });
+                self.cache.write(Record { key, value: None, timestamp: Timestamp::ZERO }, expiry);
             }
             self.cache.forget(&mut keys);
         });
@@ -121,7 +131,8 @@ impl Partition {
     }
 
     fn apply_writes(&mut self) {
-        self.overlay.index_writes(|row| self.were_absent.push(self.cache.write(row)));
+        let expiry = self.expiry();
+        self.overlay.index_writes(|row| self.were_absent.push(self.cache.write(row, expiry)));
     }
 
     /// Prefetches what the latest writes and `queries` will touch, in all `partitions` together.
@@ -163,9 +174,10 @@ impl Partition {
             batches.push(records.split_front(TARGET_MESSAGE_BYTES));
         }
         self.tail.confirm(end, batches.clone())?;
-        batches
-            .iter()
-            .for_each(|batch| self.overlay.replay(batch, |row| _ = self.cache.write(row)));
+        for batch in &batches {
+            let expiry = self.expiry();
+            self.overlay.replay(batch, |row| _ = self.cache.write(row, expiry));
+        }
         Ok(())
     }
 

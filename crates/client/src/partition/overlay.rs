@@ -4,7 +4,9 @@
 use std::collections::VecDeque;
 
 use tidemark_env::{Prefetches, prefetch};
-use tidemark_protocol::{Invalid, RangeRef, Record, Records, RecordsBuilder, Settings, Timestamp};
+use tidemark_protocol::{
+    Invalid, Prefix, RangeRef, Record, Records, RecordsBuilder, Settings, Timestamp,
+};
 
 use super::index::Index;
 use crate::constants::{MAX_TRIM_STEPS, WARMED_BATCH_BYTES};
@@ -154,6 +156,11 @@ impl Overlay {
             self.index.insert(row.key, handle);
             written(row);
         }
+    }
+
+    /// See [`Index::guess_prefix`].
+    pub(super) fn guess_prefix(&mut self) -> Option<Prefix> {
+        self.index.guess_prefix(&self.batches)
     }
 
     /// Prefetches the bucket of `key`.

@@ -405,6 +405,27 @@ fn an_abort_takes_back_new_rows_without_a_node_and_changed_ones_with_one() {
 }
 
 #[test]
+fn what_was_known_and_written_before_a_prefix_is_guessed_stays_right() {
+    let mut rig = Rig::new(Settings::default(), 1 << 20);
+    let entity = |number: u32| scattered(number % 21)[0];
+    for number in 0..300u32 {
+        let latest = Range::prefix(&[entity(number)]).reverse().limit(3);
+        rig.check(&Query::Range(Store(0), latest), 1);
+        rig.write(&[&[entity(number)][..], &number.to_be_bytes()].concat(), true, 0);
+        rig.get(&[&[entity(number / 2)][..], &(number / 2).to_be_bytes()].concat());
+        match number % 50 {
+            49 => rig.commit(),
+            7 => rig.abort(),
+            20 => rig.flush(1),
+            _ => {}
+        }
+    }
+    assert_eq!(rig.partition.overlay.guess_prefix(), Some(Prefix::Bytes(1)));
+    assert!(!rig.partition.needs_prefix);
+    rig.check(&Query::Range(Store(0), Range::all()), 1);
+}
+
+#[test]
 fn a_row_that_was_read_from_the_tail_is_cached_when_it_leaves() {
     let mut rig = Rig::new(Settings::default(), 1 << 20);
     rig.write(b"hot", true, 0);

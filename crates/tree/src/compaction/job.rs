@@ -102,7 +102,7 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
 ) -> Result<Option<Arc<Run>>, Error> {
     let config = &manifest.io.resources.config;
     let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
-    let mut output = Output::new(manifest, rules, cause, total_bytes + new_rows.size_bytes, grant);
+    let mut output = Output::new(manifest, rules, cause, (&runs, &new_rows), grant);
     let mut inputs = open(runs, rules, file_bytes, cause).await?;
     let mut cursors = first_rows(&mut inputs).await?;
     let stage_bytes = (total_bytes / MAX_COMPACTION_STAGES).max(config.stage_files * file_bytes);

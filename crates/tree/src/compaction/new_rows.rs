@@ -1,6 +1,7 @@
 //! A flush's own rows in key order, as the youngest input of a merge.
 
 use tidemark_env::prefetch;
+use tidemark_protocol::Prefix;
 
 use crate::constants::{FLUSH_PREFETCH_RECORDS, FLUSH_PREFETCH_VALUE_BYTES};
 use crate::format::Entry;
@@ -24,6 +25,12 @@ impl<'a> NewRows<'a> {
     pub fn new(entries: Vec<Entry<'a>>, size_bytes: u64, are_hot: bool) -> Self {
         let order = latest_by_key(&entries).collect();
         Self { entries, order, position: 0, size_bytes, are_hot }
+    }
+
+    /// See [`Prefix::guess`].
+    pub fn guess_prefix(&self) -> Option<Prefix> {
+        let put = |index: usize| self.entries[index].value.map(|_| self.entries[index].key);
+        Prefix::guess(self.entries.len(), put)
     }
 
     #[inline]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join;
 use tidemark_env::{Pool, Spawned, yield_now};
-use tidemark_protocol::{Settings, Timestamp};
+use tidemark_protocol::{Prefix, Settings, Timestamp};
 use tokio::sync::oneshot;
 
 use super::new_rows::NewRows;
@@ -16,7 +16,8 @@ use crate::constants::{
 };
 use crate::error::Error;
 use crate::format::{
-    Block, BuiltSst, Entry, PackedBlock, PartitionMeta, SstBuilder, SstId, abbreviated_key,
+    Block, BuiltSst, Entry, FilePrefix, PackedBlock, PartitionMeta, SstBuilder, SstId,
+    abbreviated_key,
 };
 use crate::manifest::ManifestWriter;
 use crate::resources::{Counter, Grant, Resources};
@@ -76,6 +77,7 @@ impl Cause {
 pub struct Output<'a> {
     manifest: &'a ManifestWriter,
     rules: &'a DropRules,
+    prefix: FilePrefix,
     cause: Cause,
     expected_bytes: u64,
     written_bytes: u64,
@@ -103,14 +105,16 @@ impl<'a> Output<'a> {
         manifest: &'a ManifestWriter,
         rules: &'a DropRules,
         cause: Cause,
-        input_bytes: u64,
+        (inputs, new_rows): (&[Arc<Run>], &NewRows<'_>),
         grant: Grant,
     ) -> Self {
         Self {
             manifest,
             rules,
+            prefix: prefix(manifest, rules, inputs, new_rows),
             cause,
-            expected_bytes: input_bytes,
+            expected_bytes: inputs.iter().map(|run| run.shape.bytes).sum::<u64>()
+                + new_rows.size_bytes,
             written_bytes: 0,
             caches_hot_blocks: caches_hot_blocks(manifest),
             builder: None,
@@ -160,7 +164,7 @@ impl<'a> Output<'a> {
             let id = SstId { generation: self.manifest.generation, nonce: resources.env.random() };
             SstBuilder::new(
                 id,
-                self.rules.settings.prefix,
+                self.prefix,
                 &resources.config,
                 self.expected_bytes.saturating_sub(self.written_bytes) as usize,
             )
@@ -324,4 +328,19 @@ async fn store(
 /// keeps what is written.
 fn caches_hot_blocks(manifest: &ManifestWriter) -> bool {
     manifest.io.resources.disk.is_none() && !manifest.versions.rows().has_only_gets()
+}
+
+/// The prefix of a new run's filters: the declared one, or a guess from its new rows, or the last guess.
+fn prefix(
+    manifest: &ManifestWriter,
+    rules: &DropRules,
+    inputs: &[Arc<Run>],
+    new_rows: &NewRows<'_>,
+) -> FilePrefix {
+    if rules.settings.prefix != Prefix::NONE {
+        return FilePrefix::Declared(rules.settings.prefix);
+    }
+    let of_youngest = |runs: &[Arc<Run>]| Some(runs.last()?.files[0].meta.prefix());
+    let last_guess = || of_youngest(inputs).or_else(|| of_youngest(&manifest.version().runs));
+    FilePrefix::Guessed(new_rows.guess_prefix().or_else(last_guess).unwrap_or_default())
 }

@@ -38,7 +38,7 @@ pub(crate) use self::paths::{MANIFESTS, Paths};
 pub use self::paths::{job_of, partition_of};
 pub(crate) use self::result_page::PageBuilder;
 pub use self::result_page::Row;
-pub(crate) use self::sst_builder::{BuiltSst, SstBuilder};
+pub(crate) use self::sst_builder::{BuiltSst, FilePrefix, SstBuilder};
 pub(crate) use self::sst_meta::{SstId, SstMeta};
 use crate::error::Problem;
 

@@ -13,9 +13,18 @@ use crate::constants::{MAX_COMPRESSION, MIN_BLOCK_ROWS};
 /// Keeps every position in a file within 32 bits.
 const MAX_FILE_BYTES: usize = 256 << 20;
 
+/// The prefix that a file has a filter of, and how it was chosen.
+#[derive(Clone, Copy)]
+pub enum FilePrefix {
+    Declared(Prefix),
+    /// The store may be read by gets alone, so they keep a filter of keys.
+    Guessed(Prefix),
+}
+
 /// Builds one file in memory, from rows in key order.
 pub struct SstBuilder {
     meta: SstMeta,
+    is_guessed: bool,
     block_bytes: usize,
     file_bytes: usize,
     out: Vec<u8>,
@@ -41,7 +50,9 @@ pub struct BuiltSst {
 
 impl SstBuilder {
     /// `expected_bytes` is a guess at what is left to write, to size the buffer by.
-    pub fn new(id: SstId, prefix: Prefix, config: &Config, expected_bytes: usize) -> Self {
+    pub fn new(id: SstId, prefix: FilePrefix, config: &Config, expected_bytes: usize) -> Self {
+        let is_guessed = matches!(prefix, FilePrefix::Guessed(_));
+        let (FilePrefix::Declared(prefix) | FilePrefix::Guessed(prefix)) = prefix;
         let file_bytes = config.file_bytes.min(MAX_FILE_BYTES);
         let room_bytes = expected_bytes.min(file_bytes);
         let (prefix_bytes, escaped_prefix) = prefix.to_fields();
@@ -55,6 +66,7 @@ impl SstBuilder {
                 lowest_suffix: if prefix == Prefix::NONE { 0 } else { u64::MAX },
                 ..SstMeta::default()
             },
+            is_guessed,
             block_bytes: config.block_bytes.min(MAX_TARGET_BYTES),
             file_bytes,
             out: Vec::with_capacity(room_bytes + room_bytes / 8),
@@ -175,10 +187,14 @@ impl SstBuilder {
         meta.last = abbreviated_key::clip(&self.last_key).into();
         // Two fine filters would not fit in 3 bytes a row. Where most prefixes have one row, the
         // filter of prefixes serves gets nearly as well as one of keys.
-        let keys = match prefix_hashes.len() {
-            0 => StoredFilter::fine(key_hashes),
-            prefixes if 2 * prefixes <= key_hashes.len() => StoredFilter::coarse(key_hashes),
-            _ => StoredFilter::default(),
+        let (fine, coarse, open) = (StoredFilter::fine, StoredFilter::coarse, Default::default());
+        let are_few = 2 * prefix_hashes.len() <= key_hashes.len();
+        let (keys, prefixes) = match (self.is_guessed, are_few) {
+            _ if prefix_hashes.is_empty() => (fine(key_hashes), open),
+            (false, true) => (coarse(key_hashes), fine(prefix_hashes)),
+            (false, false) => (open, fine(prefix_hashes)),
+            (true, true) => (fine(key_hashes), coarse(prefix_hashes)),
+            (true, false) => (coarse(key_hashes), coarse(prefix_hashes)),
         };
         let stored = StoredIndexFilter {
             format: FILE_FORMAT,
@@ -186,7 +202,7 @@ impl SstBuilder {
             last_key: self.last_key,
             index: self.index.finish().into(),
             keys,
-            prefixes: StoredFilter::fine(prefix_hashes),
+            prefixes,
         };
         stored.append(&mut out, meta.id().seed(meta.blocks_bytes));
         meta.index_filter_bytes = out.len() as u32 - meta.blocks_bytes;

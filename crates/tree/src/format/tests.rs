@@ -16,7 +16,7 @@ fn file() -> BuiltSst {
     let config = Config { block_bytes: 100, ..Config::default() };
     let mut builder = SstBuilder::new(
         SstId { generation: Generation(1), nonce: 2 },
-        Prefix::Bytes(7),
+        FilePrefix::Declared(Prefix::Bytes(7)),
         &config,
         0,
     );

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_protocol::{Page, RangeRef, Record, Records};
+use tidemark_protocol::{Direction, Page, RangeRef, Record, Records};
 
 use super::buffer::Buffer;
 use super::load::{Delivery, Load};
@@ -20,7 +20,7 @@ pub struct MergeIter<'a> {
     query: RangeQuery<'a>,
     /// The iterators that are at a row, the one whose row comes next last.
     open: Positions,
-    /// Those that have yet to find their next row, youngest first.
+    /// Those that have yet to find their next row, in the order of their [`MergeIter::turn`].
     waiting: Positions,
     /// Packed rows.
     pub page: Buffer,
@@ -65,7 +65,11 @@ impl<'a> MergeIter<'a> {
                 RunIter::in_files(run, &query, (spacing, tree_rows), (max_rows, share))
             }
         }));
-        let (open, waiting) = (Positions::new(), (0..(iters.len() - first) as u32).collect());
+        let (open, mut waiting) =
+            (Positions::new(), Positions::from_iter(0..(iters.len() - first) as u32));
+        if range.direction == Direction::Forward {
+            waiting.reverse();
+        }
         let (page, loan) = Default::default();
         let (rows_left, bytes_left) = (max_rows, max_bytes);
         Self { query, open, waiting, page, loan, rows_left, bytes_left, dead_rows: 0 }
@@ -155,8 +159,16 @@ impl<'a> MergeIter<'a> {
         if iters[iter as usize].step(&self.query) {
             self.insert_open(iters, iter);
         } else {
-            self.waiting.insert(self.waiting.partition_point(|&other| other < iter), iter);
+            let position = self.waiting.partition_point(|&it| self.turn(it) < self.turn(iter));
+            self.waiting.insert(position, iter);
         }
+    }
+
+    /// Where keys rise with time, a page begins in the oldest run, or in reverse in the youngest. That is
+    /// opened first, and its rows may show that the others are not needed.
+    #[inline]
+    fn turn(&self, iter: u32) -> u32 {
+        if self.query.direction == Direction::Forward { !iter } else { iter }
     }
 
     /// Among equal keys the youngest iterator's comes first. Rows come in stretches from one run, so
@@ -202,7 +214,7 @@ impl<'a> MergeIter<'a> {
         state
     }
 
-    /// Loads for a stalled iterator, and in parallel for older ones that may be needed next. From
+    /// Loads for a stalled iterator, and in parallel for later ones that may be needed next. From
     /// object storage that is all of them, unless GETs are scarce. From disk a wait is short, and a
     /// needless read costs as much as the rest of the page, so it is only as many as are likely to
     /// fill the page.
@@ -212,7 +224,8 @@ impl<'a> MergeIter<'a> {
         mut position: usize,
         mut park: impl FnMut(u32, Load<'a>),
     ) {
-        let frugal = iters[self.waiting[position] as usize].loads_frugally(&self.query);
+        let first = self.waiting[position] as usize;
+        let frugal = iters[first].loads_frugally(&self.query);
         let (mut likely_rows, mut is_stalled) = (0, true);
         loop {
             if is_stalled {
@@ -221,6 +234,9 @@ impl<'a> MergeIter<'a> {
                 likely_rows += iters[iter as usize].likely_rows;
                 position += 1;
             }
+            let is_later =
+                |&&iter: &&u32| iters[iter as usize].is_after(&iters[first], &self.query);
+            position += self.waiting[position..].iter().take_while(is_later).count();
             if position == self.waiting.len() || frugal && likely_rows >= self.rows_left {
                 return;
             }

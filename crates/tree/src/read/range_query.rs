@@ -27,7 +27,7 @@ struct SharedPrefix {
 
 impl<'a> RangeQuery<'a> {
     pub fn new(source: &'a Source<'a>, RangeRef { keys, direction, .. }: RangeRef<'a>) -> Self {
-        let prefix = source.settings.prefix.of_range(keys).map(|prefix| {
+        let prefix = source.prefix.of_range(keys).map(|prefix| {
             let (len, end) = (prefix.len(), keys.end.filter(|end| end.starts_with(prefix)));
             let highest = end.map_or(u64::MAX, |end| abbreviated_key::suffix(end, len));
             let suffixes = [abbreviated_key::suffix(keys.start, len), highest];
@@ -46,7 +46,7 @@ impl<'a> RangeQuery<'a> {
     }
 
     fn prefix_in(&self, file: &TableFile) -> Option<&SharedPrefix> {
-        self.prefix.as_ref().filter(|_| file.prefix == self.source.settings.prefix)
+        self.prefix.as_ref().filter(|_| file.prefix == self.source.prefix)
     }
 
     /// Whether the manifest alone shows that the file has nothing for this query.

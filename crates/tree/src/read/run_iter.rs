@@ -13,7 +13,7 @@ use crate::constants::{
 };
 use crate::format::{Block, BlockHandle, Entry, Index, PackedBlock};
 use crate::resources::Loan;
-use crate::sst::{TableFile, TableRun};
+use crate::sst::{LedKey, TableFile, TableRun};
 use crate::version::MemoryBatch;
 
 /// The result of [`RunIter::seek`].
@@ -154,6 +154,19 @@ impl<'a> RunIter<'a> {
         query.may_reach(file, key)
     }
 
+    /// Whether it begins beyond the file that the `stalled` one is at, and so can wait for that to be
+    /// read. Not if that takes a GET: a second would follow if the page goes on.
+    pub fn is_after(&self, stalled: &Self, query: &RangeQuery<'_>) -> bool {
+        let (Some(own), Some(other)) = (query.first(self.files), query.first(stalled.files)) else {
+            return false;
+        };
+        let is_quick = || other.sst.is_likely_on_disk();
+        match query.direction {
+            Direction::Forward => own.is_above(LedKey::new(&other.sst.meta.last)) && is_quick(),
+            Direction::Reverse => own.is_below(LedKey::new(&other.sst.meta.first)) && is_quick(),
+        }
+    }
+
     /// Moves to its next row, as far as memory allows.
     pub fn seek(&mut self, query: &RangeQuery<'_>) -> IterState {
         while self.rows.is_empty() {
@@ -165,7 +178,7 @@ impl<'a> RunIter<'a> {
         IterState::AtRow
     }
 
-    /// For a stalled one: whether it should load alone, since that may spare older runs their
+    /// For a stalled one: whether it should load alone, since that may spare other runs their
     /// loads. It should if its load is quick, or if GETs are scarce.
     pub fn loads_frugally(&self, query: &RangeQuery<'_>) -> bool {
         let file = query.first(self.files).filter(|file| query.prefix_hash(file).is_some());

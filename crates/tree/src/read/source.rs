@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::{Page, QueryRef, RangeRef, Settings, Timestamp};
+use tidemark_protocol::{Page, Prefix, QueryRef, RangeRef, Settings, Timestamp};
 
 use super::view::View;
 use crate::format::{Entry, abbreviated_key};
@@ -16,6 +16,8 @@ pub struct Source<'a> {
     pub view: &'a View,
     pub version: &'a SuperVersion,
     pub settings: Settings,
+    /// The declared one, or else the latest guess.
+    pub prefix: Prefix,
     pub now: Timestamp,
     pub table: Arc<SstTable>,
     /// Only an external reader's view has any.
@@ -82,7 +84,12 @@ impl<'a> Source<'a> {
             || version.io.resources.disk.is_some() && version.io.stats.demand.is_admitted();
         let now =
             if view.reader_time > view.now && is_on_disk() { view.reader_time } else { view.now };
-        Self { view, version, settings: view.meta().settings, now, table, unflushed }
+        let settings = view.meta().settings;
+        let prefix = match (settings.prefix, table.files.first()) {
+            (Prefix::NONE, Some(youngest)) => youngest.prefix,
+            (declared, _) => declared,
+        };
+        Self { view, version, settings, prefix, now, table, unflushed }
     }
 
     /// Whether every row of `file` has expired. Stream time never falls, so whatever those rows hide

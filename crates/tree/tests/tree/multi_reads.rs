@@ -158,3 +158,34 @@ async fn rows_that_have_expired_for_the_reader_use_up_no_limit_and_stay_for_othe
         assert_eq!(page.unwrap().rows.iter().next().unwrap().key, key(first));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_range_of_an_entity_reads_only_the_runs_that_it_needs_though_no_prefix_is_declared() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let node = world.node(&Config::default(), Some(disk.clone()));
+    node.forest.limit_compactions(Some(0));
+    let (writer, entity) = (node.claim().await, |number: u64| key(number.reverse_bits() >> 54));
+    let event = |time: u64| [entity(time % 1000), key(time)].concat();
+    // Every run has an event of each entity below 1,000.
+    for run in 0..5 {
+        let events = (run * 1000..(run + 1) * 1000).map(|time| (event(time), Some(value(0)), 0));
+        let batch = writer.batch(records(events), Timestamp::ZERO);
+        writer.publish(vec![batch], head(Settings::default())).await.unwrap();
+    }
+    let node = world.node(&Config::default(), Some(disk));
+    assert_eq!(node.refresh().await.runs(), 5);
+    read(&node, &[QueryRef::Get(0, &event(0))], usize::MAX, false).await;
+    world.settle().await;
+    let cases = [
+        (1001, Direction::Forward, None),
+        (7, Direction::Forward, Some(7)),
+        (9, Direction::Reverse, Some(4009)),
+    ];
+    for (number, direction, time) in cases {
+        let (keys, before) = (KeyRange::prefix(&entity(number)), node.metric("disk_hits"));
+        let range = QueryRef::Range(0, RangeRef { keys: (&keys).into(), direction, limit: 1 });
+        let found = read(&node, &[range], usize::MAX, false).await;
+        assert_eq!(found[&0].first().map(|row| row.0.clone()), time.map(event));
+        assert_eq!(node.metric("disk_hits") - before, u64::from(time.is_some()));
+    }
+}
