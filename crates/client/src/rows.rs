@@ -93,9 +93,19 @@ impl Rows {
         self.bytes.extend_from_slice(&other.bytes);
         self.len += other.len;
     }
+}
 
+/// Where a read puts its rows.
+pub(crate) trait RowSink {
+    fn push(&mut self, key: &[u8], value: &[u8]);
+
+    /// How many it has taken.
+    fn count(&self) -> usize;
+}
+
+impl RowSink for Rows {
     #[inline]
-    pub(crate) fn push(&mut self, key: &[u8], value: &[u8]) {
+    fn push(&mut self, key: &[u8], value: &[u8]) {
         let lengths = [key, value]
             .map(|field| u32::try_from(field.len()).expect("no row comes near 4 GB").to_le_bytes());
         self.bytes.extend_from_slice(lengths.as_flattened());
@@ -104,8 +114,22 @@ impl Rows {
         self.len += 1;
     }
 
-    pub(crate) fn extend<'a>(&mut self, rows: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
-        rows.for_each(|(key, value)| self.push(key, value));
+    fn count(&self) -> usize {
+        self.len
+    }
+}
+
+/// For a read that only has to find out what is known.
+#[derive(Default)]
+pub(crate) struct RowCount(usize);
+
+impl RowSink for RowCount {
+    fn push(&mut self, _: &[u8], _: &[u8]) {
+        self.0 += 1;
+    }
+
+    fn count(&self) -> usize {
+        self.0
     }
 }
 
@@ -132,7 +156,7 @@ impl From<Rows> for Vec<Row> {
 impl From<Vec<Row>> for Rows {
     fn from(rows: Vec<Row>) -> Self {
         let mut packed = Self::default();
-        packed.extend(rows.iter().map(|row| (&row.key[..], &row.value[..])));
+        rows.iter().for_each(|row| packed.push(&row.key, &row.value));
         packed
     }
 }

@@ -35,8 +35,8 @@ use self::span::Span;
 pub(crate) use self::staged_lookup::Step;
 use self::staged_lookup::{prefetch_bucket, widen};
 use self::store_index::StoreIndex;
-use crate::Rows;
 use crate::constants::{COSTLY_DEAD_ROWS, MAX_ADMITTED_PAGE_BYTES};
+use crate::rows::RowSink;
 
 /// A key or a bound. Most need no allocation.
 pub(crate) type Key = SmallVec<[u8; 24]>;
@@ -56,7 +56,7 @@ impl Expiry {
         row.value.is_some() && !self.settings.expired(row.timestamp, self.now)
     }
 
-    pub(crate) fn add_if_live(self, row: Record<'_>, rows: &mut Rows) {
+    pub(crate) fn add_if_live(self, row: Record<'_>, rows: &mut impl RowSink) {
         if let Some(value) = row.value.filter(|_| self.is_live(&row)) {
             rows.push(row.key, value);
         }
@@ -155,7 +155,7 @@ impl StoreCache {
         &mut self,
         range: RangeRef<'_>,
         expiry: Expiry,
-        rows: &mut Rows,
+        rows: &mut impl RowSink,
     ) -> Option<Miss> {
         self.change(|index| {
             let rest = index.read(range, expiry, rows)?;

@@ -8,8 +8,8 @@ use tidemark_protocol::{Direction, KeyRangeRef, RangeRef, Record, compare_keys};
 use super::budget::Credit;
 use super::inline_range::successor;
 use super::{Expiry, Key, packed_row};
-use crate::Rows;
 use crate::constants::{MAX_RING_SLACK_ROWS, MAX_SPAN_BYTES, SEARCHED_PARTS, WARMED_SPAN_BYTES};
+use crate::rows::RowSink;
 
 /// What a span takes beside its rows: itself, its share of its table, and its allocations' headers.
 const OVERHEAD_BYTES: usize = size_of::<Span>() * 3 / 2 + 32;
@@ -174,7 +174,12 @@ impl Span {
     }
 
     /// Adds its live rows of `range` to `rows`, and says whether that is the end of the read.
-    pub(super) fn read(&mut self, range: RangeRef<'_>, expiry: Expiry, rows: &mut Rows) -> bool {
+    pub(super) fn read(
+        &mut self,
+        range: RangeRef<'_>,
+        expiry: Expiry,
+        rows: &mut impl RowSink,
+    ) -> bool {
         if self.heap.len() <= WARMED_SPAN_BYTES {
             prefetch(&self.heap[..]);
         }
@@ -183,7 +188,7 @@ impl Span {
         let high =
             end.filter(|end| !is_own_end(end)).map_or(self.slots.len(), |it| self.rows_below(it));
         let low = self.rows_below(start).min(high);
-        let (before, mut passed, mut has_dead_rows) = ((rows.len(), rows.size_bytes()), 0, false);
+        let (before, mut passed, mut size_bytes, mut has_dead_rows) = (rows.count(), 0, 0, false);
         let found =
             range.direction.arrange(self.slots[low..high].iter()).map(|&slot| self.row(slot));
         let live = found.filter(|row| {
@@ -192,13 +197,16 @@ impl Span {
             has_dead_rows |= !is_live && expiry.is_dead(row);
             is_live
         });
-        rows.extend(live.filter_map(|row| Some((row.key, row.value?))).take(range.limit));
+        for (key, value) in live.filter_map(|row| Some((row.key, row.value?))).take(range.limit) {
+            size_bytes += key.len() + value.len();
+            rows.push(key, value);
+        }
         let lowest = if range.direction == Direction::Forward { low } else { high - passed };
-        self.note_read(lowest, rows.size_bytes() - before.1);
+        self.note_read(lowest, size_bytes);
         if has_dead_rows {
             self.remove_dead_rows(lowest..lowest + passed, expiry);
         }
-        rows.len() - before.0 == range.limit
+        rows.count() - before == range.limit
             || match range.direction {
                 Direction::Forward => self.reaches(end),
                 Direction::Reverse => *self.start <= *start,

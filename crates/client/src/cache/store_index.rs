@@ -18,8 +18,8 @@ use tidemark_protocol::{Direction, KeyRangeRef, Prefix, RangeRef, Record};
 use super::budget::Credit;
 use super::span::Span;
 use super::{Expiry, InlineRange, Key, Step, packed_row, prefetch_bucket, widen};
-use crate::Rows;
 use crate::constants::{ORDERED_FILTER_WORDS, WARMED_ROW_BYTES};
+use crate::rows::RowSink;
 
 /// What a single row takes beside its bytes: its share of the table, and its allocation's header.
 const ROW_OVERHEAD_BYTES: usize = 2 * size_of::<RowEntry>() + 16;
@@ -221,7 +221,7 @@ impl StoreIndex {
         &mut self,
         range: RangeRef<'_>,
         expiry: Expiry,
-        rows: &mut Rows,
+        rows: &mut impl RowSink,
     ) -> Option<InlineRange> {
         let (mut rest, mut empty_spans) = (None::<InlineRange>, 0);
         let prefix = self.prefix.of_range(range.keys);
@@ -238,13 +238,13 @@ impl StoreIndex {
                     .filter(|it| it.is_just_below(end))
                     .or_else(|| may_be_ordered.then(|| ordered_below(&mut self.ordered, end))?),
             };
-            let (Some(span), len_before) = (span, rows.len()) else { break false };
+            let (Some(span), len_before) = (span, rows.count()) else { break false };
             if resizing(&mut self.size_bytes, span, |span| span.read(left, expiry, rows)) {
                 break true;
             }
             empty_spans += usize::from(span.is_empty());
             let rest = rest.get_or_insert_with(|| range.into());
-            rest.limit -= rows.len() - len_before;
+            rest.limit -= rows.count() - len_before;
             match (range.direction, &span.end) {
                 (Direction::Forward, Some(end)) => rest.start = end.clone(),
                 _ => rest.end = Some(span.start.clone()),

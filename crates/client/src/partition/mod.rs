@@ -33,7 +33,7 @@ use crate::cache::{
     Budget, Cause, Expiry, InlineRange, Learned, Miss, SequenceDetector, Step, StoreCache,
 };
 use crate::constants::{MAX_KEPT_BUFFER_BYTES, STAGED_KEYS};
-use crate::rows::USUAL_ROWS;
+use crate::rows::{RowSink, USUAL_ROWS};
 use crate::{Error, Rows};
 
 pub(crate) struct Partition {
@@ -200,7 +200,7 @@ impl Partition {
     }
 
     /// Says whether the key's value or its absence is known, and adds the value to `rows`.
-    pub(crate) fn get(&mut self, key: &[u8], rows: &mut Rows) -> bool {
+    pub(crate) fn get(&mut self, key: &[u8], rows: &mut impl RowSink) -> bool {
         self.begin_read();
         let expiry = self.expiry();
         let mut found = |row: Record<'_>| expiry.add_if_live(Record { key: &[], ..row }, rows);
@@ -215,7 +215,7 @@ impl Partition {
     }
 
     /// Adds to `rows` the first rows of `range`, as far as that needs no node. Gives what is left.
-    pub(crate) fn read(&mut self, range: RangeRef<'_>, rows: &mut Rows) -> Option<Miss> {
+    pub(crate) fn read(&mut self, range: RangeRef<'_>, rows: &mut impl RowSink) -> Option<Miss> {
         self.begin_read();
         if range.is_empty() { None } else { self.cache.read(range, self.expiry(), rows) }
     }
@@ -272,7 +272,7 @@ impl Partition {
         }
         let (range, answer) = read?;
         let live = rows.iter().filter(|row| expiry.is_live(row));
-        answer.extend(live.filter_map(|row| Some((row.key, row.value?))).take(range.limit));
+        live.take(range.limit).for_each(|&row| expiry.add_if_live(row, answer));
         InlineRange::beyond(range, asked.keys, edge, live_rows)
     }
 }

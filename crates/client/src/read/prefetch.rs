@@ -15,13 +15,13 @@ use tidemark_protocol::{Offset, QueryRef, RangeRef, ResultRef};
 
 use super::round_trip::{Fetched, Reply, Request};
 use super::{ReadAhead, learn, packed_queries, unpack};
-use crate::Rows;
 use crate::cache::{Cause, Miss};
 use crate::constants::{
     MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY, STAGED_KEYS,
 };
 use crate::owner::{Owner, State};
 use crate::partition::Partition;
+use crate::rows::RowCount;
 
 /// Most need no allocation.
 type PackedQuery = SmallVec<[u8; 56]>;
@@ -152,7 +152,8 @@ pub(crate) fn announce(
     queries: &[u8],
     is_valid: impl Fn(QueryRef<'_>) -> bool,
 ) {
-    let (Ok(mut state), mut ahead, mut rows) = (owner.lock(), Vec::new(), Rows::default()) else {
+    let (Ok(mut state), mut ahead, mut rows) = (owner.lock(), Vec::new(), RowCount::default())
+    else {
         return;
     };
     let (partitions, mut needed, mut rests) = (&mut state.partitions, Vec::new(), Vec::new());
@@ -161,7 +162,6 @@ pub(crate) fn announce(
         let staged: SmallVec<[_; STAGED_KEYS]> = valid.by_ref().take(STAGED_KEYS).collect();
         Partition::prepare(partitions, staged.iter().map(|&(_, query)| query));
         for (packed, query) in staged {
-            rows.clear();
             match query {
                 QueryRef::Get(store, key) if partitions[store].get(key, &mut rows) => {}
                 QueryRef::Get(..) => needed.push(packed),
@@ -192,7 +192,7 @@ pub(crate) fn has_first_page(state: &mut State, store: usize, range: RangeRef<'_
         prefetched.has(&packed)
     };
     let mut has_gap = || {
-        let miss = partitions[store].read(RangeRef { limit: 1, ..range }, &mut Rows::default());
+        let miss = partitions[store].read(RangeRef { limit: 1, ..range }, &mut RowCount::default());
         miss.is_some_and(|Miss { gap, .. }| {
             has(RangeRef { limit: range.limit.saturating_add(gap.limit - 1), ..gap.as_ref() })
         })
