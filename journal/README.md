@@ -81,6 +81,8 @@ either what was chosen or a target that was missed.
 
 | entry | the question | the answer |
 | --- | --- | --- |
+| [guessed-prefix](guessed-prefix.md) | What if a store declares no prefix? | Tasks and nodes guess it from the order in which keys are written. |
+| [round-trips](round-trips.md) | Where do random workloads spend their CPU? | In needless round trips and disk reads. Four kinds are gone. |
 | [read-engine](read-engine.md) | How does a node run a request's lookups? | As one batch, in stages, with no I/O. It gained far less than the prototype promised. |
 | [client-batches](client-batches.md) | What does a read cost a task? | Batches are reused, and writes go into hash chains. The worker is still the largest part. |
 | [node-cpu](node-cpu.md) | Where does a node's time go? | Into serving reads, with no one hot spot. Compactions are a tenth. |

@@ -1,7 +1,7 @@
 # What does a read cost a task, and how are its writes indexed?
 
-**The decision.** Queries and answers lie in a `ReadBatch` that is used again, and travel packed. Writes are indexed several at a time,
-just before the next read, in hash chains. **This gained little:** a worker still takes over four times what [the prototype](read-engine.md#the-distance-to-the-prototype)'s does.
+**The decision.** Queries and answers lie in a `ReadBatch` that is used again, and travel packed. Writes are indexed in hash chains: at once if
+they follow a read, and otherwise several at a time. **This gained little:** a worker still takes about four times what [the prototype](read-engine.md#the-distance-to-the-prototype)'s does.
 
 **The problem.** Of a worker's 25 to 30 µs a payment, half was in the client's own code. A read allocated for each key, bound and answer.
 Each write waited for about seven cache misses in turn, in [the overlay's index](tail.md) and in [the cache](known-ranges.md).
@@ -11,8 +11,8 @@ Figures are taken as in [read-engine](read-engine.md).
 ## Batches
 
 An answer is copied once, into the batch, and borrowed from there. Borrowing from the cache would save that copy, but a job writes
-while it holds its answers, and a write moves rows. Each query has a buffer of its own: in a shared one, a range that is continued after a
-round trip would have to move.
+while it holds its answers, and a write moves rows. All answers share one buffer, and a range that is continued after a round trip waits
+in one of its own until it is whole.
 
 `read_some` returns whichever answers are ready, and leaves the rest to prefetches. So a job that may process records out of order need not
 wait for a cold one. Prefetched answers stay until their read ends. In a first draft each left as it was used, and a read that is dropped and
@@ -43,7 +43,26 @@ hottest keys many times, so the map was built after every abort, and cost 2% of 
 - A range that gains a row and sheds one of the same size writes over it, where it was packed again.
 - A filter of the prefixes in the B-tree spares other keys that search.
 
+## A second pass
+
+Three changes together took a worker from 27.0 µs to 24.3 and 25.0, in two runs side by side.
+
+- **One buffer for all answers.** At first each query had its own. By the next tick they had all left the processor's cache.
+- **A write that follows a read is indexed at once.** Put off until the next tick, it met the lines that its read had just loaded cold again.
+- **An abort deletes the rows that it had added,** where it cut their ranges in two. The pieces went to the B-tree, and made every lookup search there.
+
+**Most of a worker's cost is for each tick, and not for each payment.** With the same rate and rows, a worker took 27.9 µs a payment as the scenario has it, 15.7 with
+ticks of 20 ms and not 4, and 18.0 with all tasks in one process. That is about 200 µs a tick, in which it sleeps twice and passes through over 2,600 cache lines of code.
+
+| tried against that | result |
+| --- | --- |
+| the program's code in huge pages | 24.0 µs against 20.6. Each process then has its own copy, so workers no longer warm the caches for each other |
+| `opt-level = "s"` | 8 to 10% more CPU |
+| one request for all of a worker's tasks | not built: their requests share a message already |
+
 ## What is left
+
+This is from before the second pass.
 
 Of 27 µs, by the innermost frame that is ours or Tokio's:
 

@@ -16,7 +16,7 @@ These were reasoned about. Only the chosen one was built.
 | --- | --- | --- |
 | Where is a range found? | Three indexes. A key may be in all three, and a write goes to each that is not empty. | One B-tree, which is simpler, but a get would take several misses of the processor's cache in place of two. |
 | When does a write reach it? | At once. | As it leaves the tail. Then each read has to merge the overlay in, which is the third cliff. |
-| What does an abort do? | In each span it forgets from the first key that it wrote to the last. | An undo log costs each write a copy of the old row. And a range that was learned during the transaction has no old rows to go back to, so it would need the forgetting too. |
+| What does an abort do? | It deletes the keys that were known to be absent. Of the others it forgets, in each span, from the first to the last. | An undo log costs each write a copy of the old row. And a range that was learned during the transaction has no old rows to go back to, so it would need the forgetting too. |
 | What is evicted? | What has earned the least for its size: a hit earns 1 KiB and the bytes returned, and a pass of the hand costs the size. | Plain CLOCK or LRU, under which one hot key keeps 16 KiB of cold neighbours. |
 | How does a time series stay small? | When memory is scarce, an append that finds its span full drops the lowest rows that no read has reached. | Keeping as many rows as the first read's limit, which is wrong for a window with no limit. |
 

@@ -72,7 +72,8 @@ impl StoreSpec {
         self
     }
 
-    /// Ranges mostly stay among keys that share this many leading bytes. Only those are cached.
+    /// Ranges mostly stay among keys that share this many leading bytes, which makes them cheaper.
+    /// If none is declared and keys end in a time or a sequence number, the store finds it out.
     #[must_use]
     pub fn prefix_bytes(self, len: u32) -> Self {
         self.prefix(Prefix::Bytes(len))

@@ -184,14 +184,17 @@ impl Index {
             .unwrap_or_else(|| self.ordered(batches).get(key).copied())
     }
 
-    /// The handles of `range`, which is not empty, whatever its limit.
-    pub(crate) fn range<'a>(
+    /// The handles of `range`, which is not empty, whatever its limit. Only those that are `wanted`,
+    /// which must hold for all that are newer than one for which it does.
+    pub(crate) fn range<'a, W: Fn(&RecordHandle) -> bool + Copy>(
         &'a mut self,
         RangeRef { keys, direction, limit }: RangeRef<'_>,
         batches: &Batches,
-    ) -> impl Iterator<Item = RecordHandle> + use<'a> {
+        wanted: W,
+    ) -> impl Iterator<Item = RecordHandle> + use<'a, W> {
         let hash = self.prefix.of_range(keys).map(|prefix| self.hash(prefix));
-        let chained = hash.and_then(|hash| self.search(hash, |handles| handles.collect()));
+        let chained =
+            hash.and_then(|hash| self.search(hash, |handles| handles.take_while(wanted).collect()));
         let mut handles = match chained {
             Some(handles) => {
                 Either::Left(newest_in_order(handles, keys, direction, batches).into_iter())
@@ -200,7 +203,7 @@ impl Index {
                 let end = keys.end.map_or(Bound::Unbounded, Bound::Excluded);
                 let handles =
                     self.ordered(batches).range::<[u8], _>((Bound::Included(keys.start), end));
-                let handles = direction.arrange(handles.map(|(_, handle)| *handle));
+                let handles = direction.arrange(handles.map(|(_, handle)| *handle)).filter(wanted);
                 let first = handles.clone().take(limit.min(USUAL_ROWS));
                 first.for_each(|handle| batches.prefetch(handle, WARMED_RECORD_BYTES));
                 Either::Right(handles)

@@ -254,7 +254,12 @@ impl Partition {
         let expiry = self.expiry();
         let (mut rows, mut live_rows, mut dead_rows) = (SmallVec::<[_; USUAL_ROWS]>::new(), 0, 0);
         let mut last = None;
-        for row in lay_over(self.overlay.range(asked), page.records(), page.more, asked.direction) {
+        for row in lay_over(
+            self.overlay.range(asked, self.settings),
+            page.records(),
+            page.more,
+            asked.direction,
+        ) {
             last = Some(row.key);
             if expiry.is_dead(&row) {
                 dead_rows += 1;

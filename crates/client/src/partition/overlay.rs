@@ -223,13 +223,16 @@ impl Overlay {
         Some(self.batches.row(self.index.get(key, &self.batches)?))
     }
 
-    /// The newest record of each key of `range`, which is not empty, whatever its limit.
+    /// The newest record of each key of `range`, which is not empty, whatever its limit. Those that
+    /// have expired for good are left out: so have the rows that they hide.
     pub(super) fn range<'a>(
         &'a mut self,
         range: RangeRef<'_>,
+        settings: Settings,
     ) -> impl Iterator<Item = Record<'a>> + use<'a> {
-        let batches = &self.batches;
-        self.index.range(range, batches).map(|handle| batches.row(handle))
+        let (batches, settled) = (&self.batches, self.undo.time);
+        let is_unexpired = move |handle: &RecordHandle| !settings.expired(handle.written, settled);
+        self.index.range(range, batches, is_unexpired).map(|handle| batches.row(handle))
     }
 
     /// The next `count` batches are below the floor.
