@@ -44,7 +44,7 @@ final class Broker {
 
   /** Kafka's defaults, but for one machine and for starting quickly. */
   private static Properties properties(
-      Path logs, String listeners, int id, List<String> controllers) throws IOException {
+      Path logs, String listeners, int id, List<String> controllers) {
     String controller = controllers.get(id - 1);
     var voters = controllers.stream().map(it -> controllers.indexOf(it) + 1 + "@" + it).toList();
     String replicas = String.valueOf(controllers.size());
@@ -68,11 +68,6 @@ final class Broker {
     properties.put("group.streams.session.timeout.ms", "6000");
     properties.put("group.streams.min.heartbeat.interval.ms", "500");
     properties.put("group.streams.heartbeat.interval.ms", "500");
-    if (version().startsWith("4.1.")) {
-      // The protocol was in early access.
-      properties.put("unstable.api.versions.enable", "true");
-      properties.put("unstable.feature.versions.enable", "true");
-    }
     properties.put("log.cleaner.dedupe.buffer.size", String.valueOf(16 << 20));
     properties.put("default.replication.factor", replicas);
     properties.put("min.insync.replicas", majority);
@@ -82,14 +77,6 @@ final class Broker {
     properties.put("transaction.state.log.num.partitions", "1");
     properties.put("transaction.state.log.replication.factor", replicas);
     return properties;
-  }
-
-  private static String version() throws IOException {
-    try (var file = Uuid.class.getResourceAsStream("/kafka/kafka-version.properties")) {
-      var properties = new Properties();
-      properties.load(file);
-      return properties.getProperty("version");
-    }
   }
 
   private static void format(Path file, Properties properties, Uuid cluster) throws IOException {

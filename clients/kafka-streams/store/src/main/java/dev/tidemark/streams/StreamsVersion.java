@@ -34,6 +34,11 @@ final class StreamsVersion {
     return isAtLeast("4.1");
   }
 
+  /** In 4.1 it is in early access, and a thread that gives its tasks up can hang for good. */
+  static boolean hasStableStreamsProtocol() {
+    return isAtLeast("4.2");
+  }
+
   /** KIP-1035: Streams asks a store where its restore starts. */
   static boolean asksForOffsets() {
     return isAtLeast("4.3");

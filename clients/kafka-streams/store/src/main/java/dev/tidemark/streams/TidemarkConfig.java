@@ -151,6 +151,11 @@ public final class TidemarkConfig extends AbstractConfig {
           StreamsConfig.PROCESSING_GUARANTEE_CONFIG,
           "Tidemark needs one producer for each thread: upgrade to exactly_once_v2 first, on RocksDB");
     }
+    if (usesStreamsProtocol(originals()) && !StreamsVersion.hasStableStreamsProtocol()) {
+      refuse(
+          StreamsConfig.GROUP_PROTOCOL_CONFIG,
+          "in Kafka Streams 4.1, a thread of that protocol can hang when it gives its tasks up: upgrade to 4.2, or set it to classic");
+    }
     if (usesStreamsProtocol(originals())
         && !String.valueOf(streams(CONSUMER_WRAPPER)).endsWith(STREAMS_PROTOCOL_CONSUMER)) {
       refuse(

@@ -84,7 +84,7 @@ class JobTest {
 
   static Stream<Map<String, Object>> modes() {
     return Stream.of("classic", "streams")
-        .filter(protocol -> protocol.equals("classic") || StreamsVersion.hasStreamsProtocol())
+        .filter(protocol -> protocol.equals("classic") || StreamsVersion.hasStableStreamsProtocol())
         .flatMap(
             protocol ->
                 Stream.of("exactly_once_v2", "at_least_once")

@@ -20,12 +20,20 @@ import org.apache.kafka.streams.TopologyConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
-/** On the real jars of an older version, every way into the library fails and says why. */
+/** On the real jars of older versions, what cannot work fails and says why. */
 class StreamsVersionTest {
   @Test
-  @SuppressWarnings("unchecked")
   void anOlderKafkaStreamsIsRefusedAtTheStart() throws Exception {
-    var version = "3.8.1";
+    runOn("3.8.1", Job.class);
+  }
+
+  @Test
+  void theStreamsProtocolIsRefusedWhereItIsInEarlyAccess() throws Exception {
+    runOn("4.1.2", EarlyAccessJob.class);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static void runOn(String version, Class<?> type) throws Exception {
     var jars = new ArrayList<URL>();
     for (var name : List.of("kafka-clients-", "kafka-streams-")) {
       jars.add(Path.of("target", "older-kafka", name + version + ".jar").toUri().toURL());
@@ -40,10 +48,22 @@ class StreamsVersionTest {
     try (var older =
         new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
       thread.setContextClassLoader(older);
-      var job = older.loadClass(Job.class.getName()).getConstructor().newInstance();
+      var job = older.loadClass(type.getName()).getConstructor().newInstance();
       ((Consumer<String>) job).accept(version);
     } finally {
       thread.setContextClassLoader(own);
+    }
+  }
+
+  public static final class EarlyAccessJob implements Consumer<String> {
+    @Override
+    public void accept(String version) {
+      var props = new Properties();
+      props.putAll(
+          Map.of("application.id", "job", "bootstrap.servers", "a:1", "group.protocol", "streams"));
+      var config = new StreamsConfig(Tidemark.configure(props, "localhost:1"));
+      UnsupportedSettingsTest.assertSays(
+          "upgrade to 4.2", assertThrows(RuntimeException.class, config::getKafkaClientSupplier));
     }
   }
 
