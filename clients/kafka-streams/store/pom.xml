@@ -137,12 +137,12 @@
                 <artifactItem>
                   <groupId>org.apache.kafka</groupId>
                   <artifactId>kafka-clients</artifactId>
-                  <version>4.1.2</version>
+                  <version>4.2.2</version>
                 </artifactItem>
                 <artifactItem>
                   <groupId>org.apache.kafka</groupId>
                   <artifactId>kafka-streams</artifactId>
-                  <version>4.1.2</version>
+                  <version>4.2.2</version>
                 </artifactItem>
               </artifactItems>
             </configuration>

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 
 /**
  * Wraps a stream thread's consumer, to prefetch for polled records and to apply back-pressure.
@@ -73,6 +74,10 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       var records = inner.poll(timeout);
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;
+    } catch (UnknownMemberIdException e) {
+      // With group.protocol=streams, a fenced member has asked for its offsets. Streams would end
+      // the thread, though the consumer is about to give its tasks up and join again.
+      return ConsumerRecords.empty();
     } finally {
       if (!pausedByUs.isEmpty()) {
         pausedByUs.retainAll(inner.assignment());

@@ -34,9 +34,9 @@ final class StreamsVersion {
     return isAtLeast("4.1");
   }
 
-  /** In 4.1 it is in early access, and a thread that gives its tasks up can hang for good. */
+  /** Before 4.3, a thread of that protocol can hang or die when it gives its tasks up. */
   static boolean hasStableStreamsProtocol() {
-    return isAtLeast("4.2");
+    return isAtLeast("4.3");
   }
 
   /** KIP-1035: Streams asks a store where its restore starts. */

@@ -154,7 +154,7 @@ public final class TidemarkConfig extends AbstractConfig {
     if (usesStreamsProtocol(originals()) && !StreamsVersion.hasStableStreamsProtocol()) {
       refuse(
           StreamsConfig.GROUP_PROTOCOL_CONFIG,
-          "in Kafka Streams 4.1, a thread of that protocol can hang when it gives its tasks up: upgrade to 4.2, or set it to classic");
+          "before Kafka Streams 4.3, a thread of that protocol can hang or die when it gives its tasks up: upgrade to 4.3, or set it to classic");
     }
     if (usesStreamsProtocol(originals())
         && !String.valueOf(streams(CONSUMER_WRAPPER)).endsWith(STREAMS_PROTOCOL_CONSUMER)) {

@@ -14,12 +14,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.errors.InvalidStateStoreException;
 import org.apache.kafka.streams.errors.StreamsException;
@@ -121,6 +123,14 @@ class FailureModesTest {
     thread.writer.nextError = new InvalidTxnStateException("it is aborted");
     assertThrows(ProducerFencedException.class, thread::commit);
     assertNull(another().start(newStore()).get("k"));
+  }
+
+  @Test
+  void aPollOfAMemberThatTheGroupHasForgottenIsEmptyAndNotFatal() {
+    var inner = new MockConsumer<byte[], byte[]>("earliest");
+    inner.setPollException(new UnknownMemberIdException("it is fenced"));
+    var consumer = ConsumerWrapper.around(inner, thread.threadContext, () -> {});
+    assertTrue(consumer.poll(Duration.ZERO).isEmpty());
   }
 
   @Test

@@ -28,8 +28,8 @@ class StreamsVersionTest {
   }
 
   @Test
-  void theStreamsProtocolIsRefusedWhereItIsInEarlyAccess() throws Exception {
-    runOn("4.1.2", EarlyAccessJob.class);
+  void theStreamsProtocolIsRefusedWhereItsThreadsCannotJoinAgain() throws Exception {
+    runOn("4.2.2", StreamsProtocolJob.class);
   }
 
   @SuppressWarnings("unchecked")
@@ -55,7 +55,7 @@ class StreamsVersionTest {
     }
   }
 
-  public static final class EarlyAccessJob implements Consumer<String> {
+  public static final class StreamsProtocolJob implements Consumer<String> {
     @Override
     public void accept(String version) {
       var props = new Properties();
@@ -63,7 +63,7 @@ class StreamsVersionTest {
           Map.of("application.id", "job", "bootstrap.servers", "a:1", "group.protocol", "streams"));
       var config = new StreamsConfig(Tidemark.configure(props, "localhost:1"));
       UnsupportedSettingsTest.assertSays(
-          "upgrade to 4.2", assertThrows(RuntimeException.class, config::getKafkaClientSupplier));
+          "upgrade to 4.3", assertThrows(RuntimeException.class, config::getKafkaClientSupplier));
     }
   }
 
