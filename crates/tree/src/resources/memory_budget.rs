@@ -153,6 +153,8 @@ impl MemoryBudget {
         let (held, reserve_bytes) = (held_bytes.load(Relaxed), self.ledger.reserve_bytes());
         let (share_bytes, leave_bytes) = match class {
             Class::Read | Class::Flush => (u64::MAX, reserve_bytes / 2),
+            // Or fast writers would keep all but one compaction waiting, and stall behind that.
+            Class::Background if held == 0 => (u64::MAX, reserve_bytes / 2),
             Class::Background => (BUFFERS_FAIR_SHARE.limit(self.spare_bytes()), reserve_bytes),
         };
         let is_fair =
