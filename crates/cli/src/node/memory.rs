@@ -110,7 +110,7 @@ struct Usage {
 
 impl Meter {
     /// Reconciles the ledger, sets the allowance until the next measurement, and gives free pages back
-    /// if they are in the reserve.
+    /// if they take over half of the reserve.
     fn measure(&mut self) {
         let mut usage = self.usage;
         self.ledger.reconcile(|| {
@@ -121,8 +121,8 @@ impl Meter {
         let Usage { heap_bytes, free_bytes, program_bytes } = usage;
         let left_bytes = self.limit_bytes.saturating_sub(heap_bytes + free_bytes + program_bytes);
         allocator::set_allowance((left_bytes / 2).max(MIN_ALLOWANCE_BYTES));
-        if left_bytes < self.ledger.reserve_bytes() && free_bytes > MIN_PURGE_BYTES.min(left_bytes)
-        {
+        let is_near = left_bytes < self.ledger.reserve_bytes() / 2;
+        if is_near && free_bytes > MIN_PURGE_BYTES.min(left_bytes) {
             allocator::purge();
         }
     }
