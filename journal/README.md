@@ -58,7 +58,7 @@ either what was chosen or a target that was missed.
 | [reclaiming](reclaiming.md) | How are two copies made to fit the disks? | Compactions drop dead rows sooner as a disk fills. |
 | [read-memory](read-memory.md) | How did one read take gigabytes? | It guessed sizes from earlier rows. Now a lookup borrows bytes before it allocates, or the reply stops short. |
 | [memory](memory.md) | Why does a node take more than its budget? | The allocator and buffers. jemalloc and a second limit helped, and the target was still missed. |
-| [memory-bound](memory-bound.md) | How does `--memory` come to bound the whole process? | Work takes its memory from one ledger, which is set to a measurement every few milliseconds. |
+| [memory-bound](memory-bound.md) | How does `--memory` come to bound the whole process? | Work takes its memory from one ledger, which whoever allocates sets to a measurement. Small nodes collapsed since the kernel filled purged pages again. |
 
 ## The clients
 

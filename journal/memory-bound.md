@@ -1,12 +1,13 @@
 # How does `--memory` come to bound the whole process?
 
-**The decision.** Work takes its memory from one ledger before it starts, and a thread sets that ledger to a measurement
-every 2 to 50 ms. The trees get what the ledger leaves. One job of each class (reads, flushes, the rest) may always run,
-so nothing deadlocks. `--memory-limit` and `--request-memory` are gone.
+**The decision.** Work takes its memory from one ledger before it starts. That ledger is set to a measurement every 50 ms, and
+sooner by whichever thread finds that the process has allocated half of what was left. The trees get what the ledger leaves. One job of each
+class (reads, flushes, the rest) may always run, so nothing deadlocks, and callers always keep a little room. After its first purge a node takes no new
+huge pages. `--memory-limit` and `--request-memory` are gone.
 
 **The problem.** The ceilings added up to 2.5 times `--memory`, and [nodes took](memory.md) 1.4 to 2.3 times it.
 
-Every figure is one run, on a machine with a load of 40 to 280, with disk caches on tmpfs. None is at full scale.
+Down to [the collapse](#why-small-nodes-collapsed), every figure is one run, on a machine with a load of 40 to 280, with disk caches on tmpfs. None is at full scale.
 
 ## Where the memory was
 
@@ -77,7 +78,7 @@ Their queue is now short, but nothing showed that it had been long.
 
 **Scans** ended with an error when a busy node refused a later page. That was rare with 1 GiB for requests. They now wait and ask again.
 
-## Results
+## The first results
 
 | | `--memory`, MB | resident over it | |
 | --- | --- | --- | --- |
@@ -87,13 +88,82 @@ Their queue is now short, but nothing showed that it had been long.
 
 In `cold-cache` the trees had 53 to 85 MB, and one node's cached rows only 4.
 
+## Why small nodes collapsed
+
+Nodes of 128 MiB then collapsed in `compaction-debt`, `outage`, `failover` and `defaults`. Under an even load, one node at a time lost its trees' budget, from 44 MB to 17
+within a minute, while a sampled profile showed no more heap in use. That is about the pace of `khugepaged`, 16 MiB in 10 s. jemalloc asks for huge pages, a purge leaves gaps
+in them, and `khugepaged` makes them whole again by filling the gaps. jemalloc believes those pages gone, so it never purges them, and the ledger took them from the trees.
+Once it was overdrawn the callers' quota was zero, and an owner always has a request waiting. So everything was refused, even the status.
+
+To prove it we set `khugepaged/scan_sleep_millisecs` to 500, and ran `compaction-debt --scale 0.05` on both builds at once:
+
+| | |
+| --- | --- |
+| as it was | no commits after 23 s, and again after 45 s; the run ended on a refusal |
+| **no new huge pages after the first purge** | held its rate; the budget stayed at 39 to 42 MB; resident size 0.82 of `--memory` |
+
+Not built: no huge pages in small nodes, since the gaps of a large one fill just the same; and none at all, which [costs 3%](#free-pages) from the start.
+
+Three more changes keep any shortage from ending like that. Callers keep a quarter of the reserve, whatever the ledger says. Locating a task and the status are not refused for
+memory. And a `BUSY` starts the timeout of a task's read or open again, so it blocks.
+
+**Wrong guesses.** That a base of 65 MB left the trees too little: 40 MB is enough for these scenarios. And, above, that huge pages cost no memory. We had counted `AnonHugePages`,
+but the next purge splits such a page again, and its filled gaps stay. That figure was 0 to 2 MB while a node lost 30.
+
+**Overloaded,** at six times the rate of `peak --scale 0.05`, two nodes of 145 MB commit 142,000 to 145,000 payments a second, evenly, within 0.85 of their memory. Flushes then hold the ledger
+in its reserve, so only one compaction ran at a time. The first job of each kind of background work may now use half of the reserve, as flushes do. In one run each, that left the rate as it was,
+and took the debt from about 60 MB to 12 and write amplification from 2.9 to 2.6.
+
+## Who measures
+
+A thread used to measure every 2 to 50 ms, by how near the limit was, so in a small node always every 2. On a busy machine it still ran too late.
+
+| option | |
+| --- | --- |
+| A wider margin. | No width covers a thread that is not running. |
+| Count live bytes in the allocator, and never measure. | Freed pages stay resident, and the gaps are not counted. |
+| jemalloc's hooks for new pages. | They run inside its locks, where nothing can purge. |
+| **Count what is allocated, and measure when that could have used half of what was left.** | An addition for each allocation, and an atomic one for each 32 KiB. A thread may have to wait for a purge, but the timer's mostly comes first. |
+
+`peak --scale 0.05`, two builds at once on 8 quiet cores, for 20 s:
+
+| the measuring thread | wake-ups a second in a node | µs a payment |
+| --- | --- | --- |
+| every 2 to 50 ms | 463 | 2.1 |
+| every 50 ms, purging once free pages reach the reserve | 21 | 0.35, 0.38 |
+| **the same, once they take half of it** | 21 | **0.10** |
+
+What was left in the second was purging, five times a second. The addition in the allocator has not been measured by itself.
+
+Two more causes took the besieged node over its bound. gRPC decoded a message before it was charged, 10 MB on each serving thread: the generated server now hands over bytes.
+And callers could fill the ledger to its last byte, on estimates: they now stop at half of the reserve. In MiB of 256, over frames and gRPC, several at once on a busy machine:
+
+| | the highest in each run |
+| --- | --- |
+| before | 230, 233, 235, 245, 248, 251, 226, **291** |
+| after | 219 to 226 in eleven, and **252** |
+| as it is: a flush of tiny rows, which was that one, sorts in parts; free pages may take half of the reserve | 229 to 237 in thirteen, and 242 |
+
+## What a small node's memory holds
+
+In MB, of 134, in `compaction-debt` at scale 0.05:
+
+| | on 8 cores | on 24 |
+| --- | --- | --- |
+| the margin and the reserve | 34 | 34 |
+| the program's file, with the lab in it | 17 | 23, with a profiler |
+| stacks; the allocator's tables; gaps in its pages | not measured | 7; 7; 6 |
+| idle connections to storage | 6 | 10 |
+| the trees' budget | 42 | 31 |
+
+Idle connections now keep a 48th of `--memory` at most. Not done: dropping the file's pages after the start, which would lower the figure and free nothing; and a smaller
+reserve, which one message of 16 MiB needs.
+
 ## What is left
 
-**Nodes of 128 MiB collapse** in `compaction-debt`, `outage` and `defaults`, and pass their bound when they do: [the runs](../docs/performance.md#the-smallest-nodes). That is the first thing to mend.
-
-- What libraries allocate unasked is seen only by the next measurement, and the margin has to take it. gRPC decodes a message before it
-  is charged, up to 30 MB on each serving thread.
-- The job that may always run can be larger than the reserve, such as a compaction of twelve runs of 8 MiB rows on the smallest node.
-- Waiting reads are bounded by an estimate, small ones only after 50 ms, and they are not in the ledger. Nor are partitions: enough of them squeeze the trees to an eighth, and then pass the bound.
-- A small node pays most. Of 145 MB, the margin and the reserve are 34 and the program about 65, so `peak` at scale 0.05 keeps no filters for
-  standbys, and its write amplification is 3.6 where it was 2.7.
+- **The siege passes the bound of a node of 128 MiB,** in a debug build by up to 1.3 times. A read of an 8 MiB row holds it four times over, and the job that may always run can be larger than the
+  reserve, such as a compaction of twelve runs of such rows. Rows of megabytes need 256 MiB or more.
+- What libraries allocate unasked is seen only by the next measurement, and the margin has to take it.
+- Reads that wait for storage are bounded by an estimate, small ones only after 50 ms, and the ledger learns of them by measuring. So it does of partitions. A node that is out of memory
+  takes no new one, but the planner does not know that, so its tasks block until the node has memory or they are moved.
+- A small node pays most: its segments are flushed early, and `compaction-debt` at scale 0.05 has a write amplification of 3 to 4 where large nodes have 2.7.
