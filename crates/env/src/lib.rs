@@ -28,6 +28,10 @@ pub use crate::task::{Spawned, yield_now};
 pub enum Pool {
     /// Answers requests. Nothing here may compute for long.
     Serve,
+    /// Requests to object storage, and work that mostly waits for them. Each of these threads is an
+    /// event loop of its own. What a task starts there for this pool or for [`Pool::Serve`] stays on
+    /// its thread, so that no other has to wake.
+    Storage,
     /// Flushes and other long computation that writers wait for.
     Flush,
     /// Compactions, at low priority.
@@ -44,6 +48,14 @@ pub trait Platform: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Runs `task` to its end.
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
+    /// How many threads [`Pool::Storage`] has.
+    fn storage_threads(&self) -> usize {
+        1
+    }
+    /// The number of the calling thread among those, or 0 if it is none of them.
+    fn storage_thread(&self) -> usize {
+        0
+    }
     /// Lets any thread that waits for this core have it.
     fn yield_core(&self) {}
     /// Random bits, not fit for secrets.
@@ -126,7 +138,22 @@ impl Env {
 
     /// Starts a task that runs to its end whatever happens to the caller.
     pub fn detach(&self, future: impl Future<Output = ()> + Send + 'static) {
-        self.0.spawn(Pool::Serve, Box::pin(future));
+        self.detach_on(Pool::Serve, future);
+    }
+
+    /// As [`Env::detach`], on the threads of `pool`.
+    pub fn detach_on(&self, pool: Pool, future: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(pool, Box::pin(future));
+    }
+
+    /// How many threads [`Pool::Storage`] has.
+    pub fn storage_threads(&self) -> usize {
+        self.0.storage_threads()
+    }
+
+    /// The number of the calling thread among those, or 0 if it is none of them.
+    pub fn storage_thread(&self) -> usize {
+        self.0.storage_thread()
     }
 
     /// Lets any thread that waits for this core have it. Even at a low priority, a thread may

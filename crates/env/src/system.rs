@@ -1,6 +1,9 @@
 //! The real machine's platform on Tokio, and a seeded one for tests.
 #![expect(clippy::disallowed_methods, reason = "this is the one place that reaches the machine")]
 
+use std::cell::Cell;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
@@ -20,11 +23,38 @@ const CLOCK: ClockId = ClockId::Monotonic;
 static FLUSH: LazyLock<Runtime> = LazyLock::new(|| threads("flush", 2, 0));
 static COMPACTION: LazyLock<Runtime> = LazyLock::new(|| threads("compaction", 4, 10));
 
+/// Few, since the code of a request is cold in a thread that seldom runs it. One is enough for a
+/// gigabyte or a few thousand requests a second.
+static STORAGE: LazyLock<Vec<Handle>> =
+    LazyLock::new(|| (0..cores().isqrt()).map(storage_thread).collect());
+static NEXT_STORAGE_THREAD: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// This thread's position in [`STORAGE`].
+    static STORAGE_THREAD: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn storage_thread(number: usize) -> Handle {
+    let start = || {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let run = move || {
+            STORAGE_THREAD.set(Some(number));
+            runtime.block_on(std::future::pending::<()>());
+        };
+        std::thread::Builder::new().name("storage".into()).spawn(run).map(|_| handle)
+    };
+    start().expect("the system refused to start threads")
+}
+
 /// One thread for every `cores_each` cores.
 fn threads(name: &str, cores_each: usize, niceness: i32) -> Runtime {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     Builder::new_multi_thread()
-        .worker_threads(cores.div_ceil(cores_each))
+        .worker_threads(cores().div_ceil(cores_each))
         .thread_name(name)
         .on_thread_start(move || {
             // Only Linux keeps a niceness for each thread. Running without one is harmless.
@@ -54,11 +84,23 @@ impl Platform for System {
     }
 
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
-        match pool {
-            Pool::Serve => self.0.spawn(task),
-            Pool::Flush => FLUSH.spawn(task),
-            Pool::Compaction => COMPACTION.spawn(task),
+        match (pool, STORAGE_THREAD.get()) {
+            (Pool::Serve | Pool::Storage, Some(own)) => STORAGE[own].spawn(task),
+            (Pool::Serve, None) => self.0.spawn(task),
+            (Pool::Storage, None) => {
+                STORAGE[NEXT_STORAGE_THREAD.fetch_add(1, Relaxed) % STORAGE.len()].spawn(task)
+            }
+            (Pool::Flush, _) => FLUSH.spawn(task),
+            (Pool::Compaction, _) => COMPACTION.spawn(task),
         };
+    }
+
+    fn storage_threads(&self) -> usize {
+        STORAGE.len()
+    }
+
+    fn storage_thread(&self) -> usize {
+        STORAGE_THREAD.get().unwrap_or(0)
     }
 
     fn yield_core(&self) {

@@ -15,7 +15,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{
     ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
 };
-use tidemark_env::Env;
+use tidemark_env::{Env, Pool};
 use url::Url;
 
 use crate::aws_profile::{self, variable};
@@ -27,10 +27,15 @@ use crate::{Bucket, Condition, Error, Listed, Object, Tag};
 
 /// A [`Bucket`] at a cloud provider, or at anything that speaks S3.
 pub struct Cloud {
+    /// For each thread of [`Pool::Storage`], since a connection runs on the thread that opened it.
+    clients: Arc<[Client]>,
+    io: Env,
+}
+
+struct Client {
     store: Arc<dyn ObjectStore>,
     /// The same objects, for long ranges.
     bulk: Arc<dyn ObjectStore>,
-    io: Env,
 }
 
 /// The storage URL cannot be used.
@@ -43,8 +48,8 @@ impl Cloud {
     /// `http(s)://host:port/bucket/prefix` for another S3 server. Credentials and options come from
     /// the provider's usual variables, files and metadata service.
     ///
-    /// Requests run on `io`, whoever makes them. Otherwise a connection that a low-priority compaction
-    /// opened would go on running on its threads when a lease renewal reuses it.
+    /// Requests run on [`Pool::Storage`], whoever makes them. Otherwise a connection that a low-priority
+    /// compaction opened would go on running on its threads when a lease renewal reuses it.
     pub fn open(url: &str, io: Env) -> Result<Self, OpenError> {
         Self::open_within(url, io, u64::MAX)
     }
@@ -57,31 +62,49 @@ impl Cloud {
         let open = || {
             let (connect, prefix) = connector(&url, &io)?;
             let open = |idle_connections: usize| -> Result<_, AnyError> {
-                let store = connect(idle_connections.to_string())?;
+                let store = connect(idle_connections.div_ceil(io.storage_threads()).to_string())?;
                 Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(prefix)?)))
             };
-            Ok((open(IDLE_SHORT_CONNECTIONS)?, open(idle_long as usize)?))
+            let client = |_| {
+                Ok(Client { store: open(IDLE_SHORT_CONNECTIONS)?, bulk: open(idle_long as usize)? })
+            };
+            (0..io.storage_threads()).map(client).collect::<Result<_, _>>()
         };
-        let (store, bulk) = open().map_err(|error: AnyError| OpenError(error.to_string()))?;
-        Ok(Self { store, bulk, io })
+        let clients = open().map_err(|error: AnyError| OpenError(error.to_string()))?;
+        Ok(Self { clients, io })
     }
 
     /// An empty bucket in this process's memory, for tests.
     pub fn in_memory(io: Env) -> Self {
         let store = Arc::new(InMemory::new());
-        Self { store: store.clone(), bulk: store, io }
+        let client = |_| Client { store: store.clone(), bulk: store.clone() };
+        Self { clients: (0..io.storage_threads()).map(client).collect(), io }
     }
 
     async fn request<T, F>(
         &self,
-        request: impl FnOnce(Arc<dyn ObjectStore>) -> F,
+        request: impl FnOnce(Arc<dyn ObjectStore>) -> F + Send + 'static,
     ) -> Result<T, Error>
     where
         T: Send + 'static,
-        F: Future<Output = object_store::Result<T>> + Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send,
+    {
+        self.request_with(|client| &client.store, request).await
+    }
+
+    async fn request_with<T, F>(
+        &self,
+        pick: fn(&Client) -> &Arc<dyn ObjectStore>,
+        request: impl FnOnce(Arc<dyn ObjectStore>) -> F + Send + 'static,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send,
     {
         use object_store::Error::{AlreadyExists, NotFound, NotModified, Precondition};
-        self.io.spawn(request(self.store.clone()).boxed()).await.map_err(|error| match error {
+        let (clients, io) = (self.clients.clone(), self.io.clone());
+        let request = async move { request(pick(&clients[io.storage_thread()]).clone()).await };
+        self.io.spawn_on(Pool::Storage, request.boxed()).await.map_err(|error| match error {
             NotFound { .. } => Error::NotFound,
             AlreadyExists { .. } | NotModified { .. } | Precondition { .. } => {
                 Error::ConditionFailed
@@ -189,9 +212,8 @@ impl Bucket for Cloud {
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
         let path = Path::from(path);
         let is_long = range.end.saturating_sub(range.start) > LONG_RANGE_BYTES;
-        let bulk = is_long.then(|| self.bulk.clone());
-        self.request(|store| async move {
-            let store = bulk.unwrap_or(store);
+        let pick: fn(&Client) -> &_ = if is_long { |it| &it.bulk } else { |it| &it.store };
+        self.request_with(pick, |store| async move {
             let error = match store.get_range(&path, range.clone()).await {
                 Err(error @ object_store::Error::Generic { .. }) => error,
                 other => return other,
@@ -226,8 +248,9 @@ impl Bucket for Cloud {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        let listing = |store: Arc<dyn ObjectStore>| {
-            let objects = store.list(Some(&Path::from(prefix)));
+        let prefix = Path::from(prefix);
+        let listing = move |store: Arc<dyn ObjectStore>| {
+            let objects = store.list(Some(&prefix));
             objects
                 .map_ok(|meta| Listed {
                     path: meta.location.into(),

@@ -352,6 +352,8 @@ pub const SPILL_FAN_IN: usize = 16;
 /// A flush merges the runs that are due with it if all come to no more than this. The task's tail
 /// waits for it, and this much adds about 0.1 s.
 pub const MAX_MERGING_FLUSH_BYTES: u64 = 8 << 20;
+/// A flush of up to this size, which takes a few milliseconds, runs on the thread that makes its requests.
+pub const MAX_INLINE_FLUSH_BYTES: u64 = 4 << 20;
 /// A large flush is split by key into subflushes of at least this size, or of enough to fill an
 /// SST. Small filters take more bytes a row.
 pub const MIN_SUBFLUSH_BYTES: u64 = 16 << 20;

@@ -13,8 +13,9 @@ use crate::compaction::{
     Cause, CompactionScheduler, DropRules, NewRows, compact, compaction_buffer_bytes, input_bytes,
 };
 use crate::constants::{
-    FLUSH_PREFETCH_BATCH_BYTES, HEADROOM_PART, MAX_SUBFLUSHES, MIN_SUBFLUSH_BYTES,
-    MIN_SUBFLUSH_SORT_BYTES, SAMPLES_PER_SUBFLUSH, SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
+    FLUSH_PREFETCH_BATCH_BYTES, HEADROOM_PART, MAX_INLINE_FLUSH_BYTES, MAX_SUBFLUSHES,
+    MIN_SUBFLUSH_BYTES, MIN_SUBFLUSH_SORT_BYTES, SAMPLES_PER_SUBFLUSH, SORT_BYTES_PER_RECORD,
+    SPILL_FAN_IN,
 };
 use crate::error::Error;
 use crate::format::{Entry, FlushId, PartitionMeta};
@@ -112,7 +113,9 @@ async fn write(
         older.retain(|run| !is_among(&absorbed, run));
         let rules = DropRules { older: Some(older), ..DropRules::new(meta, None) };
         let flush = flush(manifest.clone(), absorbed.clone(), batches.to_vec(), rules);
-        let run = manifest.io.resources.env.spawn_on(Pool::Flush, flush).await?;
+        let is_small = size_bytes(batches) + input_bytes(&absorbed) <= MAX_INLINE_FLUSH_BYTES;
+        let pool = if is_small { Pool::Storage } else { Pool::Flush };
+        let run = manifest.io.resources.env.spawn_on(pool, flush).await?;
         Ok((absorbed, run))
     };
     if !starts_empty {

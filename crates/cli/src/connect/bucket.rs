@@ -25,8 +25,8 @@ impl BucketArgs {
     }
 }
 
-/// One for each of `urls`, which has commas between them. Their requests run on `io`, and
-/// their idle connections share `idle_bytes`.
+/// One for each of `urls`, which has commas between them. Their idle
+/// connections share `idle_bytes`.
 pub fn buckets(urls: &str, io: &Env, idle_bytes: u64) -> anyhow::Result<Vec<Arc<dyn Bucket>>> {
     let idle_bytes = idle_bytes / urls.split(',').count() as u64;
     let open = |url| match Cloud::open_within(url, io.clone(), idle_bytes) {

@@ -34,13 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // For connections, and for the disk cache: the more files it keeps open, the fewer reads open one.
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    // Large reads are spread over these, so one busy task's latency depends on their number.
     let background = threads("background", cores().div_ceil(2))?;
-    // Copying whole files would otherwise hold up reads.
-    let storage = threads("storage", cores().div_ceil(8))?;
-    let result = background.block_on(serve(args, storage.block_on(async { Env::system() })));
+    let result = background.block_on(serve(args));
     background.shutdown_background();
-    storage.shutdown_background();
     result.map(|()| ExitCode::SUCCESS)
 }
 
@@ -56,15 +52,9 @@ async fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
-async fn start(
-    args: &Args,
-    config: Config,
-    network: Arc<Frames>,
-    storage_env: Env,
-) -> anyhow::Result<Node> {
+async fn start(args: &Args, config: Config, network: Arc<Frames>) -> anyhow::Result<Node> {
     let env = Env::system();
-    let buckets =
-        buckets(&args.storage, &storage_env, args.memory.as_u64() / IDLE_CONNECTIONS_PART)?;
+    let buckets = buckets(&args.storage, &env, args.memory.as_u64() / IDLE_CONNECTIONS_PART)?;
     let disk = disk_cache::open(args).await?;
     let config = Config { disk_bytes: disk.as_ref().map(|disk| disk.capacity_bytes()), ..config };
     let attempt = async || {
@@ -84,7 +74,7 @@ async fn start(
     }
 }
 
-async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
+async fn serve(args: Args) -> anyhow::Result<()> {
     // First of all: as PID 1 in a container, a process ignores signals that it has no handler for.
     let (env, mut signals) = (Env::system(), Signals::new()?);
     let (auth, credentials) = args.auth.load()?;
@@ -103,7 +93,7 @@ async fn serve(args: Args, storage_env: Env) -> anyhow::Result<()> {
     let node = tokio::select! {
         biased;
         () = signals.next() => return Ok(()),
-        node = start(&args, config, network, storage_env) => Arc::new(node?),
+        node = start(&args, config, network) => Arc::new(node?),
     };
     let watch = memory.watch(Arc::downgrade(&node)).context("cannot start a thread")?;
     let _serving = env.spawn(server.clone().serve(node.clone(), listener));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_cluster::{Role, Term};
-use tidemark_env::Env;
+use tidemark_env::{Env, Pool};
 use tidemark_protocol::PartitionId;
 use tidemark_tree::Writer;
 
@@ -40,7 +40,7 @@ impl TermRunner {
         let (env, member) = (self.env.clone(), self.member.clone());
         let primary =
             Arc::new(PrimaryPartition::new(env, member, id, term, writer, work_before, state));
-        self.env.detach(self.clone().run(primary.clone(), is_idle));
+        self.env.detach_on(Pool::Storage, self.clone().run(primary.clone(), is_idle));
         primary
     }
 

@@ -69,8 +69,9 @@ pub enum Cause {
 }
 
 impl Cause {
+    /// Where its reads and uploads run.
     pub fn pool(self) -> Pool {
-        if let Self::Compaction(_) = self { Pool::Compaction } else { Pool::Flush }
+        if let Self::Compaction(_) = self { Pool::Compaction } else { Pool::Storage }
     }
 }
 

@@ -88,6 +88,7 @@ pub async fn apply_flush(
         return false;
     }
     let Some(filling) = version.rows.warm_up.start_filling() else { return false };
+    let is_quick = is_small || version.rows.all.has_disk && version.rows.is_empty();
     let apply_flush = async move {
         let (_filling, rows) = (filling, &version.rows);
         let _catch_up_lock = rows.catch_up_lock.lock().await;
@@ -119,7 +120,7 @@ pub async fn apply_flush(
         advance.arrive();
         true
     };
-    if is_small { apply_flush.await } else { env.spawn_on(Pool::Flush, apply_flush).await }
+    if is_quick { apply_flush.await } else { env.spawn_on(Pool::Flush, apply_flush).await }
 }
 
 /// Each key's last entry, in key order.

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tidemark_env::Env;
+use tidemark_env::{Env, Pool};
 use tokio::sync::{Mutex, Semaphore, watch};
 
 use super::plan::{Part, Urgency};
@@ -87,7 +87,7 @@ impl Lane {
             backlog.waiting = loads;
         });
         if joins {
-            self.env.detach(self.clone().take_turns(backlog.clone()));
+            self.env.detach_on(Pool::Storage, self.clone().take_turns(backlog.clone()));
         }
     }
 
