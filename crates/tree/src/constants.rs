@@ -163,6 +163,9 @@ pub const CHANGES_PER_LOCK: usize = 256;
 pub const HOT_SET_ENTRIES_PER_LOCK: usize = 256;
 /// A flush up to this size is applied without yielding, so that no read finds the table behind.
 pub const SMALL_FLUSH_BYTES: u64 = 256 << 10;
+/// A flush of this size into a tree that nobody has read is a backfill's, and empties its table. To
+/// keep those rows would take longer than the flush did, and the next ones would push them out.
+pub const BACKFILL_FLUSH_BYTES: u64 = 16 << 20;
 /// Cached rows are dropped if the runs that they lack are more than this many times as large.
 pub const MAX_CATCH_UP_RATIO: u64 = 256;
 /// How many SSTs or parts of a hot set are read at once.

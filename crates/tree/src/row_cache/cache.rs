@@ -61,6 +61,10 @@ impl RowCache {
         }
     }
 
+    pub(super) fn was_read(&self) -> bool {
+        self.has_gets.load(Relaxed) || self.has_pages.load(Relaxed)
+    }
+
     /// Whether this replica has been read, and never by range.
     pub fn has_only_gets(&self) -> bool {
         self.has_gets.load(Relaxed) && !self.has_pages.load(Relaxed)

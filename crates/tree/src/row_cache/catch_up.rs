@@ -13,7 +13,8 @@ use super::hot_set::load_hot_set;
 use super::span_table::{Keep, Origin};
 use super::version_with_cache::SuperVersion;
 use crate::constants::{
-    CATCH_UP_FILES_AT_ONCE, CHANGES_PER_LOCK, MAX_CATCH_UP_RATIO, SMALL_FLUSH_BYTES,
+    BACKFILL_FLUSH_BYTES, CATCH_UP_FILES_AT_ONCE, CHANGES_PER_LOCK, MAX_CATCH_UP_RATIO,
+    SMALL_FLUSH_BYTES,
 };
 use crate::error::{Error, Problem};
 use crate::format::{Entry, FlushId, IndexFilter, SstMeta};
@@ -83,7 +84,8 @@ pub async fn apply_flush(
     batches: Vec<UnflushedBatch>,
 ) -> bool {
     let env = version.io.resources.env.clone();
-    let is_small = batches.iter().map(UnflushedBatch::size_bytes).sum::<u64>() <= SMALL_FLUSH_BYTES;
+    let size_bytes = batches.iter().map(UnflushedBatch::size_bytes).sum::<u64>();
+    let is_small = size_bytes <= SMALL_FLUSH_BYTES;
     if !batches.iter().all(|batch| in_memory(batch).is_some()) {
         return false;
     }
@@ -96,6 +98,10 @@ pub async fn apply_flush(
         let through = rows.with_table(|table| table.through);
         if through != base.flush_id {
             return through == version.flush_id;
+        }
+        if size_bytes >= BACKFILL_FLUSH_BYTES && !rows.was_read() {
+            rows.start_over(version.flush_id);
+            return true;
         }
         if let Some(start) = base.empty_from.filter(|_| !rows.all.has_disk) {
             rows.with_table(|table| table.learn((&start, None), &[], Origin::Write, 0));
