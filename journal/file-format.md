@@ -43,8 +43,8 @@ and searched in that form. The group table is rebuilt on loading, which also che
 A store with no prefix length has one 16-bit binary fuse filter of keys. A store with one has a 16-bit
 filter of prefixes, and two such filters would pass 3 bytes a row. So its filter of keys has 8 bits, and
 is left out if more than half the rows have a prefix of their own. Then a get for an absent key under a
-present prefix may read a block in vain. Hashes are sorted and deduplicated before a filter is built,
-because xorf asks for distinct ones.
+present prefix may read a block in vain. At first xorf built the filters, from sorted and distinct hashes.
+**Later** we came to [build them ourselves](background-cpu.md#the-second-pass).
 
 ## The manifest
 

@@ -1,11 +1,17 @@
 //! Reads back from the log what a store lacks, and never skips a record.
+//!
+//! A replay that is larger than the tail streams: its records pass through the tail alone, and leave it
+//! as soon as they are applied. The log still has them, should the primary be lost.
 
-use tidemark_protocol::{Ceiling, Offset, PartitionId, Records, Segment, TARGET_MESSAGE_BYTES};
+use tidemark_protocol::{
+    Ceiling, Offset, PartitionId, Records, Segment, TARGET_MESSAGE_BYTES, Timestamp,
+};
 
-use super::Owner;
+use super::{Owner, State};
 use crate::client::Shared;
 use crate::constants::RETRIES;
 use crate::future_timestamps::TimeLimit;
+use crate::partition::Partition;
 use crate::{Changelog, Error, Extent};
 
 /// Where a store at `applied` takes up its log, if that skips nothing.
@@ -35,22 +41,30 @@ pub(crate) async fn replay(
     extent: &Extent,
 ) -> Result<(), Error> {
     let (client, opened) = (&owner.client, &owner.stores[store]);
-    let applied = owner.lock()?.partitions[store].tail.offsets().committed;
-    let mut from = replay_start(&opened.id, applied, extent)?;
-    let add = |end, records| {
-        owner.update(|state| state.partitions[store].replay(end, records))?;
+    let committed = || Ok::<_, Error>(owner.lock()?.partitions[store].tail.offsets().committed);
+    let applied = committed()?;
+    let start = replay_start(&opened.id, applied, extent)?;
+    if start >= extent.end {
+        owner.update(|state| state.partitions[store].replay(extent.end, Records::default()))?;
         opened.work.notify_one();
-        Ok::<_, Error>(())
-    };
-    if from >= extent.end {
-        return add(extent.end, Records::default());
+        return Ok(());
     }
     let (mut intact_from, mut is_empty) = (extent.intact_from, applied == Offset::ZERO);
     let source = (&opened.id, opened.ceiling);
     let checks_time = log.uses_stream_time(&opened.id, opened.settings).await?;
-    while from < extent.end {
+    let mut streams = None;
+    loop {
+        let (position, timeout) = (committed()?, client.config.timeout);
+        let from = position.max(start);
         let stuck = |_| Error::Retry(format!("{} takes no more of its replay", opened.id));
-        client.env.timeout(client.config.timeout, owner.room()).await.map_err(stuck)??;
+        if from >= extent.end {
+            let end = end_stream(owner, store, extent.end);
+            if streams != Some(true) || client.env.timeout(timeout, end).await.map_err(stuck)?? {
+                return Ok(());
+            }
+            continue;
+        }
+        client.env.timeout(timeout, owner.room()).await.map_err(stuck)??;
         let segment = read_log(client, log, source, from, extent.end).await?;
         // A compacted log forgets without a trace in what it returns. Had it done so ahead of this
         // replay, a row that was read earlier could outlive its delete. With no rows yet, it is
@@ -77,10 +91,50 @@ pub(crate) async fn replay(
         }
         is_empty = false;
         client.metrics.replayed_records.add(segment.records.len() as u64);
-        from = segment.end;
-        add(segment.end, segment.records)?;
+        owner.update(|state| {
+            let partition = &mut state.partitions[store];
+            let streams = *streams.get_or_insert_with(|| {
+                let is_long = is_long(owner, &segment, extent.end);
+                is_long.then(|| partition.tail.start_streaming()).is_some()
+            });
+            match streams {
+                false => partition.replay(segment.end, segment.records),
+                // The primary has turned out to be elsewhere meanwhile.
+                true if partition.tail.offsets().committed != position => Ok(()),
+                true => partition.stream(segment.end, segment.records),
+            }
+        })?;
+        opened.work.notify_one();
     }
-    Ok(())
+}
+
+/// Whether an owner's replay up to `end` is going to outgrow its tail, to judge by the `first` segment.
+/// An import's never streams, since only a tail's boundaries show it that another import is writing.
+fn is_long(owner: &Owner, first: &Segment, end: Offset) -> bool {
+    let segments = (end.0 - first.start.0) / (first.end.0 - first.start.0);
+    let size_bytes = segments.saturating_mul(first.records.bytes().len() as u64);
+    !owner.is_import && segments > 1 && size_bytes > owner.client.config.tail_bytes
+}
+
+/// Waits until all that was streamed is below the floor, and goes on as if the store had been opened
+/// there. Returns false if a new primary lacks some of it.
+async fn end_stream(owner: &Owner, store: usize, end: Offset) -> Result<bool, Error> {
+    let (client, opened) = (&owner.client, &owner.stores[store]);
+    let offsets = |state: &State| state.partitions[store].tail.offsets();
+    owner.lock()?.partitions[store].tail.flush();
+    opened.work.notify_one();
+    owner.until(|state| offsets(state).floor == end || offsets(state).committed < end).await?;
+    if offsets(&*owner.lock()?).floor < end {
+        return Ok(false);
+    }
+    let now = client.describe(&opened.id).await?;
+    if (now.epoch, now.incarnation, now.applied) != (opened.epoch.0, opened.incarnation.0, end.0) {
+        return Err(Error::Fenced(format!("{} has changed hands during its replay", opened.id)));
+    }
+    let (time, seed) = (Timestamp(now.stream_time_ms), client.env.random());
+    let partition = Partition::new(opened.settings, end, time, client.cache.clone(), seed);
+    owner.lock()?.partitions[store] = partition;
+    Ok(true)
 }
 
 /// The next committed records from `from` on, where the log is known to be decided up to `until`.

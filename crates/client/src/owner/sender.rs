@@ -84,8 +84,9 @@ impl Sender {
                     if let CallError::Refused(refusal) = &error
                         && refusal.reason() == Reason::WrongOffset
                     {
-                        let tail = &mut self.owner.lock()?.partitions[self.store].tail;
-                        tail.resume_from(Offset(refusal.applied))?;
+                        let applied = Offset(refusal.applied);
+                        self.owner
+                            .update(|it| it.partitions[self.store].tail.resume_from(applied))?;
                         backoff.reset();
                     }
                     if let Some(Reason::Busy | Reason::NotPrimary | Reason::Unavailable) =

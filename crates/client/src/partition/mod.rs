@@ -168,17 +168,19 @@ impl Partition {
     }
 
     /// Takes in the committed records up to `end`, read back from the log.
-    pub(crate) fn replay(&mut self, end: Offset, mut records: Records) -> Result<(), Error> {
-        let mut batches = Vec::new();
-        while !records.is_empty() {
-            batches.push(records.split_front(TARGET_MESSAGE_BYTES));
-        }
+    pub(crate) fn replay(&mut self, end: Offset, records: Records) -> Result<(), Error> {
+        let batches = in_messages(records);
         self.tail.confirm(end, batches.clone())?;
         for batch in &batches {
             let expiry = self.expiry();
             self.overlay.replay(batch, |row| _ = self.cache.write(row, expiry));
         }
         Ok(())
+    }
+
+    /// As [`Partition::replay`], for a tail that streams. No read can be answered after this.
+    pub(crate) fn stream(&mut self, end: Offset, records: Records) -> Result<(), Error> {
+        self.tail.confirm(end, in_messages(records))
     }
 
     /// Takes in the primary's report, and says whether that leaves more to [`Overlay::trim`].
@@ -280,4 +282,9 @@ impl Partition {
         live.take(range.limit).for_each(|&row| expiry.add_if_live(row, answer));
         InlineRange::beyond(range, asked.keys, edge, live_rows)
     }
+}
+
+fn in_messages(mut records: Records) -> Vec<Records> {
+    let next = || (!records.is_empty()).then(|| records.split_front(TARGET_MESSAGE_BYTES));
+    std::iter::from_fn(next).collect()
 }

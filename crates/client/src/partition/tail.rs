@@ -71,6 +71,8 @@ pub(crate) struct Tail {
     flush_to: Offset,
     /// The primary had no room for the last request.
     was_rejected: bool,
+    /// It keeps nothing that the primary has applied: see [`Tail::start_streaming`].
+    is_streaming: bool,
 }
 
 impl Tail {
@@ -84,6 +86,7 @@ impl Tail {
             sent: durable,
             flush_to: durable,
             was_rejected: false,
+            is_streaming: false,
         }
     }
 
@@ -115,6 +118,13 @@ impl Tail {
             self.offsets.committed = end;
         }
         Ok(())
+    }
+
+    /// For an empty tail, and a long replay. From now on a segment leaves once it is applied. If a new
+    /// primary lacks one, `committed` falls back to there, and the caller reads the log again.
+    pub(crate) fn start_streaming(&mut self) {
+        assert!(self.segments.is_empty(), "a tail with records cannot stream");
+        self.is_streaming = true;
     }
 
     /// Asks for all that is committed to be made durable.
@@ -172,7 +182,8 @@ impl Tail {
             )));
         }
         let last = self.count_below(offset).checked_sub(1);
-        if offset > self.sent || last.map_or(floor, |last| self.segments[last].end) != offset {
+        let is_boundary = last.map_or(floor, |last| self.segments[last].end) == offset;
+        if offset > self.sent || !(is_boundary || self.is_streaming) {
             return Err(Error::Fenced(format!("another writer took the store to offset {offset}")));
         }
         Ok(())
@@ -181,8 +192,26 @@ impl Tail {
     /// The primary is at `applied`, which may be lower than before if it is a new one.
     pub(crate) fn resume_from(&mut self, applied: Offset) -> Result<(), Error> {
         self.check_boundary(applied)?;
+        if self.is_streaming && applied != self.offsets.applied {
+            let mut count = self.count_below(applied);
+            // A second reading of the log may be cut into other segments than the first.
+            if count == 0 || self.segments[count - 1].end != applied {
+                (count, self.offsets.committed) = (self.segments.len(), applied);
+            }
+            self.drop_segments(count);
+        }
         self.offsets.applied = applied;
         Ok(())
+    }
+
+    /// Gives the number of their batches.
+    fn drop_segments(&mut self, count: usize) -> usize {
+        let mut batches = 0;
+        for segment in self.segments.drain(..count) {
+            self.size_bytes -= segment.memory_bytes();
+            batches += segment.batches.len();
+        }
+        batches
     }
 
     /// Takes in the primary's report, and gives the number of batches that have left the tail.
@@ -195,12 +224,7 @@ impl Tail {
         self.check_boundary(floor)?;
         self.durable = self.durable.max(Offset(progress.durable));
         (self.offsets.floor, self.was_rejected) = (floor, false);
-        let mut batches = 0;
-        for segment in self.segments.drain(..self.count_below(floor)) {
-            self.size_bytes -= segment.memory_bytes();
-            batches += segment.batches.len();
-        }
-        Ok(batches)
+        Ok(self.drop_segments(self.count_below(floor)))
     }
 }
 
@@ -289,6 +313,39 @@ mod tests {
             tail.flush();
             prop_assert!((0..200).any(|_| !primary.serve(&mut tail, false)), "the tail never rests");
             prop_assert_eq!((primary.durable, tail.size_bytes()), (log, 0));
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(256))]
+        #[test]
+        fn a_streaming_tail_has_the_log_read_again_from_wherever_the_primary_is(
+            steps in prop::collection::vec(0..9u8, 0..200),
+        ) {
+            let (mut tail, mut primary) = (Tail::new(Offset::ZERO), Primary::default());
+            tail.start_streaming();
+            let read = |tail: &mut Tail, records: u64| {
+                let from = tail.offsets().committed.0;
+                let end = (from + records).min(100);
+                tail.confirm(Offset(end), (from..end).map(|it| batch(it, 1)).collect()).unwrap();
+            };
+            for step in steps {
+                match step {
+                    0..3 => read(&mut tail, u64::from(step) + 1),
+                    3 => primary.applied = primary.durable.clone(),
+                    4 => primary.durable = primary.applied.clone(),
+                    _ => _ = primary.serve(&mut tail, step == 6),
+                }
+                prop_assert!(primary.applied.1.iter().copied().eq(0..primary.applied.0));
+                prop_assert!(tail.segments.iter().all(|it| it.end > tail.offsets().applied));
+            }
+            for _ in 0..5 {
+                read(&mut tail, 100);
+                tail.flush();
+                primary.serve(&mut tail, false);
+            }
+            prop_assert_eq!(primary.durable, (100, Vec::from_iter(0..100)));
+            prop_assert_eq!((tail.offsets().floor, tail.size_bytes()), (Offset(100), 0));
         }
     }
 

@@ -347,6 +347,32 @@ async fn a_full_tail_blocks_commits_until_storage_returns() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replay_longer_than_the_tail_waits_for_no_flush_and_reads_again_what_a_primary_loses() {
+    let world = World::new(|config| (config.tail_bytes, config.cache_bytes) = (10_000, 1 << 20));
+    let mut task = world.open().await.unwrap();
+    for key in 0..100 {
+        save(&mut task, &key.to_string(), &"x".repeat(1000)).await;
+    }
+    drop(task);
+    {
+        let mut nodes = world.nodes.state.lock();
+        (nodes.applied, nodes.durable, nodes.storage_is_down) = Default::default();
+        nodes.storage_is_down = true;
+    }
+    let lose_all = async {
+        world.env.sleep(A_WHILE).await;
+        assert_eq!(world.nodes.state.lock().applied.values.len(), 100);
+        assert_eq!(world.metric("tail_bytes"), 0);
+        world.nodes.take_over();
+        world.nodes.state.lock().storage_is_down = false;
+    };
+    let (task, ()) = tokio::join!(biased; world.open(), lose_all);
+    assert_eq!(world.nodes.state.lock().durable.values.len(), 100);
+    assert_eq!(world.metric("replayed_records"), 200);
+    assert!(get(&mut task.unwrap(), "7").await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_transaction_larger_than_the_tail_and_a_message_arrives_whole_despite_a_lost_reply() {
     let world = World::new(|config| config.tail_bytes = 1000);
     let mut task = world.open().await.unwrap();
