@@ -24,6 +24,11 @@ public final class Lookahead implements RowReader {
     return starts.size() + scans.size();
   }
 
+  /** How often the partition's real reads have waited for a node. */
+  public long realMisses() {
+    return owner.counters().misses.sum();
+  }
+
   /** Starts to fetch what they missed. */
   public void prefetch() {
     if (misses() > 0) {

@@ -36,16 +36,11 @@ public final class PageCursor {
         page = owner.cache.read(unread, false, MAX_PAGE_ROWS, owner.dead());
       }
     }
-    boolean isKnown = page != null;
-    if (!isKnown) {
-      page = (ahead == null ? request() : ahead).take(none -> {});
+    if (page == null) {
+      ahead = ahead == null ? new PageAhead(owner, unread, false) : ahead;
+      page = ahead.take(none -> {});
     }
     unread = unread.rest(page.range(), false);
-    ahead = isKnown || unread == null ? null : request();
     return page.rows().stream().filter(row -> row.isLive(expired)).toList();
-  }
-
-  private PageAhead request() {
-    return new PageAhead(owner, unread, false, MAX_PAGE_ROWS);
   }
 }

@@ -163,21 +163,14 @@ final class PartitionReader {
 
   /** Retries until an answer is at or above the floor, and uses it under the same lock. */
   <T> T ask(Lane lane, StoreRead.Builder read, Function<Answer, T> use) {
-    return ask(lane, read, null, use);
-  }
-
-  /** The same, if need be after the request that was {@code sentEarly}. That may be null. */
-  <T> T ask(Lane lane, StoreRead.Builder read, HedgedRead sentEarly, Function<Answer, T> use) {
     long started = System.nanoTime();
     counters.misses.increment();
     try {
-      for (var early = answerOrNull(sentEarly); ; early = null) {
+      while (true) {
         var reply =
-            early != null
-                ? early
-                : owner.router.retryFor(
-                    owner.client.config.timeout(),
-                    left -> hedge(lane, read, Math.min(left, READ_ATTEMPT_NANOS)).answer());
+            owner.router.retryFor(
+                owner.client.config.timeout(),
+                left -> hedge(lane, read, Math.min(left, READ_ATTEMPT_NANOS)).answer());
         synchronized (owner) {
           var answer = current(reply);
           if (answer != null) {
@@ -192,24 +185,7 @@ final class PartitionReader {
     }
   }
 
-  /** Null if that fails. */
-  HedgedRead sendEarly(StoreRead.Builder read) {
-    try {
-      return hedge(Lane.BULK, read, READ_ATTEMPT_NANOS);
-    } catch (CallError e) {
-      return null;
-    }
-  }
-
-  private static Reply answerOrNull(HedgedRead sent) {
-    try {
-      return sent == null ? null : sent.answer();
-    } catch (CallError e) {
-      return null;
-    }
-  }
-
-  private HedgedRead hedge(Lane lane, StoreRead.Builder read, long limitNanos) throws CallError {
+  HedgedRead hedge(Lane lane, StoreRead.Builder read, long limitNanos) throws CallError {
     return new HedgedRead(owner, lane, () -> request(read), limitNanos);
   }
 

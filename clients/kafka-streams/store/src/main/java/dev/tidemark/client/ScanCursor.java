@@ -36,7 +36,7 @@ final class ScanCursor implements RowIterator {
   private int pageRows = FIRST_SCAN_ROWS;
   private int fetchedPages;
 
-  /** Of {@link #unread}, or null. */
+  /** Null until the scan has turned out to be long. */
   private PageAhead ahead;
 
   /** What was cached of the page in use only so that its rows can be deleted. May be null. */
@@ -93,17 +93,14 @@ final class ScanCursor implements RowIterator {
     }
     if (ahead != null) {
       ahead.cancel();
-      ahead = null;
     }
   }
 
   private Slice nextSlice() {
     if (ahead != null) {
-      var next = ahead;
-      ahead = null;
       returnLent();
       owner.settle();
-      return next.take(this::cache);
+      return ahead.take(this::cache);
     }
     var slice = owner.reader.knownPage(unread, reverse, pageRows, prefix);
     if (slice == null) {
@@ -149,8 +146,8 @@ final class ScanCursor implements RowIterator {
         changed.clear();
       }
     }
-    if (unread != null && fetchedPages >= PAGES_BEFORE_READ_AHEAD) {
-      ahead = new PageAhead(owner, unread, reverse, MAX_PAGE_ROWS);
+    if (ahead == null && unread != null && fetchedPages >= PAGES_BEFORE_READ_AHEAD) {
+      ahead = new PageAhead(owner, unread, reverse);
     }
     rows.removeIf(row -> !row.isLive(expired));
     page = rows.iterator();

@@ -109,6 +109,9 @@ final class Constants {
   /** One poll in this many has all the rounds that it needs, to learn how many that is. */
   static final int POLLS_PER_EXTRA_ROUND = 16;
 
+  /** So has a poll after one in which the task waited this often. */
+  static final int WAITS_FOR_EXTRA_ROUND = 8;
+
   /** Requests leave during a round, after this many records have missed something. */
   static final int REHEARSED_PER_PREFETCH = 256;
 

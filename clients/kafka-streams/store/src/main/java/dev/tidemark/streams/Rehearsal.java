@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import static dev.tidemark.streams.Constants.MAX_REHEARSAL_ROUNDS;
 import static dev.tidemark.streams.Constants.POLLS_PER_EXTRA_ROUND;
 import static dev.tidemark.streams.Constants.REHEARSED_PER_PREFETCH;
+import static dev.tidemark.streams.Constants.WAITS_FOR_EXTRA_ROUND;
 
 import dev.tidemark.client.Lookahead;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ final class Rehearsal {
 
   private long polls;
 
+  /** The task's own, up to the last poll. */
+  private long waits;
+
   Rehearsal(TaskCopy copy) {
     this.copy = copy;
     stores = copy.lookaheads();
@@ -36,7 +40,10 @@ final class Rehearsal {
   }
 
   void run(List<ConsumerRecord<byte[], byte[]>> records) {
-    boolean probes = polls++ % POLLS_PER_EXTRA_ROUND == 0;
+    long waitsBefore = waits;
+    waits = stores.stream().mapToLong(Lookahead::realMisses).sum();
+    boolean probes =
+        polls++ % POLLS_PER_EXTRA_ROUND == 0 || waits - waitsBefore >= WAITS_FOR_EXTRA_ROUND;
     int limit = probes ? MAX_REHEARSAL_ROUNDS : rounds;
     for (int round = 1; round <= limit && !records.isEmpty(); round++) {
       if (round > 1) {
