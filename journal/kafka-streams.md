@@ -53,6 +53,8 @@ with tombstones a busy key would scan a whole flush's worth on each record.
 
 ## Speed
 
+**Later:** [how keys are learned now](kafka-prefetch.md), and [the tail](kafka-tail.md).
+
 `scripts/kafka-example throughput --runs 1`, on 8 cores that the broker, two nodes and the instance
 share. Each figure is one run, with a seed of its own. The next two rows add `tidemark.memory.bytes=33554432` and
 `tidemark.prefetch=false`. The last two are of a smaller job, which the example does not offer, so no command repeats them.

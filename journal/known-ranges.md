@@ -79,7 +79,7 @@ The Kafka Streams client has the same design. It replaced three mechanisms: a sp
 | --- | --- |
 | An abort is a reopen. | Streams closes a task after any abort. |
 | There is no doorkeeper. | A prefetched answer waits in the cache for its read, so it must be admitted. |
-| Tails share the budget, and caches keep at least half. | There is one setting. A punctuator's open transaction must not evict the page that it deletes from. |
+| Tails share the budget, and caches keep at least a quarter. | There is one setting. A punctuator's open transaction must not evict the page that it deletes from. |
 | Sequences are followed downwards too. | Jobs collect the keys of a `reverseRange`, and then delete them. |
 | A span drops an expired row only once it has expired for every open iterator. | An iterator must not show that a later write moved stream time. |
 | An append drops no unread rows. | Spans split at 16 KiB, and the CLOCK evicts the halves that no read reaches. |
@@ -91,7 +91,7 @@ querying. The earlier cache failed its three cases with a retention: an open ite
 profile showed the searches. Now each declared prefix has its own index, and a span keeps 8 bytes of each key in an array.
 
 **What it costs the example job,** whose reads the earlier cache was made for. Three builds ran `scripts/kafka-example throughput --only tidemark` at once, on a busy
-machine and with nodes of the `dev` profile. These are medians of three runs, which differed by up to a quarter.
+machine and with nodes of the `dev` profile. These are medians of three runs, which differed by up to a quarter. [The cause was found later](kafka-tail.md#why-known-ranges-had-slowed-the-example-job).
 
 | | events a second | CPU for each event, in the instance | in the nodes |
 | --- | --- | --- | --- |

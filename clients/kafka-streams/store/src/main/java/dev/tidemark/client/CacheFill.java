@@ -80,6 +80,7 @@ final class CacheFill {
         || answer.getLookupsCount() + answer.getPagesCount() == 0) {
       throw Failure.malformed("it does not answer what was asked");
     }
+    long bytesBefore = cache.sizeBytes();
     for (int at = 0; at < answer.getLookupsCount(); at++) {
       var row = learn(keys.get(at), answer.getLookups(at));
       firstRow = at == 0 ? row : firstRow;
@@ -87,6 +88,10 @@ final class CacheFill {
     for (int at = 0; at < answer.getPagesCount(); at++) {
       var page = learn(scans.get(at), answer.getPages(at));
       firstPage = at == 0 ? page : firstPage;
+    }
+    if (isPrefetch) {
+      owner.notePrefetched(
+          answer.getLookupsCount() + answer.getPagesCount(), cache.sizeBytes() - bytesBefore);
     }
     owner.report();
     return this;

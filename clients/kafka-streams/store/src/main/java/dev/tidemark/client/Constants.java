@@ -81,6 +81,9 @@ final class Constants {
   /** The largest of those requests. */
   static final int MAX_PREFETCH_KEYS = 256;
 
+  /** Each input of each store may prefetch 1/12 of what caches are sure to have. */
+  static final int PREFETCH_SHARE = 12;
+
   /** The first page of a range within a prefix, which is usually read to its end. */
   static final int PREFIX_PAGE_ROWS = 1024;
 
@@ -142,6 +145,12 @@ final class Constants {
 
   /** An entry that is no longer read stays for at most this many passes. */
   static final int MAX_CREDIT_PASSES = 8;
+
+  /**
+   * A prefetched entry waits this many passes for its read, so that those which have had theirs go
+   * first.
+   */
+  static final int PREFETCH_CREDIT_PASSES = 4;
 
   /** Each step moves every partition's hand by 1/512 of a pass, to approximate one clock. */
   static final int EVICTION_STEPS = 512 * MAX_CREDIT_PASSES;

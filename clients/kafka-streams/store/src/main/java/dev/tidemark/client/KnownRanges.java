@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.PREFETCH_CREDIT_PASSES;
+
 import java.util.HashMap;
 import java.util.Map;
 
@@ -160,6 +162,7 @@ final class KnownRanges {
   void noteHit(EvictionClock.Entry entry, long returnedBytes) {
     if (entry.isPrefetched) {
       entry.isPrefetched = false;
+      entry.credit = 1;
       counters.usedPrefetches.increment();
     } else {
       entry.earn(returnedBytes);
@@ -167,6 +170,7 @@ final class KnownRanges {
   }
 
   void added(EvictionClock.Entry entry) {
+    entry.credit = entry.isPrefetched ? PREFETCH_CREDIT_PASSES : entry.credit;
     clock.add(entry);
     sizeBytes += entry.sizeBytes();
   }

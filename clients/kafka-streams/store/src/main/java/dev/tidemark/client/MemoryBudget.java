@@ -4,6 +4,7 @@ import static dev.tidemark.client.Constants.EVICTION_STEPS;
 import static dev.tidemark.client.Constants.LARGEST_PAGE_SHARE;
 import static dev.tidemark.client.Constants.MAX_ADMITTED_PAGE_BYTES;
 import static dev.tidemark.client.Constants.MIN_CACHE_BYTES;
+import static dev.tidemark.client.Constants.PREFETCH_SHARE;
 
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class MemoryBudget {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong cacheBytes = new AtomicLong();
   private final AtomicLong tailBytes = new AtomicLong();
+  private final AtomicLong indexBytes = new AtomicLong();
   private final ReentrantLock evicting = new ReentrantLock();
 
   MemoryBudget(long budgetBytes) {
@@ -38,7 +40,8 @@ public final class MemoryBudget {
 
   /** Whether tasks should take no more input. */
   public boolean isFull() {
-    return tailBytes.get() >= budgetBytes - leastCacheBytes;
+    return tailBytes.get()
+        >= budgetBytes - leastCacheBytes - Math.min(indexBytes.get(), budgetBytes / 4);
   }
 
   /** Whether tails have taken all of the budget, as they can if tasks write without input. */
@@ -103,6 +106,15 @@ public final class MemoryBudget {
 
   long largestPageBytes() {
     return budgetBytes / LARGEST_PAGE_SHARE;
+  }
+
+  /** How much one reader may prefetch ahead. */
+  long prefetchBytes() {
+    return leastCacheBytes / PREFETCH_SHARE;
+  }
+
+  void addIndexBytes(long bytes) {
+    indexBytes.addAndGet(bytes);
   }
 
   void addTailBytes(long bytes) {

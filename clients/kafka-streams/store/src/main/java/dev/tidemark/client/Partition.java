@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.MAX_PREFETCH_KEYS;
 import static dev.tidemark.client.Constants.SAMPLED_ROWS;
 
 import com.google.protobuf.ByteString;
@@ -42,7 +43,11 @@ public final class Partition implements RowReader, AutoCloseable {
   private volatile Failure failure;
   private volatile long time;
   private volatile long tailBytes;
-  private volatile long indexBytes;
+  private long indexBytes;
+
+  /** A moving average of what a prefetched key or prefix adds to the cache. */
+  private volatile double prefetchedBytes = 1;
+
   private long packedBytes;
 
   /** The sizes last reported to the worker's memory budget: of all, and of the cache alone. */
@@ -107,6 +112,17 @@ public final class Partition implements RowReader, AutoCloseable {
     settle();
   }
 
+  /** How many keys or prefixes can wait in the cache for their reads, at their recent size. */
+  public long prefetchRoom() {
+    return (long) (client.memory.prefetchBytes() / prefetchedBytes);
+  }
+
+  /** Needs the lock. */
+  void notePrefetched(int keys, long bytes) {
+    double weight = (double) keys / (keys + MAX_PREFETCH_KEYS);
+    prefetchedBytes += weight * (Math.max(1, bytes / keys) - prefetchedBytes);
+  }
+
   /** The rows of those {@code keys} that have one, in their order. They are not cached. */
   public List<Row> getAll(List<byte[]> keys) {
     return new MultiGet(this, keys).rows();
@@ -117,9 +133,13 @@ public final class Partition implements RowReader, AutoCloseable {
     return new PageCursor(this, range);
   }
 
-  /** Counts memory that the caller keeps for this partition, as part of its cache. */
+  /** Counts memory that the caller keeps for this partition. It leaves the tails less room. */
   public void setIndexBytes(long bytes) {
-    indexBytes = bytes;
+    synchronized (this) {
+      bytes = failure == null ? bytes : 0;
+      client.memory.addIndexBytes(bytes - indexBytes);
+      indexBytes = bytes;
+    }
     settle();
   }
 
@@ -269,8 +289,9 @@ public final class Partition implements RowReader, AutoCloseable {
   }
 
   synchronized void report() {
-    long cacheBytes = failure == null ? cache.sizeBytes() + indexBytes : 0;
-    long sizeBytes = failure == null ? cacheBytes + overlay.sizeBytes() + packedBytes : 0;
+    long cacheBytes = failure == null ? cache.sizeBytes() : 0;
+    long sizeBytes =
+        failure == null ? cacheBytes + overlay.sizeBytes() + packedBytes + indexBytes : 0;
     client.memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
     reportedBytes = sizeBytes;
     reportedCacheBytes = cacheBytes;
@@ -347,6 +368,8 @@ public final class Partition implements RowReader, AutoCloseable {
       failure = cause;
       client.memory.addTailBytes(-tailBytes);
       tailBytes = 0;
+      client.memory.addIndexBytes(-indexBytes);
+      indexBytes = 0;
       client.memory.remove(this);
       report();
       sender.wake();

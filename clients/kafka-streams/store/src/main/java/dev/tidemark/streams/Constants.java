@@ -45,20 +45,14 @@ final class Constants {
 
   // Prefetch
 
-  /** A partition's polls are kept until Streams' record cache is likely to have been flushed. */
-  static final int POLLS_KEPT = 32;
+  /** Of each partition: what Streams may have buffered, and what its record cache may yet flush. */
+  static final int POLLED_RECORDS_KEPT = 8192;
 
   /** A thread keeps no more than this of them, beside its last poll. */
-  static final long POLLED_BYTES_KEPT = 8 << 20;
+  static final long POLLED_BYTES_KEPT = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
 
-  /** The most records of one partition that are prefetched ahead of the task. */
-  static final int MAX_PREFETCH_REACH = 2048;
-
-  /** Evictions shorten that to no less than this. */
-  static final int MIN_PREFETCH_REACH = 32;
-
-  /** It grows again by 1/8 with each poll. */
-  static final int REACH_GROWTH_DIVISOR = 8;
+  /** This many records are prefetched ahead of the task, however large their rows are. */
+  static final int MIN_PREFETCH_REACH = 16;
 
   /** A rule other than the record's key is adopted once it would have avoided this many misses. */
   static final int MISSES_TO_ADOPT_RULE = 8;
@@ -117,8 +111,8 @@ final class Constants {
 
   // Windows that are emitted as they close
 
-  /** The indexes by time share 1/8 of the worker's memory. */
-  static final int INDEX_MEMORY_SHARE = 8;
+  /** The indexes by time share 1/4 of the worker's memory. */
+  static final int INDEX_MEMORY_SHARE = 4;
 
   /** An index has this many buckets for a store's retention. */
   static final int TIME_BUCKETS = 1024;

@@ -4,6 +4,7 @@ import static dev.tidemark.streams.Constants.JUDGE_AFTER_KEYS;
 import static dev.tidemark.streams.Constants.MAX_CHAINED_ROWS;
 import static dev.tidemark.streams.Constants.MAX_CHAIN_LINKS;
 import static dev.tidemark.streams.Constants.MAX_MISSES_PER_SEARCH;
+import static dev.tidemark.streams.Constants.MIN_PREFETCH_REACH;
 import static dev.tidemark.streams.Constants.READS_PER_SAMPLE;
 import static dev.tidemark.streams.Constants.RELEARN_AFTER_NANOS;
 import static dev.tidemark.streams.Constants.WORTHWHILE_ONE_IN;
@@ -79,7 +80,7 @@ final class Prefetcher {
         warning.noteWait(input);
       } else if (window.isDue(input.offset())) {
         long from = Math.max(window.end(), input.offset());
-        prefetch(window.slide(ownership.threadContext.polls.since(source, from)));
+        prefetch(window.slide(ownership.threadContext.polls.since(source, from), reach(source)));
       } else if (ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0) {
         // At random, since a record's reads come in a fixed order.
         inputFromNow().stream().limit(1).forEach(record -> covering(record, key));
@@ -107,25 +108,24 @@ final class Prefetcher {
     var window = windows.get(source(record));
     if (covering(record, key) == null) {
       if (known.learn(new KeyRules.Miss<>(record, key, earlierRows(record)))) {
-        prefetch(window.start(records));
+        prefetch(window.start(records, reach(source(record))));
       }
     } else if (missesUntilRetry-- <= 0) {
       // The prefetch failed, was evicted, or came before the rule or the row that it needs.
       long before = ownership.counters.prefetches.sum();
-      if (isCovered && !hasChains(source(record))) {
-        var again = window.within(records);
-        prefetch(again);
-        window.noteRefetched(ownership.counters.prefetches.sum() - before, again.size());
-      }
-      prefetch(window.start(records));
+      prefetch(window.start(records, reach(source(record))));
       idleRetries += ownership.counters.prefetches.sum() > before ? 0 : 1;
       missesUntilRetry = Math.min(idleRetries * idleRetries, MAX_MISSES_PER_SEARCH);
     }
   }
 
-  private boolean hasChains(TopicPartition source) {
+  /** How many records to prefetch ahead of the task. */
+  private int reach(TopicPartition source) {
     var known = rules.get(source);
-    return known != null && known.adopted.stream().anyMatch(rule -> rule.origin != null);
+    var feeder = ownership.openFeeder();
+    int keysPerRecord = known == null ? 1 : Math.max(1, known.adopted.size());
+    long keys = feeder == null ? 0 : feeder.partition.prefetchRoom() / keysPerRecord;
+    return (int) Math.max(MIN_PREFETCH_REACH, Math.min(keys, Integer.MAX_VALUE));
   }
 
   /** The prefix of {@code shared} that was prefetched for the record in hand, or null. */
@@ -233,8 +233,8 @@ final class Prefetcher {
     judge();
     idleRetries = missesUntilRetry = 0;
     for (var source : records.partitions()) {
-      if (rules.containsKey(source) && windows.get(source).notePoll()) {
-        prefetch(windows.get(source).start(records.records(source)));
+      if (rules.containsKey(source) && !windows.get(source).isSliding()) {
+        prefetch(windows.get(source).start(records.records(source), reach(source)));
       }
     }
     if (earliest != Long.MAX_VALUE) {

@@ -1,7 +1,7 @@
 package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.POLLED_BYTES_KEPT;
-import static dev.tidemark.streams.Constants.POLLS_KEPT;
+import static dev.tidemark.streams.Constants.POLLED_RECORDS_KEPT;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -30,6 +30,7 @@ final class RecentPolls {
   private static final class Kept {
     final Deque<Batch> batches = new ArrayDeque<>();
     long sizeBytes;
+    int records;
   }
 
   private final Map<TopicPartition, Kept> partitions = new HashMap<>();
@@ -49,19 +50,21 @@ final class RecentPolls {
         bytes += RECORD_BYTES + record.serializedKeySize() + record.serializedValueSize();
       }
       var kept = partitions.computeIfAbsent(source, none -> new Kept());
-      if (kept.batches.size() == POLLS_KEPT) {
+      while (kept.records > POLLED_RECORDS_KEPT) {
         dropOldest(kept);
       }
       kept.batches.addFirst(new Batch(records, bytes));
+      kept.records += records.size();
       kept.sizeBytes += bytes;
       sizeBytes += bytes;
     }
   }
 
   private void dropOldest(Kept kept) {
-    long bytes = kept.batches.removeLast().sizeBytes;
-    kept.sizeBytes -= bytes;
-    sizeBytes -= bytes;
+    var oldest = kept.batches.removeLast();
+    kept.records -= oldest.records.size();
+    kept.sizeBytes -= oldest.sizeBytes;
+    sizeBytes -= oldest.sizeBytes;
   }
 
   /** The record at {@code input}, and those that were polled behind it. Empty if it is not here. */

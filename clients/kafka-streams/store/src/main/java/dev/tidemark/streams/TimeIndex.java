@@ -8,10 +8,7 @@ import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -25,68 +22,11 @@ import java.util.function.Supplier;
  * key is looked up. Only the stream thread uses it.
  */
 final class TimeIndex {
-  /** The rows of a short span of time. */
-  private final class Bucket {
-    long earliest = Long.MAX_VALUE;
-    long latest = Long.MIN_VALUE;
-
-    /** Each behind its length. Null if they have been dropped. */
-    ByteBuffer keys = ByteBuffer.allocate(0);
-
-    void add(byte[] key, long time) {
-      earliest = Math.min(earliest, time);
-      latest = Math.max(latest, time);
-      if (keys != null) {
-        int bytes = Character.BYTES + key.length;
-        if (keys.remaining() < bytes) {
-          repack(bytes);
-        }
-        keys.putChar((char) key.length).put(key);
-      }
-    }
-
-    /** Makes room, and removes the repeats of rows that are written again and again. */
-    private void repack(int moreBytes) {
-      var distinct = sortedKeys();
-      int bytes = distinct.stream().mapToInt(key -> Character.BYTES + key.length).sum();
-      setKeys(ByteBuffer.allocate(bytes + bytes / 2 + moreBytes));
-      distinct.forEach(key -> keys.putChar((char) key.length).put(key));
-    }
-
-    void setKeys(ByteBuffer next) {
-      sizeBytes += (next == null ? 0 : next.capacity()) - (keys == null ? 0 : keys.capacity());
-      keys = next;
-    }
-
-    List<byte[]> sortedKeys() {
-      var all = new ArrayList<byte[]>();
-      for (var packed = keys.duplicate().flip(); packed.hasRemaining(); ) {
-        var key = new byte[packed.getChar()];
-        packed.get(key);
-        all.add(key);
-      }
-      all.sort(order);
-      var distinct = new ArrayList<byte[]>(all.size());
-      for (var key : all) {
-        if (distinct.isEmpty() || !Arrays.equals(distinct.get(distinct.size() - 1), key)) {
-          distinct.add(key);
-        }
-      }
-      return distinct;
-    }
-
-    /** Windows of one start can be read in order straight from a scan. */
-    boolean isInKeyOrder() {
-      return earliest == latest && layout == RowLayout.WINDOW;
-    }
-  }
-
   final Partition partition;
   private final RowLayout layout;
-  private final Comparator<byte[]> order;
   private final long bucketMs;
   private final WorkerContext worker;
-  private final TreeMap<Long, Bucket> buckets = new TreeMap<>();
+  private final TreeMap<Long, TimeBucket> buckets = new TreeMap<>();
 
   /** It knows of all rows from this time on. */
   private long from;
@@ -103,7 +43,6 @@ final class TimeIndex {
     this.worker = worker;
     this.from = from;
     layout = spec.layout();
-    order = layout.timeOrder();
     bucketMs = Math.max(1, spec.retentionMs() / TIME_BUCKETS);
     worker.indexed.removeIf(other -> other.failure() != null);
     worker.indexed.add(partition);
@@ -119,7 +58,10 @@ final class TimeIndex {
   void add(byte[] key) {
     long time = layout.time(key);
     if (time >= from) {
-      buckets.computeIfAbsent(time / bucketMs, none -> new Bucket()).add(key, time);
+      var bucket = buckets.computeIfAbsent(time / bucketMs, none -> new TimeBucket(layout, time));
+      sizeBytes -= bucket.sizeBytes();
+      bucket.add(key);
+      sizeBytes += bucket.sizeBytes();
       if (sizeBytes != reportedBytes) {
         shrink();
       }
@@ -131,12 +73,15 @@ final class TimeIndex {
         worker.client.config().memoryBytes()
             / INDEX_MEMORY_SHARE
             / Math.max(1, worker.indexed.size());
+    if (sizeBytes > limitBytes) {
+      buckets.values().forEach(bucket -> sizeBytes -= bucket.dropRepeats());
+    }
     var first = buckets.firstEntry().getValue();
     for (var bucket : buckets.descendingMap().values()) {
       if (sizeBytes <= limitBytes) {
         break;
       } else if (bucket != first || (bucket.isInKeyOrder() && !needsFirst)) {
-        bucket.setKeys(null);
+        sizeBytes -= bucket.dropKeys();
       }
     }
     reportedBytes = sizeBytes;
@@ -164,7 +109,7 @@ final class TimeIndex {
   private void advance(long time) {
     from = time;
     while (!buckets.isEmpty() && buckets.firstEntry().getValue().latest < time) {
-      buckets.pollFirstEntry().getValue().setKeys(null);
+      sizeBytes -= buckets.pollFirstEntry().getValue().dropKeys();
     }
   }
 
@@ -176,7 +121,7 @@ final class TimeIndex {
       return null;
     }
     var bucket = first.getValue();
-    if (bucket.keys == null && !bucket.isInKeyOrder()) {
+    if (!bucket.hasKeys() && !bucket.isInKeyOrder()) {
       needsFirst = true;
       fill();
       needsFirst = false;
@@ -185,7 +130,7 @@ final class TimeIndex {
     }
     long start = from;
     long end = Math.min(latest, bucket.latest);
-    var keys = bucket.keys == null ? null : bucket.sortedKeys();
+    var keys = bucket.hasKeys() ? bucket.sortedKeys() : null;
     advance(end + 1);
     if (keys == null) {
       return RowIterator.concat(pagesOf(end));

@@ -44,7 +44,9 @@ final class DslJobs {
     parts.emit(
         table(parts, Job.LEFT)
             .groupBy((card, event) -> KeyValue.pair(Format.text(event, "payee"), event))
-            .aggregate(() -> new byte[Long.BYTES], DslJobs::toggle, DslJobs::toggle));
+            .aggregate(() -> new byte[Long.BYTES], DslJobs::toggle, DslJobs::toggle)
+            // Whether a payee with no events left ever had one depends on the record cache.
+            .filter((payee, sum) -> !Arrays.equals(sum, new byte[Long.BYTES])));
   }
 
   /** Its own inverse, whatever the order. */
