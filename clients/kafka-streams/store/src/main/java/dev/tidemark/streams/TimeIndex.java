@@ -113,30 +113,46 @@ final class TimeIndex {
     }
   }
 
+  /** Null if no row up to {@code latest} is left. */
+  private TimeBucket due(long latest) {
+    var first = buckets.isEmpty() ? null : buckets.firstEntry().getValue();
+    return first == null || Math.max(from, first.earliest) > latest ? null : first;
+  }
+
   /** Null at the end. */
   private RowIterator nextRows(long latest) {
-    var first = buckets.firstEntry();
-    if (first == null || Math.max(from, first.getValue().earliest) > latest) {
+    var bucket = due(latest);
+    if (bucket == null) {
       isReading = false;
       return null;
+    } else if (bucket.hasKeys()) {
+      return lookUp(takeKeys(latest));
+    } else if (bucket.isInKeyOrder()) {
+      advance(bucket.latest + 1);
+      return RowIterator.concat(pagesOf(bucket.latest));
     }
-    var bucket = first.getValue();
-    if (!bucket.hasKeys() && !bucket.isInKeyOrder()) {
-      needsFirst = true;
-      fill();
-      needsFirst = false;
-      // Or a write could drop them again before the next call.
-      return nextRows(latest);
+    needsFirst = true;
+    fill();
+    needsFirst = false;
+    // At once, or a write could drop the keys again.
+    return nextRows(latest);
+  }
+
+  /** Of as many buckets as are worth a round trip. */
+  private List<byte[]> takeKeys(long latest) {
+    var keys = new ArrayList<byte[]>();
+    for (var bucket = due(latest);
+        bucket != null && bucket.hasKeys() && keys.size() < KEYS_PER_LOOKUP;
+        bucket = due(latest)) {
+      long end = Math.min(latest, bucket.latest);
+      for (var key : bucket.sortedKeys()) {
+        if (layout.time(key) >= from && layout.time(key) <= end) {
+          keys.add(key);
+        }
+      }
+      advance(end + 1);
     }
-    long start = from;
-    long end = Math.min(latest, bucket.latest);
-    var keys = bucket.hasKeys() ? bucket.sortedKeys() : null;
-    advance(end + 1);
-    if (keys == null) {
-      return RowIterator.concat(pagesOf(end));
-    }
-    keys.removeIf(key -> layout.time(key) < start || layout.time(key) > end);
-    return lookUp(keys);
+    return keys;
   }
 
   private Supplier<RowIterator> pagesOf(long time) {
