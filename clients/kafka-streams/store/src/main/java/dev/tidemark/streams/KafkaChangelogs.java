@@ -86,7 +86,19 @@ final class KafkaChangelogs implements Changelogs {
     long timeMs = System.currentTimeMillis();
     long end = decidedEnd(changelog);
     var id = await(description).topicId();
+    checkElections(topic, await(config));
     return new Extent(id, await(start).offset(), end, keepsDeletesMs(await(config)), timeMs);
+  }
+
+  /** An unclean leader puts other records at offsets that the store has, and nothing shows it. */
+  private static void checkElections(String topic, Config config) {
+    var setting = TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG;
+    if (Boolean.parseBoolean(config.get(setting).value())) {
+      throw new Failure(
+          Kind.INVALID,
+          "a new leader of %s could replace committed records: set the topic's %s to false with kafka-configs, and topic.%<s=false in the job for its later topics"
+              .formatted(topic, setting));
+    }
   }
 
   private static long keepsDeletesMs(Config topic) {

@@ -2,13 +2,15 @@ package dev.tidemark.streams;
 
 import java.lang.reflect.Method;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Before 4.3, Streams does not ask a store for its offset, and restores ours from the start of
- * their changelogs. This moves its restore consumer on to the store's offset instead.
+ * their changelogs. This moves its restore consumer on to the store's offset instead, and tells the
+ * store when Streams has stopped reading.
  */
 final class RestoreConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
   private final Supplier<ThreadContext> threadContext;
@@ -26,6 +28,13 @@ final class RestoreConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
 
   @Override
   public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+    if (method.getName().equals("assign")) {
+      inner.assignment().stream()
+          .filter(changelog -> !((Collection<?>) args[0]).contains(changelog))
+          .map(threadContext.get()::ownership)
+          .filter(Objects::nonNull)
+          .forEach(StoreOwnership::restoreEnded);
+    }
     var result = forward(method, args);
     if (method.getName().equals("seekToBeginning")) {
       for (var each : (Collection<?>) args[0]) {

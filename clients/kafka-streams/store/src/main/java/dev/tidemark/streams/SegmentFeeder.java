@@ -61,6 +61,7 @@ final class SegmentFeeder {
    */
   private boolean markerDue;
 
+  private volatile boolean restoreEnded;
   private boolean atLogEnd;
   private long lastActive = System.nanoTime();
 
@@ -208,6 +209,10 @@ final class SegmentFeeder {
     }
   }
 
+  void restoreEnded() {
+    restoreEnded = true;
+  }
+
   private void noteActive() {
     atLogEnd = false;
     lastActive = System.nanoTime();
@@ -282,8 +287,8 @@ final class SegmentFeeder {
     long end = emptyUntil(Math.max(start, opened.start()), decided);
     synchronized (this) {
       if (partition.offsets().committed() == start) {
-        // If the log has not grown since the open, the record is one that Streams will restore.
-        if (!transactional && !written && end < decided && decided > opened.end()) {
+        boolean streamsWillRestore = !restoreEnded && decided <= opened.end();
+        if (!transactional && !written && end < decided && !streamsWillRestore) {
           throw foreignRecords();
         }
         if (end > start) {

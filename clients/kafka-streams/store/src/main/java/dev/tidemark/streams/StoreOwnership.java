@@ -150,6 +150,14 @@ final class StoreOwnership {
     }
   }
 
+  /** Streams will restore no more, though it may have read the log's end before the open did. */
+  void restoreEnded() {
+    var open = feeder;
+    if (open != null) {
+      open.restoreEnded();
+    }
+  }
+
   private long skipToStoredOffset(Duration limit) {
     // A standby task keeps no state, so it reports itself as caught up.
     restored = isActive() ? await(limit).next() : threadContext.worker.log.decidedEnd(changelog);

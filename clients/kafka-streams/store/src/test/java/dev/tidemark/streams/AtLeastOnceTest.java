@@ -10,6 +10,7 @@ import dev.tidemark.client.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -104,6 +105,22 @@ class AtLeastOnceTest {
     assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
     assertEquals(1, applied());
     assertEquals("x", another().start(newStore()).get("zombie"));
+  }
+
+  /** Before 4.3, Streams reads the log's end while the open is under way. */
+  @Test
+  void aZombiesRecordThatTheOpenSawAndStreamsDidNotForcesANewOpen() {
+    save("a", "1");
+    store.close();
+    logAsZombie("zombie", "x".getBytes());
+    var next = another();
+    next.init(newStore(), FakeStreamThread.mockContext());
+    var consumer =
+        RestoreConsumerWrapper.around(new MockConsumer<>("none"), () -> next.threadContext);
+    consumer.assign(List.of(next.ownership().changelog));
+    consumer.assign(List.of());
+    DevCluster.await("the record to be found", () -> next.partition().failure() != null);
+    assertThrows(TaskMigratedException.class, next.threadContext::admitsInput);
   }
 
   @Test

@@ -8,7 +8,9 @@ import dev.tidemark.client.DevCluster;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.common.utils.LogCaptureAppender;
 import org.apache.kafka.streams.KafkaStreams;
@@ -66,6 +68,32 @@ class UnsupportedSettingsTest {
     builder.table(job, Materialized.as("s"));
     var settings = Map.<String, Object>of("processing.guarantee", "at_least_once", "acks", "1");
     assertDies("set it to all", Instance.onTidemark(job, settings));
+  }
+
+  @Test
+  void aChangelogThatAllowsUncleanElections() throws Exception {
+    builder.table(job, Materialized.as("s"));
+    var setting = "unclean.leader.election.enable";
+    var props = Instance.onTidemark(job, Map.of("topic." + setting, "true"));
+    assertDies("set the topic's " + setting + " to false", props);
+
+    Broker.set(ConfigResource.Type.TOPIC, job + "-s-changelog", setting, "false");
+    Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "v"));
+    var advised = Instance.onTidemark(job, Map.of("topic." + setting, "false"));
+    var again = new StreamsBuilder();
+    again.table(job, Materialized.as("s"));
+    try (var instance = new Instance(again.build(advised), advised)) {
+      instance.await("the record", () -> instance.total("applied-offset") > 0);
+    }
+  }
+
+  /** Only 3.9 would take it. */
+  @Test
+  void theFirstVersionOfExactlyOnce() {
+    var props = Map.of(TidemarkConfig.NODES, "a:1", "processing.guarantee", "exactly_once");
+    assertSays(
+        "upgrade to exactly_once_v2",
+        assertThrows(KafkaException.class, () -> new TidemarkClientSupplier().configure(props)));
   }
 
   @Test
