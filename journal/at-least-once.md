@@ -27,6 +27,7 @@ Only the last was built.
 - **A failed read that a processor caught** throws from Streams' next flush, before the input's offsets are committed.
 - **Restores read only committed records.** Streams would read the aborted ones of a job that once had transactions, and an import would not.
 - **`acks=1` is refused.** A new leader may put other records at offsets that the store has, and nothing would show it.
+  So may an unclean leader, with either guarantee, and a changelog that allows one is refused too.
 
 ## How the audit checks it
 

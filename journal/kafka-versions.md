@@ -19,8 +19,8 @@ Those versions do not ask a store for its offset (KIP-1035). Only the last optio
 | **Move the restore consumer on when Streams seeks to the start** | Chosen. The store says that it is not persistent, so no checkpoint names it. |
 
 Streams then reads the changelog's end while the open is still under way. So the client no longer assumes that all it saw at the open was
-restored, and verifies that gap too. One case is left: without transactions, a zombie's last records may fall between those two ends. If the task then stays idle,
-the store lacks them until its next write, and an external reader who names them waits.
+restored, and verifies that gap too. Without transactions, a zombie's last records may fall between those two ends, and an idle owner
+would wait for Streams to restore them. So the restore consumer also tells the store when Streams has stopped reading.
 
 ## The other differences
 

@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalFallbackStore extends ForwardingProxy<StateStore> {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFallbackStore.class);
+  private static final String MOCK_CONTEXT =
+      "org.apache.kafka.streams.processor.api.MockProcessorContext";
 
   private final StoreSpec spec;
   private final StoreSupplier<? extends StateStore> stock;
@@ -69,7 +71,9 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
 
   /** Null if it can live in Tidemark. */
   private String whyLocal(StateStoreContext storeContext) {
-    if (!(storeContext instanceof InternalProcessorContext<?, ?> context)) {
+    // In some versions a processor's unit test has an internal context too, whose methods throw.
+    if (!(storeContext instanceof InternalProcessorContext<?, ?> context)
+        || context.getClass().getName().startsWith(MOCK_CONTEXT)) {
       return "it belongs to no task";
     }
     if (CopyContext.rehearsed(storeContext, spec.name()) != null) {

@@ -71,7 +71,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> props) {
-    TidemarkConfig.checkProducer(props);
+    config.checkProducer(props);
     return ProducerWrapper.around(clients.getProducer(props));
   }
 

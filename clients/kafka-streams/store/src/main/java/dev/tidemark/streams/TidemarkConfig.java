@@ -175,8 +175,13 @@ public final class TidemarkConfig extends AbstractConfig {
     }
   }
 
-  /** Refuses a producer whose acknowledged records a new leader could replace with others. */
-  static void checkProducer(Map<String, Object> props) {
+  /** Refuses a producer whose records could be taken for committed, and then be lost. */
+  void checkProducer(Map<String, Object> props) {
+    if (props.containsKey(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != isTransactional()) {
+      refuse(
+          StreamsConfig.PROCESSING_GUARANTEE_CONFIG,
+          "the job has another than Tidemark's client supplier was given: set it before TidemarkClientSupplier.around, or in Spring among the bean's first properties");
+    }
     var acks = String.valueOf(props.getOrDefault(ProducerConfig.ACKS_CONFIG, "all")).strip();
     if (!acks.equalsIgnoreCase("all") && !acks.equals("-1")) {
       throw new ConfigException(

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
+import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,9 @@ import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.kstream.internals.SessionWindow;
+import org.apache.kafka.streams.processor.TaskId;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.MockProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.KeyValueIterator;
 import org.apache.kafka.streams.state.KeyValueStore;
@@ -26,6 +29,7 @@ import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowStore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -106,6 +110,19 @@ class LocalStoresTest {
         };
     var answers = switching(Map.of()).stream().map(props -> ask(topology.get(), props, "k", 1));
     assertEquals(List.of("v", "vv"), answers.toList());
+  }
+
+  @Test
+  void aProcessorsUnitTestGetsALocalStore(@TempDir File dir) {
+    var props = Tidemark.configure(Instance.onRocksDb(job, Map.of()), "none:1");
+    var context = new MockProcessorContext<String, String>(props, new TaskId(0, 0), dir);
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    var builder = Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String());
+    var store = builder.withLoggingDisabled().build();
+    store.init(context.getStateStoreContext(), store);
+    store.put("k", "v");
+    assertEquals("v", store.get("k"));
+    store.close();
   }
 
   /** The cache has "a" in a later segment than RocksDB has "b" in. */

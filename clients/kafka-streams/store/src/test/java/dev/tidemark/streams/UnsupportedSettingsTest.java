@@ -18,6 +18,7 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.WindowStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,20 @@ class UnsupportedSettingsTest {
     try (var instance = new Instance(again.build(advised), advised)) {
       instance.await("the record", () -> instance.total("applied-offset") > 0);
     }
+  }
+
+  /** A flush inside a transaction would pass for a commit. */
+  @ParameterizedTest
+  @CsvSource({"at_least_once, exactly_once_v2", "exactly_once_v2, at_least_once"})
+  void aGuaranteeThatChangesAfterTheSupplierWasMade(String before, String after) {
+    builder.table(job, Materialized.as("s"));
+    var props = Instance.onTidemark(job, Map.of("processing.guarantee", before));
+    var supplier = TidemarkClientSupplier.around(new DefaultKafkaClientSupplier(), props);
+    props.put("processing.guarantee", after);
+    assertSays(
+        "set it before",
+        assertThrows(
+            KafkaException.class, () -> new KafkaStreams(builder.build(), props, supplier)));
   }
 
   /** Only 3.9 would take it. */
