@@ -73,6 +73,12 @@ pub(crate) const TRIM_STEP_RECORDS: usize = 1024;
 pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(2);
 /// A busy primary has room again once a flush has ended, which takes two requests to storage.
 pub(crate) const BUSY_PAUSE: Duration = Duration::from_millis(100);
+/// A new primary is sent the tail in this many slices, each followed by a pause of up to this long:
+/// 1.5 s in all. All of a dead node's owners send at once, and reads would queue behind whole tails.
+pub(crate) const CATCH_UP_SLICES: usize = 40;
+pub(crate) const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
+/// A slice may always have this much, which costs a node no more than a few reads.
+pub(crate) const MIN_SLICE_BYTES: usize = 16 << 10;
 pub(crate) const SEND_TIMEOUT: Duration = Duration::from_secs(15);
 /// How often the metric is brought up to date while a task is blocked.
 pub(crate) const BLOCKED_TICK: Duration = Duration::from_millis(250);

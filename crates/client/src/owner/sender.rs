@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_env::Spawned;
+use tidemark_env::{Backoff, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Offset, Reason, Records, RecordsBuilder, TARGET_MESSAGE_BYTES};
 use tidemark_rpc::{CallError, Lane};
@@ -13,7 +13,8 @@ use tokio::sync::Notify;
 use super::{Opened, Owner};
 use crate::Error;
 use crate::constants::{
-    BUSY_PAUSE, RETRIES, SEND_TIMEOUT, TRIM_PAUSE, TRIM_STEP_RECORDS, WATCH_AFTER, WATCH_WAIT,
+    BUSY_PAUSE, CATCH_UP_PAUSE, RETRIES, SEND_TIMEOUT, TRIM_PAUSE, TRIM_STEP_RECORDS, WATCH_AFTER,
+    WATCH_WAIT,
 };
 use crate::error::{is_final, reason};
 use crate::partition::{Action, Outgoing};
@@ -77,38 +78,47 @@ impl Sender {
                     {
                         self.floor_rose.notify_one();
                     }
+                    if self.owner.lock()?.partitions[self.store].tail.is_paced() {
+                        let env = &self.owner.client.env;
+                        env.sleep(env.jitter(CATCH_UP_PAUSE)).await;
+                    }
                 }
                 Ok(_) => return Err(Error::malformed("it is not a report of progress")),
                 Err(error) if is_final(&error) => return Err(Error::for_owner(error)),
-                Err(error) => {
-                    if let CallError::Refused(refusal) = &error
-                        && refusal.reason() == Reason::WrongOffset
-                    {
-                        let applied = Offset(refusal.applied);
-                        self.owner
-                            .update(|it| it.partitions[self.store].tail.resume_from(applied))?;
-                        backoff.reset();
-                    }
-                    if let Some(Reason::Busy | Reason::NotPrimary | Reason::Unavailable) =
-                        reason(&error)
-                    {
-                        self.owner.lock()?.partitions[self.store].tail.note_rejection();
-                    }
-                    if reason(&error) == Some(Reason::Busy) {
-                        let env = &self.owner.client.env;
-                        env.sleep(env.jitter(BUSY_PAUSE)).await;
-                    }
-                    tracing::debug!(partition = %self.opened().id, %error, "the tail will try again");
-                    Box::pin(self.owner.router.recover(&error, &mut backoff)).await;
-                    let timeout = self.owner.client.config.timeout;
-                    if let None | Some(Reason::WrongCluster) = reason(&error)
-                        && let Some(why) = self.owner.router.nodes.stranded_for(timeout)
-                    {
-                        return Err(Error::Reopen(why));
-                    }
-                }
+                Err(error) => Box::pin(self.recover(&error, &mut backoff)).await?,
             }
         }
+    }
+
+    /// Gets ready for another try after `error`.
+    async fn recover(&self, error: &CallError, backoff: &mut Backoff) -> Result<(), Error> {
+        let Owner { client, router, .. } = &*self.owner;
+        self.owner.update(|state| {
+            let tail = &mut state.partitions[self.store].tail;
+            match (reason(error), error) {
+                (Some(Reason::WrongOffset), CallError::Refused(refusal)) => {
+                    backoff.reset();
+                    return tail.resume_from(Offset(refusal.applied));
+                }
+                (Some(Reason::Busy), _) => tail.note_rejection(false),
+                (None | Some(Reason::NotPrimary | Reason::Unavailable), _) => {
+                    tail.note_rejection(true)
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+        if reason(error) == Some(Reason::Busy) {
+            client.env.sleep(client.env.jitter(BUSY_PAUSE)).await;
+        }
+        tracing::debug!(partition = %self.opened().id, %error, "the tail will try again");
+        router.recover(error, backoff).await;
+        if let None | Some(Reason::WrongCluster) = reason(error)
+            && let Some(why) = router.nodes.stranded_for(client.config.timeout)
+        {
+            return Err(Error::Reopen(why));
+        }
+        Ok(())
     }
 
     /// Runs beside the sending, which must not wait for it.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidemark_protocol::{Offset, Records, TARGET_MESSAGE_BYTES, wire};
 
 use crate::Error;
-use crate::constants::{INDEX_BYTES_PER_RECORD, SEGMENT_BYTES};
+use crate::constants::{CATCH_UP_SLICES, INDEX_BYTES_PER_RECORD, MIN_SLICE_BYTES, SEGMENT_BYTES};
 
 /// How far one of a task's stores has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,10 +69,12 @@ pub(crate) struct Tail {
     sent: Offset,
     /// The primary is asked to flush until this is durable.
     flush_to: Offset,
-    /// The primary had no room for the last request.
+    /// The last request was refused, or got no answer.
     was_rejected: bool,
     /// It keeps nothing that the primary has applied: see [`Tail::start_streaming`].
     is_streaming: bool,
+    /// What the primary lacks is spread over this many more messages.
+    slices_left: usize,
 }
 
 impl Tail {
@@ -87,6 +89,7 @@ impl Tail {
             flush_to: durable,
             was_rejected: false,
             is_streaming: false,
+            slices_left: 0,
         }
     }
 
@@ -141,9 +144,19 @@ impl Tail {
         due
     }
 
-    /// The primary is busy, or has no lease. Until it takes something, one segment at a time will do to ask.
-    pub(crate) fn note_rejection(&mut self) {
+    /// The primary is busy, silent or has no lease. Until it takes something, one segment at a time will do
+    /// to ask. If it `may_be_replaced`, the rest then goes in slices.
+    pub(crate) fn note_rejection(&mut self, may_be_replaced: bool) {
         self.was_rejected = true;
+        if may_be_replaced {
+            self.slices_left = CATCH_UP_SLICES;
+        }
+    }
+
+    /// Whether the sender should pause before the next slice. Nothing holds up a flush that was asked for,
+    /// or a replay that streams.
+    pub(crate) fn is_paced(&self) -> bool {
+        self.slices_left > 0 && !self.is_streaming && self.durable >= self.flush_to
     }
 
     pub(crate) fn next(&mut self) -> Action {
@@ -155,9 +168,13 @@ impl Tail {
             return Action::Watch { applied, floor, flush: self.durable < self.flush_to };
         }
         let (mut end, mut batches, mut size_bytes) = (applied, Vec::new(), 0);
-        for segment in self.segments.range(self.count_below(applied)..) {
+        let unsent = self.segments.range(self.count_below(applied)..);
+        let slice_len = unsent.len().div_ceil(if self.is_paced() { self.slices_left } else { 1 });
+        for (index, segment) in unsent.enumerate() {
             size_bytes += segment.packed_bytes();
-            if (size_bytes > TARGET_MESSAGE_BYTES || self.was_rejected) && end > applied {
+            let limit_bytes =
+                if index < slice_len { TARGET_MESSAGE_BYTES } else { MIN_SLICE_BYTES };
+            if (size_bytes > limit_bytes || self.was_rejected) && end > applied {
                 break;
             }
             batches.extend_from_slice(&segment.batches);
@@ -224,6 +241,8 @@ impl Tail {
         self.check_boundary(floor)?;
         self.durable = self.durable.max(Offset(progress.durable));
         (self.offsets.floor, self.was_rejected) = (floor, false);
+        let is_behind = self.offsets.applied < self.offsets.committed;
+        self.slices_left = if is_behind { self.slices_left.saturating_sub(1) } else { 0 };
         Ok(self.drop_segments(self.count_below(floor)))
     }
 }
@@ -288,7 +307,7 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(64))]
         #[test]
         fn the_primary_gets_each_record_once_through_lost_replies_and_takeovers(
-            steps in prop::collection::vec(0..9u8, 0..200),
+            steps in prop::collection::vec(0..10u8, 0..200),
         ) {
             let (mut tail, mut primary, mut log) = (Tail::new(Offset::ZERO), Primary::default(), Prefix::default());
             for step in steps {
@@ -304,6 +323,7 @@ mod tests {
                         tail.confirm(Offset(log.0), Vec::new()).unwrap();
                     }
                     3 => primary.applied = primary.durable.clone(),
+                    9 => tail.note_rejection(true),
                     4 => primary.durable = primary.applied.clone(),
                     5 => _ = tail.relieve(),
                     _ => _ = primary.serve(&mut tail, step == 6),

@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use tidemark_client::{
     Answer, Changelog, Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Task, TaskId,
     Timestamp,
 };
-use tidemark_env::Env;
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::wire::{self, reply};
-use tidemark_protocol::{PartitionId, Reason, Record, Refusal, ResultRef, Settings};
+use tidemark_protocol::{PartitionId, Reason, Record, Records, Refusal, ResultRef, Settings};
 
 use crate::counted_timers::CountedTimers;
 use crate::log::{Log, SYNC};
@@ -297,6 +298,40 @@ async fn a_primary_without_a_lease_is_asked_with_one_segment_and_not_with_the_wh
     world.nodes.script(|_, _| Cue::Serve);
     task.flush().await.unwrap();
     assert_eq!(world.nodes.state.lock().durable.values.len(), 20);
+}
+
+/// Commits 200 segments, which a takeover then loses. Gives the requests that send them again, each
+/// with its moment and its number of records.
+async fn send_again(asks_for_flush: bool) -> Vec<(Instant, usize)> {
+    let world = World::new(|_| {});
+    let mut task = world.open().await.unwrap();
+    for key in 0..200 {
+        save(&mut task, &format!("{key:03}"), &"x".repeat(4000)).await;
+    }
+    world.env.sleep(A_WHILE).await;
+    let (env, sent) = (world.env.clone(), Arc::new(Mutex::new(Vec::new())));
+    let log = sent.clone();
+    world.nodes.script(move |_, body| {
+        if let Body::Append(append) = body {
+            log.lock().push((env.now(), Records::parse(append.records.clone()).unwrap().len()));
+        }
+        Cue::Serve
+    });
+    world.nodes.take_over();
+    match asks_for_flush {
+        true => task.flush().await.unwrap(),
+        false => world.env.sleep(A_WHILE).await,
+    }
+    assert_eq!(world.nodes.state.lock().applied.values.len(), 200);
+    sent.lock().clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_primary_is_sent_the_tail_in_slices_unless_a_flush_waits_for_it() {
+    let sent = send_again(false).await;
+    assert!(sent.iter().all(|&(_, records)| records <= 6), "{sent:?}");
+    assert!(sent.is_sorted_by(|earlier, later| earlier.0 < later.0), "{sent:?}");
+    assert_eq!(send_again(true).await.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -41,6 +41,18 @@ final class Constants {
   static final long BUSY_PAUSE_MS = 100;
 
   /**
+   * A new primary is sent the tail in this many slices. All of a dead node's owners send at once,
+   * and reads would queue behind whole tails.
+   */
+  static final int CATCH_UP_SLICES = 40;
+
+  /** The longest pause after a slice. Together they take 1.5 s. */
+  static final long CATCH_UP_PAUSE_MS = 50;
+
+  /** A slice may always have this much, which costs a node no more than a few reads. */
+  static final int MIN_SLICE_BYTES = 16 << 10;
+
+  /**
    * A {@code Watch} is sent only after this much idle time: replies to segments carry the floor
    * too.
    */

@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.BUSY_PAUSE_MS;
+import static dev.tidemark.client.Constants.CATCH_UP_PAUSE_MS;
 import static dev.tidemark.client.Constants.SEND_TIMEOUT_NANOS;
 import static dev.tidemark.client.Constants.WATCH_AFTER_NANOS;
 import static dev.tidemark.client.Constants.WATCH_WAIT_MS;
@@ -88,6 +89,13 @@ final class SegmentSender implements Runnable {
     backoff.reset();
     router.noteVersion(reply.getProgress().getPlacementVersion());
     owner.progress(reply.getProgress());
+    boolean isPaced;
+    synchronized (owner) {
+      isPaced = tail.isPaced();
+    }
+    if (isPaced) {
+      Backoff.pause(CATCH_UP_PAUSE_MS);
+    }
   }
 
   private void recover(CallError error) {
@@ -100,7 +108,8 @@ final class SegmentSender implements Runnable {
           tail.resumeFrom(error.refusal.getApplied());
           backoff.reset();
         }
-        case BUSY, NOT_PRIMARY, UNAVAILABLE -> tail.noteRefused();
+        case BUSY -> tail.noteRefused(false);
+        case NOT_PRIMARY, UNAVAILABLE, REASON_UNSPECIFIED -> tail.noteRefused(true);
         default -> {}
       }
     }

@@ -43,8 +43,11 @@ final class Tail {
   /** What has been committed since that was asked. */
   private long unaskedBytes;
 
-  /** The primary refused the last request. */
+  /** The last request was refused, or got no answer. */
   private boolean wasRefused;
+
+  /** What the primary lacks is spread over this many more messages. */
+  private int slicesLeft;
 
   /** For a store that was opened at {@code offset}. */
   Tail(long offset) {
@@ -84,9 +87,20 @@ final class Tail {
     return due;
   }
 
-  /** The primary is busy, or has no lease. Until it accepts one, retry with a single segment. */
-  void noteRefused() {
+  /**
+   * The primary is busy, silent or has no lease. Until it accepts one, retry with a single segment.
+   * If it {@code mayBeReplaced}, the rest then goes in slices.
+   */
+  void noteRefused(boolean mayBeReplaced) {
     wasRefused = true;
+    if (mayBeReplaced) {
+      slicesLeft = Constants.CATCH_UP_SLICES;
+    }
+  }
+
+  /** Whether to pause before the next slice. Nothing holds up a flush that was asked for. */
+  boolean isPaced() {
+    return slicesLeft > 0 && durable >= flushTo;
   }
 
   boolean hasUnsent() {
@@ -99,9 +113,12 @@ final class Tail {
     var batches = new ArrayList<ByteString>();
     long end = applied;
     long sizeBytes = 0;
-    for (var segment : segments.tailMap(applied, false).values()) {
+    var unsent = segments.tailMap(applied, false).values();
+    int left = isPaced() ? (unsent.size() - 1) / slicesLeft + 1 : segments.size();
+    for (var segment : unsent) {
       sizeBytes += segment.packedBytes();
-      boolean enough = wasRefused || sizeBytes > RecordPacker.TARGET_MESSAGE_BYTES;
+      int limitBytes = left-- > 0 ? RecordPacker.TARGET_MESSAGE_BYTES : Constants.MIN_SLICE_BYTES;
+      boolean enough = wasRefused || sizeBytes > limitBytes;
       if (segment.end > sendLimit || (enough && end > applied)) {
         break;
       }
@@ -144,6 +161,7 @@ final class Tail {
     durable = Math.max(durable, progress.getDurable());
     floor = risen;
     wasRefused = false;
+    slicesLeft = hasUnsent() ? Math.max(slicesLeft - 1, 0) : 0;
     var below = segments.headMap(floor, true);
     var left = List.copyOf(below.values());
     below.clear();
