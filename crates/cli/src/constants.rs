@@ -47,6 +47,8 @@ pub(crate) const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
 pub(crate) const ALLOWANCE_STEP_BYTES: usize = 32 << 10;
 /// The estimate of what is resident beside the heap falls by at most this part at a measurement.
 pub(crate) const PROGRAM_DECAY_PART: u64 = 256;
+/// A thread that allocates waits for a purge only once no more than this part of the reserve is left.
+pub(crate) const URGENT_PURGE_PART: u64 = 8;
 /// Fewer free pages are not worth a purge, after which they must be faulted in again.
 pub(crate) const MIN_PURGE_BYTES: u64 = 4 << 20;
 

@@ -11,7 +11,7 @@ use tidemark_node::Node;
 use crate::allocator;
 use crate::constants::{
     MEASURE_INTERVAL, MEMORY_MARGIN, MEMORY_RESERVE, MIN_ALLOWANCE_BYTES, MIN_PURGE_BYTES,
-    MIN_REQUEST_MEMORY, PROGRAM_DECAY_PART, REQUEST_MEMORY_PART,
+    MIN_REQUEST_MEMORY, PROGRAM_DECAY_PART, REQUEST_MEMORY_PART, URGENT_PURGE_PART,
 };
 
 /// What `--memory` stands for.
@@ -37,7 +37,8 @@ impl NodeMemory {
 
     /// Measures until `node` is dropped: on a timer, and whenever the process has allocated half of
     /// what was left. The thread that allocates does that itself, since on a busy machine any other
-    /// may run too late.
+    /// may run too late. But it leaves a purge to the timer's thread while it can: that takes about a
+    /// millisecond for each megabyte, and the thread may be one that answers reads.
     pub fn watch(&self, node: Weak<Node>) -> std::io::Result<Watch> {
         allocator::keep_free_pages();
         let meter = Arc::new(Mutex::new(Meter {
@@ -46,11 +47,13 @@ impl NodeMemory {
             statm: File::open("/proc/self/statm").ok(),
             page_bytes: rustix::param::page_size() as u64,
             usage: Usage::default(),
+            is_purging: false,
         }));
-        let (timed, read) = (meter.clone(), meter.clone());
+        let purging = Arc::new(Mutex::new(()));
+        let (timed, read, timer_purging) = (meter.clone(), meter.clone(), purging.clone());
         let watch = move || {
             while let Some(node) = node.upgrade() {
-                lock(&timed).measure();
+                purge_if(&timed, &timer_purging, Purge::Due);
                 node.fit_memory();
                 drop(node);
                 std::thread::park_timeout(MEASURE_INTERVAL);
@@ -58,12 +61,19 @@ impl NodeMemory {
         };
         let watcher = std::thread::Builder::new().name("memory".into()).spawn(watch)?;
         allocator::on_spent_allowance(move || {
-            let mut meter = lock(&meter);
-            if !allocator::has_allowance() {
-                meter.measure();
-                if meter.ledger.free_bytes() < meter.ledger.reserve_bytes() as i64 {
-                    watcher.thread().unpark();
-                }
+            let mut locked = lock(&meter);
+            if allocator::has_allowance() {
+                return;
+            }
+            let purge = locked.measure();
+            if purge > Purge::No
+                || locked.ledger.free_bytes() < locked.ledger.reserve_bytes() as i64
+            {
+                watcher.thread().unpark();
+            }
+            drop(locked);
+            if purge == Purge::Urgent {
+                purge_if(&meter, &purging, Purge::Urgent);
             }
         });
         Ok(Watch(read))
@@ -85,8 +95,31 @@ impl Watch {
 }
 
 /// The standard library's mutex, since it never allocates.
-fn lock(meter: &Mutex<Meter>) -> MutexGuard<'_, Meter> {
-    meter.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Whether free pages should go back to the system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Purge {
+    No,
+    /// They take over half of the reserve.
+    Due,
+    /// Nothing more should be allocated until they have.
+    Urgent,
+}
+
+/// Waits for a purge that is under way, measures, and purges if the need is at `least` that. Other
+/// threads can measure meanwhile.
+fn purge_if(meter: &Mutex<Meter>, purging: &Mutex<()>, least: Purge) {
+    let (_one_at_a_time, mut locked) = (lock(purging), lock(meter));
+    if locked.measure() >= least {
+        locked.is_purging = true;
+        drop(locked);
+        allocator::purge();
+        lock(meter).is_purging = false;
+        allocator::set_allowance(MIN_ALLOWANCE_BYTES);
+    }
 }
 
 /// Measures the process. It runs inside the allocator, so it allocates nothing.
@@ -96,6 +129,7 @@ struct Meter {
     statm: Option<File>,
     page_bytes: u64,
     usage: Usage,
+    is_purging: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -109,9 +143,8 @@ struct Usage {
 }
 
 impl Meter {
-    /// Reconciles the ledger, sets the allowance until the next measurement, and gives free pages back
-    /// if they take over half of the reserve.
-    fn measure(&mut self) {
+    /// Reconciles the ledger, and sets the allowance until the next measurement.
+    fn measure(&mut self) -> Purge {
         let mut usage = self.usage;
         self.ledger.reconcile(|| {
             usage = self.next_usage();
@@ -120,19 +153,32 @@ impl Meter {
         self.usage = usage;
         let Usage { heap_bytes, free_bytes, program_bytes } = usage;
         let left_bytes = self.limit_bytes.saturating_sub(heap_bytes + free_bytes + program_bytes);
-        allocator::set_allowance((left_bytes / 2).max(MIN_ALLOWANCE_BYTES));
-        let is_near = left_bytes < self.ledger.reserve_bytes() / 2;
-        if is_near && free_bytes > MIN_PURGE_BYTES.min(left_bytes) {
-            allocator::purge();
-        }
+        let reserve_bytes = self.ledger.reserve_bytes();
+        let purge = match () {
+            () if left_bytes >= reserve_bytes / 2 || free_bytes <= MIN_PURGE_BYTES.min(left_bytes) => {
+                Purge::No
+            }
+            () if left_bytes > reserve_bytes / URGENT_PURGE_PART => Purge::Due,
+            () => Purge::Urgent,
+        };
+        // With no allowance, every thread that allocates comes to wait for the purge.
+        let allowance_bytes = (left_bytes / 2).max(MIN_ALLOWANCE_BYTES);
+        allocator::set_allowance(if purge == Purge::Urgent { 0 } else { allowance_bytes });
+        purge
     }
 
     fn next_usage(&self) -> Usage {
         let [resident_bytes, file_bytes] = self.resident().unwrap_or_default();
         // Second, or pages that are taken between the two readings would count as the program's.
         let allocator::Pages { active_bytes, free_bytes } = allocator::pages();
-        // Pages that are not touched yet make the difference too small, so a fall is believed slowly.
         let last_bytes = self.usage.program_bytes;
+        if self.is_purging {
+            // jemalloc stops counting all free pages as a purge begins, and not as it gives them back.
+            let free_bytes =
+                free_bytes.max(resident_bytes.saturating_sub(active_bytes + last_bytes));
+            return Usage { heap_bytes: active_bytes, free_bytes, program_bytes: last_bytes };
+        }
+        // Pages that are not touched yet make the difference too small, so a fall is believed slowly.
         let program_bytes = (resident_bytes.saturating_sub(active_bytes + free_bytes))
             .max(last_bytes - last_bytes / PROGRAM_DECAY_PART)
             .max(file_bytes);
