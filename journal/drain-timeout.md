@@ -47,7 +47,8 @@ Each node now puts in its lease how many files it has yet to load. A draining no
 | The targets load anything | The target that chaos found loaded all the time, and never caught up. |
 | A follower says in its answer what it lacks | It answers only when it is done, and to the primary: the draining node would know nothing of the slots whose standby it is. |
 | The backlog is lower than one timeout ago | It is 0 when the drain begins. |
-| **A move ends, or the backlog is at a new low** | Chosen. The backlog first has a quarter of the timeout to peak, whenever the moves change. One that swings or grows sets no new lows for long. |
+| A move ends, or the backlog is at a new low | Built first. In the chaos run above, six drains took 17 to 45 s. The seventh moved nothing for a minute and took 79 s, presumably on chance lows. |
+| **The same, if the low is beyond the backlog's swings** | Chosen. The backlog first has a quarter of the timeout to peak, whenever the moves change. |
 
 A node of an earlier version reports no backlog, so only its finished moves count. A load of a hot set is not in the backlog either.
 

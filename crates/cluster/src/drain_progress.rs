@@ -24,12 +24,15 @@ struct Progress {
     warming: (BTreeSet<u32>, Instant),
     /// The backlog to beat: the lowest since its peak.
     least_loads: u64,
+    /// The most by which the backlog has been above that. Flushes make it swing, so a smaller fall
+    /// proves nothing.
+    swing: u64,
     last: Instant,
 }
 
 impl Progress {
     fn new(timeout: Duration, now: Instant) -> Self {
-        Self { timeout, warming: (BTreeSet::new(), now), least_loads: 0, last: now }
+        Self { timeout, warming: (BTreeSet::new(), now), least_loads: 0, swing: 0, last: now }
     }
 
     /// `loads` is the sum of the targets' backlogs, if all could be read.
@@ -38,12 +41,14 @@ impl Progress {
             self.last = now;
         }
         if self.warming.0 != warming {
-            (self.warming, self.least_loads) = ((warming, now), 0);
+            (self.warming, self.least_loads, self.swing) = ((warming, now), 0, 0);
         }
         let Some(loads) = loads else { return };
         if now - self.warming.1 < self.timeout / BACKLOG_RISE_PART {
             self.least_loads = self.least_loads.max(loads);
-        } else if loads < self.least_loads {
+        } else if loads >= self.least_loads {
+            self.swing = self.swing.max(loads - self.least_loads);
+        } else if self.least_loads - loads > self.swing {
             (self.least_loads, self.last) = (loads, now);
         }
     }
@@ -114,6 +119,13 @@ mod tests {
         assert_eq!(gives_up_at(|s| (0, Some(s))), Some(40));
         assert_eq!(gives_up_at(|s| (0, Some(100 - s % 7))), Some(53));
         assert_eq!(gives_up_at(|_| (0, None)), Some(40));
+    }
+
+    #[test]
+    fn a_new_low_counts_only_if_it_is_beyond_the_swings() {
+        let swinging = |s: u64| 5000 + s % 2 * 30;
+        assert_eq!(gives_up_at(|s| (0, Some(swinging(s) - s / 30))), Some(50));
+        assert_eq!(gives_up_at(|s| (0, Some(swinging(s) - s))), None);
     }
 
     #[test]
