@@ -43,6 +43,7 @@ The first moments after a kill or a freeze were fine from the start. The trouble
 1. **Hedges fed an overload.** When every node is busy, every node looks silent. With 600 tasks moving
    on two small nodes, 20,000 reads a second went to a second node, and the job never caught up. Now a
    hedge that the first node wins doubles that node's allowance, up to 160 ms, and this fades.
+   **Later** [one failure detector](failure-detector.md) replaced all hedges and probes.
 2. **A move target can lack files.** The move target is the standby that takes over. A primary may swap a manifest and die
    before it tells its standby. The move target now downloads the difference before it claims, while the owner reads
    the manifest before. We found this by reading the code after a 360 ms pause at a takeover. A test shows the
