@@ -397,6 +397,9 @@ pub const NEW_STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Loads that only a failure would need get this part of the node's GET rate. After a node dies there
 /// are very many.
 pub const SPARE_GETS_PART: u32 = 4;
+/// Each of those loads counts as one GET for every this many bytes, which by default allows 125 MiB/s.
+/// Otherwise they would take all of the disk and a few cores, just when a node has the most reads.
+pub const SPARE_BYTES_PER_GET: u64 = 512 << 10;
 /// A full disk cache gets this long to drop the replicas that have moved away, before a standby
 /// that does not fit counts as warm.
 pub const FULL_DISK_WAIT: Duration = Duration::from_secs(4);

@@ -155,7 +155,9 @@ impl Meter {
         let left_bytes = self.limit_bytes.saturating_sub(heap_bytes + free_bytes + program_bytes);
         let reserve_bytes = self.ledger.reserve_bytes();
         let purge = match () {
-            () if left_bytes >= reserve_bytes / 2 || free_bytes <= MIN_PURGE_BYTES.min(left_bytes) => {
+            () if left_bytes >= reserve_bytes / 2
+                || free_bytes <= MIN_PURGE_BYTES.min(left_bytes) =>
+            {
                 Purge::No
             }
             () if left_bytes > reserve_bytes / URGENT_PURGE_PART => Purge::Due,

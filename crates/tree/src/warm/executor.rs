@@ -14,7 +14,8 @@ use tokio::sync::{Mutex, Semaphore, watch};
 
 use super::plan::{Part, Urgency};
 use crate::constants::{
-    DISK_LOADS_AT_ONCE, LOADS_IN_FLIGHT_PART, MIN_LOADS_IN_FLIGHT, SPARE_GETS_PART, TURN_BYTES,
+    DISK_LOADS_AT_ONCE, LOADS_IN_FLIGHT_PART, MIN_LOADS_IN_FLIGHT, SPARE_BYTES_PER_GET,
+    SPARE_GETS_PART, TURN_BYTES,
 };
 use crate::error::Error;
 use crate::resources::{BufferLimit, Class, Priority, Resources};
@@ -45,7 +46,7 @@ pub type SharedBacklog = Arc<watch::Sender<Backlog>>;
 pub struct Lane {
     env: Env,
     priority: Priority,
-    /// Before each load.
+    /// Before each load, for each [`SPARE_BYTES_PER_GET`] of it.
     pause: Duration,
     turn: Mutex<()>,
     slots: Arc<Semaphore>,
@@ -118,7 +119,7 @@ impl Lane {
         let (io, priority) = (file.io.clone(), self.priority);
         drop(file);
         if !self.pause.is_zero() {
-            self.env.sleep(self.pause).await;
+            self.env.sleep(self.pause * size_bytes.div_ceil(SPARE_BYTES_PER_GET) as u32).await;
         }
         let slots = self.slots.clone().acquire_many_owned(slots).await;
         let grant = Arc::new(self.buffers.acquire(size_bytes).await);

@@ -326,6 +326,19 @@ async fn a_new_standby_takes_one_get_a_file_and_a_quarter_of_the_budget() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_standbys_large_files_count_as_several_gets_each() {
+    let config = Config { gets_per_s: 4, ..Config::default() };
+    let world = filled(300_000, &Config::default()).await;
+    let writer = world.node(&Config::default(), None).claim().await;
+    let manifest_update = writer.manifest_update().borrow().clone();
+    let standby = world.node(&config, Some(Disk::new(1 << 30)));
+    let began = world.env.now();
+    standby.tree.follow(manifest_update.bytes).await.unwrap();
+    let least_s = writer.view().unwrap().stored_bytes() / (512 << 10);
+    assert!(least_s > 2 * standby.requests() && (world.env.now() - began).as_secs() >= least_s);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_that_switched_before_its_downloads_ended_is_not_warm() {
     let (world, config) = (World::new(1), Config { file_bytes: 4000, ..Config::default() });
     let writer = world.node(&config, None).claim().await;
