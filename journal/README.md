@@ -48,6 +48,7 @@ either what was chosen or a target that was missed.
 | --- | --- | --- |
 | [cold-cache](cold-cache.md) | Should a node cache rows or blocks, and how does a cold one spare storage? | Rows, with a saved hot set and a budget of GETs. |
 | [cold-cache-restored](cold-cache-restored.md) | Was `cold-cache` met because of the store, or because it had been eased? | It had been eased. Restored, it misses by far. |
+| [warm-up-plan](warm-up-plan.md) | What should a replica load before reads ask for it? | What one pure function says, in four lanes by urgency. |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? | io_uring, or a plain `pread` on tmpfs. |
 | [pacing](pacing.md) | How does background work keep out of the way of reads? | Compactions run at a rate that follows flushes and their backlog, and yield the core between slices. |
 | [fast-writers](fast-writers.md) | Why did fast writers fall behind on small nodes? | Memory was held for two requests to storage. Segments now spill to the disk cache. |
@@ -67,6 +68,7 @@ either what was chosen or a target that was missed.
 | [tail](tail.md) | How does a task keep and find what it has written? | One index into the same bytes that go to the log and the node. |
 | [known-ranges](known-ranges.md) | How does a task answer any read of what it has lately read or written? | It keeps ranges of keys, and applies each write to them at once. |
 | [node-ranges](node-ranges.md) | How does a node without a disk keep its working set? | As known ranges that flushes update, shared fairly between stores. The target is still missed. |
+| [prefill](prefill.md) | How does a node without a disk come by its working set, and keep it? | It reads whole files once misses have cost as much, and buffers wait for its rows. |
 | [client-cache](client-cache.md) | What did a task cache at first, and how does that stay right? | Rows, absent keys and ranges, updated as records leave the tail. |
 | [assignor](assignor.md) | How does any job get its tasks onto workers that read from few nodes? | Whole workers are dedicated to each primary, by weight, and tasks stay while they fit. |
 | [future-timestamps](future-timestamps.md) | How is one bad timestamp kept from emptying a store? | Clients refuse it by their clocks. For one that is in the log, the manifest keeps a ceiling. |

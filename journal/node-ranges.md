@@ -4,6 +4,8 @@
 update the spans, and what is written is kept whether or not anybody has read the partition. Eviction is LRU within a store, and max-min fair between jobs and
 between their stores. **The target is still missed:** [see below](#what-is-missed).
 
+**Later** [prefills](prefill.md) mended the first two of those misses.
+
 **The problem.** The row cache kept answers to questions: a row, or one page for each declared prefix and direction, and nothing over 64 KiB. We ran
 `tidemark bench shapes --no-disk --seed 1 --draws 48 --scale 0.45 --seconds 25`, and logged each read that waited for storage. In 14 draws warm reads made over 1 GET in
 1,000, and in 6 the cold p99 was over half a second. The causes were not those that we expected.

@@ -99,6 +99,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("opens", "Partitions opened by their owners."),
     ("spilled_bytes", "Bytes written to the disk cache because memory had no room for unflushed segments."),
     ("overlapped_flushes", "Pipelined flushes, which began before the last had ended, as in a replay."),
+    ("prefills", "Times that a row cache was filled from whole files, since reads kept missing it."),
     ("reads", "Keys and ranges read."),
     ("reads_behind", "Owners' reads that waited for a manifest, since this replica was behind."),
     ("disk_pressure_compactions", "Compactions that were started early, since the disk cache is nearly full."),

@@ -107,6 +107,11 @@ pub(crate) const MAX_WAVE_RANGES: usize = 256;
 /// Lookups that take longer than this count as misses, unless the disk cache is busy. Rejecting them
 /// then would waste the disk's work just when it is scarce.
 pub(crate) const MISS_GRACE: Duration = Duration::from_millis(50);
+/// The same without a disk cache, where nothing else takes as long. Large waves that memory would
+/// answer queue behind those that are in this period.
+pub(crate) const MISS_GRACE_WITHOUT_DISK: Duration = Duration::from_millis(5);
+/// No more lookups wait there than the node may send GETs in this many seconds.
+pub(crate) const MISS_QUEUE_S: u64 = 3;
 /// How many such periods a busy disk cache can grant: 2 s in all.
 pub(crate) const MAX_MISS_GRACES: u32 = 40;
 /// Roughly the memory that one lookup takes while it waits: a range has a block or a load for each run.

@@ -155,7 +155,12 @@ impl Wiring {
             env: self.env.clone(),
             forest: self.forest.clone(),
             sources,
-            miss_limiter: MissLimiter::new(config.tree.memory_bytes),
+            miss_limiter: match self.forest.has_disk() {
+                true => MissLimiter::new(config.tree.memory_bytes),
+                false => {
+                    MissLimiter::without_disk(config.tree.memory_bytes, config.tree.gets_per_s)
+                }
+            },
             view_quota: self.view_quota.clone(),
             corruption: self.corruption.clone(),
             counters: self.counters.clone(),

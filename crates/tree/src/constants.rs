@@ -3,6 +3,7 @@
 //!
 //! A `_PART` is a divisor, so 8 means an eighth. A `_SHARE` is a fraction.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidemark_limits::FairShare;
@@ -39,6 +40,11 @@ pub const HOT_BLOCKS_SHARE_WITH_DISK: f64 = 0.97;
 pub const ROW_CACHE_EIGHTHS: u64 = 7;
 /// The same beside a disk cache, where a cached row saves far less.
 pub const ROW_CACHE_EIGHTHS_WITH_DISK: u64 = 2;
+/// Without a disk cache, buffers wait rather than take this part of the budget from rows on probation.
+pub const DEAR_PROBATION_PART: u64 = 8;
+/// The room that protected rows have lately had shrinks by this part at each measurement, so by about
+/// 2% a second.
+pub const LASTING_ROOM_DECAY_PART: u64 = 1024;
 /// With more dropped SSTs queued, their blocks are left for the block cache to evict.
 pub const PURGE_QUEUE_FILES: usize = 1 << 16;
 
@@ -103,6 +109,8 @@ pub const MAX_COALESCED_GET_BYTES: u64 = 1 << 20;
 /// While the row cache is filling, a read waits this long before it sends a GET of its own. The few
 /// GETs of that load began earlier, and answer nearly all reads.
 pub const ROW_CACHE_HEAD_START: Duration = Duration::from_millis(250);
+/// It waits up to this many times as long while GETs are scarce, since its own would delay that load.
+pub const MAX_HEAD_STARTS: usize = 8;
 
 // SSTs
 
@@ -139,13 +147,18 @@ pub const MAX_CACHE_ENTRY_PART: u64 = 4;
 /// A span of several rows is no larger. It is searched row by row, and copied whole by each flush
 /// that changes it.
 pub const MAX_SPAN_BYTES: usize = 8 << 10;
+/// Spans that have been read are compressed once all take this part of the budget.
+pub const UNPACKED_ROWS_PART: u64 = 8;
+/// The sizes of such spans' rows. Fewer bytes gain little, and more would need a loan to unpack.
+pub const PACKED_SPAN_BYTES: RangeInclusive<usize> = 256..=SMALL_READ_BYTES as usize;
+/// A guess at how many times its files' size a tree's rows take in memory.
+pub const UNPACKED_TO_STORED: u64 = 2;
 /// A span moves to the protected tier once it has been read or rewritten this often.
 pub const USES_TO_PROTECT: u8 = 2;
-/// Far more rows are written than are read again. So a span that was read stays on probation this
-/// many times as long as one that was only written.
-pub const READ_ROW_LIFETIMES: u32 = 8;
+/// The part of what is not protected that rows which were read once cannot take from unused ones.
+pub const MIN_UNUSED_PART: u64 = 4;
 /// The part of the row cache that protected entries cannot take from probation.
-pub const MIN_PROBATION_PART: u64 = 8;
+pub const MIN_PROBATION_PART: u64 = 16;
 /// The most of the whole budget that probation gets, so that blocks have room. It does not shrink
 /// with what is free, since blocks give way for that already.
 pub const MAX_PROBATION_PART: u64 = 3;
@@ -158,7 +171,7 @@ pub const AGE_CLASS_BITS: u32 = 5;
 /// Bounds the time for which eviction locks a table, and so blocks its reads.
 pub const SPANS_PER_LOCK: usize = 256;
 /// The same for applying a flush.
-pub const CHANGES_PER_LOCK: usize = 256;
+pub const CHANGES_PER_LOCK: usize = 64;
 /// The same for loading a hot set.
 pub const HOT_SET_ENTRIES_PER_LOCK: usize = 256;
 /// A flush up to this size is applied without yielding, so that no read finds the table behind.
@@ -170,6 +183,16 @@ pub const BACKFILL_FLUSH_BYTES: u64 = 16 << 20;
 pub const MAX_CATCH_UP_RATIO: u64 = 256;
 /// How many SSTs or parts of a hot set are read at once.
 pub const CATCH_UP_FILES_AT_ONCE: usize = 8;
+/// While reads miss, the node looks this often for trees that are worth a prefill.
+pub const PREFILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A row cache is cold while fewer lookups than this hit for each load that misses.
+pub const HITS_PER_COLD_MISS: u64 = 4;
+/// Fewer misses in a row may be chance.
+pub const MIN_COLD_MISSES: u64 = 6;
+/// A tree gets the next one no sooner. What it brought cannot have been what reads want.
+pub const MIN_PREFILL_GAP: Duration = Duration::from_secs(10);
+/// More at once would take longer each, and so be overtaken by more flushes.
+pub const PREFILLS_AT_ONCE: u64 = 4;
 /// A hot set has at most this many files, each a quarter of an SST's size.
 pub const MAX_HOT_SET_PARTS: usize = 32;
 /// A hot set is saved again once this part of it is new.
@@ -179,7 +202,14 @@ pub const HOT_SET_BEHIND_RATIO: u64 = 4;
 /// It is saved early once the protected tier has grown by this part. Each entry that it lacks costs
 /// the next primary a GET for every run.
 pub const HOT_SET_GROWTH_PART: u64 = 64;
-/// How often within `Config::hot_set_age` the uploader checks for that growth.
+/// Where standbys stay cold, it is also saved early once this many SSTs have come after it.
+pub const STALE_HOT_SET_FILES: usize = 3;
+/// A hot set has a copy of an SST's index and filters up to this size. For larger ones the bytes
+/// take as long as the GET.
+pub const MAX_BUNDLED_INDEX_BYTES: u32 = 128 << 10;
+/// It has no more of them, which is enough for two files in each run.
+pub const MAX_BUNDLED_INDEXES: usize = 24;
+/// How often within `Config::hot_set_age` the uploader checks for those.
 pub const HOT_SET_CHECKS: u32 = 8;
 /// A planned move waits no longer for a new hot set.
 pub const MOVE_HOT_SET_TIMEOUT: Duration = Duration::from_secs(5);
@@ -209,6 +239,11 @@ pub const MAX_READ_AHEAD_BYTES: u32 = 1 << 20;
 pub const STORAGE_READ_AHEAD_BYTES: u32 = 192 << 10;
 /// A page's first read of a run in the disk cache takes up to this much more than one block.
 pub const DISK_READ_AHEAD_BYTES: u32 = 48 << 10;
+/// A node without a disk cache reads that much ahead once this many ranges in a row have missed, each
+/// just beyond the last.
+pub const SEQUENTIAL_MISSES: u32 = 3;
+/// After any other miss it reads this many rows ahead, which as a rule reaches the next entity's.
+pub const ROWS_BEYOND_MISS: usize = 8;
 /// A page of this many rows or more fetches its likely part of each run, if that is larger.
 pub const LONG_PAGE_ROWS: usize = 256;
 /// It fetches this many times as much, since keys are not spread quite evenly.

@@ -21,7 +21,7 @@ use crate::row_cache::{RowCaches, row_eviction_loop};
 use crate::sst::{OpenSsts, PartitionIo, index_eviction_loop};
 use crate::tree::Tree;
 use crate::tree_inner::TreeInner;
-use crate::warm::{DiskAdmission, Lane, Lanes};
+use crate::warm::{DiskAdmission, Lane, Lanes, prefill_loop};
 
 /// What all trees of a node share: storage, caches and budgets. Cheap to clone.
 #[derive(Clone)]
@@ -55,10 +55,12 @@ impl Forest {
         let evict_indexes = index_eviction_loop(env.clone(), memory.clone(), open_ssts.clone());
         let review =
             admission.clone().review_loop(Arc::downgrade(&resources), disk_usage.changed.clone());
+        let prefill = prefill_loop(env.clone(), row_caches.clone(), replicas.clone());
         let mut tasks = vec![
             env.spawn_on(Pool::Flush, row_eviction_loop(row_caches.clone())),
             env.spawn_on(Pool::Flush, evict_indexes),
             env.spawn_on(Pool::Flush, review),
+            env.spawn_on(Pool::Flush, prefill),
             env.spawn_on(Pool::Flush, purge_loop(memory.clone(), dropped)),
         ];
         tasks.extend(deletions.start(&resources, queued));
@@ -100,6 +102,11 @@ impl Forest {
     /// For the lookups of one request.
     pub fn read_memory(&self) -> ReadMemory<'_> {
         ReadMemory::new(&self.resources.reads)
+    }
+
+    /// Whether it has a disk cache.
+    pub fn has_disk(&self) -> bool {
+        self.resources.disk.is_some()
     }
 
     /// Whether reads are queueing for the disk cache.

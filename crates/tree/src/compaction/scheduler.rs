@@ -133,7 +133,8 @@ impl CompactionScheduler {
     }
 
     /// Reserves the runs that would be compacted with a flush of `record_bytes` as soon as it ended,
-    /// if they are small and in the disk cache. Merging into those spares an SST and a commit.
+    /// if they are small and at hand. Merging into those spares an SST and a commit, and without a disk
+    /// cache a GET.
     pub fn reserve_due_runs(&self, record_bytes: u64, meta: &PartitionMeta) -> Vec<Arc<Run>> {
         let mut state = self.state.lock();
         let (version, now) = (self.manifest.version(), meta.stream_time);
@@ -146,9 +147,13 @@ impl CompactionScheduler {
         let choice = picker::choose(&shapes, state.busy(runs), meta.settings, now, &state.stats);
         let due =
             choice.filter(|it| it.end == shapes.len()).map_or(&[][..], |it| &runs[it.start..]);
-        let is_quick = input_bytes(due) + bytes <= MAX_MERGING_FLUSH_BYTES
-            && due.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk());
-        if !is_quick || self.manifest.io.resources.pacer.is_limited() {
+        let resources = &self.manifest.io.resources;
+        let is_at_hand = match resources.disk {
+            Some(_) => due.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()),
+            None => !resources.gets.is_scarce(),
+        };
+        let is_quick = is_at_hand && input_bytes(due) + bytes <= MAX_MERGING_FLUSH_BYTES;
+        if !is_quick || resources.pacer.is_limited() {
             return Vec::new();
         }
         state.reserved.extend_from_slice(due);

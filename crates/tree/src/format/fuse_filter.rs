@@ -199,6 +199,17 @@ impl Filter {
         (peeled.len() == hashes.len()).then_some(peeled)
     }
 
+    pub fn to_stored(&self) -> StoredFilter {
+        let Self { seed, segment_length, .. } = *self;
+        let fingerprints = bytes::Bytes::copy_from_slice(&self.fingerprints);
+        StoredFilter {
+            bits: 8 * u32::from(self.fingerprint_bytes),
+            seed,
+            segment_length,
+            fingerprints,
+        }
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.fingerprints.len()
     }

@@ -123,6 +123,11 @@ impl Index {
         Ok(Self { entries: entries.into(), groups: groups.into(), stem, blocks })
     }
 
+    /// What it was parsed from.
+    pub fn entries(&self) -> &[u8] {
+        &self.entries
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.entries.len() + size_of_val(&*self.groups) + self.stem.len()
     }

@@ -73,6 +73,21 @@ impl IndexFilter {
         Self::parse(meta, &file.slice(meta.blocks_bytes as usize..))
     }
 
+    /// The inverse of [`IndexFilter::parse`].
+    pub fn encode(&self, meta: &SstMeta) -> Bytes {
+        let stored = StoredIndexFilter {
+            format: FILE_FORMAT,
+            first_key: self.first_key.clone(),
+            last_key: self.last_key.clone(),
+            index: Bytes::copy_from_slice(self.index.entries()),
+            keys: self.keys.to_stored(),
+            prefixes: self.prefixes.to_stored(),
+        };
+        let mut piece = Vec::with_capacity(meta.index_filter_bytes as usize);
+        stored.append(&mut piece, meta.id().seed(meta.blocks_bytes));
+        piece.into()
+    }
+
     /// The same, but its filters let everything pass.
     pub fn without_filters(&self) -> Self {
         Self {

@@ -6,6 +6,7 @@
 pub(crate) mod abbreviated_key;
 mod block;
 mod checksum;
+mod compression;
 mod fence;
 mod fuse_filter;
 mod hot_set;
@@ -24,9 +25,10 @@ mod tests;
 use bytes::Bytes;
 
 pub(crate) use self::block::{Block, Entry, PackedBlock, Payload};
+pub(crate) use self::compression::{compress, decompress};
 pub(crate) use self::fence::Fence;
 pub(crate) use self::fuse_filter::Filter;
-pub(crate) use self::hot_set::{HotSetPart, StoredEntry};
+pub(crate) use self::hot_set::{BundledIndex, HotSetPart, StoredEntry};
 pub(crate) use self::index::{BlockHandle, Index};
 pub(crate) use self::index_filter::IndexFilter;
 pub(crate) use self::manifest::{

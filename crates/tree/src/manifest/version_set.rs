@@ -187,8 +187,8 @@ impl Drop for VersionSet {
 }
 
 /// An empty cache, to which the partition's SSTs report from now on.
-fn new_row_cache(io: &PartitionIo, row_caches: &Arc<RowCaches>) -> Arc<RowCache> {
-    let rows = RowCache::new(row_caches, &io.paths.partition);
+fn new_row_cache(io: &Arc<PartitionIo>, row_caches: &Arc<RowCaches>) -> Arc<RowCache> {
+    let rows = RowCache::new(row_caches, io);
     io.stats.warm_up.store(rows.warm_up.clone());
     rows
 }

@@ -10,6 +10,7 @@ use super::get::{Get, RowSink};
 use super::load::{Delivery, Load, Waiter};
 use super::merge_iter::{MergeIter, Stop};
 use super::multi_read::ReadOutput;
+use super::read_ahead::follow_range;
 use super::run_iter::RunIter;
 use super::source::Source;
 use crate::constants::{ROWS_PER_YIELD, STAGED_LOOKUPS};
@@ -179,6 +180,9 @@ impl<'a> Engine<'a> {
                     if source.caches_result(*has_missed) && source.is_durable() {
                         let (keys, page) = (range.keys.into(), merge.to_page(more));
                         source.version.offer_page(&keys, range.direction, range.limit, &page);
+                    }
+                    if source.version.io.resources.disk.is_none() && source.is_durable() {
+                        follow_range(source, range, more, *has_missed);
                     }
                     output.put_page(*number, &merge.page.0, more);
                     output.keep(std::mem::take(&mut merge.loan));

@@ -9,15 +9,17 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidemark_protocol::QueryRef;
 
 use super::buffer::{Buffer, unpack};
 use super::engine::Engine;
 use super::load::{Delivery, Load, Waiter};
 use super::multi_read::ReadOutput;
-use crate::constants::{DISK_BATCH_READS, SMALL_READ_BYTES};
+use super::source::Source;
+use crate::constants::{DISK_BATCH_READS, MAX_HEAD_STARTS, ROW_CACHE_HEAD_START, SMALL_READ_BYTES};
 use crate::error::{Error, Problem};
 use crate::format::{Block, BlockHandle, PackedBlock, Payload};
-use crate::resources::{Allowance, FileCache, FileRead, Loan, Priority, ReadMemory};
+use crate::resources::{Allowance, FileCache, FileRead, Loan, Priority, ReadMemory, Resources};
 use crate::sst::TableFile;
 
 /// With whether it was for object storage.
@@ -225,23 +227,15 @@ impl<'a> Loader<'a> {
         let (source, lookup) = (engine.source(waiter), engine.lookup(waiter));
         lookup.has_missed |= is_cold;
         self.cold_loads += usize::from(is_cold);
-        let (query, warm_up) = (lookup.query, &source.version.rows.warm_up);
-        let load = carry_out(load, is_cold, self.memory.allowance(lookup.number == 0));
-        let load = if is_cold && warm_up.is_filling() {
-            // The row cache is being loaded, and may have the result first.
-            let cached = warm_up.filled().map(move |()| source.is_cached(query));
-            async move {
-                tokio::select! {
-                    biased;
-                    true = cached => (waiter, is_cold, Ok(Delivery::Nothing)),
-                    outcome = load => (waiter, is_cold, outcome),
-                }
-            }
-            .boxed()
-        } else {
-            load.map(move |outcome| (waiter, is_cold, outcome)).boxed()
-        };
-        self.slow.push(load);
+        let (query, allowance) = (lookup.query, self.memory.allowance(lookup.number == 0));
+        let finished = move |outcome| (waiter, is_cold, outcome);
+        if is_cold {
+            source.version.note_miss(query);
+        }
+        self.slow.push(match is_cold && source.version.rows.warm_up.is_loading() {
+            true => after_row_cache(source, query, load, allowance).map(finished).boxed(),
+            false => carry_out(load, is_cold, allowance).map(finished).boxed(),
+        });
     }
 }
 
@@ -271,6 +265,29 @@ fn unpack_from_disk(
         file.sst.cache_block(handle.number, Block::copy_of(&block));
     }
     Ok(Ok(Delivery::Block(block, Loan::default())))
+}
+
+/// As [`carry_out`], but the row cache is being loaded, and may have the result first. It has a head
+/// start, which lasts while GETs are scarce. Very many lookups may wait here, so the load's own future
+/// is made only then.
+async fn after_row_cache(
+    source: &Source<'_>,
+    query: QueryRef<'_>,
+    load: Load<'_>,
+    allowance: Allowance<'_>,
+) -> Result<Delivery, Error> {
+    let (Resources { env, gets, .. }, warm_up) =
+        (&*source.version.io.resources, &source.version.rows.warm_up);
+    for _ in 0..MAX_HEAD_STARTS {
+        if env.timeout(ROW_CACHE_HEAD_START, warm_up.loaded()).await.is_ok() || !gets.is_scarce() {
+            break;
+        }
+    }
+    tokio::select! {
+        biased;
+        true = warm_up.loaded().map(|()| source.is_cached(query)) => Ok(Delivery::Nothing),
+        outcome = async { Box::pin(carry_out(load, true, allowance)).await } => outcome,
+    }
 }
 
 async fn carry_out(

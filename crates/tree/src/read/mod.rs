@@ -5,7 +5,8 @@
 //! its result or is parked for a load. The `loader` carries those out, and the lookup goes on.
 //!
 //! A lookup goes through the layers of its `source`, youngest first, and a range has a `run_iter` in
-//! each. Blocks from the disk cache are unpacked into a reused `buffer`.
+//! each. Blocks from the disk cache are unpacked into a reused `buffer`. After a miss,
+//! `read_ahead` gives the row cache what follows.
 
 mod buffer;
 mod engine;
@@ -16,6 +17,7 @@ mod loader;
 mod merge_iter;
 mod multi_read;
 mod range_query;
+mod read_ahead;
 mod run_iter;
 mod source;
 mod verify_cache;

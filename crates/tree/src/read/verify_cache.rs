@@ -1,9 +1,10 @@
 //! Compares the row cache with the SSTs, by a scan that bypasses that cache.
 
-use tidemark_protocol::{Direction, KeyRange, Page, Record, TARGET_MESSAGE_BYTES, Timestamp};
+use tidemark_protocol::{Direction, KeyRange, Page, TARGET_MESSAGE_BYTES, Timestamp};
 
 use super::view::View;
 use crate::error::Error;
+use crate::format::Row;
 use crate::row_cache::KnownRange;
 
 /// One scan in key order serves all known ranges.
@@ -12,7 +13,7 @@ pub(super) async fn cache_agrees(view: &View) -> Result<bool, Error> {
     let (settings, now) =
         (view.meta().settings, Timestamp(view.meta().stream_time.0.saturating_add(1)));
     let files = view.with_unflushed(Vec::new(), now);
-    let is_live = |row: &Record<'_>| !settings.expired(row.timestamp, now);
+    let is_live = |row: &Row| !settings.expired(row.written, now);
     let known = view.version.rows.known_ranges(view.version.flush_id);
     let mut cached = known.iter().flat_map(KnownRange::rows);
     let mut ranges = known.iter().map(KnownRange::keys).peekable();
@@ -26,7 +27,9 @@ pub(super) async fn cache_agrees(view: &View) -> Result<bool, Error> {
                 |range: &KeyRange| range.end.as_ref().is_some_and(|end| **end <= *row.key);
             while ranges.next_if(is_passed).is_some() {}
             if ranges.peek().is_some_and(|it| it.contains(row.key))
-                && cached.find(is_live) != Some(row)
+                && cached.find(is_live).is_none_or(|it| {
+                    (&*it.key, Some(&*it.value), it.written) != (row.key, row.value, row.timestamp)
+                })
             {
                 return Ok(false);
             }
@@ -42,7 +45,7 @@ mod tests {
     use std::sync::Arc;
 
     use tidemark_env::Env;
-    use tidemark_protocol::{Incarnation, PartitionId, RecordsBuilder};
+    use tidemark_protocol::{Incarnation, PartitionId, Record, RecordsBuilder};
     use tidemark_storage::{Cloud, Storage};
 
     use super::*;

@@ -61,7 +61,7 @@ pub struct BufferLimits {
     /// Filters and SSTs that were evicted, and that reads have since missed.
     pub reloads: BufferLimit,
     pub verifications: BufferLimit,
-    /// Hot sets, and the SSTs that bring them up to date.
+    /// Hot sets, the SSTs that bring them up to date, and prefills.
     pub row_cache_loads: BufferLimit,
     pub hot_set_uploads: BufferLimit,
 }
@@ -76,7 +76,7 @@ impl BufferLimits {
             uploads: limit(Class::Flush),
             reloads: limit(Class::Background),
             verifications: limit(Class::Background),
-            row_cache_loads: limit(Class::Background),
+            row_cache_loads: limit(Class::Read),
             hot_set_uploads: limit(Class::Background),
         }
     }

@@ -16,10 +16,10 @@ use tidemark_limits::MemoryLedger;
 use tokio::sync::Notify;
 
 use crate::constants::{
-    BLOCK_CACHE_SHARD_BYTES, BLOCK_CACHE_STEPS, BUFFERS_FAIR_SHARE, BUFFERS_PART, HEADROOM_PART,
-    HOT_BLOCKS_SHARE, HOT_BLOCKS_SHARE_WITH_DISK, INDEX_FILTER_SHARES,
-    INDEX_FILTER_SHARES_WITH_DISK, MIN_BUDGET_PART, ROW_CACHE_EIGHTHS, ROW_CACHE_EIGHTHS_WITH_DISK,
-    UNFLUSHED_EIGHTHS, UNFLUSHED_EIGHTHS_WITH_DISK,
+    BLOCK_CACHE_SHARD_BYTES, BLOCK_CACHE_STEPS, BUFFERS_FAIR_SHARE, BUFFERS_PART,
+    DEAR_PROBATION_PART, HEADROOM_PART, HOT_BLOCKS_SHARE, HOT_BLOCKS_SHARE_WITH_DISK,
+    INDEX_FILTER_SHARES, INDEX_FILTER_SHARES_WITH_DISK, LASTING_ROOM_DECAY_PART, MIN_BUDGET_PART,
+    ROW_CACHE_EIGHTHS, ROW_CACHE_EIGHTHS_WITH_DISK, UNFLUSHED_EIGHTHS, UNFLUSHED_EIGHTHS_WITH_DISK,
 };
 use crate::format::Block;
 
@@ -33,7 +33,8 @@ pub enum Purpose {
     IndexFilter,
     /// The most that running reads, flushes, compactions and downloads may come to hold.
     Buffers,
-    /// Cached, and on probation.
+    /// Cached rows, by their tiers.
+    UnusedRows,
     ProbationRows,
     ProtectedRows,
 }
@@ -78,9 +79,11 @@ pub struct MemoryBudget {
     pub budget_bytes: u64,
     /// What the ledger left for the trees at the last [`MemoryBudget::fit`].
     offered_bytes: AtomicU64,
-    /// What the caches held then.
+    /// The most that [`MemoryBudget::calm_room_bytes`] has lately been.
+    lasting_room_bytes: AtomicU64,
+    /// What the caches held at the last fit.
     evictable_bytes: AtomicU64,
-    used_bytes: [AtomicU64; 5],
+    used_bytes: [AtomicU64; 6],
     /// For each [`Class`].
     granted_bytes: Mutex<[u64; 3]>,
     cache_bytes: AtomicU64,
@@ -119,6 +122,7 @@ impl MemoryBudget {
             row_eighths: if has_disk { ROW_CACHE_EIGHTHS_WITH_DISK } else { ROW_CACHE_EIGHTHS },
             budget_bytes,
             offered_bytes: u64::MAX.into(),
+            lasting_room_bytes: AtomicU64::default(),
             evictable_bytes: AtomicU64::default(),
             used_bytes: Default::default(),
             granted_bytes: Mutex::default(),
@@ -206,6 +210,9 @@ impl MemoryBudget {
         self.evictable_bytes.store(block_bytes + self.row_bytes(), Relaxed);
         let used_bytes = self.all_used_bytes() + block_bytes;
         self.offered_bytes.store(used_bytes.saturating_add_signed(spare_bytes), Relaxed);
+        let lasting_bytes = self.lasting_room_bytes.load(Relaxed);
+        let lasting_bytes = lasting_bytes - lasting_bytes / LASTING_ROOM_DECAY_PART;
+        self.lasting_room_bytes.store(lasting_bytes.max(self.calm_room_bytes()), Relaxed);
         self.make_room();
         self.check_index_filters();
         self.room_changed.notify_waiters();
@@ -236,20 +243,44 @@ impl MemoryBudget {
 
     /// The most that cached rows may take.
     pub fn row_room_bytes(&self) -> u64 {
-        self.calm_row_room_bytes().min(self.cache_room_bytes())
+        self.calm_row_room_bytes().min(self.cache_room_bytes().max(self.dear_row_bytes()))
     }
 
-    /// The same, ignoring buffers if there is no disk cache. They come and go within a second, and
-    /// each row that they evicted would cost a GET. So they evict blocks first.
+    /// The rows for which buffers wait, since only GETs would bring them back: the protected ones, and
+    /// enough of the others for small stores and for what has just been read.
+    fn dear_row_bytes(&self) -> u64 {
+        let probation_bytes = self.budget_bytes / DEAR_PROBATION_PART;
+        let dear_bytes = self.used_bytes(Purpose::ProtectedRows) + probation_bytes;
+        // Work that cannot wait may have overdrawn the ledger.
+        let most_bytes = self.row_bytes().saturating_add_signed(self.ledger.free_bytes());
+        if self.has_disk { 0 } else { dear_bytes.min(most_bytes) }
+    }
+
+    /// As [`MemoryBudget::row_room_bytes`], but ignoring buffers if there is no disk cache. They come
+    /// and go within a second, and each row that they evicted would cost a GET.
     pub fn calm_row_room_bytes(&self) -> u64 {
-        let buffer_bytes = if self.has_disk { 0 } else { self.used_bytes(Purpose::Buffers) };
-        (self.cache_room_bytes() + buffer_bytes) / 8 * self.row_eighths
+        if self.has_disk {
+            return self.cache_room_bytes() / 8 * self.row_eighths;
+        }
+        let (room_bytes, protected_bytes) =
+            (self.calm_room_bytes(), self.used_bytes(Purpose::ProtectedRows));
+        // Protected rows take the blocks' share, and through a passing shortage the headroom too.
+        let lent_bytes = self.budget_bytes / HEADROOM_PART + self.ledger.reserve_bytes() / 4;
+        let most_bytes =
+            self.lasting_room_bytes.load(Relaxed).clamp(room_bytes, room_bytes + lent_bytes);
+        (protected_bytes + most_bytes / 8).clamp(room_bytes / 8 * self.row_eighths, most_bytes)
+    }
+
+    /// What the caches and buffers have between them.
+    fn calm_room_bytes(&self) -> u64 {
+        let others = [Purpose::Unflushed, Purpose::IndexFilter].map(|it| self.used_bytes(it));
+        self.fill_bytes().saturating_sub(others.iter().sum())
     }
 
     /// What more buffers may take from the caches. It excludes the least room of unflushed batches,
     /// and rows that only GETs would bring back.
     fn spare_bytes(&self) -> u64 {
-        let dear_bytes = if self.has_disk { 0 } else { self.used_bytes(Purpose::ProtectedRows) };
+        let dear_bytes = self.dear_row_bytes().min(self.row_bytes());
         let least_bytes = self.fitted_bytes() / 8 * self.unflushed_eighths.0;
         let unflushed_bytes = self.used_bytes(Purpose::Unflushed).max(least_bytes);
         self.left_bytes().saturating_sub(unflushed_bytes + dear_bytes)
@@ -267,7 +298,8 @@ impl MemoryBudget {
     }
 
     fn row_bytes(&self) -> u64 {
-        self.used_bytes(Purpose::ProbationRows) + self.used_bytes(Purpose::ProtectedRows)
+        let tiers = [Purpose::UnusedRows, Purpose::ProbationRows, Purpose::ProtectedRows];
+        tiers.map(|it| self.used_bytes(it)).iter().sum()
     }
 
     fn all_used_bytes(&self) -> u64 {

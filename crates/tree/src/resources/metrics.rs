@@ -32,10 +32,11 @@ pub enum Counter {
     RowMisses,
     HotSetsSaved,
     HotSetsLoaded,
+    Prefills,
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 18] = [
+const NAMES: [&str; 19] = [
     "flushed_bytes",
     "compacted_bytes",
     "spilled_bytes",
@@ -54,6 +55,7 @@ const NAMES: [&str; 18] = [
     "row_misses",
     "hot_sets_saved",
     "hot_sets_loaded",
+    "prefills",
 ];
 
 /// Striped, so that cores that read different trees seldom write the same cache line.

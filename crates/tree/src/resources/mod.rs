@@ -39,7 +39,7 @@ pub use self::file_cache::{FileCache, FileHint, FileRead};
 use self::get_scheduler::GetScheduler;
 pub(crate) use self::get_scheduler::Priority;
 use self::hedge_policy::HedgePolicy;
-pub(crate) use self::memory_budget::{Charge, Class, Grant, MemoryBudget, Purpose};
+pub(crate) use self::memory_budget::{Charge, Class, Filled, Grant, MemoryBudget, Purpose};
 pub use self::metrics::Hits;
 pub(crate) use self::metrics::{Counter, GaugeGuard};
 use self::metrics::{Gauge, JobCounters};

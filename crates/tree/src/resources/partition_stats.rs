@@ -47,38 +47,73 @@ impl PartitionStats {
 /// What a row cache and the reads that miss it tell each other.
 #[derive(Default)]
 pub struct WarmUp {
-    is_filling: AtomicBool,
-    filled: Notify,
+    /// For each [`Fill`].
+    is_running: [AtomicBool; 2],
+    ended: Notify,
     /// A read has gone to object storage since the last flush.
     pub has_missed: AtomicBool,
 }
 
+#[derive(Clone, Copy)]
+enum Fill {
+    /// It loads the hot set, or takes the row cache to a later flush.
+    CatchUp,
+    /// It only adds rows, so flushes go on beside it.
+    Prefill,
+}
+
 /// While it lives, a read that misses also waits for the row cache, and takes the first result.
-pub struct FillGuard(Arc<WarmUp>);
+pub struct FillGuard(Arc<WarmUp>, Fill);
 
 impl WarmUp {
-    /// Whether the row cache is being loaded, or brought up to date.
+    /// Whether the row cache is getting its hot set, or is being brought up to date.
     pub fn is_filling(&self) -> bool {
-        self.is_filling.load(SeqCst)
+        self.is_running[Fill::CatchUp as usize].load(SeqCst)
+    }
+
+    /// Whether it is filling, or has a prefill under way.
+    pub fn is_loading(&self) -> bool {
+        self.is_running.iter().any(|is_running| is_running.load(SeqCst))
     }
 
     /// Completes once it is no longer filling.
     pub async fn filled(&self) {
-        let filled = self.filled.notified();
-        if self.is_filling() {
-            filled.await;
-        }
+        self.wait_while(Self::is_filling).await;
+    }
+
+    /// Completes once it is no longer loading.
+    pub async fn loaded(&self) {
+        self.wait_while(Self::is_loading).await;
     }
 
     /// `None` if another task is filling it.
     pub fn start_filling(self: &Arc<Self>) -> Option<FillGuard> {
-        (!self.is_filling.swap(true, SeqCst)).then(|| FillGuard(self.clone()))
+        self.start(Fill::CatchUp)
+    }
+
+    /// `None` if it has a prefill under way.
+    pub fn start_prefilling(self: &Arc<Self>) -> Option<FillGuard> {
+        self.start(Fill::Prefill)
+    }
+
+    fn start(self: &Arc<Self>, fill: Fill) -> Option<FillGuard> {
+        (!self.is_running[fill as usize].swap(true, SeqCst)).then(|| FillGuard(self.clone(), fill))
+    }
+
+    async fn wait_while(&self, is_busy: fn(&Self) -> bool) {
+        loop {
+            let ended = self.ended.notified();
+            if !is_busy(self) {
+                return;
+            }
+            ended.await;
+        }
     }
 }
 
 impl Drop for FillGuard {
     fn drop(&mut self) {
-        self.0.is_filling.store(false, SeqCst);
-        self.0.filled.notify_waiters();
+        self.0.is_running[self.1 as usize].store(false, SeqCst);
+        self.0.ended.notify_waiters();
     }
 }

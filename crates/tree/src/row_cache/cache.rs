@@ -1,24 +1,27 @@
 //! A tree's row cache: its table of spans behind a lock, with admission and memory accounting.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_protocol::PartitionId;
+use tidemark_env::Instant;
+use tidemark_protocol::KeyRange;
 use tokio::sync::Notify;
 
 use super::eviction::RowCaches;
 use super::span::KnownRange;
-use super::span_table::SpanTable;
-use crate::constants::MAX_CACHE_ENTRY_PART;
+use super::span_table::{SpanTable, TierBytes};
+use crate::constants::{HITS_PER_COLD_MISS, MAX_CACHE_ENTRY_PART, MIN_PREFILL_GAP};
 use crate::format::{FlushId, SstId};
 use crate::resources::WarmUp;
+use crate::sst::PartitionIo;
 
 pub struct RowCache {
     pub(super) all: Arc<RowCaches>,
     serial: u64,
-    pub(super) partition: PartitionId,
+    pub(super) io: Arc<PartitionIo>,
     table: Mutex<SpanTable>,
     is_empty: AtomicBool,
     /// Held by whoever advances the table to another flush. It names the hot set that this replica
@@ -28,23 +31,42 @@ pub struct RowCache {
     /// Keys are looked up, so one that is written may well be read soon.
     pub(super) has_gets: AtomicBool,
     has_pages: AtomicBool,
+    misses: Mutex<Misses>,
+    /// Since the last miss.
+    hits: AtomicU64,
     /// The hot set may be worth saving.
     pub changed: Notify,
 }
 
+/// What reads have wanted from object storage since the last prefill.
+#[derive(Default)]
+struct Misses {
+    loads: u64,
+    /// The same, less one for every [`HITS_PER_COLD_MISS`] hits since. It rises only while the cache is cold.
+    cold_loads: u64,
+    /// The highest [`Usage::newest_rows`](super::span_table::Usage::newest_rows) of those within a prefix.
+    newest_rows: u8,
+    prefilled_at: Option<Instant>,
+    /// The last range that missed, with what was read ahead of it.
+    last: Option<KeyRange>,
+    streak: u32,
+}
+
 impl RowCache {
-    pub fn new(all: &Arc<RowCaches>, partition: &PartitionId) -> Arc<Self> {
+    pub fn new(all: &Arc<RowCaches>, io: &Arc<PartitionIo>) -> Arc<Self> {
         let serial = all.memory.serial();
         all.caches.get_or_insert(serial, || Self {
             all: all.clone(),
             serial,
-            partition: partition.clone(),
+            io: io.clone(),
             table: Mutex::default(),
             is_empty: true.into(),
             catch_up_lock: tokio::sync::Mutex::default(),
             warm_up: Arc::default(),
             has_gets: AtomicBool::default(),
             has_pages: AtomicBool::default(),
+            misses: Mutex::default(),
+            hits: AtomicU64::default(),
             changed: Notify::new(),
         })
     }
@@ -70,6 +92,60 @@ impl RowCache {
         self.has_gets.load(Relaxed) && !self.has_pages.load(Relaxed)
     }
 
+    /// Beside a disk cache, misses bring the file there instead.
+    pub(super) fn note_miss(&self, newest_rows: u8) {
+        if !self.all.has_disk {
+            let mut misses = self.misses.lock();
+            let forgiven = self.hits.swap(0, Relaxed) / HITS_PER_COLD_MISS;
+            (misses.loads, misses.cold_loads) =
+                (misses.loads + 1, misses.cold_loads.saturating_sub(forgiven) + 1);
+            misses.newest_rows = misses.newest_rows.max(newest_rows);
+            self.all.missed.notify_one();
+        }
+    }
+
+    /// Returns how many ranges in a row have each begun within the one that missed before.
+    pub fn note_missed_range(&self, keys: KeyRange) -> u32 {
+        let Misses { last, streak, .. } = &mut *self.misses.lock();
+        let goes_on = last.as_ref().is_some_and(|KeyRange { start, end }| {
+            *start <= keys.start && Some(&keys.start) <= end.as_ref() && keys.end > *end
+        });
+        if goes_on || last.as_ref() != Some(&keys) {
+            (*last, *streak) = (Some(keys), if goes_on { streak.saturating_add(1) } else { 1 });
+        }
+        *streak
+    }
+
+    /// Adds what was read ahead to the last range that missed, if that still ends `from` there.
+    pub fn extend_missed_range(&self, from: &Bytes, to: Bytes) {
+        let mut misses = self.misses.lock();
+        if let Some(last) = misses.last.as_mut().filter(|last| last.end.as_ref() == Some(from)) {
+            last.end = Some(to);
+        }
+    }
+
+    /// All of them, and those of the time for which it has been cold.
+    pub(super) fn missed_loads(&self) -> [u64; 2] {
+        let misses = self.misses.lock();
+        [misses.loads, misses.cold_loads]
+    }
+
+    pub(super) fn missed_newest_rows(&self) -> u8 {
+        self.misses.lock().newest_rows
+    }
+
+    /// Misses during a warm-up show nothing, since that is about to answer them.
+    pub fn may_prefill(&self, now: Instant) -> bool {
+        let misses = self.misses.lock();
+        let has_rested = misses.prefilled_at.is_none_or(|at| now - at >= MIN_PREFILL_GAP);
+        misses.loads > 0 && has_rested && !self.warm_up.is_loading()
+    }
+
+    /// `prefilled_at` is `None` if the next may follow at once.
+    pub fn note_prefill(&self, prefilled_at: Option<Instant>) {
+        *self.misses.lock() = Misses { prefilled_at, ..Misses::default() };
+    }
+
     /// Whether it knows nothing, so that no lookup is worth making.
     pub fn is_empty(&self) -> bool {
         self.is_empty.load(Relaxed)
@@ -81,7 +157,8 @@ impl RowCache {
         flush_id: FlushId,
         find: impl FnOnce(&mut SpanTable) -> Option<T>,
     ) -> Option<T> {
-        self.with_table(|table| table.is_at(flush_id).then(|| find(table))?)
+        let found = self.with_table(|table| table.is_at(flush_id).then(|| find(table))?);
+        found.inspect(|_| _ = self.hits.fetch_add(1, Relaxed))
     }
 
     /// All that a read as of `flush_id` could be given, in key order.
@@ -96,16 +173,16 @@ impl RowCache {
     }
 
     /// Has `learn` add what a read as of `flush_id` has found, unless the table has moved on or there
-    /// is no room.
+    /// is no room. Returns whether it has.
     pub(super) fn admit(
         &self,
         flush_id: FlushId,
         size_bytes: usize,
         learn: impl FnOnce(&mut SpanTable),
-    ) {
+    ) -> bool {
         let is_wanted = !self.all.has_disk || self.warm_up.has_missed.load(Relaxed);
-        if !is_wanted || !self.all.has_room() || size_bytes > self.max_entry_bytes() {
-            return;
+        if !is_wanted || self.all.is_overfull() || size_bytes > self.max_entry_bytes() {
+            return false;
         }
         // Nobody keeps this table up to date.
         if self.with_table(|table| table.target < flush_id)
@@ -114,11 +191,7 @@ impl RowCache {
         {
             self.start_over(flush_id);
         }
-        self.with_table(|table| {
-            if table.target == flush_id {
-                learn(table);
-            }
-        });
+        self.with_table(|table| (table.target == flush_id).then(|| learn(table)).is_some())
     }
 
     /// Empties the table of a replica that is not to be kept warm.
@@ -145,7 +218,7 @@ impl RowCache {
         let mut table = self.table.lock();
         let (before, protected_before) =
             (table.sizes.tier_bytes, table.sizes.newly_protected_bytes);
-        table.now = self.all.now();
+        (table.now, table.packs) = (self.all.now(), self.all.is_tight());
         let result = work(&mut table);
         if table.sizes.tier_bytes != before {
             self.all.resized(before, table.sizes.tier_bytes);
@@ -160,7 +233,7 @@ impl RowCache {
 
 impl Drop for RowCache {
     fn drop(&mut self) {
-        self.all.resized(self.table.get_mut().sizes.tier_bytes, [0; 2]);
+        self.all.resized(self.table.get_mut().sizes.tier_bytes, TierBytes::default());
         self.all.caches.forget(&self.serial);
     }
 }

@@ -18,7 +18,7 @@ use crate::constants::{
 };
 use crate::error::{Error, Problem};
 use crate::format::{Entry, FlushId, IndexFilter, SstMeta};
-use crate::resources::{Counter, FillGuard, Grant, Priority};
+use crate::resources::{Counter, FillGuard, Filled, Grant, Priority};
 use crate::sst::{PartitionIo, Sst};
 use crate::version::{Contents, MemoryBatch, UnflushedBatch, Version, latest_by_key};
 
@@ -179,6 +179,7 @@ pub async fn catch_up_loop(
             *known = Some(hot_set.id());
         }
         log_failure(&version.io, apply_runs(&version, priority).await);
+        rows.note_prefill(None);
         drop((known, filling.take()));
         // A flush that came meanwhile has left its changes to this task.
         if newest().is_some_and(|newest| newest.flush_id != version.flush_id) {
@@ -218,10 +219,8 @@ async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Er
     }
     let keeps_writes = io.resources.disk.is_none() && io.stats.demand.is_served();
     let keep = if keeps_writes { Keep::Ranges } else { Keep::Known };
-    let parse =
-        |meta: &SstMeta, bytes: &Bytes| Ok((IndexFilter::of_file(meta, bytes)?, bytes.clone()));
     let files = runs.iter().flat_map(|run| &run.files).cloned().collect();
-    let mut reads = pin!(read_in_order(files, priority, parse));
+    let mut reads = pin!(read_in_order(files, priority, parse_whole));
     while let Some((file, read, _permit)) = reads.next().await {
         let (index_filter, bytes) = read?;
         let handles: Vec<_> = index_filter.index.handles(0).collect();
@@ -240,18 +239,23 @@ async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Er
     Ok(())
 }
 
+pub(super) fn parse_whole(meta: &SstMeta, bytes: &Bytes) -> Result<(IndexFilter, Bytes), Problem> {
+    Ok((IndexFilter::of_file(meta, bytes)?, bytes.clone()))
+}
+
 /// Reads whole files, a few at a time. Each comes with the grant for its buffer.
 pub(super) fn read_in_order<T: Send>(
     files: Vec<Arc<Sst>>,
     priority: Priority,
     parse: fn(&SstMeta, &Bytes) -> Result<T, Problem>,
-) -> impl Stream<Item = (Arc<Sst>, Result<T, Error>, Grant)> {
+) -> impl Stream<Item = (Arc<Sst>, Result<T, Error>, (Filled, Grant))> {
     let read = move |file: Arc<Sst>| async move {
         let (resources, size_bytes) = (&file.io.resources, file.meta.size_bytes());
         let grant = resources.buffers.row_cache_loads.acquire(size_bytes).await;
         let attempt = || file.read_whole(priority, |bytes| parse(&file.meta, &bytes));
         let read = file.io.retry_until_available(attempt).await;
-        (file, read, grant)
+        let filled = resources.memory.filled(size_bytes);
+        (file, read, (filled, grant))
     };
     stream::iter(files).map(read).buffered(CATCH_UP_FILES_AT_ONCE)
 }

@@ -2,7 +2,7 @@
 //!
 //! Spans are in no list. One pass counts their bytes by age, and a second evicts the oldest. Jobs
 //! share each tier by max-min fairness, and so do the stores of a job. So one that writes much
-//! evicts only its own rows.
+//! evicts only its own rows. Standbys get what the others leave.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,25 +10,31 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_env::yield_now;
-use tidemark_protocol::PartitionId;
+use tidemark_protocol::{Name, PartitionId};
+use tokio::sync::Notify;
 
 use super::cache::RowCache;
 use super::span::Key;
-use super::span_table::{LruTier, Usage};
+use super::span_table::{LruTier, TierBytes, Usage};
 use crate::constants::{
-    AGE_CLASS_BITS, LRU_TICKS, MAX_PROBATION_PART, MIN_PROBATION_PART, READ_ROW_LIFETIMES,
-    ROW_EVICTION_SLACK_PART,
+    AGE_CLASS_BITS, LRU_TICKS, MAX_PROBATION_PART, MIN_PROBATION_PART, MIN_UNUSED_PART,
+    ROW_EVICTION_SLACK_PART, UNPACKED_ROWS_PART,
 };
 use crate::resources::{MemoryBudget, Purpose, WeakRegistry};
 
-const TIERS: [(LruTier, Purpose); 2] =
-    [(LruTier::Probation, Purpose::ProbationRows), (LruTier::Protected, Purpose::ProtectedRows)];
+const TIERS: [(LruTier, Purpose); 3] = [
+    (LruTier::Unused, Purpose::UnusedRows),
+    (LruTier::Probation, Purpose::ProbationRows),
+    (LruTier::Protected, Purpose::ProtectedRows),
+];
 
 /// What the tables of a node share.
 pub struct RowCaches {
     pub(super) memory: Arc<MemoryBudget>,
     pub(super) caches: WeakRegistry<u64, RowCache>,
     pub(super) has_disk: bool,
+    /// A read has gone to object storage.
+    pub missed: Notify,
     entered_bytes: AtomicU64,
     tick_shift: u32,
     /// Two passes at once would each evict the whole excess.
@@ -42,6 +48,7 @@ impl RowCaches {
             memory,
             caches: WeakRegistry::default(),
             has_disk,
+            missed: Notify::new(),
             entered_bytes: 0.into(),
             tick_shift,
             evicting: tokio::sync::Mutex::default(),
@@ -60,6 +67,30 @@ impl RowCaches {
         self.size_bytes() < self.memory.row_room_bytes()
     }
 
+    /// Whether eviction has fallen so far behind that not even what has cost GETs may enter.
+    pub(super) fn is_overfull(&self) -> bool {
+        let slack_bytes = self.memory.budget_bytes / ROW_EVICTION_SLACK_PART;
+        self.size_bytes() >= self.memory.row_room_bytes() + slack_bytes
+    }
+
+    /// Whether rows that have been read are worth compressing.
+    pub(super) fn is_tight(&self) -> bool {
+        let unpacked_bytes = self.memory.budget_bytes / UNPACKED_ROWS_PART;
+        !self.has_disk && self.size_bytes() > unpacked_bytes
+    }
+
+    pub fn budget_bytes(&self) -> u64 {
+        self.memory.budget_bytes
+    }
+
+    pub fn shares(&self) -> Shares {
+        let mut partitions = BTreeMap::new();
+        for cache in self.caches.all().iter().filter(|cache| Shares::has(cache)) {
+            *partitions.entry(store_of(cache)).or_default() += 1;
+        }
+        Shares { partitions, room_bytes: self.memory.calm_row_room_bytes() }
+    }
+
     /// How much more can be protected before something else that is protected has to go.
     pub(super) fn protected_room_bytes(&self) -> u64 {
         let calm_bytes = self.memory.calm_row_room_bytes();
@@ -68,7 +99,7 @@ impl RowCaches {
             .saturating_sub(self.memory.used_bytes(Purpose::ProtectedRows))
     }
 
-    pub(super) fn resized(&self, before: [u64; 2], after: [u64; 2]) {
+    pub(super) fn resized(&self, before: TierBytes, after: TierBytes) {
         for (tier, purpose) in TIERS {
             self.memory.recharge(purpose, before[tier as usize], after[tier as usize]);
         }
@@ -79,7 +110,7 @@ impl RowCaches {
         }
     }
 
-    fn used_bytes(&self) -> [u64; 2] {
+    fn used_bytes(&self) -> TierBytes {
         TIERS.map(|(_, purpose)| self.memory.used_bytes(purpose))
     }
 
@@ -89,17 +120,19 @@ impl RowCaches {
     }
 
     /// How much of each tier may stay, with this many times the slack. What buffers take comes out
-    /// of probation first.
-    fn limits(&self, [probation, protected]: [u64; 2], slacks: u64) -> [u64; 2] {
+    /// of the lower two first.
+    fn limits(&self, [unused, probation, protected]: TierBytes, slacks: u64) -> TierBytes {
         let memory = &self.memory;
         let most_bytes = memory.budget_bytes / MAX_PROBATION_PART;
         let [most_bytes, calm_bytes, room_bytes] =
             [most_bytes, memory.calm_row_room_bytes(), memory.row_room_bytes()]
                 .map(|bytes| bytes - slacks * bytes / ROW_EVICTION_SLACK_PART);
         let left_bytes = calm_bytes.saturating_sub(protected).max(calm_bytes / MIN_PROBATION_PART);
-        let probation = probation.min(left_bytes).min(most_bytes);
-        let protected = protected.min(calm_bytes - probation).min(room_bytes);
-        [probation.min(room_bytes - protected), protected]
+        let lower = (unused + probation).min(left_bytes).min(most_bytes);
+        let protected = protected.min(calm_bytes - lower).min(room_bytes);
+        let lower = lower.min(room_bytes - protected);
+        let unused = unused.min(lower.saturating_sub(probation).max(lower / MIN_UNUSED_PART));
+        [unused, lower - unused, protected]
     }
 
     pub(super) async fn make_room(&self) {
@@ -110,42 +143,87 @@ impl RowCaches {
         if !self.is_crowded() {
             return;
         }
+        let caches = self.caches.all().into_iter().filter(|cache| !cache.is_empty());
+        let (served, standbys) = caches.partition(|cache| cache.io.stats.demand.is_served());
+        let left_bytes = self.fit(served, self.limits(self.used_bytes(), 2)).await;
+        self.fit(standbys, left_bytes).await;
+    }
+
+    /// Evicts from `caches` until they are within `limits`, and returns what they leave of those.
+    async fn fit(&self, caches: Vec<Arc<RowCache>>, limits: TierBytes) -> TierBytes {
         let mut jobs = BTreeMap::<_, BTreeMap<_, StoreCaches>>::new();
-        for cache in self.caches.all().into_iter().filter(|cache| !cache.is_empty()) {
-            let PartitionId { task, store } = cache.partition.clone();
-            let store = jobs.entry(task.job).or_default().entry(store).or_default();
+        for cache in caches {
+            let (job, store) = store_of(&cache);
+            let store = jobs.entry(job).or_default().entry(store).or_default();
             store.tier_bytes = sum([store.tier_bytes, cache.with_table(|it| it.sizes.tier_bytes)]);
             store.caches.push(cache);
         }
         let job_bytes =
             Vec::from_iter(jobs.values().map(|job| sum(job.values().map(|it| it.tier_bytes))));
-        let job_share = fair_shares(&job_bytes, self.limits(self.used_bytes(), 2));
+        let job_share = fair_shares(&job_bytes, limits);
         for stores in jobs.values() {
             let store_bytes = Vec::from_iter(stores.values().map(|store| store.tier_bytes));
             let share = fair_shares(&store_bytes, job_share);
             for StoreCaches { caches, tier_bytes } in stores.values() {
-                let excess_bytes = [0, 1].map(|tier| tier_bytes[tier].saturating_sub(share[tier]));
-                if excess_bytes != [0; 2] {
+                let excess_bytes =
+                    [0, 1, 2].map(|tier| tier_bytes[tier].saturating_sub(share[tier]));
+                if excess_bytes != [0; 3] {
                     evict_oldest(caches, excess_bytes, self.now()).await;
                 }
             }
         }
+        let held_bytes = sum(job_bytes);
+        [0, 1, 2].map(|tier| limits[tier].saturating_sub(held_bytes[tier]))
     }
+}
+
+/// How the room for rows divides among the replicas that are read.
+pub struct Shares {
+    /// How many each store has.
+    partitions: BTreeMap<(Name, Name), u64>,
+    room_bytes: u64,
+}
+
+/// One replica's.
+#[derive(Clone, Copy)]
+pub struct Share {
+    /// If all stores want theirs.
+    pub least_bytes: u64,
+    /// If no other store does.
+    pub most_bytes: u64,
+}
+
+impl Shares {
+    fn has(cache: &RowCache) -> bool {
+        cache.was_read() && cache.io.stats.demand.is_served()
+    }
+
+    pub fn of(&self, cache: &RowCache) -> Option<Share> {
+        let partitions = Self::has(cache).then(|| self.partitions.get(&store_of(cache)))??;
+        let most_bytes = self.room_bytes / partitions;
+        Some(Share { least_bytes: most_bytes / self.partitions.len() as u64, most_bytes })
+    }
+}
+
+/// With its job.
+fn store_of(cache: &RowCache) -> (Name, Name) {
+    let PartitionId { task, store } = &cache.io.paths.partition;
+    (task.job.clone(), store.clone())
 }
 
 /// Those of one store's partitions.
 #[derive(Default)]
 struct StoreCaches {
     caches: Vec<Arc<RowCache>>,
-    tier_bytes: [u64; 2],
+    tier_bytes: TierBytes,
 }
 
-fn sum(tier_bytes: impl IntoIterator<Item = [u64; 2]>) -> [u64; 2] {
-    tier_bytes.into_iter().fold([0; 2], |sum, bytes| [sum[0] + bytes[0], sum[1] + bytes[1]])
+fn sum(tier_bytes: impl IntoIterator<Item = TierBytes>) -> TierBytes {
+    tier_bytes.into_iter().fold([0; 3], |sum, bytes| [0, 1, 2].map(|tier| sum[tier] + bytes[tier]))
 }
 
-fn fair_shares(tier_bytes: &[[u64; 2]], limits: [u64; 2]) -> [u64; 2] {
-    [0, 1].map(|tier| fair_share(tier_bytes.iter().map(|bytes| bytes[tier]), limits[tier]))
+fn fair_shares(tier_bytes: &[TierBytes], limits: TierBytes) -> TierBytes {
+    [0, 1, 2].map(|tier| fair_share(tier_bytes.iter().map(|bytes| bytes[tier]), limits[tier]))
 }
 
 /// The most that each may keep, so that all of `sizes` fit in `room`.
@@ -163,12 +241,11 @@ fn fair_share(sizes: impl Iterator<Item = u64>, mut room: u64) -> u64 {
 }
 
 /// Evicts `excess_bytes` from each tier.
-async fn evict_oldest(caches: &[Arc<RowCache>], excess_bytes: [u64; 2], now: u32) {
-    let mut class_bytes = [(); 2].map(|()| vec![0; age_class(u32::MAX) + 1]);
+async fn evict_oldest(caches: &[Arc<RowCache>], excess_bytes: TierBytes, now: u32) {
+    let mut class_bytes = [(); 3].map(|()| vec![0; age_class(u32::MAX) + 1]);
     let class = |usage: Usage| {
         // One that has been used since the pass began is ahead of `now`.
-        let age = now.wrapping_sub(usage.used_at).cast_signed().max(0).cast_unsigned();
-        age_class(if usage.uses == 0 { age.saturating_mul(READ_ROW_LIFETIMES) } else { age })
+        age_class(now.wrapping_sub(usage.used_at).cast_signed().max(0).cast_unsigned())
     };
     sweep(caches, |usage, size_bytes| {
         class_bytes[usage.tier() as usize][class(usage)] += size_bytes;

@@ -1,46 +1,55 @@
 //! Drafts and loads hot sets: a row cache's protected spans, in files that the manifest names.
+//! Without a disk cache it also has the indexes and filters of small SSTs, so one GET starts a tree.
 //!
 //! So a hot set is fenced and deleted like any other file. It is only ever a cache: one that is
 //! corrupt, missing or too far behind causes a cold start, and nothing worse.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use tidemark_env::yield_now;
 use tidemark_protocol::Generation;
 
-use super::cache::RowCache;
 use super::catch_up::read_in_order;
 use super::span::KnownRange;
 use super::span_table::{LruTier, Origin, SpanTable};
 use super::version_with_cache::SuperVersion;
+use crate::config::Warmth;
 use crate::constants::{
     HOT_SET_BEHIND_RATIO, HOT_SET_ENTRIES_PER_LOCK, HOT_SET_GROWTH_PART, HOT_SET_NEW_PART,
-    MAX_HOT_SET_PARTS,
+    MAX_BUNDLED_INDEX_BYTES, MAX_BUNDLED_INDEXES, MAX_HOT_SET_PARTS, STALE_HOT_SET_FILES,
 };
 use crate::error::Error;
-use crate::format::{FlushId, HotSetPart, SstId, SstMeta};
+use crate::format::{BundledIndex, FlushId, HotSetPart, IndexFilter, SstId, SstMeta};
 use crate::resources::{Counter, Priority};
-use crate::sst::PartitionIo;
+use crate::sst::{PartitionIo, Sst};
 use crate::version::HotSet;
 
-/// The entries of a hot set that is yet to be written. With none, the old one is only dropped.
+/// What is to go into a hot set that is yet to be written. With no parts, the old one is only dropped.
 pub struct HotSetDraft {
     pub flush_id: FlushId,
-    pub parts: Vec<Vec<KnownRange>>,
+    pub parts: Vec<DraftPart>,
+}
+
+#[derive(Default)]
+pub struct DraftPart {
+    entries: Vec<KnownRange>,
+    /// The SSTs whose indexes and filters it bundles.
+    files: Vec<Arc<Sst>>,
 }
 
 impl HotSetDraft {
-    /// Whether the table has much that no hot set has, as after a start. Growth ends, so to save it
-    /// early costs few PUTs. Beside a disk cache it can wait.
-    pub fn is_outgrown(rows: &RowCache) -> bool {
+    /// Whether to save before the usual time. Beside a disk cache it can wait.
+    pub fn is_due_early(version: &SuperVersion) -> bool {
+        // As after a start. Growth ends, so this costs few PUTs.
         let has_grown = |table: &mut SpanTable| {
             let least_bytes =
                 table.sizes.saved_bytes + table.sizes.saved_bytes / HOT_SET_GROWTH_PART;
             table.sizes.protected_bytes() > least_bytes
         };
-        !rows.all.has_disk && rows.with_table(has_grown)
+        !version.rows.all.has_disk && version.rows.with_table(has_grown) || is_stale(version)
     }
 
     /// What to save in place of the hot set of `version`, if that is worth its PUTs.
@@ -52,19 +61,21 @@ impl HotSetDraft {
             version.bytes_after(old.flush_id) < HOT_SET_BEHIND_RATIO * old.size_bytes()
         };
         let recent_bytes = version.hot_set.as_ref().filter(is_recent).map(HotSet::size_bytes);
+        let (files, is_stale) = (files_to_bundle(version), is_stale(version));
         let mut ranges = rows.with_table(|table| {
             let protected_bytes = table.sizes.protected_bytes();
+            let size_bytes = protected_bytes + index_filter_bytes(&files);
+            let least_new_bytes = if is_urgent { 1 } else { protected_bytes / HOT_SET_NEW_PART };
+            let is_new = table.sizes.newly_protected_bytes >= least_new_bytes.max(1);
             // A node that is still cold must not replace what a warm one has saved.
             let is_better = |recent_bytes| {
-                let least_new_bytes =
-                    if is_urgent { 1 } else { protected_bytes / HOT_SET_NEW_PART };
-                table.sizes.newly_protected_bytes >= least_new_bytes
-                    && protected_bytes >= recent_bytes
+                is_new && size_bytes >= recent_bytes || is_stale && 2 * size_bytes >= recent_bytes
             };
             // Anything under a block costs no more to miss than to load.
             let is_tiny = protected_bytes < config.block_bytes as u64;
+            let is_wanted = !is_tiny || version.hot_set.is_some() || is_stale && files.len() > 1;
             let is_due = recent_bytes.is_none_or(is_better) && table.through == version.flush_id;
-            (is_due && (!is_tiny || version.hot_set.is_some())).then(|| {
+            (is_due && is_wanted).then(|| {
                 (table.sizes.newly_protected_bytes, table.sizes.saved_bytes) = (0, protected_bytes);
                 let all = table.ranges().filter(|_| !is_tiny);
                 Vec::from_iter(all.filter(|(_, usage)| usage.tier() == LruTier::Protected))
@@ -73,19 +84,60 @@ impl HotSetDraft {
         // The last used come first, since a node with less room loads only the first.
         let now = rows.all.now();
         ranges.sort_by_key(|(_, usage)| now.wrapping_sub(usage.used_at));
-        let parts = cut(ranges.into_iter().map(|(range, _)| range), config.file_bytes / 4 + 1);
+        let mut parts = cut(ranges.into_iter().map(|(range, _)| range), config.file_bytes / 4 + 1);
+        if parts.is_empty() && is_stale && files.len() > 1 {
+            parts.push(DraftPart::default());
+        }
+        if let Some(first) = parts.first_mut() {
+            first.files = files;
+        }
         Some(Self { flush_id: version.flush_id, parts })
     }
+}
 
-    /// What the manifest is to say of a part, and its bytes.
-    pub fn build(
-        io: &PartitionIo,
-        generation: Generation,
-        entries: &[KnownRange],
-    ) -> (SstMeta, Bytes) {
-        let id = SstId { generation, nonce: io.resources.env.random() };
-        HotSetPart::build(id, entries.iter().filter_map(KnownRange::to_stored).collect())
+impl DraftPart {
+    pub fn size_bytes(&self) -> u64 {
+        let entries_bytes: u64 = self.entries.iter().map(|entry| entry.span.size_bytes()).sum();
+        entries_bytes + index_filter_bytes(&self.files)
     }
+
+    /// What the manifest is to say of it, and its bytes.
+    pub fn build(self, io: &PartitionIo, generation: Generation) -> (SstMeta, Bytes) {
+        let id = SstId { generation, nonce: io.resources.env.random() };
+        let entries = self.entries.iter().filter_map(KnownRange::to_stored).collect();
+        let bundle = |file: &Arc<Sst>| {
+            let (SstMeta { generation, nonce, .. }, loaded) = (&file.meta, file.with_filters()?);
+            let index_filter = loaded.encode(&file.meta);
+            Some(BundledIndex { generation: *generation, nonce: *nonce, index_filter })
+        };
+        HotSetPart::build(id, entries, self.files.iter().filter_map(bundle).collect())
+    }
+}
+
+/// Where standbys stay cold, a successor pays a GET for each file that came after the hot set, while
+/// reads wait. Whether those are so many or so large that a new hot set is worth its size.
+fn is_stale(version: &SuperVersion) -> bool {
+    let is_cold = !version.rows.all.has_disk && version.io.resources.config.warmth == Warmth::None;
+    let saved = version.hot_set.as_ref().map(|hot_set| (hot_set.flush_id, hot_set.size_bytes()));
+    let (flush_id, size_bytes) = saved.unwrap_or_default();
+    let later_files: usize = version.runs_after(flush_id).iter().map(|run| run.files.len()).sum();
+    let later_bytes = version.bytes_after(flush_id);
+    let are_many =
+        later_files >= STALE_HOT_SET_FILES && HOT_SET_BEHIND_RATIO * later_bytes >= size_bytes;
+    let are_large = size_bytes > 0 && later_bytes >= HOT_SET_BEHIND_RATIO * size_bytes;
+    is_cold && version.rows.was_read() && (are_many || are_large)
+}
+
+/// Those whose indexes and filters are so small that a GET for each would be mostly latency. A disk
+/// cache is going to download the files anyway.
+fn files_to_bundle(version: &SuperVersion) -> Vec<Arc<Sst>> {
+    let is_small = |file: &&Arc<Sst>| file.meta.index_filter_bytes <= MAX_BUNDLED_INDEX_BYTES;
+    let files = version.files().filter(|_| !version.rows.all.has_disk).filter(is_small);
+    files.filter(|file| file.has_filters()).take(MAX_BUNDLED_INDEXES).cloned().collect()
+}
+
+fn index_filter_bytes(files: &[Arc<Sst>]) -> u64 {
+    files.iter().map(|file| u64::from(file.meta.index_filter_bytes)).sum()
 }
 
 /// Tells the catch-up that the table already has this hot set.
@@ -104,6 +156,13 @@ pub(super) async fn load_hot_set(
     let mut parts = pin!(parts.enumerate());
     while let Some((number, (part, stored, _permit))) = parts.next().await {
         let stored = stored?;
+        for BundledIndex { generation, nonce, index_filter } in &stored.indexes {
+            let id = SstId { generation: Generation(*generation), nonce: *nonce };
+            if let Some(file) = version.io.open_sst(id).filter(|file| !file.has_filters()) {
+                let parsed = IndexFilter::parse(&file.meta, index_filter);
+                file.offer_index_filter(parsed.map_err(|problem| part.corrupt(problem))?);
+            }
+        }
         if number == 0 {
             version.rows.start_over(hot_set.flush_id);
         }
@@ -116,7 +175,8 @@ pub(super) async fn load_hot_set(
             }
             version.rows.with_table(|table| {
                 for KnownRange { start, span, newest_rows } in &entries {
-                    let rows = Vec::from_iter(span.rows());
+                    let rows = span.rows();
+                    let rows = Vec::from_iter(rows.iter());
                     table.learn((start, span.end()), &rows, Origin::HotSet, *newest_rows);
                 }
                 table.sizes.saved_bytes = table.sizes.protected_bytes();
@@ -128,18 +188,18 @@ pub(super) async fn load_hot_set(
     Ok(())
 }
 
-fn cut(entries: impl Iterator<Item = KnownRange>, part_bytes: usize) -> Vec<Vec<KnownRange>> {
-    let (mut parts, mut room_bytes) = (Vec::<Vec<KnownRange>>::new(), 0);
+fn cut(entries: impl Iterator<Item = KnownRange>, part_bytes: usize) -> Vec<DraftPart> {
+    let (mut parts, mut room_bytes) = (Vec::<DraftPart>::new(), 0);
     for entry in entries {
         if room_bytes == 0 {
             if parts.len() == MAX_HOT_SET_PARTS {
                 break;
             }
-            parts.push(Vec::new());
+            parts.push(DraftPart::default());
             room_bytes = part_bytes as u64;
         }
         room_bytes = room_bytes.saturating_sub(entry.span.size_bytes());
-        parts.last_mut().expect("one was pushed").push(entry);
+        parts.last_mut().expect("one was pushed").entries.push(entry);
     }
     parts
 }

@@ -16,9 +16,11 @@ use crate::format::{Entry, FlushId, PageBuilder};
 /// What the B-tree, whose nodes are a little over half full, and the allocator add to a span.
 const SLOT_BYTES: u64 = 2 * size_of::<(Key, Slot)>() as u64 + 16;
 
-/// What is used only once stays on probation, where it displaces nothing that is protected.
+/// Far more rows are written than are read again. So what is unused displaces little that has been
+/// used once, and neither displaces what is protected.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LruTier {
+    Unused,
     Probation,
     Protected,
 }
@@ -54,7 +56,11 @@ pub struct Usage {
 
 impl Usage {
     pub fn tier(self) -> LruTier {
-        if self.uses < USES_TO_PROTECT { LruTier::Probation } else { LruTier::Protected }
+        match self.uses {
+            0 => LruTier::Unused,
+            USES_TO_PROTECT.. => LruTier::Protected,
+            _ => LruTier::Probation,
+        }
     }
 
     fn add_use(&mut self, now: u32) {
@@ -73,10 +79,12 @@ impl Slot {
     }
 }
 
+/// In the order of [`LruTier`].
+pub type TierBytes = [u64; 3];
+
 #[derive(Default)]
 pub struct TableSizes {
-    /// In the order of [`LruTier`].
-    pub tier_bytes: [u64; 2],
+    pub tier_bytes: TierBytes,
     /// How much has been protected since this was last reset.
     pub newly_protected_bytes: u64,
     /// How much was protected when the hot set was last saved or loaded.
@@ -97,9 +105,11 @@ impl TableSizes {
         slot.usage.add_use(now);
         if slot.usage.tier() != before {
             let size_bytes = slot.size_bytes(start);
-            self.tier_bytes[LruTier::Probation as usize] -= size_bytes;
-            self.tier_bytes[LruTier::Protected as usize] += size_bytes;
-            self.newly_protected_bytes += size_bytes;
+            self.tier_bytes[before as usize] -= size_bytes;
+            self.tier_bytes[slot.usage.tier() as usize] += size_bytes;
+            if slot.usage.tier() == LruTier::Protected {
+                self.newly_protected_bytes += size_bytes;
+            }
         }
     }
 }
@@ -115,6 +125,8 @@ pub struct SpanTable {
     pub target: FlushId,
     /// The LRU clock, which all tables share.
     pub now: u32,
+    /// Whether spans that have been used are compressed as they are written.
+    pub packs: bool,
 }
 
 impl SpanTable {
@@ -132,9 +144,10 @@ impl SpanTable {
         let at_or_below = (Unbounded, Included(key));
         let (start, slot) = self.slots.range_mut::<[u8], _>(at_or_below).next_back()?;
         let span = is_below(key, slot.span.end()).then(|| slot.span.clone())?;
-        if span.rows().nth(1).is_none() {
+        let is_one_key = **start == *key && span.end() == Some(&just_after(key));
+        if is_one_key || span.rows().iter().nth(1).is_none() {
             self.sizes.add_use(start, slot, self.now);
-        } else if span.find(key).is_some() {
+        } else if span.rows().find(key).is_some() {
             self.note_read((key, Some(&just_after(key))), 0);
         }
         Some(span)
@@ -150,7 +163,8 @@ impl SpanTable {
         let (start, end) = (&range.start[..], range.end.as_deref());
         let mut fills = |span: &Span| {
             let is_wanted = |row: &Record<'_>| range.contains(row.key) && is_live(row);
-            let rows: SmallVec<[_; 16]> = span.rows().filter(is_wanted).collect();
+            let all = span.rows();
+            let rows: SmallVec<[_; 16]> = all.iter().filter(is_wanted).collect();
             let mut rows = direction.arrange(rows.iter());
             rows.any(|row| page.push(row.key, row.value.unwrap_or_default(), row.timestamp))
         };
@@ -193,7 +207,9 @@ impl SpanTable {
         for (from, slot) in spans.take_while(|(_, slot)| is_below(start, slot.span.end())) {
             self.sizes.add_use(from, slot, self.now);
             // A read that only looks beyond the last row has no need of the lower ones.
-            if newest_rows > 0 || slot.span.rows().any(|row| row.key >= start) {
+            if newest_rows > 0
+                || slot.usage.newest_rows > 0 && slot.span.rows().iter().any(|row| row.key >= start)
+            {
                 let kept = &mut slot.usage.newest_rows;
                 *kept = if newest_rows > 0 { newest_rows.max(*kept) } else { 0 };
             }
@@ -254,8 +270,9 @@ impl SpanTable {
         is_live: impl Fn(&Record<'_>) -> bool,
     ) {
         let Slot { span, mut usage } = self.remove(start);
-        let last = span.rows().last().map(|row| row.key);
-        let rows = lay_over(changes.iter().map(record), span.rows(), false, Direction::Forward);
+        let old = span.rows();
+        let last = old.iter().last().map(|row| row.key);
+        let rows = lay_over(changes.iter().map(record), old.iter(), false, Direction::Forward);
         let rows: Vec<_> = rows.filter(is_live).collect();
         let appended = rows.len() - rows.partition_point(|row| Some(row.key) <= last);
         let pushed_out = match usage.newest_rows {
@@ -290,15 +307,16 @@ impl SpanTable {
     /// be of either kind, so its span is forgotten.
     pub fn doubt_rows_from(&mut self, newest_older: Option<Timestamp>) {
         self.slots.retain(|start, slot| {
-            if slot.span.rows().all(|row| Some(row.timestamp) < newest_older) {
+            let old = slot.span.rows();
+            if old.iter().all(|row| Some(row.timestamp) < newest_older) {
                 return true;
             }
             let tier_bytes = &mut self.sizes.tier_bytes[slot.usage.tier() as usize];
             *tier_bytes -= slot.size_bytes(start);
-            if slot.span.rows().any(|row| Some(row.timestamp) == newest_older) {
+            if old.iter().any(|row| Some(row.timestamp) == newest_older) {
                 return false;
             }
-            let rows = slot.span.rows().filter(|row| Some(row.timestamp) < newest_older);
+            let rows = old.iter().filter(|row| Some(row.timestamp) < newest_older);
             slot.span = Span::new(slot.span.end(), &Vec::from_iter(rows));
             *tier_bytes += slot.size_bytes(start);
             true
@@ -327,14 +345,17 @@ impl SpanTable {
 
     /// Only a span that has rows on both sides.
     fn split_at(&mut self, key: &[u8]) {
-        let Some((start, Slot { span, .. })) = self.slot_of(key) else { return };
-        let lower_rows = span.rows().take_while(|row| row.key < key).count();
-        if lower_rows == 0 || span.rows().nth(lower_rows).is_none() {
+        let Some((start, slot)) = self.slot_of(key).filter(|(start, _)| ***start != *key) else {
+            return;
+        };
+        let span = slot.span.clone();
+        let all = span.rows();
+        let lower_rows = all.iter().take_while(|row| row.key < key).count();
+        if lower_rows == 0 || all.iter().nth(lower_rows).is_none() {
             return;
         }
         let start = start.clone();
-        let Slot { span, usage } = self.remove(&start);
-        let rows = Vec::from_iter(span.rows());
+        let (usage, rows) = (self.remove(&start).usage, Vec::from_iter(all.iter()));
         self.put(&start, Some(key), &rows[..lower_rows], usage);
         self.put(key, span.end(), &rows[lower_rows..], usage);
     }
@@ -391,6 +412,9 @@ impl SpanTable {
         {
             slot = join(slot, self.remove(&Key::from_slice(end)));
         }
+        if self.packs && slot.usage.uses > 0 {
+            slot.span = slot.span.packed();
+        }
         self.sizes.tier_bytes[slot.usage.tier() as usize] += slot.size_bytes(&start);
         assert!(self.slots.insert(start, slot).is_none(), "spans overlap");
     }
@@ -417,7 +441,7 @@ fn join(lower: Slot, upper: Slot) -> Slot {
         uses: main.usage.uses,
         newest_rows: first.newest_rows.max(second.newest_rows),
     };
-    Slot { span: Span::new(upper.span.end(), &Vec::from_iter(main.span.rows())), usage }
+    Slot { span: main.span.with_end(upper.span.end()), usage }
 }
 
 pub fn record<'a>(entry: &Entry<'a>) -> Record<'a> {

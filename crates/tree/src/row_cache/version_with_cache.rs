@@ -1,7 +1,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use tidemark_protocol::{Direction, KeyRange, Page, Record};
+use tidemark_protocol::{Direction, KeyRange, Page, QueryRef, RangeRef, Record};
 
 use super::cache::RowCache;
 use super::span::{Key, just_after};
@@ -38,7 +38,7 @@ impl SuperVersion {
         found: impl FnOnce(Option<Entry<'_>>) -> T,
     ) -> Option<T> {
         let span = self.rows.find(self.flush_id, |table| table.get(key))?;
-        Some(found(span.find(key)))
+        Some(found(span.rows().find(key)))
     }
 
     /// The page that the runs would give at this version's stream time, if all of it is known.
@@ -97,6 +97,25 @@ impl SuperVersion {
                 newest_rows(direction, max_rows),
             );
         });
+    }
+
+    /// Offers a forward page that no reader has asked for, so it counts as unused.
+    pub fn learn_page(&self, range: &KeyRange, page: &Page) {
+        let rows = Vec::from_iter(page.rows.iter());
+        let last = rows.last().copied().filter(|_| page.more);
+        let (start, end) = covered(range, Direction::Forward, last);
+        self.rows.admit(self.flush_id, page.rows.bytes().len(), |table| {
+            table.learn((start, end.as_deref()), &rows, Origin::Write, 0);
+        });
+    }
+
+    /// Counts a load from object storage that `query` waits for.
+    pub fn note_miss(&self, query: QueryRef<'_>) {
+        let QueryRef::Range(_, RangeRef { keys, direction, limit }) = query else {
+            return self.rows.note_miss(0);
+        };
+        let has_prefix = self.settings().prefix.of_range(keys).is_some();
+        self.rows.note_miss(if has_prefix { newest_rows(direction, limit) } else { 0 });
     }
 
     pub(super) fn is_live(&self, row: &Record<'_>) -> bool {

@@ -3,8 +3,8 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 
 use arc_swap::{ArcSwapOption, Guard};
 use tidemark_limits::SingleFlight;
@@ -36,6 +36,8 @@ pub(super) struct IndexSlot {
     loaded: ArcSwapOption<LoadedIndex>,
     /// Zero from a use until the next eviction pass.
     pub idle_passes: AtomicU8,
+    /// A task is reloading its filters, or waits for the memory to.
+    is_reloading: AtomicBool,
     /// Held by the one read that queues for a GET permit on behalf of all that want the index.
     first_read: tokio::sync::Mutex<()>,
     /// The index has been loaded, or its load has started.
@@ -45,8 +47,8 @@ pub(super) struct IndexSlot {
 
 impl Default for IndexSlot {
     fn default() -> Self {
-        let (loaded, first_read, coming, load) = Default::default();
-        Self { loaded, idle_passes: 1.into(), first_read, coming, load }
+        let (loaded, is_reloading, first_read, coming, load) = Default::default();
+        Self { loaded, idle_passes: 1.into(), is_reloading, first_read, coming, load }
     }
 }
 
@@ -54,6 +56,11 @@ impl Sst {
     /// Whether at least its index is in memory.
     pub fn has_index_filter(&self) -> bool {
         self.index_slot.loaded.load().is_some()
+    }
+
+    /// Its index and filters, if both are in memory. This counts as no use.
+    pub fn with_filters(&self) -> Option<Arc<LoadedIndex>> {
+        self.index_slot.loaded.load_full().filter(|loaded| loaded.has_filters)
     }
 
     pub fn has_filters(&self) -> bool {
@@ -82,6 +89,9 @@ impl Sst {
             return;
         }
         let Some(file) = self.io.open_sst(self.meta.id()) else { return };
+        if self.index_slot.is_reloading.swap(true, Relaxed) {
+            return;
+        }
         resources.env.detach(async move {
             let resources = &file.io.resources;
             let _permit =
@@ -89,6 +99,7 @@ impl Sst {
             if !file.has_room_for_filters() || file.load_filters(Priority::Warming).await.is_err() {
                 resources.memory.index_filter_crowded.notify_one();
             }
+            file.index_slot.is_reloading.store(false, Relaxed);
         });
     }
 

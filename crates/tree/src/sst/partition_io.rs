@@ -1,13 +1,12 @@
 //! What all SSTs of one replica share: the node's resources, their paths, and their statistics.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_env::Backoff;
 
 use super::{Sst, TableSlot};
-use crate::constants::{ROW_CACHE_HEAD_START, STORAGE_BACKOFF};
+use crate::constants::STORAGE_BACKOFF;
 use crate::error::Error;
 use crate::format::{Paths, SstId};
 use crate::resources::{PartitionStats, Priority, Resources, WeakRegistry};
@@ -45,16 +44,10 @@ impl PartitionIo {
             && disk.as_deref().is_some_and(|disk| spills.has_room(disk, size_bytes, env.now()))
     }
 
-    /// Waits until the GET scheduler allows one GET. While the row cache is filling, a read first
-    /// waits a little for that, and then has a lower priority.
+    /// Waits until the GET scheduler allows one GET. While the row cache is loading, a read has a
+    /// lower priority.
     pub async fn get_permit(&self, priority: Priority) -> Result<(), Error> {
-        let (env, warm_up) = (&self.resources.env, self.stats.warm_up.load_full());
-        let is_cold = priority == Priority::Read && warm_up.is_filling();
-        if is_cold && env.timeout(ROW_CACHE_HEAD_START, warm_up.filled()).await.is_ok() {
-            // Lets the reads that the row cache has answered leave the queue first.
-            env.sleep(Duration::from_millis(1)).await;
-        }
-        let is_cold = is_cold && warm_up.is_filling();
+        let is_cold = priority == Priority::Read && self.stats.warm_up.load().is_loading();
         let priority = if is_cold { Priority::ColdRead } else { priority };
         self.resources.gets.acquire(&self.paths.partition.task.job, priority).await
     }

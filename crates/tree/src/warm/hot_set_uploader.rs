@@ -59,7 +59,7 @@ impl HotSetUploader {
                 let step = resources.env.jitter(resources.config.hot_set_age) / HOT_SET_CHECKS;
                 for _ in 0..HOT_SET_CHECKS {
                     resources.env.sleep(step).await;
-                    if HotSetDraft::is_outgrown(&versions.rows()) {
+                    if HotSetDraft::is_due_early(&self.manifest.version()) {
                         return true;
                     }
                 }
@@ -68,7 +68,7 @@ impl HotSetUploader {
             let (is_requested, is_urgent) = tokio::select! {
                 biased;
                 () = self.requested.notified() => (true, true),
-                is_outgrown = is_time => (false, is_outgrown),
+                is_early = is_time => (false, is_early),
             };
             // Not at the priority of compactions, since it takes a lock that reads need.
             let upload =
@@ -113,10 +113,9 @@ async fn upload(manifest: Arc<ManifestWriter>, is_urgent: bool) -> Result<(), Er
     let Some(draft) = HotSetDraft::new(&version, is_urgent) else { return Ok(()) };
     drop(version);
     let mut hot_set = HotSet { flush_id: draft.flush_id, parts: Vec::new() };
-    for entries in draft.parts {
-        let size_bytes = entries.iter().map(|entry| entry.span.size_bytes()).sum();
-        let _grant = resources.buffers.hot_set_uploads.acquire(size_bytes).await;
-        let (meta, bytes) = HotSetDraft::build(io, manifest.generation, &entries);
+    for part in draft.parts {
+        let _grant = resources.buffers.hot_set_uploads.acquire(part.size_bytes()).await;
+        let (meta, bytes) = part.build(io, manifest.generation);
         let part = Sst::open(io, meta);
         part.set_obsolete(true);
         part.upload(bytes).await?;

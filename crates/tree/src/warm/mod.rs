@@ -2,16 +2,19 @@
 //!
 //! Each replica's `warmer` has its role, `plan` says what that calls for, and the node's `executor`
 //! does the work. `disk_admission` says which replicas may use the disk cache, and the primary's
-//! `hot_set_uploader` saves the row cache for its successors.
+//! `hot_set_uploader` saves the row cache for its successors. Without a disk cache, the
+//! `prefill_loop` fills the row caches that reads keep missing.
 
 mod disk_admission;
 mod executor;
 mod hot_set_uploader;
 mod plan;
+mod prefill_loop;
 mod warmer;
 
 pub(crate) use self::disk_admission::DiskAdmission;
 pub(crate) use self::executor::{Lane, Lanes};
 pub(crate) use self::hot_set_uploader::HotSetUploader;
 pub(crate) use self::plan::Role;
+pub(crate) use self::prefill_loop::prefill_loop;
 pub(crate) use self::warmer::Warmer;

@@ -11,6 +11,11 @@ use tidemark_tree::{Config, PartitionMeta, Row, View, Writer};
 
 use crate::world::{Disk, Node, Update, World, head, key, put, records, value};
 
+/// Its row cache has no room for all of [`cold`]'s rows, so it gets no prefill.
+fn small() -> Config {
+    Config { memory_bytes: 4 << 20, ..Config::default() }
+}
+
 /// A primary that has written none of the 20,000 even rows, and has none in memory.
 async fn cold(config: &Config) -> (World, Node, Writer) {
     let world = World::new(1);
@@ -41,7 +46,7 @@ async fn publish(writer: &Writer, updates: impl IntoIterator<Item = Update>) {
 
 #[tokio::test(start_paused = true)]
 async fn what_pages_have_shown_answers_any_read_inside_through_flushes_and_compactions() {
-    let (world, node, writer) = cold(&Config::default()).await;
+    let (world, node, writer) = cold(&small()).await;
     let primary = (&node, &writer);
     assert!(!page(primary, (100, 200), Forward, 1000).await.1);
     assert!(!page(primary, (200, 300), Forward, 1000).await.1);
@@ -53,16 +58,36 @@ async fn what_pages_have_shown_answers_any_read_inside_through_flushes_and_compa
     assert!(node.metric("compacted_bytes") > 0);
     assert_eq!(page(primary, (0, 203), Reverse, 4).await, (vec![202, 201, 200, 196], true));
     assert_eq!(page(primary, (295, 300), Forward, 9).await, (vec![296, 298], true));
-    assert_eq!(page(primary, (295, 301), Forward, 9).await, (vec![296, 298, 300], false));
+    assert!(!page(primary, (295, 20_000), Forward, 20_000).await.1);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_dead_rows_at_the_head_of_a_queue_are_scanned_once() {
-    let (_world, node, writer) = cold(&Config::default()).await;
+    let (_world, node, writer) = cold(&small()).await;
     node.forest.limit_compactions(Some(0));
     publish(&writer, (0..30_000).map(|number| (key(number).into(), None, 0))).await;
     assert!(!page((&node, &writer), (0, u64::MAX), Forward, 1000).await.1);
     assert_eq!(page((&node, &writer), (0, u64::MAX), Forward, 1).await, (vec![30_000], true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_miss_makes_the_next_rows_known_too() {
+    let (world, node, writer) = cold(&small()).await;
+    assert!(!page((&node, &writer), (20, 24), Forward, 9).await.1);
+    world.settle().await;
+    assert_eq!(page((&node, &writer), (22, 30), Reverse, 9).await, (vec![28, 26, 24, 22], true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_ranges_that_follow_each_other_are_read_ahead() {
+    let (world, node, writer) = cold(&small()).await;
+    for start in (0..20_000).step_by(20) {
+        let rows = page((&node, &writer), (start, start + 20), Forward, 100).await.0;
+        assert_eq!(rows, Vec::from_iter((start..start + 20).step_by(2)));
+        world.env.sleep(Duration::from_millis(50)).await;
+    }
+    // The ranges have crossed 300 blocks.
+    assert!(node.metric("miss_gets") < 30);
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,8 +103,9 @@ async fn rising_keys_are_known_as_they_are_written_though_nobody_has_read_any() 
 #[tokio::test(start_paused = true)]
 async fn a_range_that_is_read_newest_first_keeps_only_its_newest_rows() {
     let world = World::new(1);
-    put(&world.node(&Config::default(), None).claim().await, [1, 2, 3, 999]).await.unwrap();
-    let node = world.node(&Config::default(), None);
+    let rows = [1, 2, 3].into_iter().chain(999..21_000);
+    put(&world.node(&small(), None).claim().await, rows).await.unwrap();
+    let node = world.node(&small(), None);
     let primary = (&node, &node.claim().await);
     world.settle().await;
     page(primary, (0, 500), Reverse, 2).await;

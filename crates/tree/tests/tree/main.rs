@@ -9,6 +9,7 @@ mod late_uploads;
 mod memory;
 mod model;
 mod multi_reads;
+mod prefills;
 mod primaries;
 mod restore;
 mod row_cache;

@@ -98,6 +98,10 @@ async fn every_result_agrees_with_a_map_wherever_its_blocks_are() {
                     assert!(rows == expected(&model, queries.remove(number)), "seed {seed}");
                 }
             }
+            // A node without a disk may still be reading ahead.
+            if round % 3 == 0 {
+                world.settle().await;
+            }
             assert_eq!(node.metric("read_buffer_bytes"), 0);
         }
     }

@@ -93,7 +93,8 @@ async fn a_new_primary_loads_the_hot_set_and_catches_it_up() {
     let node = world.node(&small(), None);
     let writer = node.claim().await;
     world.settle().await;
-    assert_eq!(node.metric("background_gets"), files);
+    // The hot set has the indexes of 24 files.
+    assert_eq!(node.metric("background_gets"), files - 24);
     assert_eq!(writer.view().unwrap().get(&key(50)).await, Ok(None));
     assert_eq!(read(&node, hot_rows().filter(|&number| number != 50)).await, 0);
     assert_eq!(node.metric("miss_gets"), 0);
@@ -198,6 +199,29 @@ async fn a_hot_set_that_has_been_outgrown_is_saved_early() {
     }
     world.env.sleep(HOT_SET_AGE / 4).await;
     assert_eq!(node.metric("hot_sets_saved"), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_standby_gets_the_filters_of_all_older_files_with_the_hot_set() {
+    let world = World::new(1);
+    let config = Config { warmth: Warmth::None, hot_set_age: HOT_SET_AGE, ..Config::default() };
+    let writer = world.node(&config, None).claim().await;
+    put(&writer, ROWS..5 * ROWS).await.unwrap();
+    for first in 0..7 {
+        put(&writer, (2 * first..ROWS).step_by(14)).await.unwrap();
+        assert_eq!(writer.view().unwrap().get(&key(1)).await, Ok(None));
+        world.env.sleep(HOT_SET_AGE / 2).await;
+    }
+    let (node, update) =
+        (world.node(&config, None), writer.manifest_update().borrow().bytes.clone());
+    node.tree.follow(update).await.unwrap();
+    node.tree.wake();
+    world.settle().await;
+    let view = node.tree.view().unwrap();
+    assert_eq!(view.runs(), 8);
+    assert!(node.requests() <= 3);
+    assert_eq!((view.get(&key(15)).await, node.metric("miss_gets")), (Ok(None), 0));
+    assert_eq!((read(&node, [2].into_iter()).await, node.metric("hot_sets_loaded")), (1, 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,117 @@
+//! Row caches that are filled from whole files, and rows that stay when memory is short.
+
+use futures::future::join_all;
+use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
+use tidemark_tree::{Config, Row, Writer};
+
+use crate::world::{Node, Update, World, head, key, put, records, value};
+
+/// Ten GETs a second are scarce as soon as a few reads miss together.
+fn small() -> Config {
+    Config { memory_bytes: 4 << 20, gets_per_s: 10, ..Config::default() }
+}
+
+async fn publish(writer: &Writer, prefix: Prefix, updates: impl IntoIterator<Item = Update>) {
+    let batch = writer.batch(records(updates), Timestamp::ZERO);
+    writer.publish(vec![batch], head(Settings { retention_ms: 0, prefix })).await.unwrap();
+}
+
+/// A new primary, with nothing but indexes and filters in memory.
+async fn take_over(world: &World, config: &Config) -> (Node, Writer) {
+    let node = world.node(config, None);
+    let writer = node.claim().await;
+    world.settle().await;
+    (node, writer)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_tree_is_read_whole_once_its_misses_have_cost_as_much() {
+    let world = World::new(1);
+    let old = world.node(&Config::default(), None).claim().await;
+    for first in 0..4 {
+        put(&old, (first..4000).step_by(4)).await.unwrap();
+    }
+    publish(&old, Prefix::NONE, [(key(7).into(), None, 0)]).await;
+    let (node, writer) = take_over(&world, &Config::default()).await;
+    let view = writer.view().unwrap();
+    for number in (0..4000).step_by(200).chain(0..4000) {
+        let found = view.get(&key(number)).await.unwrap().map(|row| row.value);
+        assert_eq!(found, (number != 7).then(|| value(number).into()));
+    }
+    assert_eq!(node.metric("prefills"), 1);
+    assert!((5..10).contains(&node.metric("miss_gets")));
+    view.verify_cache().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_a_larger_tree_gets_bring_the_rows_of_the_young_runs() {
+    let world = World::new(1);
+    let old = world.node(&Config::default(), None).claim().await;
+    put(&old, 0..40_000).await.unwrap();
+    let hot = || (0..40_000).step_by(50);
+    for version in 1..4 {
+        let update = |number| (key(number).into(), (number != 50).then(|| value(version)), 0);
+        publish(&old, Prefix::NONE, hot().map(update)).await;
+    }
+    let (node, writer) = take_over(&world, &small()).await;
+    let view = &writer.view().unwrap();
+    let get = async |number| view.get(&key(number)).await.unwrap().map(|row| row.value);
+    join_all((1..40_000).step_by(5000).map(get)).await;
+    world.settle().await;
+    let misses = node.metric("miss_gets");
+    for number in hot() {
+        assert_eq!(get(number).await, (number != 50).then(|| value(3).into()));
+    }
+    assert_eq!((node.metric("prefills"), node.metric("miss_gets")), (1, misses));
+    assert_eq!(get(20_002).await, Some(value(20_002).into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranges_in_reverse_bring_the_newest_rows_of_each_prefix_from_all_runs() {
+    let (world, prefix) = (World::new(1), Prefix::Bytes(1));
+    let old = world.node(&Config::default(), None).claim().await;
+    let row = |entity: u8, time: u64| [&[entity], &key(time)[..]].concat();
+    for run in 0..6 {
+        // Even entities write in every run, and odd ones only in the first two.
+        let entities = (0..100).filter(|entity| entity % 2 == 0 || run < 2);
+        let rows =
+            entities.flat_map(|entity| (100 * run..100 * run + 100).map(move |it| (entity, it)));
+        publish(&old, prefix, rows.map(|(entity, time)| (row(entity, time), Some(value(time)), 0)))
+            .await;
+    }
+    publish(&old, prefix, (102..200).map(|time| (row(1, time), None, 0))).await;
+    let (node, writer) = take_over(&world, &small()).await;
+    let view = &writer.view().unwrap();
+    let newest = async |entity: u8| {
+        let range = KeyRange::prefix(&[entity]);
+        let page = view.page(&range, Direction::Reverse, 3, usize::MAX).await.unwrap();
+        Vec::from_iter(Row::all_of(&page).into_iter().map(|row| row.key))
+    };
+    join_all((50..70).map(newest)).await;
+    world.settle().await;
+    let misses = node.metric("miss_gets");
+    for entity in 0..100 {
+        let last = [599, if entity == 1 { 101 } else { 199 }][usize::from(entity % 2)];
+        assert_eq!(newest(entity).await, [0, 1, 2].map(|back| row(entity, last - back)));
+    }
+    assert_eq!((node.metric("prefills"), node.metric("miss_gets")), (1, misses));
+    view.verify_cache().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_are_read_are_compressed_so_that_more_than_the_memory_fits() {
+    let (world, config) = (World::new(1), Config { gets_per_s: 100_000, ..small() });
+    let old = world.node(&Config::default(), None).claim().await;
+    let compressible = |number| value(number).repeat(20);
+    let rows = (0..30_000).map(|number| (key(number).into(), Some(compressible(number)), 0));
+    publish(&old, Prefix::NONE, rows).await;
+    let (node, writer) = take_over(&world, &config).await;
+    let (view, mut misses) = (writer.view().unwrap(), Vec::new());
+    for _ in 0..4 {
+        for number in (0..30_000).step_by(10).flat_map(|number| [number; 2]) {
+            assert_eq!(view.get(&key(number)).await.unwrap().unwrap().value, compressible(number));
+        }
+        misses.push(node.metric("miss_gets"));
+    }
+    assert_eq!(misses[1], misses[3]);
+}
