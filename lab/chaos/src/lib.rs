@@ -18,11 +18,12 @@ mod preload_shim;
 mod row_encoding;
 mod run;
 mod run_context;
+mod stream_keys;
 mod target_locks;
 mod worker;
 mod worker_pool;
 mod worker_protocol;
 
 pub use crate::faults::names as fault_names;
-pub use crate::run::{Options, Remote, Report, run};
+pub use crate::run::{Options, Remote, Report, Workload, run};
 pub use crate::worker::work;

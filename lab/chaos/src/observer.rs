@@ -6,15 +6,17 @@ use anyhow::Result;
 use fastrand::Rng;
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
-use tidemark_checker::{Event, Micros, NodeCall, Promise, Query};
+use tidemark_checker::{Event, Key, Micros, NodeCall, Promise, Query};
 use tidemark_client::{Error, LogError, Offset};
 use tidemark_log::Span;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
+use crate::Workload;
 use crate::constants::{FOLLOW_BYTES, FOLLOW_EVERY, READ_EVERY, READ_WAIT};
 use crate::row_encoding::{self, EVERYTHING, STORES};
 use crate::run_context::RunContext;
+use crate::stream_keys::{self, EVENTS};
 use crate::target_locks::Target;
 
 /// A node's metric, and what the report calls a second in which it rose.
@@ -126,12 +128,27 @@ pub(crate) async fn read_externally(context: &RunContext, task: u32) {
         let result = match rng.u32(..1000) {
             0 => scan(context, task, store, at_least, EVERYTHING).await,
             1..100 => context.describe(task, store).await.map(drop).or(Ok(())),
-            100..500 => {
-                scan(context, task, store, at_least, row_encoding::random_range(&mut rng)).await
-            }
+            100..500 => scan(context, task, store, at_least, random_range(context, &mut rng)).await,
             _ => get(context, task, store, at_least, &mut rng).await,
         };
         expect_sound(context, task, store, sent, &result).await;
+    }
+}
+
+fn random_key(context: &RunContext, rng: &mut Rng) -> Key {
+    match context.options.workload {
+        Workload::Mixed => row_encoding::random_key(rng),
+        Workload::Streams => stream_keys::key(rng.u32(..EVENTS)),
+    }
+}
+
+fn random_range(context: &RunContext, rng: &mut Rng) -> Query {
+    match context.options.workload {
+        Workload::Mixed => row_encoding::random_range(rng),
+        Workload::Streams => {
+            let event = rng.u32(..EVENTS);
+            stream_keys::random_range(rng, event)
+        }
     }
 }
 
@@ -173,7 +190,7 @@ async fn get(
 ) -> Result<(), Error> {
     let is_large = rng.u16(..500) == 0;
     let count = if is_large { row_encoding::large_count(rng) } else { rng.usize(1..24) };
-    let keys: Vec<_> = (0..count).map(|_| row_encoding::random_key(rng)).collect();
+    let keys: Vec<_> = (0..count).map(|_| random_key(context, rng)).collect();
     let bytes: Vec<_> = keys.iter().map(|&key| row_encoding::key_bytes(key)).collect();
     let reader = context.client.reader(context.partition(task, store), Offset(at_least), READ_WAIT);
     let sent = context.clock.now();

@@ -11,9 +11,12 @@ use tidemark_checker::{Key, OwnerId, Query, Row, Value, Write};
 use tidemark_client::{Direction, KeyRange, PartitionId, Range, StoreSpec, TaskId};
 use tidemark_protocol::Record;
 
+use crate::Workload;
+
 pub(crate) const STORES: [&str; 3] = ["plain", "grouped", "window"];
 pub(crate) const RETENTIONS_MS: [u64; 3] = [0, 0, 8000];
 const PREFIX_BYTES: [u32; 3] = [0, 3, 3];
+const STREAM_PREFIX_BYTES: [u32; 3] = [0, 2, 0];
 
 /// The default number of slots. Tasks whose numbers differ by it share one.
 const SLOTS: u32 = 5040;
@@ -45,9 +48,13 @@ pub(crate) const LEAKED_KEY_PATTERNS: [&str; 3] =
 pub(crate) const EVERYTHING: Query =
     Query::Range { start: 0, end: None, reverse: false, limit: usize::MAX };
 
-pub(crate) fn specs() -> Vec<StoreSpec> {
+pub(crate) fn specs(workload: Workload) -> Vec<StoreSpec> {
+    let prefix_bytes = match workload {
+        Workload::Mixed => PREFIX_BYTES,
+        Workload::Streams => STREAM_PREFIX_BYTES,
+    };
     let spec = |store: usize| {
-        let spec = StoreSpec::new(STORES[store]).prefix_bytes(PREFIX_BYTES[store]);
+        let spec = StoreSpec::new(STORES[store]).prefix_bytes(prefix_bytes[store]);
         match RETENTIONS_MS[store] {
             0 => spec,
             ms => spec.retention(Duration::from_millis(ms)),

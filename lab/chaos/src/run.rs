@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, join5};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidemark_checker::{Checker, Entry, Promise, Verdict};
 use tidemark_client::{Client, Config, Credentials};
 use tidemark_env::Env;
@@ -45,6 +45,8 @@ pub struct Options {
     pub seed: u64,
     /// The job's name. It must be new to the cluster.
     pub job: String,
+    /// What its tasks do.
+    pub workload: Workload,
     /// How many tasks the job has.
     pub tasks: u32,
     /// The most reads and writes a second, of all tasks together.
@@ -57,6 +59,16 @@ pub struct Options {
     pub secure: bool,
     /// A cluster to use instead of starting one.
     pub remote: Option<Remote>,
+}
+
+/// What the tasks read and write.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Workload {
+    /// Independent calls on random keys.
+    Mixed,
+    /// Keys of an entity and a time, mostly with no declared prefix; queues; and changes to what was
+    /// prefetched.
+    Streams,
 }
 
 /// A cluster that was started by hand. Its faults come from outside, and must end with the run's.
@@ -180,7 +192,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Ru
                 remote.nodes.iter().map(|node| (node.clone(), node.clone())).collect(),
             ),
         };
-        let Options { seed, tasks, .. } = options;
+        let Options { seed, workload, tasks, .. } = options;
         let task_operations_per_s = options.operations_per_s.div_ceil(tasks.into());
         let job = job.to_string();
         let worker_config = WorkerConfig {
@@ -188,6 +200,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Ru
             seed,
             clock,
             job,
+            workload,
             tasks,
             task_operations_per_s,
             logs,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_checker::Entry;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::Workload;
 use crate::clock::Clock;
 
 /// The first message to a worker.
@@ -17,6 +18,7 @@ pub(crate) struct WorkerConfig {
     pub seed: u64,
     pub clock: Clock,
     pub job: String,
+    pub workload: Workload,
     pub tasks: u32,
     pub task_operations_per_s: u64,
     pub logs: Vec<String>,

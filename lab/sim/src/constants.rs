@@ -4,6 +4,8 @@ use std::time::Duration;
 
 // The workload
 
+/// Seeds from this one on have a stream job's keys and calls.
+pub const FIRST_STREAM_SEED: u64 = 1_000_000_000_000;
 /// The machines that nodes may run on.
 pub(crate) const MAX_NODES: usize = 4;
 /// Concurrent external readers.

@@ -22,6 +22,7 @@ mod trace;
 mod world;
 
 pub use crate::batch::Batch;
+pub use crate::constants::FIRST_STREAM_SEED;
 pub use crate::faults::fault_names;
 pub use crate::run::{Outcome, run, run_verbosely};
 pub use crate::trace::Violation;

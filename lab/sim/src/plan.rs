@@ -6,6 +6,7 @@ use tidemark_client::StoreSpec;
 use tidemark_protocol::{PartitionId, Prefix, Settings, TaskId};
 use tidemark_tree::Warmth;
 
+use crate::actors::StreamKeys;
 use crate::constants::MAX_NODES;
 use crate::faults::Fault;
 use crate::rng::SeededRng;
@@ -49,6 +50,8 @@ pub(crate) struct Plan {
     pub(crate) key_letters: usize,
     /// How often a key's first byte is repeated, so that keys differ only far from their start.
     pub(crate) key_filler_bytes: usize,
+    /// In place of those letters. Owners then also make a stream job's sequences of calls.
+    pub(crate) stream_keys: Option<StreamKeys>,
     pub(crate) value_bytes: u64,
     /// Now and then a transaction is too large for one request.
     pub(crate) huge_values: bool,
@@ -86,6 +89,7 @@ impl Plan {
             disk_bytes: rng.pick(&[None, Some(4 << 10), Some(64 << 10), Some(1 << 30)]),
             key_letters: rng.pick(&[2, 4, 7]),
             key_filler_bytes: rng.pick(&[0, 0, 0, 6, 14, 62, 100]),
+            stream_keys: None,
             value_bytes: rng.pick(&[1, 40, 300]),
             huge_values,
             pace: millis(&[30, 80, 250]),
@@ -100,6 +104,17 @@ impl Plan {
             fault_gap: millis(&[2_000, 6_000, 15_000]),
             active: rng.millis(20_000..90_000),
         }
+    }
+
+    /// The same with a stream job's keys. Most stores declare no prefix, and some flushes are large
+    /// enough to guess one.
+    pub(crate) fn for_streams(mut self, rng: &SeededRng) -> Self {
+        for store in &mut self.stores {
+            store.retention_ms = rng.pick(&[0, 0, 300, 5_000, 60_000]);
+            store.prefix = if rng.one_in(6) { store.prefix } else { Prefix::NONE };
+        }
+        self.node.flush_bytes = rng.pick(&[2 << 10, 8 << 10, 1 << 20]);
+        Self { stream_keys: Some(StreamKeys::draw(rng)), ..self }
     }
 
     pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {

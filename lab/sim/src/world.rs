@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
+use crate::constants::FIRST_STREAM_SEED;
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
 use crate::machine::{Clock, Executor, Host, Listeners, Log, Objects, Outages, Process};
@@ -38,6 +39,7 @@ impl World {
     pub(crate) fn new(seed: u64, trace: Trace, run_verbosely: bool) -> Arc<Self> {
         let rng = SeededRng::new(seed);
         let plan = Plan::draw(&rng);
+        let plan = if seed >= FIRST_STREAM_SEED { plan.for_streams(&rng) } else { plan };
         let executor = Executor::new(rng.bits(), plan.stall);
         Arc::new(Self {
             simulator: Process::start(&executor, Host::Simulator, Clock::TRUE),

@@ -1,8 +1,9 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
-use tidemark_sim::{Batch, run};
+use tidemark_sim::{Batch, FIRST_STREAM_SEED, run};
 
 const SEEDS: u64 = 500;
+const STREAM_SEEDS: u64 = 100;
 
 /// Seeds that once failed; `journal/simulation.md` says how.
 const REGRESSIONS: &[u64] =
@@ -74,12 +75,34 @@ const SITUATIONS: &[&str] = &[
     "WRONG_OFFSET",
 ];
 
+const STREAM_SITUATIONS: &[&str] = &[
+    "appends aborted",
+    "batch answered in part",
+    "batch cancelled",
+    "compaction",
+    "leap of stream time aborted",
+    "prefetch disturbed",
+    "queue polled",
+    "read from disk",
+    "takeover",
+];
+
 #[test]
 fn no_seed_breaks_a_promise_and_the_rare_situations_are_reached() {
     let batch = Batch::run(0..SEEDS, 2, 5, |_| ());
     let failures: Vec<_> = batch.failures.iter().map(|it| (it.seed, &it.violation)).collect();
     assert!(failures.is_empty(), "`tidemark-sim replay SEED` tells the story of {failures:#?}");
     for situation in SITUATIONS.iter().copied().chain(tidemark_sim::fault_names()) {
+        assert!(batch.counts.get(situation) > Some(&0), "never reached: {situation}");
+    }
+}
+
+#[test]
+fn no_seed_of_a_stream_job_breaks_a_promise() {
+    let batch = Batch::run(FIRST_STREAM_SEED..FIRST_STREAM_SEED + STREAM_SEEDS, 2, 5, |_| ());
+    let failures: Vec<_> = batch.failures.iter().map(|it| (it.seed, &it.violation)).collect();
+    assert!(failures.is_empty(), "`tidemark-sim replay SEED` tells the story of {failures:#?}");
+    for situation in STREAM_SITUATIONS {
         assert!(batch.counts.get(situation) > Some(&0), "never reached: {situation}");
     }
 }

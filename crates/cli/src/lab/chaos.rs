@@ -10,7 +10,7 @@ use anyhow::Context;
 use clap::builder::PossibleValuesParser;
 use clap::value_parser;
 use humantime::parse_duration;
-use tidemark_chaos::{Options, Remote, Report};
+use tidemark_chaos::{Options, Remote, Report, Workload};
 use tokio::runtime::Builder;
 
 const YEAR_S: u64 = 365 * 86_400;
@@ -32,6 +32,9 @@ pub struct Args {
     /// How many tasks the job has
     #[arg(long, default_value = "12", value_name = "N", value_parser = value_parser!(u32).range(1..=512))]
     tasks: u32,
+    /// Give the tasks a stream job's keys and calls: entities with times, queues, and changes to what was prefetched
+    #[arg(long)]
+    streams: bool,
     /// The most reads and writes a second, of all tasks together
     #[arg(long, default_value = "120000", value_name = "N", value_parser = value_parser!(u64).range(1..))]
     rate: u64,
@@ -71,6 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         duration: Duration::from_secs(args.seconds),
         seed: args.seed,
         job: args.job.unwrap_or_else(|| format!("chaos-{}", args.seed)),
+        workload: if args.streams { Workload::Streams } else { Workload::Mixed },
         tasks: args.tasks,
         operations_per_s: args.rate,
         faults: args.faults,

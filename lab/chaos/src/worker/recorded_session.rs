@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use tidemark_checker::{Event, Key, OwnerId, OwnerOp, Query, Row, Value, Write};
-use tidemark_client::{self as client, Client, Error, PendingCommit, Store, Task, Timestamp};
+use tidemark_client::{
+    self as client, Client, Error, PendingCommit, ReadBatch, Store, Task, Timestamp,
+};
 
 use super::log_interceptor::LogInterceptor;
 
@@ -22,12 +25,28 @@ pub(super) struct RecordedSession {
     pending: Option<(u64, PendingCommit)>,
 }
 
+/// Queries that are answered a few at a time.
+pub(super) struct Batch {
+    read_batch: ReadBatch,
+    /// Each with its number.
+    unanswered: Vec<(usize, (usize, Query))>,
+}
+
+impl Batch {
+    pub fn of(queries: &[(usize, Query)]) -> Self {
+        let mut read_batch = ReadBatch::default();
+        let numbers: Vec<_> = for_client(queries).iter().map(|it| read_batch.push(it)).collect();
+        Self { read_batch, unanswered: numbers.into_iter().zip(queries.iter().copied()).collect() }
+    }
+}
+
 impl RecordedSession {
     pub async fn open(client: &Client, interceptor: LogInterceptor) -> Result<Self, Error> {
         let worker_config = &interceptor.worker.worker_config;
         let began = worker_config.clock.now();
         let id = row_encoding::task_id(&worker_config.job, interceptor.task);
-        let task = client.open(id, Arc::new(interceptor.clone()), &row_encoding::specs()).await?;
+        let specs = row_encoding::specs(worker_config.workload);
+        let task = client.open(id, Arc::new(interceptor.clone()), &specs).await?;
         let owner = {
             let mut opens = interceptor.worker.opens.lock();
             *opens = opens.checked_add(1).expect("a process opens fewer than 65,536 times");
@@ -81,15 +100,31 @@ impl RecordedSession {
         Ok(())
     }
 
-    pub async fn range(&mut self, store: usize, query: Query) -> Result<(), Error> {
+    /// Gives the keys that it found.
+    pub async fn range(&mut self, store: usize, query: Query) -> Result<Vec<Key>, Error> {
         let found = self.task.range(Store(store), row_encoding::range(query)).await?;
-        self.record_read(store, query, found.iter().map(row_encoding::parse_row).collect());
-        Ok(())
+        Ok(self.record_range(store, query, found.iter().map(row_encoding::parse_row).collect()))
     }
 
-    pub async fn scan(&mut self, store: usize, query: Query) -> Result<(), Error> {
+    /// Gives the keys that it found.
+    pub async fn scan(&mut self, store: usize, query: Query) -> Result<Vec<Key>, Error> {
         let scan = self.task.scan(Store(store), row_encoding::range(query));
         let found = scan.map_ok(|row| row_encoding::parse_row(&row)).try_collect().await?;
+        Ok(self.record_range(store, query, found))
+    }
+
+    /// Drops the scan after `rows`.
+    pub async fn scan_some(
+        &mut self,
+        store: usize,
+        mut query: Query,
+        rows: usize,
+    ) -> Result<(), Error> {
+        let scan = self.task.scan(Store(store), row_encoding::range(query)).take(rows);
+        let found = scan.map_ok(|row| row_encoding::parse_row(&row)).try_collect().await?;
+        if let Query::Range { limit, .. } = &mut query {
+            *limit = rows.min(*limit);
+        }
         self.record_read(store, query, found);
         Ok(())
     }
@@ -114,6 +149,23 @@ impl RecordedSession {
             self.record_read(store, query, found);
         }
         Ok(())
+    }
+
+    pub async fn read_batch(&mut self, queries: &[(usize, Query)]) -> Result<(), Error> {
+        let mut batch = Batch::of(queries);
+        self.task.read_batch(&mut batch.read_batch).await?;
+        self.record_answers(&mut batch);
+        assert!(batch.unanswered.is_empty(), "each query has an answer");
+        Ok(())
+    }
+
+    /// Gives a query that still has no answer, if there is one.
+    pub async fn read_some(&mut self, batch: &mut Batch) -> Result<Option<(usize, Query)>, Error> {
+        let before = batch.unanswered.len();
+        self.task.read_some(&mut batch.read_batch).await?;
+        self.record_answers(batch);
+        assert!(batch.unanswered.len() < before.max(1), "at least one query is answered");
+        Ok(batch.unanswered.first().map(|(_, query)| *query))
     }
 
     /// Commits a transaction that has written to store 0. Unless it is to `wait`, the log's answer
@@ -165,6 +217,29 @@ impl RecordedSession {
         // If the log never said so, the checker will find none of the writes below these ends.
         let ends = self.interceptor.replies.lock().commits.remove(&position);
         self.record(OwnerOp::Confirmed(ends.unwrap_or_else(|| vec![0; STORES.len()])));
+    }
+
+    fn record_answers(&mut self, Batch { read_batch, unanswered }: &mut Batch) {
+        let copy = Bytes::copy_from_slice;
+        let row = |(key, value)| client::Row { key: copy(key), value: copy(value) };
+        for (number, (store, query)) in unanswered.extract_if(.., |it| read_batch.is_answered(it.0))
+        {
+            let found = match query {
+                Query::Get(key) => {
+                    row_encoding::parse_lookup(key, read_batch.value(number).map(copy))
+                }
+                Query::Range { .. } => {
+                    read_batch.rows(number).map(|it| row_encoding::parse_row(&row(it))).collect()
+                }
+            };
+            self.record_read(store, query, found);
+        }
+    }
+
+    fn record_range(&mut self, store: usize, query: Query, found: Vec<Row>) -> Vec<Key> {
+        let keys = found.iter().map(|row| row.0).collect();
+        self.record_read(store, query, found);
+        keys
     }
 
     fn record_read(&mut self, store: usize, query: Query, found: Vec<Row>) {

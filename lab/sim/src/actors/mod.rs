@@ -3,6 +3,7 @@
 mod nodes;
 mod operator;
 mod owner;
+mod stream_keys;
 mod workers;
 mod workload;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 pub(crate) use self::nodes::Nodes;
 pub(crate) use self::operator::Operator;
+pub(crate) use self::stream_keys::StreamKeys;
 pub(crate) use self::workers::Workers;
 use crate::machine::Host;
 use crate::world::World;

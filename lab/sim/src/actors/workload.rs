@@ -1,5 +1,5 @@
 //! Random keys, ranges and updates. Keys are few and short, so that they collide, and are made of
-//! the bytes at which range arithmetic goes wrong.
+//! the bytes at which range arithmetic goes wrong, unless the plan has `stream_keys`.
 
 use bytes::Bytes;
 use tidemark_client::{Query, Range, Store};
@@ -12,7 +12,15 @@ use crate::world::World;
 const LETTERS: [u8; 7] = [b'a', 0xff, 0, b'b', b'c', 1, 0xfe];
 
 pub(super) fn key(world: &World) -> Bytes {
-    letters(world, world.rng.pick(&[0, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3]))
+    match &world.plan.stream_keys {
+        Some(keys) => keys.any(world),
+        None => letters(world, world.rng.pick(&[0, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3])),
+    }
+}
+
+/// The key of the next write.
+fn new_key(world: &World) -> Bytes {
+    world.plan.stream_keys.as_ref().map_or_else(|| key(world), |keys| keys.next(world))
 }
 
 fn letters(world: &World, len: usize) -> Bytes {
@@ -22,6 +30,9 @@ fn letters(world: &World, len: usize) -> Bytes {
 }
 
 pub(super) fn range(world: &World) -> Range {
+    if let Some(keys) = &world.plan.stream_keys {
+        return keys.range(world);
+    }
     let rng = &world.rng;
     let range = match rng.below(8) {
         0 => Range::all(),
@@ -60,7 +71,7 @@ pub(super) fn update(world: &World, stream_time: Timestamp, huge: bool) -> Updat
         1..7 => None,
         _ => Some(value(world, rng.within(0..world.plan.value_bytes) as usize)),
     };
-    Update { key: key(world), value, timestamp }
+    Update { key: new_key(world), value, timestamp }
 }
 
 /// No two are alike, so a stale one cannot pass for the right one.

@@ -93,7 +93,7 @@ impl State {
         (*answer != right).then(|| format!("{query:?} gave {}", difference(answer, &right)))
     }
 
-    fn range(&self, range: &Range) -> Vec<Row> {
+    pub(crate) fn range(&self, range: &Range) -> Vec<Row> {
         let inside = self.rows.iter().filter(|(key, _)| range.keys.contains(key));
         let mut rows: Vec<_> = inside
             .filter_map(|(key, row)| Some(Row { key: key.clone(), value: self.live(row)? }))

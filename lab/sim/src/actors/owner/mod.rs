@@ -1,6 +1,8 @@
 //! One ownership of a task, from its open to its close: random calls, each answer checked against a
 //! model.
 
+mod stream_steps;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -136,6 +138,9 @@ impl<'a> Owner<'a> {
 
     async fn step(&mut self) -> Result<(), Error> {
         let (world, rng) = (self.world, &self.world.rng);
+        if world.plan.stream_keys.is_some() && rng.one_in(3) {
+            return self.stream_step().await;
+        }
         match rng.below(100) {
             0..30 => (0..rng.pick(&[1, 1, 3, 12])).try_for_each(|_| self.write(false)),
             30..50 => self.read_one(workload::query(world)).await,
@@ -147,7 +152,7 @@ impl<'a> Owner<'a> {
             }
             63..67 => self.read(self.prefetched.clone()).await,
             67..70 => self.scan(Store(rng.below(self.current.len())), workload::range(world)).await,
-            70..73 => self.read_impatiently().await,
+            70..73 => self.read_impatiently(self.queries()).await,
             73..85 => self.commit().await,
             85..95 => self.start_commit().await,
             95..98 => self.abort().await,
@@ -180,6 +185,10 @@ impl<'a> Owner<'a> {
     fn write(&mut self, huge: bool) -> Result<(), Error> {
         let store = self.world.rng.below(self.current.len());
         let update = workload::update(self.world, self.current[store].stream_time, huge);
+        self.apply(Store(store), update)
+    }
+
+    fn apply(&mut self, Store(store): Store, update: Update) -> Result<(), Error> {
         self.note(format_args!(
             "writes {:?} to store {store}: {:?} at {}",
             update.key,
@@ -217,8 +226,8 @@ impl<'a> Owner<'a> {
         Ok(())
     }
 
-    async fn read_impatiently(&mut self) -> Result<(), Error> {
-        let (world, queries) = (self.world, self.queries());
+    async fn read_impatiently(&mut self, queries: Vec<Query>) -> Result<(), Error> {
+        let world = self.world;
         let limit = world.rng.up_to(world.plan.network_latency * 2);
         self.worker.env().timeout(limit, self.read(queries)).await.unwrap_or_else(|_| {
             world.trace.count("read cancelled");

@@ -1,5 +1,7 @@
 //! A task's workload: random transactions with every kind of read and write.
 
+mod stream_steps;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +14,15 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Worker;
 use super::log_interceptor::LogInterceptor;
 use super::recorded_session::RecordedSession;
+use crate::Workload;
 use crate::clock::until;
 use crate::row_encoding::{self, EMPTY, GROUP_SPAN, HUGE_KEYS, STORES, Size};
+use crate::stream_keys::EVENTS;
 use crate::worker_protocol::{Assignment, Failpoint, Presence, WorkerEvent};
 
 const PAUSE: Duration = Duration::from_millis(25);
 
-struct Workload {
+struct TaskLoad {
     worker: Arc<Worker>,
     task: u32,
     session: RecordedSession,
@@ -27,6 +31,8 @@ struct Workload {
     ahead_ms: u64,
     /// Reads that were prefetched, perhaps some transactions ago.
     prefetched: Vec<(usize, Query)>,
+    /// For each store, the number of the next event of [`Workload::Streams`].
+    next_events: [u32; STORES.len()],
     /// When the last successful transaction began, or else the open. Any error is from a later
     /// request.
     sound_at: Micros,
@@ -59,9 +65,7 @@ pub(super) async fn own_when_assigned(
         let result = match RecordedSession::open(&client, interceptor).await {
             Err(error) => Err(error),
             Ok(session) => {
-                let (worker, rng, prefetched) = (worker.clone(), rng.fork(), Vec::new());
-                let mut load =
-                    Workload { worker, task, session, rng, ahead_ms: 0, prefetched, sound_at };
+                let mut load = TaskLoad::new(worker.clone(), task, session, rng.fork(), sound_at);
                 let result = load.run().await;
                 sound_at = load.sound_at;
                 load.session.close(
@@ -89,7 +93,28 @@ pub(super) async fn own_when_assigned(
     }
 }
 
-impl Workload {
+impl TaskLoad {
+    fn new(
+        worker: Arc<Worker>,
+        task: u32,
+        session: RecordedSession,
+        rng: Rng,
+        sound_at: Micros,
+    ) -> Self {
+        let mut starts = rng.clone();
+        let next_events = std::array::from_fn(|_| starts.u32(..EVENTS));
+        Self {
+            worker,
+            task,
+            session,
+            rng,
+            ahead_ms: 0,
+            prefetched: Vec::new(),
+            next_events,
+            sound_at,
+        }
+    }
+
     async fn run(&mut self) -> Result<(), Error> {
         let (worker, task) = (self.worker.clone(), self.task);
         let commands = || {
@@ -128,12 +153,15 @@ impl Workload {
     async fn transaction(&mut self) -> Result<(), Error> {
         let aborts = self.rng.u8(..8) == 0;
         self.ahead_ms = if aborts && self.rng.bool() { self.rng.u64(..20_000) } else { 0 };
-        let key = row_encoding::random_key(&mut self.rng);
-        self.put(0, key)?;
+        self.put_any(0)?;
         // Short transactions leave some stores out.
         let most_steps = if self.rng.u8(..4) == 0 { 3 } else { 80 };
         for _ in 0..self.rng.usize(..most_steps) {
-            match self.step().await {
+            let result = match self.worker.worker_config.workload {
+                Workload::Mixed => self.step().await,
+                Workload::Streams => self.stream_step().await,
+            };
+            match result {
                 Ok(()) | Err(Error::Retry(_)) => {}
                 Err(error) => return Err(error),
             }
@@ -152,11 +180,13 @@ impl Workload {
             1..4 => {
                 let reverse = self.rng.bool();
                 let query = Query::Range { start: 0, end: None, reverse, limit: usize::MAX };
-                self.session.scan(store, query).await
+                self.session.scan(store, query).await.map(drop)
             }
-            4..1000 => self.session.scan(store, row_encoding::random_range(&mut self.rng)).await,
+            4..1000 => {
+                self.session.scan(store, row_encoding::random_range(&mut self.rng)).await.map(drop)
+            }
             1000..3000 => {
-                self.session.range(store, row_encoding::random_range(&mut self.rng)).await
+                self.session.range(store, row_encoding::random_range(&mut self.rng)).await.map(drop)
             }
             3000..8000 => self.session.get(store, key).await,
             8000..12_000 => {
@@ -210,6 +240,16 @@ impl Workload {
         (0..count).map(query).collect()
     }
 
+    fn put_any(&mut self, store: usize) -> Result<(), Error> {
+        match self.worker.worker_config.workload {
+            Workload::Mixed => {
+                let key = row_encoding::random_key(&mut self.rng);
+                self.put(store, key)
+            }
+            Workload::Streams => self.append(store),
+        }
+    }
+
     fn put(&mut self, store: usize, key: Key) -> Result<(), Error> {
         let value = self.session.new_value(row_encoding::usual_size(store, key));
         self.write(store, key, Some(value))
@@ -225,8 +265,7 @@ impl Workload {
 
     fn write(&mut self, store: usize, key: Key, value: Option<Value>) -> Result<(), Error> {
         if !self.session.has_written(store) && value.is_none_or(|value| value == EMPTY) {
-            let other = row_encoding::random_key(&mut self.rng);
-            self.put(store, other)?;
+            self.put_any(store)?;
         }
         // Some records are later than the retention.
         let late_ms = if self.rng.u8(..5) == 0 { self.rng.u64(..20_000) } else { 0 };
