@@ -136,9 +136,11 @@ impl Run {
 
     async fn scan(&mut self) -> Result<(), Error> {
         let (store, range) = (self.rng.usize(..3), self.range());
-        // The first scan takes the prefetched page, if there is one, and the second has none.
-        self.task.prefetch(&[Query::Range(Store(store), range.clone())]);
-        for _ in 0..2 {
+        // A scan makes its rows known, so the one that is prefetched is of another store.
+        for (store, is_prefetched) in [(store, false), ((store + 1) % 3, true)] {
+            if is_prefetched {
+                self.task.prefetch(&[Query::Range(Store(store), range.clone())]);
+            }
             let rows: Vec<_> = self.task.scan(Store(store), range.clone()).try_collect().await?;
             assert!(rows == self.now[store].range(&range), "a wrong scan of {range:?}");
         }

@@ -66,7 +66,7 @@ fn manifest_written(
     };
     world.note(format_args!("{path}: generation {}, {runs} runs, {:?}", new.generation, new.head));
     let is_no_claim = facts.manifest.as_ref().is_some_and(|old| old.generation == new.generation);
-    facts.claims += u64::from(!is_no_claim);
+    facts.node_calls.entry(node.id).or_default().claims += u64::from(!is_no_claim);
     if std::mem::take(&mut facts.is_restored) && is_no_claim {
         for file in new.files.iter().filter(|file| world.objects.object(file).is_none()) {
             world.objects.tamper(file, facts.deleted.get(file).cloned());

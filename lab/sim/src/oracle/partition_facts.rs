@@ -17,8 +17,6 @@ pub(crate) struct PartitionFacts {
     pub(crate) manifest: Option<Manifest>,
     /// The node that wrote it.
     pub(crate) primary: Option<Process>,
-    /// How often a node has written a manifest of another generation. No restore takes it back.
-    pub(super) claims: u64,
     /// Every offset that a manifest has had.
     pub(super) durable_offsets: BTreeSet<Offset>,
     /// What each node process has been asked.

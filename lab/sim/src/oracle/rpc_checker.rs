@@ -20,6 +20,8 @@ type Answer = Result<reply::Body, Refusal>;
 #[derive(Default)]
 pub(super) struct NodeCalls {
     arrivals: u64,
+    /// How often it has written a manifest of another generation. No restore takes that back.
+    pub(super) claims: u64,
     /// The ends of segments that it has not answered yet, and may have applied.
     unanswered: Vec<Offset>,
     accepted: Vec<Accepted>,
@@ -33,7 +35,7 @@ struct Accepted {
     end: Offset,
     /// The manifest's generation when the segment was answered.
     generation: Generation,
-    /// The claims so far. A restore can bring back a generation that one has replaced.
+    /// This node's claims so far. A restore can bring back a generation that one has replaced.
     claims: u64,
 }
 
@@ -175,8 +177,8 @@ impl CheckedSession {
         answer: &Answer,
     ) -> Result<(), &'static str> {
         let (epoch, start, end) = (Epoch(append.epoch), Offset(append.start), Offset(append.end));
-        let (generation, claims, from_manifest) =
-            (counters(facts).1, facts.claims, facts.durable_offsets.contains(&start));
+        let (generation, from_manifest) =
+            (counters(facts).1, facts.durable_offsets.contains(&start));
         let calls = facts.node_calls.entry(self.node.id).or_default();
         let index = calls.unanswered.iter().position(|other| *other == end).expect("it arrived");
         calls.unanswered.swap_remove(index);
@@ -198,7 +200,7 @@ impl CheckedSession {
             self.world.trace.count("part of a segment accepted");
             return Ok(());
         }
-        let segment = Accepted { arrival, epoch, start, end, generation, claims };
+        let segment = Accepted { arrival, epoch, start, end, generation, claims: calls.claims };
         if !(from_manifest || calls.has_reached(start)) || calls.overlaps(&segment) {
             return Err("segment accepted at a wrong offset");
         }
