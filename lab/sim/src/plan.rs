@@ -45,6 +45,8 @@ pub(crate) struct Plan {
     pub(crate) node: tidemark_node::Config,
     pub(crate) client: tidemark_client::Config,
     pub(crate) disk_bytes: Option<u64>,
+    /// While faults last, something else in a node's process takes its memory now and then.
+    pub(crate) squeezes_memory: bool,
 
     /// How many different bytes may occur at each position of a key.
     pub(crate) key_letters: usize,
@@ -87,6 +89,7 @@ impl Plan {
             node: node_config(rng, huge_values),
             client: client_config(rng),
             disk_bytes: rng.pick(&[None, Some(4 << 10), Some(64 << 10), Some(1 << 30)]),
+            squeezes_memory: false,
             key_letters: rng.pick(&[2, 4, 7]),
             key_filler_bytes: rng.pick(&[0, 0, 0, 6, 14, 62, 100]),
             stream_keys: None,
@@ -107,13 +110,17 @@ impl Plan {
     }
 
     /// The same with a stream job's keys. Most stores declare no prefix, and some flushes are large
-    /// enough to guess one.
+    /// enough to guess one. Memory can run short, in nodes and in a task's open transaction.
     pub(crate) fn for_streams(mut self, rng: &SeededRng) -> Self {
         for store in &mut self.stores {
             store.retention_ms = rng.pick(&[0, 0, 300, 5_000, 60_000]);
             store.prefix = if rng.one_in(6) { store.prefix } else { Prefix::NONE };
         }
         self.node.flush_bytes = rng.pick(&[2 << 10, 8 << 10, 1 << 20]);
+        self.squeezes_memory = rng.one_in(3);
+        if rng.one_in(4) {
+            self.client.max_transaction_bytes = rng.pick(&[1 << 10, 8 << 10]);
+        }
         Self { stream_keys: Some(StreamKeys::draw(rng)), ..self }
     }
 

@@ -81,10 +81,12 @@ const STREAM_SITUATIONS: &[&str] = &[
     "batch cancelled",
     "compaction",
     "leap of stream time aborted",
+    "memory ledger overdrawn",
     "prefetch disturbed",
     "queue polled",
     "read from disk",
     "takeover",
+    "transaction full",
 ];
 
 #[test]

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidemark_limits::MemoryLedger;
 use tidemark_node::Node;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_rpc::Service;
@@ -100,8 +101,13 @@ async fn run(
     index: usize,
     asked_to_drain: oneshot::Receiver<()>,
 ) {
+    let memory_bytes = world.plan.node.tree.memory_bytes;
+    let ledger = match world.plan.squeezes_memory {
+        true => MemoryLedger::new(memory_bytes * 2, memory_bytes / 8),
+        false => MemoryLedger::default(),
+    };
     let node = loop {
-        match boot(&world, &process, index).await {
+        match boot(&world, &process, index, &ledger).await {
             Ok(node) => break Arc::new(node),
             Err(ProbeError::Storage(_)) => process.sleep(Duration::from_secs(1)).await,
             Err(error) => return world.violate("false alarm", error.to_string()),
@@ -109,6 +115,9 @@ async fn run(
     };
     process.detach(serve(world.clone(), process.clone(), address(index), node.clone()));
     process.detach(watch_caches(world.clone(), process.clone(), node.clone()));
+    if world.plan.squeezes_memory {
+        process.detach(squeeze(world.clone(), process.clone(), node.clone(), ledger));
+    }
     let _ = asked_to_drain.await;
     node.drain();
     node.drained().await;
@@ -117,6 +126,22 @@ async fn run(
     process.kill();
     if world.nodes.alive().is_empty() {
         start(&world, index);
+    }
+}
+
+/// Takes part of the ledger for a while, or all of it and more, as a measurement of the process might.
+async fn squeeze(world: Arc<World>, process: Process, node: Arc<Node>, ledger: MemoryLedger) {
+    let (rng, mut taken_bytes) = (&world.rng, 0);
+    loop {
+        let is_over = world.executor.now() >= world.plan.active;
+        let eighths = if is_over { 0 } else { rng.pick(&[0, 0, 10, 13, 15, 16, 24]) };
+        let bytes = world.plan.node.tree.memory_bytes * eighths / 8;
+        ledger.recharge(std::mem::replace(&mut taken_bytes, bytes), bytes);
+        world.trace.add("memory ledger overdrawn", u64::from(ledger.free_bytes() < 0));
+        for _ in 0..rng.pick(&[1, 10, 40]) {
+            node.fit_memory();
+            process.sleep(Duration::from_millis(200)).await;
+        }
     }
 }
 
@@ -135,7 +160,12 @@ async fn watch_caches(world: Arc<World>, process: Process, node: Arc<Node>) {
     }
 }
 
-async fn boot(world: &Arc<World>, process: &Process, node: usize) -> Result<Node, ProbeError> {
+async fn boot(
+    world: &Arc<World>,
+    process: &Process,
+    node: usize,
+    ledger: &MemoryLedger,
+) -> Result<Node, ProbeError> {
     let bucket = BucketClient { world: world.clone(), node: process.clone() };
     let storage = Storage::new(process.env(), Arc::new(bucket));
     let disk = world.plan.disk_bytes.map(|capacity_bytes| -> Arc<dyn FileCache> {
@@ -143,6 +173,6 @@ async fn boot(world: &Arc<World>, process: &Process, node: usize) -> Result<Node
     });
     let network = Arc::new(Socket { world: world.clone(), caller: process.clone() });
     let mut config = world.plan.node.clone();
-    config.cluster.address = address(node);
+    (config.cluster.address, config.tree.ledger) = (address(node), ledger.clone());
     Node::start(process.env(), storage, disk, network, config).await
 }

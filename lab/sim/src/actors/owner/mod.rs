@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_client::{Answer, Client, Error, PendingCommit, Query, Range, Store, Task};
-use tidemark_protocol::{LogEpoch, Settings};
+use tidemark_protocol::{LogEpoch, Record, Settings};
 
 use crate::actors::workload;
 use crate::constants::{LONGEST_BURST, LONGEST_PAUSE, MAX_HUGE_TRANSACTIONS};
@@ -195,9 +195,21 @@ impl<'a> Owner<'a> {
             update.value.as_ref().map(|value| value.slice(..value.len().min(12))),
             update.timestamp
         ));
-        match &update.value {
-            Some(value) => self.task.put(Store(store), &update.key, value, update.timestamp)?,
-            None => self.task.delete(Store(store), &update.key, update.timestamp)?,
+        let written = match &update.value {
+            Some(value) => self.task.put(Store(store), &update.key, value, update.timestamp),
+            None => self.task.delete(Store(store), &update.key, update.timestamp),
+        };
+        let open = self.open.updates.iter().flatten().chain([&update]);
+        let limit_bytes = self.world.plan.client.max_transaction_bytes;
+        match (written, open.map(size_bytes).sum::<u64>() > limit_bytes) {
+            (Err(Error::Invalid(_)), true) => {
+                self.world.trace.count("transaction full");
+                return Ok(());
+            }
+            (Ok(()), true) => {
+                self.world.violate("transaction too large", format!("task {}", self.index))
+            }
+            (written, _) => written?,
         }
         self.current[store].apply(&update);
         self.open.updates[store].push(update);
@@ -332,4 +344,8 @@ impl<'a> Owner<'a> {
     fn note(&self, event: std::fmt::Arguments<'_>) {
         self.world.note(format_args!("{:?} as task {} {event}", self.worker, self.index));
     }
+}
+
+fn size_bytes(Update { key, value, timestamp }: &Update) -> u64 {
+    Record { key, value: value.as_deref(), timestamp: *timestamp }.size_bytes() as u64
 }
