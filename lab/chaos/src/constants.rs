@@ -12,6 +12,9 @@ pub(crate) const LEASE: Duration = Duration::from_secs(2);
 pub(crate) const WORKERS: usize = 4;
 /// The most runs that a tree is promised to have.
 pub(crate) const MAX_RUNS: u32 = 12;
+/// A longer run with large state trims every task's log. One that is kept whole keeps all the log's
+/// files, which would fill the disk.
+pub(crate) const WHOLE_LARGE_LOG: Duration = Duration::from_secs(300);
 /// For a call that the run itself makes to a node.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 

@@ -10,6 +10,7 @@ mod clock;
 mod constants;
 mod convergence;
 mod faults;
+mod large_state;
 mod link;
 mod local_cluster;
 mod nemesis;

@@ -13,14 +13,34 @@ use tidemark_s3::{Control, Faults, Latency};
 use crate::constants::{LEASE, NODES};
 use crate::link::Link;
 use crate::preload_shim::{Shim, ShimVariables};
+use crate::{Options, Workload};
+
+const NODE_ARGS: &str = "--flush-age 2s --delete-grace 2s --threads 2";
+
+/// Every run uses all of its memories and disks, and its seed decides which are combined in one node.
+struct Sizes {
+    args: &'static str,
+    memory_flag: &'static str,
+    memories_mib: [u64; NODES],
+    disks_mib: [Option<u64>; NODES],
+}
 
 /// Small enough that flushes, compactions, evictions and deletions happen all the time.
-const NODE_ARGS: &str =
-    "--file-size 16KiB --flush-size 128KiB --flush-age 2s --delete-grace 2s --threads 2";
+const SMALL: Sizes = Sizes {
+    args: "--file-size 16KiB --flush-size 128KiB",
+    memory_flag: "--tree-memory",
+    memories_mib: [2, 8, 64],
+    disks_mib: [None, Some(8), Some(64)],
+};
 
-/// Every run uses all of these, and its seed decides which are combined in one node.
-const MEMORIES_MIB: [u64; NODES] = [2, 8, 64];
-const DISKS_MIB: [Option<u64>; NODES] = [None, Some(8), Some(64)];
+/// The first node has the least memory that any may have, so its ledger is always short.
+const LARGE: Sizes = Sizes {
+    args: "--storage-get-rate 4000",
+    memory_flag: "--memory",
+    memories_mib: [128, 512, 1024],
+    disks_mib: [None, Some(1024), Some(4096)],
+};
+
 const STANDBYS: [&str; NODES] = ["none", "hot-set", "everything"];
 
 /// The settings in which one node differs from the others.
@@ -59,21 +79,21 @@ pub(crate) struct LocalCluster {
 }
 
 impl NodeVariant {
-    fn shuffle(seed: u64) -> [Self; NODES] {
-        let (mut rng, mut disks, mut standbys) = (Rng::with_seed(seed), DISKS_MIB, STANDBYS);
+    fn shuffle(sizes: &Sizes, seed: u64) -> [Self; NODES] {
+        let (mut rng, mut disks, mut standbys) = (Rng::with_seed(seed), sizes.disks_mib, STANDBYS);
         rng.shuffle(&mut disks);
         rng.shuffle(&mut standbys);
         std::array::from_fn(|index| Self {
-            memory_mib: MEMORIES_MIB[index],
+            memory_mib: sizes.memories_mib[index],
             disk_mib: disks[index],
             standby: standbys[index],
         })
     }
 
-    fn args(self) -> String {
+    fn args(self, Sizes { args, memory_flag, .. }: &Sizes) -> String {
         let Self { memory_mib, disk_mib, standby } = self;
         let disk = disk_mib.map_or("none".into(), |mib| format!("{{dir}} --cache-size {mib}MiB"));
-        format!("--tree-memory {memory_mib}MiB --standby {standby} --cache-dir {disk}")
+        format!("{args} {memory_flag} {memory_mib}MiB --standby {standby} --cache-dir {disk}")
     }
 }
 
@@ -90,8 +110,9 @@ impl LocalCluster {
         mut spec: ClusterSpec,
         shim: &Shim,
         workers: usize,
-        seed: u64,
+        options: &Options,
     ) -> Result<Self> {
+        let sizes = if matches!(options.workload, Workload::Large) { &LARGE } else { &SMALL };
         let latency = Self::healthy_storage().latency.to_string();
         let storage = spec.process("s3", ["s3", "--dir", "{dir}", "--latency", &latency]);
         let storage = Server::start(storage, shim).await?;
@@ -99,8 +120,8 @@ impl LocalCluster {
         let log = Server::start(spec.process("log", ["log", "--dir", "{dir}"]), shim).await?;
         let links_to = |target| try_join_all((0..workers).map(move |_| Link::to(target)));
         let mut nodes = Vec::new();
-        for (index, build) in NodeVariant::shuffle(seed).into_iter().enumerate() {
-            let variant = build.args();
+        for (index, build) in NodeVariant::shuffle(sizes, options.seed).into_iter().enumerate() {
+            let variant = build.args(sizes);
             tracing::info!("node-{index} has {variant}");
             let from_peers = Link::open().await?;
             let to_storage = Link::to(storage.process.address()).await?;

@@ -12,12 +12,12 @@ use tidemark_log::Span;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::Workload;
 use crate::constants::{FOLLOW_BYTES, FOLLOW_EVERY, READ_EVERY, READ_WAIT};
 use crate::row_encoding::{self, EVERYTHING, STORES};
 use crate::run_context::RunContext;
 use crate::stream_keys::{self, EVENTS};
 use crate::target_locks::Target;
+use crate::{Workload, large_state};
 
 /// A node's metric, and what the report calls a second in which it rose.
 const CACHE_COUNTERS: [(&str, &str); 11] = [
@@ -58,7 +58,8 @@ impl<'a> Follower<'a> {
 
     /// Trims some tasks' logs to the durable offset, once that part is recorded.
     pub async fn trim(&self) {
-        let trimmed = self.cursors.iter().filter(|(task, ..)| row_encoding::is_trimmed(*task));
+        let trimmed =
+            self.cursors.iter().filter(|(task, ..)| self.context.options.is_trimmed(*task));
         let each = trimmed.map(|(task, store, cursor)| async move {
             let (context, mut start) = (self.context, 0);
             loop {
@@ -126,8 +127,10 @@ pub(crate) async fn read_externally(context: &RunContext, task: u32) {
         let at_least = [0, committed, committed, committed + rng.u64(..50)][rng.usize(..4)];
         let sent = context.clock.now();
         let result = match rng.u32(..1000) {
-            0 => scan(context, task, store, at_least, EVERYTHING).await,
-            1..100 => context.describe(task, store).await.map(drop).or(Ok(())),
+            0 if !matches!(context.options.workload, Workload::Large) || rng.u8(..32) == 0 => {
+                scan(context, task, store, at_least, EVERYTHING).await
+            }
+            0..100 => context.describe(task, store).await.map(drop).or(Ok(())),
             100..500 => scan(context, task, store, at_least, random_range(context, &mut rng)).await,
             _ => get(context, task, store, at_least, &mut rng).await,
         };
@@ -138,6 +141,7 @@ pub(crate) async fn read_externally(context: &RunContext, task: u32) {
 fn random_key(context: &RunContext, rng: &mut Rng) -> Key {
     match context.options.workload {
         Workload::Mixed => row_encoding::random_key(rng),
+        Workload::Large => large_state::key_to_read(rng),
         Workload::Streams => stream_keys::key(rng.u32(..EVENTS)),
     }
 }
@@ -145,6 +149,7 @@ fn random_key(context: &RunContext, rng: &mut Rng) -> Key {
 fn random_range(context: &RunContext, rng: &mut Rng) -> Query {
     match context.options.workload {
         Workload::Mixed => row_encoding::random_range(rng),
+        Workload::Large => large_state::random_range(rng),
         Workload::Streams => {
             let event = rng.u32(..EVENTS);
             stream_keys::random_range(rng, event)
@@ -239,6 +244,7 @@ pub(crate) async fn watch_caches(context: &RunContext) {
                 }
             }
             let stored_mib = status.metrics.get("stored_bytes").map_or(0, |bytes| bytes >> 20);
+            context.reach_at_least("most_mib_stored_on_one_node", stored_mib);
             if stored_mib >= 8 * node.build.memory_mib {
                 context.reach("node_seconds_with_state_8_times_memory");
             }

@@ -32,13 +32,14 @@ const HUGE_BYTES: usize = 300 << 10;
 pub(crate) const EMPTY: Value = Value(0);
 const CORRUPT: Value = Value(u64::MAX);
 
-/// How long a value is, as a bit of its number.
+/// How long a value is, as two bits of its number.
 #[derive(Clone, Copy)]
 #[repr(u64)]
 pub(crate) enum Size {
     Small = 0,
     Wide = 1 << 30,
     Huge = 1 << 31,
+    Large = 3 << 30,
 }
 
 /// The padding of some keys as it could leak into a log: as text, in hex and as a list of bytes.
@@ -50,7 +51,7 @@ pub(crate) const EVERYTHING: Query =
 
 pub(crate) fn specs(workload: Workload) -> Vec<StoreSpec> {
     let prefix_bytes = match workload {
-        Workload::Mixed => PREFIX_BYTES,
+        Workload::Mixed | Workload::Large => PREFIX_BYTES,
         Workload::Streams => STREAM_PREFIX_BYTES,
     };
     let spec = |store: usize| {
@@ -95,11 +96,6 @@ fn number(task: u32) -> u32 {
 pub(crate) fn task_of(number: u32) -> u32 {
     let lap = number / SLOTS;
     lap / 2 * SLOTS + number % SLOTS + lap % 2
-}
-
-/// Whether the task's log is trimmed to the durable offset. Its stores can then never be rebuilt.
-pub(crate) fn is_trimmed(task: u32) -> bool {
-    task % 2 == 1
 }
 
 /// The owner's value number `count`. Processes count from 1, so it is never [`EMPTY`].
@@ -151,6 +147,7 @@ pub(crate) fn value_bytes(value: Value) -> Vec<u8> {
     }
     let mut rng = Rng::with_seed(value.0);
     let len = match rng.u16(..2000) {
+        _ if value.0 & Size::Large as u64 == Size::Large as u64 => rng.usize(2000..100_000),
         _ if value.0 & Size::Huge as u64 != 0 => HUGE_BYTES,
         _ if value.0 & Size::Wide as u64 != 0 => rng.usize(8..2000),
         0 => rng.usize(8..20_000),

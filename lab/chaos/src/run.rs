@@ -21,7 +21,7 @@ use tidemark_s3::Control;
 use tokio::sync::mpsc;
 
 use crate::clock::{Clock, eventually, until};
-use crate::constants::{MAX_UNCHECKED_BATCHES, PROGRESS_EVERY_US, WORKERS};
+use crate::constants::{MAX_UNCHECKED_BATCHES, PROGRESS_EVERY_US, WHOLE_LARGE_LOG, WORKERS};
 use crate::convergence::converge;
 use crate::local_cluster::{LocalCluster, Node};
 use crate::observer::{self, Follower};
@@ -69,6 +69,9 @@ pub enum Workload {
     /// Keys of an entity and a time, mostly with no declared prefix; queues; and changes to what was
     /// prefetched.
     Streams,
+    /// Mostly writes, to hundreds of megabytes for each task, and large values that are overwritten.
+    /// The nodes are larger too, and only `--memory` bounds them.
+    Large,
 }
 
 /// A cluster that was started by hand. Its faults come from outside, and must end with the run's.
@@ -111,6 +114,11 @@ impl Options {
         let spec = if self.secure { spec.secured()? } else { spec };
         let credentials = spec.credentials();
         Ok((spec, credentials))
+    }
+
+    /// Whether the task's log is trimmed to the durable offset. Its stores can then never be rebuilt.
+    pub(crate) fn is_trimmed(&self, task: u32) -> bool {
+        task % 2 == 1 || matches!(self.workload, Workload::Large) && self.duration > WHOLE_LARGE_LOG
     }
 
     pub(crate) fn long_stop(&self) -> Duration {
@@ -173,7 +181,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Ru
     let (cluster, remote) = match options.remote.clone() {
         Some(remote) => (None, remote),
         None => {
-            let cluster = LocalCluster::start(spec.clone(), &shim, WORKERS, options.seed).await?;
+            let cluster = LocalCluster::start(spec.clone(), &shim, WORKERS, &options).await?;
             let nodes = cluster.nodes.iter().map(Node::advertised).collect();
             let (log, storage) = (cluster.log.process.address(), cluster.storage.process.address());
             (Some(cluster), Remote { nodes, logs: vec![log.to_string()], storage: vec![storage] })

@@ -82,6 +82,12 @@ impl RunContext {
         *self.coverage.lock().reached.entry(situation).or_default() += 1;
     }
 
+    /// For a situation that is a peak, and not a count.
+    pub fn reach_at_least(&self, situation: &'static str, level: u64) {
+        let reached = &mut self.coverage.lock().reached;
+        reached.insert(situation, level.max(reached.get(situation).copied().unwrap_or(0)));
+    }
+
     /// Describes a partition that exists, and records what it hears.
     pub async fn describe(&self, task: u32, store: usize) -> Result<wire::Description> {
         let (sent, partition) = (self.clock.now(), self.partition(task, store));

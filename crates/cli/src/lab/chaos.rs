@@ -35,6 +35,9 @@ pub struct Args {
     /// Give the tasks a stream job's keys and calls: entities with times, queues, and changes to what was prefetched
     #[arg(long)]
     streams: bool,
+    /// Let each task grow to 250 MB, on larger nodes. That needs about 1 GB of disk for each task
+    #[arg(long, conflicts_with = "streams")]
+    large: bool,
     /// The most reads and writes a second, of all tasks together
     #[arg(long, default_value = "120000", value_name = "N", value_parser = value_parser!(u64).range(1..))]
     rate: u64,
@@ -74,7 +77,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         duration: Duration::from_secs(args.seconds),
         seed: args.seed,
         job: args.job.unwrap_or_else(|| format!("chaos-{}", args.seed)),
-        workload: if args.streams { Workload::Streams } else { Workload::Mixed },
+        workload: match (args.streams, args.large) {
+            (true, _) => Workload::Streams,
+            (_, true) => Workload::Large,
+            _ => Workload::Mixed,
+        },
         tasks: args.tasks,
         operations_per_s: args.rate,
         faults: args.faults,

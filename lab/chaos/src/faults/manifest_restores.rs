@@ -17,7 +17,7 @@ use super::new_cluster::bucket;
 use super::{Injection, forged_requests, wipe_every_node};
 use crate::clock::{eventually, until};
 use crate::constants::{FAULT_WAIT, NODES, REQUESTS_LAND, RESTORE_RETRY_AFTER};
-use crate::row_encoding::{self, STORES};
+use crate::row_encoding::STORES;
 use crate::run_context::RunContext;
 use crate::target_locks::Target;
 use crate::worker::reply_of;
@@ -37,7 +37,7 @@ struct Backup<'a> {
 
 pub(super) async fn restore_manifest(mut injection: Injection<'_>) -> Result<()> {
     let (context, (task, _task)) = (injection.context, injection.task()?);
-    ensure!(!row_encoding::is_trimmed(task), "the log no longer covers task {task}");
+    ensure!(!context.options.is_trimmed(task), "the log no longer covers task {task}");
     let (pool, store) = (&context.pool, injection.rng.usize(..STORES.len()));
     let backup = timeout(FAULT_WAIT, Backup::take(context, task, store)).await??;
     injection

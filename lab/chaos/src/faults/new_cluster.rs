@@ -17,14 +17,14 @@ use super::Injection;
 use crate::clock::eventually;
 use crate::constants::{COPIES_AT_ONCE, FAULT_WAIT, LEASE, NODES, REQUESTS_LAND};
 use crate::local_cluster::LocalCluster;
-use crate::row_encoding::{self, STORES};
+use crate::row_encoding::STORES;
 use crate::run_context::RunContext;
 use crate::target_locks::Target;
 
 /// Starts a node on a copy of the live bucket, and at once drops and fills a store through it.
 pub(super) async fn copy_bucket(mut injection: Injection<'_>) -> Result<()> {
     let (context, (task, _task)) = (injection.context, injection.task()?);
-    ensure!(!row_encoding::is_trimmed(task), "the log no longer covers task {task}");
+    ensure!(!context.options.is_trimmed(task), "the log no longer covers task {task}");
     let (cluster, _lock) =
         (context.cluster()?, context.locks.take([Target::Storage, Target::Tokens])?);
     let store = injection.rng.usize(..STORES.len());

@@ -17,7 +17,6 @@ use crate::constants::{FAULT_WAIT, LEASE, NODES};
 use crate::link::Cut;
 use crate::local_cluster::{LocalCluster, Node};
 use crate::preload_shim::ShimVariable;
-use crate::row_encoding;
 use crate::run_context::RunContext;
 use crate::target_locks::{Target, TargetLock};
 use crate::worker_protocol::Presence;
@@ -340,7 +339,7 @@ pub(super) async fn wake_deleting(mut injection: Injection<'_>) -> Result<()> {
 
 pub(super) async fn wake_after_drop(mut injection: Injection<'_>) -> Result<()> {
     let (task, _lock) = injection.task()?;
-    ensure!(!row_encoding::is_trimmed(task), "the log no longer covers task {task}");
+    ensure!(!injection.context.options.is_trimmed(task), "the log no longer covers task {task}");
     let (node, _node) = injection.primary(task).await?;
     let process = &node.server.process;
     process.pause();

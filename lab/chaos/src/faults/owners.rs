@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Injection;
 use crate::clock::{eventually, until};
 use crate::constants::{FAULT_WAIT, REQUEST_IN_FLIGHT, WORKERS};
-use crate::row_encoding::{self, STORES};
+use crate::row_encoding::STORES;
 use crate::target_locks::Target;
 use crate::worker_pool::WorkerPool;
 use crate::worker_protocol::{Assignment, Failpoint, Presence, WorkerCommand};
@@ -118,7 +118,7 @@ impl Injection<'_> {
 
     /// Drops one of the task's stores, and waits until its owner has made it again.
     pub(super) async fn drop_and_remake(&mut self, task: u32) -> Result<()> {
-        ensure!(!row_encoding::is_trimmed(task), "the log no longer covers task {task}");
+        ensure!(!self.context.options.is_trimmed(task), "the log no longer covers task {task}");
         let (context, store) = (self.context, self.rng.usize(..STORES.len()));
         let (partition, sent) = (context.partition(task, store), context.clock.now());
         self.note(format_args!("{partition} is dropped")).await;

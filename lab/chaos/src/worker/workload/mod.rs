@@ -1,5 +1,6 @@
 //! A task's workload: random transactions with every kind of read and write.
 
+mod large_steps;
 mod stream_steps;
 
 use std::sync::Arc;
@@ -155,9 +156,15 @@ impl TaskLoad {
         self.ahead_ms = if aborts && self.rng.bool() { self.rng.u64(..20_000) } else { 0 };
         self.put_any(0)?;
         // Short transactions leave some stores out.
-        let most_steps = if self.rng.u8(..4) == 0 { 3 } else { 80 };
+        let workload = self.worker.worker_config.workload;
+        let most_steps = match workload {
+            _ if self.rng.u8(..4) == 0 => 3,
+            Workload::Mixed | Workload::Streams => 80,
+            Workload::Large => 2000,
+        };
         for _ in 0..self.rng.usize(..most_steps) {
-            let result = match self.worker.worker_config.workload {
+            let result = match workload {
+                Workload::Large => self.large_step().await,
                 Workload::Mixed => self.step().await,
                 Workload::Streams => self.stream_step().await,
             };
@@ -242,7 +249,7 @@ impl TaskLoad {
 
     fn put_any(&mut self, store: usize) -> Result<(), Error> {
         match self.worker.worker_config.workload {
-            Workload::Mixed => {
+            Workload::Mixed | Workload::Large => {
                 let key = row_encoding::random_key(&mut self.rng);
                 self.put(store, key)
             }
