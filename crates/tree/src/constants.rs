@@ -137,6 +137,8 @@ pub const INDEX_EVICTION_SLACK_PART: u64 = 10;
 pub const INDEX_EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// Filters that were unused for this many passes make way for those that reads want.
 pub const STALE_FILTER_PASSES: u8 = 40;
+/// How many SSTs have their evicted filters reloaded at once.
+pub const FILTER_RELOADS_AT_ONCE: usize = 32;
 
 // The row cache and the hot set
 

@@ -5,15 +5,18 @@
 //! a primary's. They are reloaded only into free memory.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
-use tidemark_env::Env;
+use futures::{FutureExt, StreamExt};
+use tidemark_env::{Env, Spawned};
 
 use super::Sst;
 use super::partition_io::OpenSsts;
-use crate::constants::{INDEX_EVICTION_INTERVAL, INDEX_EVICTION_SLACK_PART, STALE_FILTER_PASSES};
-use crate::resources::{MemoryBudget, Purpose};
+use crate::constants::{
+    FILTER_RELOADS_AT_ONCE, INDEX_EVICTION_INTERVAL, INDEX_EVICTION_SLACK_PART, STALE_FILTER_PASSES,
+};
+use crate::resources::{MemoryBudget, Priority, Purpose};
 
 /// Loading stops once indexes and filters take this much.
 fn load_limit_bytes(memory: &MemoryBudget, is_needed: bool) -> u64 {
@@ -32,20 +35,42 @@ pub(super) fn excess_bytes(memory: &MemoryBudget, is_needed: bool, more_bytes: u
     used_bytes.saturating_sub(load_limit_bytes(memory, is_needed))
 }
 
-/// Makes a pass whenever they exceed what standbys may take, or a read finds no room for filters.
+/// Makes a pass whenever they exceed what standbys may take, or a read meets an SST without filters.
+///
+/// One round of reloads runs at a time. Reads that still lack filters after it ask for them again.
 pub async fn index_eviction_loop(env: Env, memory: Arc<MemoryBudget>, ssts: Arc<OpenSsts>) {
+    let mut reloads = None::<Spawned<()>>;
     loop {
         memory.index_filter_crowded.notified().await;
-        eviction_pass(&memory, &ssts);
+        let wanted = eviction_pass(&memory, &ssts);
+        reloads.take_if(|round| round.now_or_never().is_some());
+        if reloads.is_none() && !wanted.is_empty() {
+            let wanted = futures::stream::iter(wanted);
+            reloads = Some(env.spawn(wanted.for_each_concurrent(FILTER_RELOADS_AT_ONCE, reload)));
+        }
         env.sleep(INDEX_EVICTION_INTERVAL).await;
     }
 }
 
-fn eviction_pass(memory: &MemoryBudget, ssts: &OpenSsts) {
+/// The handle is weak while it waits, so that an obsolete SST can be deleted.
+async fn reload(handle: Weak<Sst>) {
+    let due = || handle.upgrade().filter(|file| !file.has_filters() && file.has_room_for_filters());
+    let Some((io, size_bytes)) = due().map(|it| (it.io.clone(), it.meta.index_filter_bytes)) else {
+        return;
+    };
+    let _grant = io.resources.buffers.reloads.acquire(size_bytes.into()).await;
+    if let Some(file) = due() {
+        // After a failure, the next read asks again.
+        let _ = file.load_filters(Priority::Warming).await;
+    }
+}
+
+/// Returns the SSTs that reads have met without their filters since the last pass.
+fn eviction_pass(memory: &MemoryBudget, ssts: &OpenSsts) -> Vec<Weak<Sst>> {
     let is_over = |is_needed| {
         memory.used_bytes(Purpose::IndexFilter) > memory.index_filter_room_bytes(is_needed)
     };
-    let (mut spare, mut needed, mut wanted_bytes) = (Vec::new(), Vec::new(), 0);
+    let (mut spare, mut needed, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
     for file in ssts.all().into_iter().filter(|file| file.has_index_filter()) {
         let (is_needed, idle) = (file.is_needed(), &file.index_slot.idle_passes);
         let idle = idle.swap(idle.load(Relaxed).saturating_add(1), Relaxed);
@@ -55,10 +80,11 @@ fn eviction_pass(memory: &MemoryBudget, ssts: &OpenSsts) {
         match (file.has_filters(), is_needed) {
             (true, true) => needed.push((idle, file)),
             (true, false) => spare.push((idle, file)),
-            (false, _) if idle == 0 => wanted_bytes += u64::from(file.meta.index_filter_bytes),
+            (false, _) if idle == 0 => wanted.push(file),
             (false, _) => {}
         }
     }
+    let wanted_bytes = wanted.iter().map(|file| u64::from(file.meta.index_filter_bytes)).sum();
     if is_over(false) {
         evict(spare, excess_bytes(memory, false, 0));
     }
@@ -73,6 +99,7 @@ fn eviction_pass(memory: &MemoryBudget, ssts: &OpenSsts) {
         let files = files.map(|file| (file.index_slot.idle_passes.load(Relaxed), file));
         evict(files.collect(), excess_bytes(memory, true, 0));
     }
+    wanted.iter().map(Arc::downgrade).collect()
 }
 
 /// The longest unused go first, and of those the largest: a small file is a young run's, which

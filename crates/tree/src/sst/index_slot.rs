@@ -3,8 +3,8 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8};
 
 use arc_swap::{ArcSwapOption, Guard};
 use tidemark_limits::SingleFlight;
@@ -36,8 +36,6 @@ pub(super) struct IndexSlot {
     loaded: ArcSwapOption<LoadedIndex>,
     /// Zero from a use until the next eviction pass.
     pub idle_passes: AtomicU8,
-    /// A task is reloading its filters, or waits for the memory to.
-    is_reloading: AtomicBool,
     /// Held by the one read that queues for a GET permit on behalf of all that want the index.
     first_read: tokio::sync::Mutex<()>,
     /// The index has been loaded, or its load has started.
@@ -47,8 +45,8 @@ pub(super) struct IndexSlot {
 
 impl Default for IndexSlot {
     fn default() -> Self {
-        let (loaded, is_reloading, first_read, coming, load) = Default::default();
-        Self { loaded, idle_passes: 1.into(), is_reloading, first_read, coming, load }
+        let (loaded, first_read, coming, load) = Default::default();
+        Self { loaded, idle_passes: 1.into(), first_read, coming, load }
     }
 }
 
@@ -80,27 +78,13 @@ impl Sst {
         self.index_slot.loaded.load()
     }
 
-    /// Reloads evicted filters in the background.
+    /// Has the next eviction pass reload evicted filters.
     #[cold]
     fn note_use(&self) {
-        let resources = &self.io.resources;
         self.index_slot.idle_passes.store(0, Relaxed);
-        if !self.has_index_filter() || self.has_filters() {
-            return;
+        if self.has_index_filter() && !self.has_filters() {
+            self.io.resources.memory.index_filter_crowded.notify_one();
         }
-        let Some(file) = self.io.open_sst(self.meta.id()) else { return };
-        if self.index_slot.is_reloading.swap(true, Relaxed) {
-            return;
-        }
-        resources.env.detach(async move {
-            let resources = &file.io.resources;
-            let _permit =
-                resources.buffers.reloads.acquire(file.meta.index_filter_bytes.into()).await;
-            if !file.has_room_for_filters() || file.load_filters(Priority::Warming).await.is_err() {
-                resources.memory.index_filter_crowded.notify_one();
-            }
-            file.index_slot.is_reloading.store(false, Relaxed);
-        });
     }
 
     /// Loads its index, and its filters if they fit.
