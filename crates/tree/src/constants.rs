@@ -73,6 +73,8 @@ pub const MIN_SST_BYTES: u64 = 1 << 20;
 pub const SMALL_READ_BYTES: u64 = 16 << 10;
 /// A request with this much has enough to fill its reply, so its other lookups get no more.
 pub const MAX_REQUEST_BUFFER_BYTES: u64 = 4 * TARGET_MESSAGE_BYTES as u64;
+/// A range that overdraws the memory for reads keeps only the key of a larger row, until its turn.
+pub const MAX_OVERDRAWN_ROW_BYTES: u64 = 256 << 10;
 
 // GETs
 

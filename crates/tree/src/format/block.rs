@@ -74,6 +74,13 @@ impl<B: Deref<Target = [u8]>> Block<B> {
         Block { bytes: self.bytes.into(), table: self.table }
     }
 
+    /// A block of its first row, with an empty value.
+    pub fn without_value(&self) -> Block {
+        let table = HEADER_BYTES + self.key(0).len();
+        let row = &self.bytes[self.start(0)..][..table];
+        Block { bytes: [row, &0_u16.to_le_bytes(), &1_u16.to_le_bytes()].concat().into(), table }
+    }
+
     /// What its keys and values are slices of.
     pub fn bytes(&self) -> &B {
         &self.bytes

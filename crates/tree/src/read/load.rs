@@ -1,6 +1,7 @@
 //! What a parked lookup waits for, and what it is then given.
 
 use super::buffer::HeldBlock;
+use crate::constants::MAX_READ_AHEAD_BYTES;
 use crate::format::{Block, BlockHandle, PackedBlock};
 use crate::resources::Loan;
 use crate::sst::TableFile;
@@ -18,6 +19,13 @@ pub enum Load<'a> {
     Unpack(&'a TableFile, PackedBlock),
     /// A loan for a page of this size.
     Room(u64),
+}
+
+impl Load<'_> {
+    /// Whether it is one row that is larger than any read-ahead.
+    pub fn is_huge(&self) -> bool {
+        matches!(self, Self::Block(_, handle) if handle.end - handle.start > MAX_READ_AHEAD_BYTES)
+    }
 }
 
 pub enum Delivery {

@@ -93,6 +93,12 @@ impl<'a> MergeIter<'a> {
             let Some(&next) = self.open.last() else { return Stop::Done { more: false } };
             let entry = iters[next as usize].entry(&query);
             if let Some(value) = source.live_value(entry) {
+                if iters[next as usize].lacks_value() {
+                    iters[next as usize].rewind(&query);
+                    self.open.pop();
+                    self.insert_waiting(next);
+                    continue;
+                }
                 let row = Record { key: entry.key, value: Some(value), timestamp: entry.written };
                 if let Err(load) = self.push(row) {
                     park(next, load);
@@ -159,9 +165,14 @@ impl<'a> MergeIter<'a> {
         if iters[iter as usize].step(&self.query) {
             self.insert_open(iters, iter);
         } else {
-            let position = self.waiting.partition_point(|&it| self.turn(it) < self.turn(iter));
-            self.waiting.insert(position, iter);
+            self.insert_waiting(iter);
         }
+    }
+
+    #[inline]
+    fn insert_waiting(&mut self, iter: u32) {
+        let position = self.waiting.partition_point(|&it| self.turn(it) < self.turn(iter));
+        self.waiting.insert(position, iter);
     }
 
     /// Where keys rise with time, a page begins in the oldest run, or in reverse in the youngest. That is
@@ -217,7 +228,7 @@ impl<'a> MergeIter<'a> {
     /// Loads for a stalled iterator, and in parallel for later ones that may be needed next. From
     /// object storage that is all of them, unless GETs are scarce. From disk a wait is short, and a
     /// needless read costs as much as the rest of the page, so it is only as many as are likely to
-    /// fill the page.
+    /// fill the page. A huge block is the last, so that only one is on its way.
     fn load(
         &mut self,
         iters: &mut [RunIter<'a>],
@@ -230,7 +241,12 @@ impl<'a> MergeIter<'a> {
         loop {
             if is_stalled {
                 let iter = self.waiting[position];
-                park(iter, iters[iter as usize].load(&self.query));
+                let load = iters[iter as usize].load(&self.query);
+                let is_huge = load.is_huge();
+                park(iter, load);
+                if is_huge {
+                    return;
+                }
                 likely_rows += iters[iter as usize].likely_rows;
                 position += 1;
             }

@@ -8,8 +8,8 @@ use super::buffer::{HeldBlock, unpack};
 use super::load::{Delivery, Load};
 use super::range_query::RangeQuery;
 use crate::constants::{
-    DISK_READ_AHEAD_BYTES, LONG_PAGE_MARGIN, MAX_READ_AHEAD_BYTES, RANGE_CACHED_BLOCKS,
-    READ_AHEAD_RATIO, SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
+    DISK_READ_AHEAD_BYTES, LONG_PAGE_MARGIN, MAX_OVERDRAWN_ROW_BYTES, MAX_READ_AHEAD_BYTES,
+    RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO, SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
 };
 use crate::format::{Block, BlockHandle, Entry, Index, PackedBlock};
 use crate::resources::Loan;
@@ -25,6 +25,15 @@ pub enum IterState {
     Done,
 }
 
+/// Whether an iterator has its row's value. A merge holds a row of every run, so when memory is short
+/// it keeps only the keys of large ones, and loads a value again when its turn has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Value {
+    Held,
+    Dropped,
+    Wanted,
+}
+
 pub struct RunIter<'a> {
     /// What is left of the range in the batch, or in the current block.
     rows: Range<usize>,
@@ -36,6 +45,7 @@ pub struct RunIter<'a> {
     /// The current block, or the one at `next` if it `is_loaded`.
     block: Option<HeldBlock>,
     is_loaded: bool,
+    value: Value,
     /// The current block's number, if more of its file may be in the range.
     unfinished: Option<u32>,
     /// The number of the last block that the range can need of the current file, once that is known.
@@ -67,6 +77,7 @@ impl<'a> RunIter<'a> {
             next,
             block,
             is_loaded: false,
+            value: Value::Held,
             unfinished,
             last: None,
             large,
@@ -137,6 +148,21 @@ impl<'a> RunIter<'a> {
         }
     }
 
+    /// Whether [`RunIter::entry`] has an empty value in place of its own.
+    #[inline]
+    pub fn lacks_value(&self) -> bool {
+        self.value == Value::Dropped
+    }
+
+    /// Goes back to before a row that lacks its value, to load it whole.
+    #[cold]
+    pub fn rewind(&mut self, query: &RangeQuery<'_>) {
+        let file = query.first(self.files).expect("a row that ends its block leaves its file open");
+        self.next = self.unfinished.take().map(|number| index(file).handle(number));
+        (self.rows, self.value) = (0..0, Value::Wanted);
+        self.ahead.clear();
+    }
+
     /// Leaves the row, and says whether the next one is at hand.
     #[inline]
     pub fn step(&mut self, query: &RangeQuery<'_>) -> bool {
@@ -196,6 +222,9 @@ impl<'a> RunIter<'a> {
         if let Some(packed) = self.ahead.pop() {
             return Load::Unpack(file, packed);
         }
+        if next.end - next.start > MAX_READ_AHEAD_BYTES {
+            return Load::Block(file, next);
+        }
         let likely = match file.sst.is_likely_on_disk() {
             true => self.likely_blocks_on_disk(file, next, query),
             false => self.likely_blocks(file, next, query),
@@ -209,7 +238,14 @@ impl<'a> RunIter<'a> {
     /// Takes what its [`RunIter::load`] has brought.
     pub fn deliver(&mut self, delivery: Delivery, query: &RangeQuery<'_>) {
         match delivery {
-            Delivery::Block(block, loan) => {
+            Delivery::Block(mut block, mut loan) => {
+                let is_large = block.size_bytes() > MAX_OVERDRAWN_ROW_BYTES && block.rows() == 1;
+                if is_large && loan.is_overdraft() && self.value != Value::Wanted {
+                    (block, loan) = (block.without_value().convert(), Loan::default());
+                    self.value = Value::Dropped;
+                } else {
+                    self.value = Value::Held;
+                }
                 (self.block, self.is_loaded, self.block_loan) = (Some(block), true, loan);
             }
             Delivery::Blocks(blocks, loan) => {
@@ -232,6 +268,7 @@ impl<'a> RunIter<'a> {
         let (file, handle) = self.find_next(query)?;
         if !std::mem::take(&mut self.is_loaded) {
             self.block = Some(self.small_block(file, handle).ok_or(IterState::Stalled)?);
+            self.value = Value::Held;
         }
         let block = self.block();
         let rows = query.within(block.rows(), |key| block.rows_below(key));

@@ -55,7 +55,7 @@ struct Lent {
     bytes: u64,
     _grant: Option<Grant>,
     /// Counts it if there is no grant.
-    _overdraft: Option<Charge>,
+    overdraft: Option<Charge>,
 }
 
 impl ReadPool {
@@ -115,14 +115,19 @@ impl Allowance<'_> {
         };
         account.lent_bytes.fetch_add(bytes, Relaxed);
         pool.lent_bytes.fetch_add(bytes, Relaxed);
-        let _overdraft = _grant.is_none().then(|| pool.memory.charge(Purpose::Buffers, bytes));
-        Ok(Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _grant, _overdraft }))))
+        let overdraft = _grant.is_none().then(|| pool.memory.charge(Purpose::Buffers, bytes));
+        Ok(Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _grant, overdraft }))))
     }
 }
 
 impl Loan {
     pub fn is_counted(&self) -> bool {
         self.0.is_some()
+    }
+
+    /// Whether the pool had no room for it.
+    pub fn is_overdraft(&self) -> bool {
+        self.0.as_ref().is_some_and(|lent| lent.overdraft.is_some())
     }
 
     /// The size of buffer that it covers.

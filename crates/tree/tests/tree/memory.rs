@@ -1,10 +1,14 @@
 //! What gives way, and in which order, as the rest of the process takes memory from the trees.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use futures::future::join_all;
 use tidemark_limits::MemoryLedger;
-use tidemark_tree::Config;
+use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
+use tidemark_tree::{Config, Row};
 
-use crate::world::{Disk, LATENCY, Node, World, all_rows, key, put};
+use crate::world::{Disk, LATENCY, Node, World, all_rows, head, key, put, records};
 
 const MEMORY_BYTES: u64 = 6 << 20;
 
@@ -24,6 +28,23 @@ async fn hold_beside(world: &World, node: &Node, config: &Config, uncounted_byte
         node.forest.fit_memory();
         world.settle().await;
     }
+}
+
+/// What `work` gives, and the highest `value` while it ran.
+async fn with_peak<F: Future>(world: &World, value: impl Fn() -> u64, work: F) -> (F::Output, u64) {
+    let mut peak = 0;
+    let watch = async {
+        loop {
+            peak = peak.max(value());
+            world.env.sleep(LATENCY / 4).await;
+        }
+    };
+    let output = tokio::select! {
+        biased;
+        output = work => output,
+        () = watch => unreachable!(),
+    };
+    (output, peak)
 }
 
 #[tokio::test(start_paused = true)]
@@ -73,21 +94,87 @@ async fn with_no_memory_left_one_job_of_each_class_runs_and_all_work_ends() {
         assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 8000);
         writer
     };
-    let mut most_bytes = 0;
-    let watch = async {
-        loop {
-            most_bytes =
-                most_bytes.max(node.metric("buffer_bytes") - node.metric("read_buffer_bytes"));
-            world.env.sleep(LATENCY / 4).await;
-        }
-    };
-    let _writers = tokio::select! {
-        biased;
-        writers = join_all((0..8).map(fill)) => writers,
-        () = watch => unreachable!(),
-    };
+    let held_bytes = || node.metric("buffer_bytes") - node.metric("read_buffer_bytes");
+    let (_writers, most_bytes) = with_peak(&world, held_bytes, join_all((0..8).map(fill))).await;
     // A flush and a compaction, of up to six files each.
     assert!((1..=12 * FILE_BYTES).contains(&most_bytes), "{most_bytes}");
     assert_eq!((node.metric("compaction_debt_bytes"), node.metric("buffer_bytes")), (0, 0));
     assert!(node.metric("max_runs") <= 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_lack_their_filters_leave_no_more_work_behind_as_time_passes() {
+    let world = World::new(1);
+    let config = Config { memory_bytes: 256 << 10, file_bytes: 16 << 10, ..config() };
+    let node = world.node(&config, Some(Disk::new(1 << 30)));
+    // So a compaction keeps the one grant that there is for background work.
+    node.forest.limit_compactions(Some(1));
+    hold_beside(&world, &node, &config, 2 * MEMORY_BYTES).await;
+    let writer = node.claim().await;
+    for first in 0..3 {
+        put(&writer, (first..30_000).step_by(3)).await.unwrap();
+    }
+    let tasks_after = async |seconds| {
+        for _ in 0..seconds {
+            for number in (0..30_000).step_by(500) {
+                writer.view().unwrap().get(&key(number)).await.unwrap();
+            }
+            node.forest.fit_memory();
+            world.env.sleep(Duration::from_secs(1)).await;
+        }
+        tokio::runtime::Handle::current().metrics().num_alive_tasks()
+    };
+    let [early, late] = [tasks_after(5).await, tasks_after(20).await];
+    assert!(node.metric("evicted_filter_bytes") > 0 && node.metric("running_compactions") > 0);
+    assert!(late <= early + 1, "{early} tasks have become {late}");
+}
+
+/// Every run begins and ends with a huge row, and has more of them among small rows and tombstones.
+#[tokio::test(start_paused = true)]
+async fn merges_of_many_runs_hold_few_huge_rows_and_lose_none() {
+    const ROW_BYTES: usize = 3 << 19;
+    for seed in 0..6 {
+        let (world, mut random) = (World::new(seed), fastrand::Rng::with_seed(seed));
+        let disk = (seed % 2 == 0).then(|| Disk::new(1 << 30));
+        disk.iter().for_each(|disk| *disk.latency.lock() = Some(world.env.clone()));
+        let node = world.node(&config(), disk);
+        node.forest.limit_compactions(Some(1));
+        let (writer, mut model) = (node.claim().await, BTreeMap::new());
+        for _ in 0..10 {
+            let ends = [random.u64(..4), random.u64(20..24)].map(|number| (number, 0));
+            let rows = Vec::from_iter((0..6).map(|_| (random.u64(4..20), random.u8(..4))));
+            let rows = Vec::from_iter(ends.into_iter().chain(rows).map(|(number, kind)| {
+                let mut value = vec![random.u8(..); if kind < 2 { ROW_BYTES } else { 10 }];
+                if kind == 0 && seed < 4 {
+                    random.fill(&mut value);
+                }
+                (key(number).to_vec(), Some(value).filter(|_| kind != 3), 0)
+            }));
+            model.extend(rows.iter().cloned().map(|(key, value, _)| (key, value)));
+            let batch = writer.batch(records(rows), Timestamp::ZERO);
+            writer.publish(vec![batch], head(Settings::default())).await.unwrap();
+        }
+        let live = model.into_iter().filter_map(|(key, value)| Some((key, value?)));
+        let live = Vec::from_iter(live);
+        let check = async |direction, limit| {
+            let (view, all) = (writer.view().unwrap(), KeyRange::all());
+            let page = view.page(&all, direction, limit, usize::MAX).await.unwrap();
+            let rows = Row::all_of(&page).into_iter().map(|it| (it.key.into(), it.value.into()));
+            assert!(match direction {
+                Direction::Forward => rows.eq(live.iter().take(limit).cloned()),
+                Direction::Reverse => rows.eq(live.iter().rev().take(limit).cloned()),
+            });
+        };
+        assert_eq!(writer.view().unwrap().runs(), 10);
+        for direction in [Direction::Forward, Direction::Reverse] {
+            let lent_bytes = || node.metric("read_buffer_bytes");
+            let ((), most_bytes) = with_peak(&world, lent_bytes, check(direction, 1)).await;
+            assert!(most_bytes <= 6 * ROW_BYTES as u64, "seed {seed}: {most_bytes}");
+            check(direction, usize::MAX).await;
+        }
+        node.forest.limit_compactions(None);
+        world.settle().await;
+        assert!(writer.view().unwrap().runs() <= 8);
+        check(Direction::Forward, usize::MAX).await;
+    }
 }
