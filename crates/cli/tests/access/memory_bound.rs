@@ -1,17 +1,26 @@
 //! Every kind of greedy caller at once against a small node, whose resident size the kernel watches.
 
 use std::iter::repeat_n;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tidemark_access::Credentials;
-use tidemark_protocol::wire::{self, request};
-use tidemark_protocol::{MAX_ENTRIES_PER_MESSAGE, MAX_VALUE_BYTES, Timestamp};
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{
+    MAX_ENTRIES_PER_MESSAGE, MAX_VALUE_BYTES, Reason, Record, Records, RecordsBuilder, Timestamp,
+};
+use tidemark_rpc::{CallError, Lane, Peers};
 
 use crate::raw_grpc::{framed_requests, header};
 use crate::raw_stream::Stream;
-use crate::{STORE, TIMEOUT, Transport, World, eventually, on_each_transport, partition, read};
+use crate::{
+    STORE, TIMEOUT, Transport, World, eventually, on_each_transport, partition, peers, read, reason,
+};
 
 const MEMORY_BYTES: u64 = 256 << 20;
+/// More than any segment here has records.
+const SEGMENT_OFFSETS: u64 = 1 << 20;
 const LARGE_ROWS: u8 = 40;
 
 struct Siege {
@@ -22,6 +31,34 @@ struct Siege {
 }
 
 impl Siege {
+    async fn start(transport: Transport) -> Self {
+        let world = World::start(1, &format!("--memory {MEMORY_BYTES}")).await;
+        let hostile = world.make_token("hostile", "hostile", "write").await;
+        let honest = world.token("honest", "honest", "write").await;
+        Self { world, transport, hostile, honest }
+    }
+
+    /// Opens that many partitions of the hostile job.
+    async fn writers(&self, count: u32) -> Vec<Writer> {
+        let peers = Arc::new(peers(&self.hostile));
+        let open = async |task| {
+            let partition = wire::Partition { job: "hostile".into(), store: "rows".into(), task };
+            let (peers, address) = (peers.clone(), self.world.address());
+            let mut writer = Writer { peers, address, partition, epoch: 0, applied: 0 };
+            let open = wire::Open {
+                partition: Some(writer.partition.clone()),
+                changelog_id: vec![1].into(),
+                proof: Some(wire::open::Proof::LogEpoch(1)),
+                ..Default::default()
+            };
+            let reply = writer.persist(request::Body::Open(open)).await;
+            let reply::Body::Description(opened) = reply else { panic!("{reply:?}") };
+            writer.epoch = opened.epoch;
+            writer
+        };
+        join_all((0..count).map(open)).await
+    }
+
     /// Opens `count` connections, and then sends `bytes` on all at once. None reads a reply.
     async fn flood(&self, what: &str, count: usize, bytes: &[Bytes]) {
         let (address, mut streams) = (self.world.address(), Vec::new());
@@ -77,16 +114,62 @@ impl Siege {
     }
 }
 
+/// An owner that writes its own segments, and has no log.
+struct Writer {
+    peers: Arc<Peers>,
+    address: String,
+    partition: wire::Partition,
+    epoch: u64,
+    applied: u64,
+}
+
+impl Writer {
+    async fn call(&self, body: request::Body) -> Result<reply::Body, CallError> {
+        self.peers.call(&self.address, Lane::Bulk, body, TIMEOUT).await
+    }
+
+    /// Asks again while the node is busy, or evicts the connection.
+    async fn persist(&self, body: request::Body) -> reply::Body {
+        let mut answer = None;
+        eventually("the node takes a request", async || {
+            let reply = self.call(body.clone()).await;
+            assert!(!matches!(reason(&reply), Some(Reason::Invalid | Reason::Denied)), "{reply:?}");
+            answer = reply.ok();
+            answer.is_some()
+        })
+        .await;
+        answer.unwrap()
+    }
+
+    fn segment(&self, records: &Records, part: Option<wire::Part>) -> request::Body {
+        request::Body::Append(wire::Append {
+            partition: Some(self.partition.clone()),
+            epoch: self.epoch,
+            start: self.applied,
+            end: self.applied + SEGMENT_OFFSETS,
+            records: records.bytes().clone(),
+            checksum: records.checksum(),
+            part,
+            ..Default::default()
+        })
+    }
+}
+
+fn records<'a>(rows: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Records {
+    let mut builder = RecordsBuilder::default();
+    for (key, value) in rows {
+        builder.push(Record { key, value: Some(value), timestamp: Timestamp::ZERO }).unwrap();
+    }
+    builder.finish()
+}
+
 fn gets(keys: impl IntoIterator<Item = u8>, at_least: u64) -> request::Body {
     let keys = keys.into_iter().map(|key| vec![key].into()).collect();
     read("hostile", wire::StoreRead { keys, at_least, ..Default::default() }, 5000)
 }
 
 async fn no_caller_takes_a_node_above_its_memory(transport: Transport) {
-    let world = World::start(1, &format!("--memory {MEMORY_BYTES}")).await;
-    let hostile = world.make_token("hostile", "hostile", "write").await;
-    let honest = world.token("honest", "honest", "write").await;
-    let siege = Siege { world, transport, hostile, honest };
+    let siege = Siege::start(transport).await;
     siege.write_rows().await;
 
     let large_reads = framed_requests((0..LARGE_ROWS).map(|key| gets(key..LARGE_ROWS, 0)));
@@ -115,4 +198,23 @@ async fn no_caller_takes_a_node_above_its_memory(transport: Transport) {
 
 on_each_transport! {
     no_caller_takes_a_node_above_its_memory,
+}
+
+#[tokio::test]
+async fn segments_in_parts_keep_a_node_within_its_memory() {
+    let siege = Siege::start(Transport::Frames).await;
+    let mut writers = siege.writers(150).await;
+    let (nothing, large) = (records([]), records([(&b"key"[..], &vec![0; 3 << 20][..])]));
+    let part = |index, last| Some(wire::Part { upload: 1, index, last });
+    for (what, last) in [("segments that begin empty", true), ("unfinished segments", false)] {
+        for writer in &mut writers {
+            let _ = writer.call(writer.segment(&nothing, part(0, false))).await;
+        }
+        for writer in &mut writers {
+            let reply = writer.call(writer.segment(&large, part(1, last))).await;
+            writer.applied += if reply.is_ok() && last { SEGMENT_OFFSETS } else { 0 };
+        }
+        siege.world.expect_served(&siege.honest, "honest").await;
+        siege.expect_within_memory(what);
+    }
 }

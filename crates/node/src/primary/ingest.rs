@@ -91,25 +91,37 @@ impl Ingest {
         primary: &PrimaryPartition,
         append: CheckedAppend,
     ) -> Result<wire::Progress, Refusal> {
-        if append.part.index == 0 && !append.records.is_empty() {
+        if append.part.index == 0 && !(append.part.last && append.records.is_empty()) {
             self.admit(primary, &append).await?;
         }
         let mut upload = {
             let mut state = state_for(primary, &append)?;
             let upload = add_part(primary, &mut state, &append)?;
-            if append.part.last {
+            if append.part.last && append.part.index == 0 {
                 self.apply(primary, &mut state, upload, &append);
                 return Ok(primary.progress(&mut state));
             }
             upload
         };
-        self.spill_if_large(primary, &mut upload).await?;
+        if self.should_spill(primary, &upload, append.part.last) {
+            self.spill(primary, &mut upload).await?;
+        }
         let mut state = state_for(primary, &append)?;
-        upload.expires = self.env.now() + UPLOAD_TIMEOUT;
-        // If the owner has started over meanwhile, its newer upload stays.
-        state.upload.get_or_insert(upload);
-        primary.flush_wanted.notify_one();
+        if append.part.last {
+            self.apply(primary, &mut state, upload, &append);
+        } else {
+            upload.expires = self.env.now() + UPLOAD_TIMEOUT;
+            // If the owner has started over meanwhile, its newer upload stays.
+            state.upload.get_or_insert(upload);
+            primary.flush_wanted.notify_one();
+        }
         Ok(primary.progress(&mut state))
+    }
+
+    /// How much a partition may have in memory before it gets no more.
+    fn fair_share_bytes(&self) -> u64 {
+        let free_share = 1.0 - self.forest.unflushed_share();
+        UNFLUSHED_FAIR_SHARE.limit((free_share * self.forest.unflushed_room_bytes() as f64) as u64)
     }
 
     /// Back-pressure: a write stall for the partition's compaction debt, and a fair share of memory.
@@ -126,12 +138,10 @@ impl Ingest {
         if !stall.is_zero() {
             self.env.sleep(stall.min(MAX_WRITE_STALL)).await;
         }
-        let share = self.forest.unflushed_share();
-        if share >= MEMORY_PRESSURE_FRACTION {
+        if self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION {
             self.pressure.high.notify_one();
         }
-        let free_bytes = (1.0 - share) * self.forest.unflushed_room_bytes() as f64;
-        if own_bytes >= UNFLUSHED_FAIR_SHARE.limit(free_bytes as u64) {
+        if own_bytes >= self.fair_share_bytes() {
             self.pressure.exhausted.notify_waiters();
             let message = "the node's memory is full of unflushed segments";
             return Err(Refusal::new(Reason::Busy, message));
@@ -184,24 +194,27 @@ impl Ingest {
         Ok(())
     }
 
-    /// Spills an upload's parts, so that a segment may be larger than memory.
-    async fn spill_if_large(
-        &self,
-        primary: &PrimaryPartition,
-        upload: &mut Upload,
-    ) -> Result<(), Refusal> {
+    /// Whether an upload's parts should leave memory, so that a segment may be larger than that. A
+    /// part beyond the partition's share is spilled and not refused, or the owner would start over.
+    fn should_spill(&self, primary: &PrimaryPartition, upload: &Upload, is_whole: bool) -> bool {
         let size_bytes = upload.memory_bytes();
         let is_pressed = self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION;
-        if size_bytes >= self.flush_bytes
-            || (is_pressed && size_bytes >= MIN_SPILL_BYTES)
-            || self.should_spill_to_disk(primary, size_bytes)
-        {
-            let spill = async {
-                primary.writer.spill(std::mem::take(&mut upload.in_memory)).await.map_err(refusal)
-            };
-            let spilled = with_storage_timeout(&self.env, UPLOAD_TIMEOUT, spill).await?;
-            upload.spilled.push(spilled);
+        let is_large = || {
+            size_bytes >= self.flush_bytes
+                || (is_pressed && size_bytes >= MIN_SPILL_BYTES)
+                || self.should_spill_to_disk(primary, size_bytes)
+        };
+        size_bytes > self.fair_share_bytes() || !is_whole && is_large()
+    }
+
+    async fn spill(&self, primary: &PrimaryPartition, upload: &mut Upload) -> Result<(), Refusal> {
+        // Each spill leaves the description of a run, which nothing can evict.
+        if !upload.spilled.is_empty() && self.forest.is_out_of_memory() {
+            return Err(Refusal::new(Reason::Busy, "the node has no memory for this segment"));
         }
+        let spill = primary.writer.spill(std::mem::take(&mut upload.in_memory));
+        let spill = async { spill.await.map_err(refusal) };
+        upload.spilled.push(with_storage_timeout(&self.env, UPLOAD_TIMEOUT, spill).await?);
         Ok(())
     }
 
