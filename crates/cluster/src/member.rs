@@ -167,15 +167,18 @@ impl Member {
 
     /// The addresses that the primary keeps warm: the standby first, then the target of a move.
     pub fn followers(&self, task: &TaskId) -> Vec<String> {
+        self.follower_members(task).into_iter().map(|(address, _)| address).collect()
+    }
+
+    /// The same, each with a number that differs once its node has restarted.
+    pub fn follower_members(&self, task: &TaskId) -> Vec<(String, u64)> {
         let state = self.shared.state.read();
         let Some(placement) = state.own_placement() else { return Vec::new() };
         let Some(slot) = placement.slot(task) else { return Vec::new() };
         let target = slot.target().filter(|&to| to != slot.primary && Some(to) != slot.standby);
-        slot.standby
-            .into_iter()
-            .chain(target)
-            .map(|member| placement.address(member).into())
-            .collect()
+        let members =
+            slot.standby.into_iter().chain(target).map(|at| &placement.members[at as usize]);
+        members.map(|member| (member.address.clone(), member.id.random)).collect()
     }
 
     /// The follower that is to become the primary, while a move is planned.

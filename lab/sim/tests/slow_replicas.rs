@@ -249,3 +249,24 @@ async fn a_node_that_joins_has_warmed_up_only_once_its_standbys_have() {
         assert_eq!(have_warmed_up, [true, expected]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_restarts_within_its_lease_is_warmed_without_waiting_for_a_flush() {
+    let env = &Env::seeded(1);
+    let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
+    let network = PerfectNetwork::new(env, SLOTS);
+    for address in &NODES[..2] {
+        network.start(address, &storage).await;
+    }
+    let client = &Client::on(env.clone(), network.clone(), Config::new([NODES[0]]));
+    let mut tasks = join_all((0..SLOTS).map(|index| busy_once(client, "job", index))).await;
+    join_all(tasks.iter_mut().map(async |task| task.flush().await.unwrap())).await;
+    env.sleep(Duration::from_secs(20)).await;
+    let rows = async || client.status(NODES[1]).await.unwrap().metrics["rows"];
+    let before = rows().await;
+    assert_eq!(before, 3000 * u64::from(SLOTS));
+
+    network.start(NODES[1], &storage).await;
+    let client = Client::on(env.clone(), network.clone(), Config::new([NODES[0]]));
+    assert_eq!(client.status(NODES[1]).await.unwrap().metrics["rows"], before);
+}

@@ -35,15 +35,17 @@ impl Followers {
         let mut placement = member.placement_version();
         let (mut feeds, mut old_followers, mut old_target) = (BTreeMap::new(), Vec::new(), None);
         loop {
-            let (followers, target) = (member.followers(task), member.move_target(task));
+            let (followers, target) = (member.follower_members(task), member.move_target(task));
             if followers != old_followers || target != old_target {
-                // A feed restarts when its follower changes roles. A new move target may have more to
-                // load, and a new standby of an idle partition would never count as caught up.
+                // A feed restarts when its follower changes roles, or has restarted. A new move target may
+                // have more to load, and a new standby of an idle partition would never count as caught up.
                 let is_target = |address: &String| target.as_ref() == Some(address);
                 let stays = |address: &String| {
-                    followers.contains(address)
-                        && (followers.first() != Some(address)
-                            || old_followers.first() == Some(address))
+                    let Some(rank) = followers.iter().position(|it| it.0 == *address) else {
+                        return false;
+                    };
+                    old_followers.contains(&followers[rank])
+                        && (rank > 0 || old_followers.first() == followers.first())
                         && is_target(address) == (old_target.as_ref() == Some(address))
                 };
                 feeds.retain(|address, _| stays(address));
@@ -51,7 +53,7 @@ impl Followers {
                 if followers.first() != old_followers.first() {
                     self.give_up_on_standby(&mut self.primary.state());
                 }
-                for address in &followers {
+                for (address, _) in &followers {
                     let feed = || self.clone().feed(address.clone(), is_target(address));
                     feeds.entry(address.clone()).or_insert_with(|| self.env.spawn(feed()));
                 }
