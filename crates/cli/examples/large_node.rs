@@ -1,7 +1,7 @@
-//! Times restarts, `/ready` and a drain on two nodes that each have all of very many small rows, with
+//! Times restarts, `/ready` and a drain on nodes that each have very many small rows, with
 //! object storage as slow as S3. Tasks read all the while, and check each answer.
 //!
-//! `cargo run --profile optimized --example large_node target/optimized/tidemark MILLIONS STORAGE_DIR CACHE_DIR`
+//! `cargo run --profile optimized --example large_node target/optimized/tidemark NODES MILLIONS STORAGE_DIR CACHE_DIR`
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -35,18 +35,20 @@ const LONG: Duration = Duration::from_secs(3600);
 #[tokio::main]
 async fn main() -> Result<()> {
     let args: Vec<_> = std::env::args().skip(1).collect();
-    let [binary, millions, storage_dir, cache_dir] = &args[..] else {
-        bail!("give the tidemark binary, millions of rows, and folders for storage and the caches");
+    let [binary, nodes, millions, storage_dir, cache_dir] = &args[..] else {
+        bail!(
+            "give the tidemark binary, the nodes, millions of rows, and folders for storage and caches"
+        );
     };
     let rows = millions.parse::<u64>()? * 1_000_000;
     let (dir, caches) = (tempfile::tempdir_in(storage_dir)?, tempfile::tempdir_in(cache_dir)?);
     let spec = ClusterSpec { node_count: 0, ..ClusterSpec::new(binary, dir.path()) };
     let mut cluster = Cluster::start(spec).await?;
     let cache = |index: usize| caches.path().join(index.to_string());
-    for index in 0..2 {
+    for index in 0..nodes.parse()? {
         let mut node = cluster.spec.node(index, &cluster.storage_url());
         node.args.push(format!("--memory={}", (rows * 8).max(1 << 30)));
-        node.args.push(format!("--cache-size={}", rows * 20));
+        node.args.push(format!("--cache-size={}", rows * 12));
         node.args.push(format!("--cache-dir={}", cache(index).display()));
         cluster.nodes.push(Process::start(node).await?);
     }
@@ -79,8 +81,10 @@ struct Watched<'a> {
 impl Watched<'_> {
     async fn run_faults(&self, second_cache: PathBuf) -> Result<()> {
         let nodes = &self.cluster.nodes;
-        self.until_loaded(0, Instant::now()).await?;
-        self.until_loaded(1, Instant::now()).await?;
+        let all_loaded = |began| {
+            try_join_all((0..nodes.len()).map(move |index| self.until_loaded(index, began)))
+        };
+        all_loaded(Instant::now()).await?;
         self.report_reads("at rest").await;
 
         let began = Instant::now();
@@ -91,16 +95,27 @@ impl Watched<'_> {
         join_all(nodes.iter().map(Process::kill)).await;
         let began = Instant::now();
         try_join_all(nodes.iter().map(Process::restart)).await?;
-        try_join_all([0, 1].map(|index| self.until_loaded(index, began))).await?;
-        self.report_reads("both killed, and restarted with their disks").await;
+        all_loaded(began).await?;
+        self.report_reads("all killed, and restarted with their disks").await;
+
+        self.drain(0).await?;
+        let (began, before) = (Instant::now(), self.downloaded_bytes().await?);
+        nodes[0].restart().await?;
+        self.until_loaded(0, began).await?;
+        println!("  {} downloaded", ByteSize(self.downloaded_bytes().await? - before));
+        self.report_reads("one drained, and restarted with its disk").await;
 
         self.drain(1).await?;
         std::fs::remove_dir_all(second_cache)?;
         let began = Instant::now();
         nodes[1].restart().await?;
         tokio::try_join!(self.drain(0), self.until_loaded(1, began))?;
-        self.report_reads("one drained and wiped, and the other drained to it").await;
+        self.report_reads("one drained and wiped, and another drained as it comes back").await;
         Ok(())
+    }
+
+    async fn downloaded_bytes(&self) -> Result<u64> {
+        Ok(self.cluster.control().counts().await?.ranged_get.bytes)
     }
 
     async fn drain(&self, index: usize) -> Result<()> {

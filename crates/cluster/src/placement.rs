@@ -65,6 +65,10 @@ pub(crate) struct Slot {
     /// As `load`, for its size.
     #[prost(uint64, tag = "6")]
     pub size: u64,
+    /// The [`MemberEntry::node`] that last lost its replica by draining or dying, or 0. Should that node
+    /// come back, its disk cache may still have the files.
+    #[prost(fixed32, tag = "7")]
+    pub former: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -95,6 +99,11 @@ impl Move {
 }
 
 impl MemberEntry {
+    /// A hash of its address, which stays the same when its node restarts.
+    pub fn node(&self) -> u32 {
+        xxh3_64(self.address.as_bytes()) as u32
+    }
+
     pub fn lease(&self) -> Duration {
         Duration::from_millis(self.lease_ms)
     }

@@ -153,7 +153,9 @@ impl Balancer<'_> {
             let emptiest = by_size.iter().map(|&(_, member)| member).filter(is_target);
             let best = (emptiest.take(TARGETS_TRIED).flat_map(|to| self.candidates(from, to)))
                 .filter(|&candidate| self.always(|totals| totals.evens_out_size(candidate)))
-                .max_by(|&one, &other| self.now.gain(one).total_cmp(&self.now.gain(other)));
+                .map(|it| (self.is_return(it), self.now.gain(it), it))
+                .max_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)))
+                .map(|(.., candidate)| candidate);
             if let Some(best) = best {
                 by_size.remove(&entry(&self.now, best.to));
                 self.start(best);
@@ -186,7 +188,15 @@ impl Balancer<'_> {
             .filter(|candidate| spreads_idle || !self.usage[candidate.number].idle)
             .filter(|&candidate| self.always(|totals| totals.evens_out_load(candidate)))
             // A standby is warm already, so a move to it is worth a somewhat smaller gain.
-            .max_by_key(|it| self.usage[it.number].load * if it.is_swap { 2 } else { 1 })
+            .max_by_key(|&it| {
+                (self.is_return(it), self.usage[it.number].load * if it.is_swap { 2 } else { 1 })
+            })
+    }
+
+    /// Whether the target had the slot before its node restarted. Such a move comes first, since it
+    /// loads only what was written meanwhile.
+    fn is_return(&self, Candidate { number, to, .. }: Candidate) -> bool {
+        self.slots[number].former == self.step.nodes[to as usize]
     }
 
     /// Whether `holds` now, and at every sample of the history.

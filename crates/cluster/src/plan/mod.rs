@@ -61,6 +61,8 @@ pub(crate) fn plan(
     let step = Step {
         version: present.version.checked_add(1)?,
         members: &members,
+        nodes: members.iter().map(MemberEntry::node).collect(),
+        present_members: &present.members,
         round_robin: RoundRobin::new(&members, is_on_time),
         none_late: (0..members.len()).all(is_on_time),
         throttled: members.iter().map(is_throttled).collect(),
@@ -118,6 +120,9 @@ fn next_members(present: &Placement, reports: &Reports) -> Vec<MemberEntry> {
 struct Step<'a> {
     version: u64,
     members: &'a [MemberEntry],
+    /// The [`MemberEntry::node`] of each.
+    nodes: Vec<u32>,
+    present_members: &'a [MemberEntry],
     round_robin: RoundRobin<'a>,
     /// If a member is late the membership may be about to change, so balancing waits.
     none_late: bool,
@@ -164,8 +169,20 @@ impl Step<'_> {
         if next.since == self.version {
             next.size = size;
         }
+        next.former = if load == 0 { 0 } else { self.former(slot, &next) };
         let measured = since(slot.since).is_some() && next.since == slot.since;
         (next, Usage { load, size, idle, measured, new_standby: kept.is_none() })
+    }
+
+    /// See [`Slot::former`].
+    fn former(&self, slot: &Slot, next: &Slot) -> u32 {
+        let is_lost = |&member: &u32| {
+            self.renumbered[member as usize].is_none_or(|at| {
+                self.is_draining(at) && next.primary != at && next.standby != Some(at)
+            })
+        };
+        let lost = [slot.primary].into_iter().chain(slot.standby).find(is_lost);
+        lost.map_or(slot.former, |member| self.present_members[member as usize].node())
     }
 
     /// The slot without the members that have left. Only here does a slot get a new primary without
@@ -233,6 +250,6 @@ impl Step<'_> {
 
     fn start_term(&self, primary: u32, standby: Option<u32>, load: u64) -> Slot {
         let standby = standby.filter(|&standby| standby != primary);
-        Slot { primary, since: self.version, standby, load, size: 0, moving: None }
+        Slot { primary, since: self.version, standby, load, ..Slot::default() }
     }
 }

@@ -380,3 +380,41 @@ fn a_thousand_nodes_with_a_hundred_thousand_partitions_settle_in_few_placements(
     model.assert_even(120);
     assert!(placements <= 20 && model.moves <= 1000);
 }
+
+/// Restarts each of 14 nodes in turn. Gives the share of their replicas afterwards that they had before.
+fn percent_kept_through_restarts(fill_percent: u64, drains: bool) -> usize {
+    let mut model = Model::new(14, 5040);
+    model.load(600);
+    model.sizes = model.loads.clone();
+    model.fill(fill_percent);
+    model.settle();
+    let replicas = |model: &Model, address: &str| -> BTreeSet<usize> {
+        let is_there = |member| model.placement.address(member) == address;
+        let has = |slot: &Slot| is_there(slot.primary) || slot.standby.is_some_and(is_there);
+        (0..600).filter(|&number| has(&model.placement.slots[number])).collect()
+    };
+    let (mut kept, mut all) = (0, 0);
+    for _ in 0..14 {
+        let address = model.lease(0).address.clone();
+        let before = replicas(&model, &address);
+        model.lease(0).draining = drains;
+        model.settle();
+        model.lease(0).revoked = true;
+        model.settle();
+        let id = MemberId { born: model.placement.version, random: model.random.u64(..) };
+        model.leases.insert(id, Lease { address: address.clone(), ..Lease::default() });
+        model.settle();
+        model.assert_even(125);
+        let after = replicas(&model, &address);
+        (kept, all) = (kept + after.intersection(&before).count(), all + after.len());
+    }
+    kept * 100 / all
+}
+
+#[test]
+fn a_node_that_restarts_gets_back_the_slots_that_are_on_its_disk() {
+    let cases = [(30, true), (30, false), (72, true), (72, false)];
+    let kept =
+        cases.map(|(fill_percent, drains)| percent_kept_through_restarts(fill_percent, drains));
+    assert!(kept.iter().all(|&percent| percent >= 90), "{kept:?}");
+}
