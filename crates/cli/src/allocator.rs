@@ -1,4 +1,4 @@
-//! Configures jemalloc with few arenas, counts and purges its pages, and holds allocations to an
+//! Configures jemalloc with one arena, counts and purges its pages, and holds allocations to an
 //! allowance. See journal/memory.md and journal/memory-bound.md.
 #![expect(unsafe_code, reason = "it is configured, read and purged through its C interface")]
 
@@ -27,11 +27,12 @@ thread_local! {
     static UNCOUNTED_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-/// Two arenas, since each keeps free pages of its own. No separate arena for huge allocations, so
-/// that the buffers of whole SSTs are reused. No extra page for the cache-line offset of large
-/// allocations, such as filters.
+/// One arena, so that any thread reuses the buffers that another has freed: two took four times the
+/// page faults. Small sizes have two locks each instead. No separate arena for huge allocations, and no
+/// extra page for the cache-line offset of large ones, such as filters.
 #[cfg(target_os = "linux")]
-const OPTIONS: &CStr = c"narenas:2,oversize_threshold:0,cache_oblivious:false,thp:always";
+const OPTIONS: &CStr =
+    c"narenas:1,bin_shards:1-16384:2,oversize_threshold:0,cache_oblivious:false,thp:always";
 
 /// RocksDB has jemalloc built without a prefix to its names.
 #[cfg(target_os = "linux")]
@@ -125,7 +126,7 @@ pub fn pages() -> Pages {
 /// pages, and they have to be faulted in again.
 pub fn keep_free_pages() {
     // The first is for an arena that is not in use yet.
-    for name in [c"arenas.dirty_decay_ms", c"arena.0.dirty_decay_ms", c"arena.1.dirty_decay_ms"] {
+    for name in [c"arenas.dirty_decay_ms", c"arena.0.dirty_decay_ms"] {
         write(name, -1);
     }
 }
