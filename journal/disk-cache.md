@@ -57,7 +57,7 @@ comes to a twentieth of a core on the disk, and a seventh on tmpfs. One thread d
 ## The rest
 
 - **A name is all the record there is**: a 128-bit hash of the path, a random copy number and the size.
-  A restart lists the folder and opens nothing. A file of another size was unfinished. Anything that is
+  A restart lists the folder and opens nothing. A file of another size, but for the padding of its last page, was unfinished. Anything that is
   not named exactly so is left alone. The lock is on the folder itself, so wiping it does not unlock it.
 - **Eviction** takes the file with the fewest reads for its size and age, of 32 drawn at random, and spares
   the newest eighth. A recency bit would say nothing, since at these rates nearly every file has been read

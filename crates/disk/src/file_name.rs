@@ -4,6 +4,8 @@ use std::fmt;
 
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::aligned_buffer::PAGE_BYTES;
+
 const SUFFIX: &str = ".tidemark";
 
 /// The hash of a path in object storage, which may be too long for a file's name.
@@ -19,13 +21,18 @@ impl Key {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Name {
     pub key: Key,
-    /// A file of any other size was left unfinished.
     pub size_bytes: u64,
     /// Random, so that deleting an old copy of a file never hits a new one.
     pub nonce: u32,
 }
 
 impl Name {
+    /// Whether a file of `found_bytes` is all there. On a disk it is padded to a whole page.
+    pub fn is_finished_at(self, found_bytes: u64) -> bool {
+        let padded_bytes = self.size_bytes.checked_next_multiple_of(PAGE_BYTES as u64);
+        found_bytes == self.size_bytes || Some(found_bytes) == padded_bytes
+    }
+
     /// `None` for any file that the cache did not make.
     pub fn parse(text: &str) -> Option<Self> {
         let (key, rest) = text.strip_suffix(SUFFIX)?.split_once('-')?;

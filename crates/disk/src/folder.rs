@@ -108,7 +108,7 @@ impl Folder {
             let Some(name) = item.file_name().to_str().and_then(Name::parse) else { continue };
             match item.metadata() {
                 Ok(found) if !found.is_file() => {}
-                Ok(found) if found.len() == name.size_bytes => names.push(name),
+                Ok(found) if name.is_finished_at(found.len()) => names.push(name),
                 _ => self.delete(name),
             }
         }
@@ -178,6 +178,7 @@ fn write_in_slices(mut file: File, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// The allocator starts a large buffer on a page, and then only its last page has to be copied.
+/// That page stays whole: cutting it would read it into the page cache, and write it again.
 fn write_aligned(mut file: File, bytes: &[u8]) -> io::Result<()> {
     let is_aligned = bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES);
     let (direct, rest) =
@@ -188,5 +189,5 @@ fn write_aligned(mut file: File, bytes: &[u8]) -> io::Result<()> {
         buffer.aligned()[..part.len()].copy_from_slice(part);
         file.write_all(&buffer.aligned()[..part.len().next_multiple_of(PAGE_BYTES)])?;
     }
-    file.set_len(bytes.len() as u64)
+    Ok(())
 }
