@@ -15,7 +15,7 @@ Each figure is one run on 8 cores of a busy machine, with disk caches on tmpfs.
 
 | what | size | now |
 | --- | --- | --- |
-| mimalloc's pages for each thread and size | up to 300 MB | jemalloc, with two arenas |
+| mimalloc's pages for each thread and size | up to 300 MB | jemalloc, with two arenas ([later](background-cpu.md#the-second-pass) one) |
 | HTTP connections to storage, each keeping the buffer of its longest answer | 62 MB | long ranges have a pool of their own: 13 MB |
 | shares of the budget that added up to twice of it | 12% over, after an outage | they give way to each other |
 | reads that had started, and were not yet found to be waiting | 2.6 GB on a cold node | large reads wait for a turn |

@@ -1,17 +1,19 @@
 # Filling one partition
 
+**Decision.** A replay that would outgrow the tail [streams](#streaming) through it, and a backfill's flushes overlap and bypass the row cache.
+The sections before that one are in the order of time.
+
 **The problem.** A task that is new to Tidemark, or whose store is rebuilt, replays its whole changelog before
 it can run. A task may also load data in bulk. Both send one partition far more than it usually gets, beside
 neighbours that must stay fast.
 
-The aim is 500,000 records a second, for either. **A load now meets it, and a replay mostly does not.**
-[The last section](#flushes-that-overlap) has the present figures.
+The aim was at first 500,000 records a second, for either.
 
 ```
 cargo run --release --example replay_rate target/release/tidemark
 ```
 
-That puts 4 million records of 200 bytes into a partition with a standby, with storage at 20 to 200 ms and
+That puts 16 million records (4 million until [streaming](#streaming)) of 200 bytes into a partition with a standby, with storage at 20 to 200 ms and
 100 MB/s a request. The nodes have 1 GiB and no disk cache. Eight other tasks read from them meanwhile.
 Runs are on 8 cores of a busy machine.
 

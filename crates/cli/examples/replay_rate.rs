@@ -15,7 +15,7 @@ use tidemark_log::LogClient;
 use tidemark_protocol::{Name, Record, RecordsBuilder};
 
 const STORE: &str = "rows";
-const TRANSACTIONS: u64 = 1000;
+const TRANSACTIONS: u64 = 4000;
 const TRANSACTION_RECORDS: u64 = 4000;
 const KEY_BYTES: usize = 16;
 const NEIGHBOURS: u32 = 8;
