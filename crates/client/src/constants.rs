@@ -64,6 +64,11 @@ pub(crate) const MAX_SCAN_ROWS: usize = 16_384;
 
 // ---- Sending segments ----
 
+/// A segment whose records are this large on average is searched for overwritten ones. That takes about
+/// a hundredth of what it costs to store such a record.
+pub(crate) const LARGE_RECORD_BYTES: usize = 2 << 10;
+/// They are left out if they make up this part of it, which pays for copying the rest.
+pub(crate) const MIN_OVERWRITTEN_PART: usize = 32;
 /// A task that keeps committing hears of the floor in the replies to its segments, and never watches.
 pub(crate) const WATCH_AFTER: Duration = Duration::from_millis(250);
 /// How long the primary may leave a watch unanswered.

@@ -7,6 +7,7 @@
 mod committer;
 mod open;
 mod replay;
+mod segment_parts;
 mod sender;
 
 use std::sync::Arc;

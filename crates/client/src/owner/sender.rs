@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use tidemark_env::{Backoff, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Offset, Reason, Records, RecordsBuilder, TARGET_MESSAGE_BYTES};
+use tidemark_protocol::{Offset, Reason};
 use tidemark_rpc::{CallError, Lane};
 use tokio::sync::Notify;
 
+use super::segment_parts::segment_parts;
 use super::{Opened, Owner};
 use crate::Error;
 use crate::constants::{
@@ -21,7 +22,9 @@ use crate::partition::{Action, Outgoing};
 
 /// Starts a sender for each of the owner's stores.
 pub(crate) fn start_senders(owner: &Arc<Owner>) -> Vec<Spawned<()>> {
-    let sender = |store| Sender { owner: owner.clone(), store, floor_rose: Notify::new() };
+    let hash_seed = owner.client.env.random();
+    let sender =
+        |store| Sender { owner: owner.clone(), store, floor_rose: Notify::new(), hash_seed };
     (0..owner.stores.len()).map(|store| owner.client.env.spawn(sender(store).run())).collect()
 }
 
@@ -29,6 +32,7 @@ struct Sender {
     owner: Arc<Owner>,
     store: usize,
     floor_rose: Notify,
+    hash_seed: u64,
 }
 
 impl Sender {
@@ -161,10 +165,11 @@ impl Sender {
     async fn append(&self, segment: Outgoing) -> Result<reply::Body, CallError> {
         let metrics = &self.owner.client.metrics;
         metrics.resent_segments.add(segment.again.into());
-        let (mut rest, mut part) = (&segment.batches[..], None::<wire::Part>);
+        let mut parts = segment_parts(&segment.batches, self.hash_seed).peekable();
+        let mut part = None::<wire::Part>;
         loop {
-            let records = take_message(&mut rest);
-            let last = rest.is_empty();
+            let records = parts.next().unwrap_or_default();
+            let last = parts.peek().is_none();
             part = match part {
                 None if last => None,
                 None => Some(wire::Part { upload: self.owner.client.env.random(), index: 0, last }),
@@ -190,23 +195,4 @@ impl Sender {
             }
         }
     }
-}
-
-/// Takes as many batches as fit one message, and at least one if there are any.
-fn take_message(batches: &mut &[Records]) -> Records {
-    let (mut count, mut size_bytes) = (0, 0);
-    for batch in *batches {
-        if count > 0 && size_bytes + batch.bytes().len() > TARGET_MESSAGE_BYTES {
-            break;
-        }
-        (count, size_bytes) = (count + 1, size_bytes + batch.bytes().len());
-    }
-    let taken;
-    (taken, *batches) = batches.split_at(count);
-    if let [only] = taken {
-        return only.clone();
-    }
-    let mut joined = RecordsBuilder::with_capacity(size_bytes);
-    taken.iter().for_each(|batch| joined.extend(batch));
-    joined.finish()
 }
