@@ -16,7 +16,7 @@ pub(crate) const MAX_QUEUED_READS: usize = 16_384;
 pub(crate) const POOL_THREADS: usize = 32;
 /// Longer reads go to the thread pool, since submitting them would stall a serving thread.
 #[cfg(target_os = "linux")]
-pub(crate) const MAX_RING_BYTES: u64 = 64 << 10;
+pub(crate) const MAX_RING_BYTES: u64 = 1 << 20;
 /// The size of each thread's io_uring.
 #[cfg(target_os = "linux")]
 pub(crate) const RING_ENTRIES: usize = 128;
@@ -39,7 +39,7 @@ pub(crate) const MAX_OVERDUE_WRITE_BYTES: u64 = 8 << 20;
 pub(crate) const DELETE_INTERVAL: Duration = Duration::from_millis(200);
 /// After a write has failed, the cache does not try to grow for this long.
 pub(crate) const DISK_FULL_BACKOFF: Duration = Duration::from_secs(30);
-/// The size of one write. Larger ones cost less CPU, but reads wait behind them.
+/// The size of one write, or half of the last. Larger ones cost less CPU, but reads wait behind them.
 pub(crate) const WRITE_BYTES: usize = 1 << 20;
 
 // Eviction

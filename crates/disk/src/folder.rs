@@ -1,7 +1,7 @@
 //! The locked folder and the files in it. Everything here may block, unless the folder is in memory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -183,11 +183,23 @@ fn write_aligned(mut file: File, bytes: &[u8]) -> io::Result<()> {
     let is_aligned = bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES);
     let (direct, rest) =
         bytes.split_at(if is_aligned { bytes.len() / PAGE_BYTES * PAGE_BYTES } else { 0 });
-    direct.chunks(WRITE_BYTES).try_for_each(|part| file.write_all(part))?;
+    // Each write waits for the disk, so the last takes all that is left, and that page too.
+    let (early, mut last) =
+        direct.split_at((direct.len() / WRITE_BYTES).saturating_sub(1) * WRITE_BYTES);
+    early.chunks(WRITE_BYTES).try_for_each(|part| file.write_all(part))?;
     let mut buffer = Buffer::covering(0..rest.len().min(WRITE_BYTES) as u64, PAGE_BYTES);
     for part in rest.chunks(WRITE_BYTES) {
         buffer.aligned()[..part.len()].copy_from_slice(part);
-        file.write_all(&buffer.aligned()[..part.len().next_multiple_of(PAGE_BYTES)])?;
+        let padded = &buffer.aligned()[..part.len().next_multiple_of(PAGE_BYTES)];
+        let mut slices = &mut [std::mem::take(&mut last), padded].map(IoSlice::new)[..];
+        // This drops an empty first slice, whose address the kernel may refuse as misaligned.
+        IoSlice::advance_slices(&mut slices, 0);
+        while !slices.is_empty() {
+            match file.write_vectored(slices)? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written_bytes => IoSlice::advance_slices(&mut slices, written_bytes),
+            }
+        }
     }
-    Ok(())
+    file.write_all(last)
 }
