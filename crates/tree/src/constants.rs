@@ -63,8 +63,6 @@ pub const BUFFER_UNIT_BYTES: u64 = 64 << 10;
 pub const BUFFERED_FILES: u64 = 6;
 /// A compaction reads ahead by up to this many.
 pub const INPUT_FILES: u64 = 2;
-/// Where rows are large it holds one of each input, packed and unpacked: this many times its stored size.
-pub const INPUT_ROWS: u64 = 3;
 /// A small budget shrinks SSTs no further, since more requests would cost more than the memory is
 /// worth.
 pub const MIN_SST_BYTES: u64 = 1 << 20;
@@ -364,22 +362,28 @@ pub const COMPACTION_BURST: Duration = Duration::from_millis(20);
 pub const MAX_PACING_PAUSE: Duration = Duration::from_millis(250);
 /// Each stage of a long compaction is a commit, so there are no more than this.
 pub const MAX_COMPACTION_STAGES: u64 = 32;
-/// A compaction reads an SST in at most this many chunks.
-pub const MAX_CHUNKS_PER_SST: u64 = 64;
-/// The smallest chunk from the disk cache.
-pub const MIN_CHUNK_BYTES: u64 = 32 << 10;
-/// The largest. Reads queue behind it in the device.
+/// A stage takes two requests in which nothing is merged. So where a small budget shrinks SSTs, it has
+/// up to this many times as many.
+pub const MAX_STAGE_GROWTH: u64 = 4;
+/// However small an input is beside the others, its buffer is this part of an SST.
+pub const MIN_INPUT_PART: u64 = 16;
+/// And it is at least this large.
+pub const MIN_INPUT_BYTES: u64 = 128 << 10;
+/// The largest chunk from the disk cache. Reads queue behind it in the device.
 pub const MAX_DISK_CHUNK_BYTES: u64 = 1 << 20;
 /// The smallest chunk from object storage, since GETs are scarce.
 pub const MIN_CHUNK_GET_BYTES: u64 = 512 << 10;
-/// How many chunks are read ahead from the disk cache.
+/// The most chunks that are read ahead from the disk cache.
 pub const DISK_CHUNKS_AHEAD: usize = 2;
 /// How many from object storage, which takes longer.
 pub const STORAGE_CHUNKS_AHEAD: usize = 5;
-/// A compaction uploads no more SSTs at once than its standby downloads, or it would outrun that.
-pub const COMPACTION_UPLOADS_AT_ONCE: usize = MIN_LOADS_IN_FLIGHT as usize;
+/// A compaction has no more uploads after its oldest. About half have ended by the time that has, which
+/// leaves as many as its standby downloads at once.
+pub const COMPACTION_UPLOADS_AT_ONCE: usize = 2 * MIN_LOADS_IN_FLIGHT as usize;
 /// A flush or a compaction lets other work run after this many bytes of rows.
 pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
+/// A large row that is copied as it is packed counts with this part of its size.
+pub const COPY_COST_PART: usize = 8;
 /// A compaction then offers its core to other threads too, about every 0.3 ms. A flush does so only
 /// after this many slices, since Linux charges for a whole time slice each time and writers wait.
 pub const FLUSH_SLICES_PER_CORE_YIELD: u32 = 4;

@@ -8,13 +8,27 @@ use crate::constants::{
     DISK_CHUNKS_AHEAD, MAX_DISK_CHUNK_BYTES, MIN_CHUNK_GET_BYTES, STORAGE_CHUNKS_AHEAD,
 };
 use crate::error::Error;
-use crate::format::{Block, BlockHandle, PackedBlock, abbreviated_key};
+use crate::format::{Block, BlockHandle, MAX_SHARED_BLOCK_BYTES, PackedBlock, abbreviated_key};
 use crate::resources::Priority;
 use crate::sst::Sst;
 use crate::version::Run;
 
-/// An SST's position in `files`, and some of its blocks.
-type Chunk = (usize, std::vec::IntoIter<(u32, PackedBlock)>);
+/// Adjacent blocks of one SST.
+struct Chunk {
+    /// The SST's, in `files`.
+    position: usize,
+    /// Each of the SST's blocks has one row.
+    has_single_rows: bool,
+    blocks: std::vec::IntoIter<(u32, PackedBlock)>,
+}
+
+pub struct InputBlock {
+    pub block: Block,
+    /// It is in the block cache of a node that has no disk cache.
+    pub is_hot: bool,
+    /// It is one row that fills a block. Unless it is hot, `block` lacks the value.
+    pub is_large_row: bool,
+}
 
 /// A run's blocks in order, read ahead in large chunks that bypass the block cache.
 pub struct Input {
@@ -23,9 +37,12 @@ pub struct Input {
     opened: usize,
     /// The blocks of the last file opened that have not been asked for yet.
     unread: VecDeque<BlockHandle>,
+    /// Each block of that file has one row.
+    has_single_rows: bool,
     reads: VecDeque<Spawned<Result<Chunk, Error>>>,
     chunk: Option<Chunk>,
-    chunk_bytes: u64,
+    /// For all chunks together.
+    buffer_bytes: u64,
     pool: Pool,
     /// The block that was returned last.
     previous: Option<Block>,
@@ -36,14 +53,15 @@ pub struct Input {
 }
 
 impl Input {
-    pub fn new(run: &Run, wanted: impl Fn(&Sst) -> bool, chunk_bytes: u64, pool: Pool) -> Self {
+    pub fn new(run: &Run, wanted: impl Fn(&Sst) -> bool, buffer_bytes: u64, pool: Pool) -> Self {
         Self {
             files: run.files.iter().filter(|file| wanted(file)).cloned().collect(),
             opened: 0,
             unread: VecDeque::new(),
+            has_single_rows: false,
             reads: VecDeque::new(),
             chunk: None,
-            chunk_bytes,
+            buffer_bytes,
             pool,
             previous: None,
             packed: None,
@@ -51,15 +69,25 @@ impl Input {
         }
     }
 
-    /// The next block, and whether it is hot: in the block cache of a node that has no disk cache.
-    pub async fn next(&mut self) -> Result<Option<(Block, bool)>, Error> {
+    pub async fn next(&mut self) -> Result<Option<InputBlock>, Error> {
         loop {
-            if let Some((position, blocks)) = &mut self.chunk
+            if let Some(Chunk { position, has_single_rows, blocks }) = &mut self.chunk
                 && let Some((number, packed)) = blocks.next()
             {
                 let file = &self.files[*position];
                 self.fresh = (number == 0).then_some(*position);
-                let block = packed.unpack().map_err(|problem| file.corrupt(problem))?;
+                let (resources, size_bytes) =
+                    (&file.io.resources, packed.unpacked_bytes() as usize);
+                let is_hot = resources.disk.is_none() && file.is_hot(number);
+                let is_large_row = size_bytes > MAX_SHARED_BLOCK_BYTES
+                    || *has_single_rows && size_bytes >= resources.config.block_bytes;
+                let block = if is_large_row && !is_hot {
+                    packed.unpack_first_key()
+                } else {
+                    packed.unpack()
+                };
+                let block = block.map_err(|problem| file.corrupt(problem))?;
+                let is_large_row = is_large_row && block.rows() == 1;
                 // Otherwise the output's assertion would stop every primary that compacts this SST.
                 let previous = self.previous.replace(block.clone());
                 let before = previous.as_ref().map(|previous| previous.key(previous.rows() - 1));
@@ -72,7 +100,7 @@ impl Input {
                     return Err(file.corrupt("its rows are out of order"));
                 }
                 self.packed = Some(packed);
-                return Ok(Some((block, file.io.resources.disk.is_none() && file.is_hot(number))));
+                return Ok(Some(InputBlock { block, is_hot, is_large_row }));
             }
             (self.chunk, self.packed) = (None, None);
             self.read_ahead().await?;
@@ -101,6 +129,20 @@ impl Input {
         Some(rest)
     }
 
+    /// The size of a chunk of `file`, and how many are read ahead. A read of the disk is quick, and
+    /// costs several wake-ups whatever its size. So there a small buffer takes one chunk at a time.
+    fn chunking(&self, file: &Sst) -> (u64, usize) {
+        if file.is_on_disk() {
+            let chunk_bytes = self.buffer_bytes.min(MAX_DISK_CHUNK_BYTES);
+            return (
+                chunk_bytes,
+                DISK_CHUNKS_AHEAD.min((self.buffer_bytes / chunk_bytes - 1) as usize),
+            );
+        }
+        let chunk_bytes = self.buffer_bytes / (STORAGE_CHUNKS_AHEAD as u64 + 1);
+        (chunk_bytes.max(MIN_CHUNK_GET_BYTES), STORAGE_CHUNKS_AHEAD)
+    }
+
     pub async fn read_ahead(&mut self) -> Result<(), Error> {
         while self.reads.len() <= STORAGE_CHUNKS_AHEAD {
             let Some(next) = self.unread.front() else {
@@ -110,32 +152,27 @@ impl Input {
                     .retry_until_available(|| file.load_index_filter(Priority::Background))
                     .await?;
                 self.unread.extend(index_filter.index.handles(0));
+                self.has_single_rows = index_filter.index.blocks() == file.meta.rows;
                 self.opened += 1;
                 continue;
             };
-            let is_near = self.files[self.opened - 1].is_on_disk();
-            let (chunk_bytes, ahead) = match is_near {
-                true => (self.chunk_bytes, DISK_CHUNKS_AHEAD),
-                false => (self.chunk_bytes.max(MIN_CHUNK_GET_BYTES), STORAGE_CHUNKS_AHEAD),
-            };
+            let (chunk_bytes, ahead) = self.chunking(&self.files[self.opened - 1]);
             // A block that is larger than a chunk counts as several.
             let chunks = u64::from(next.end - next.start).div_ceil(chunk_bytes) as usize;
             if self.reads.len() * chunks > ahead {
                 break;
             }
-            let chunk_bytes =
-                if is_near { chunk_bytes.min(MAX_DISK_CHUNK_BYTES) } else { chunk_bytes };
             let limit = u64::from(next.start) + chunk_bytes;
-            let count = self.unread.partition_point(|handle| u64::from(handle.start) < limit);
+            let count = self.unread.partition_point(|handle| u64::from(handle.end) <= limit).max(1);
             let (position, handles) = (self.opened - 1, Vec::from_iter(self.unread.drain(..count)));
-            let file = self.files[position].clone();
+            let (file, has_single_rows) = (self.files[position].clone(), self.has_single_rows);
             let env = file.io.resources.env.clone();
             self.reads.push_back(env.spawn_on(self.pool, async move {
                 let blocks = file
                     .io
                     .retry_until_available(|| file.read_blocks(&handles, Priority::Background))
                     .await?;
-                Ok((position, blocks.into_iter()))
+                Ok(Chunk { position, has_single_rows, blocks: blocks.into_iter() })
             }));
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! A k-way merge of runs into one, a few blocks at a time. An SST that overlaps no other input is
-//! reused as it is (a trivial move), and such a block is copied without being packed again.
+//! reused as it is (a trivial move), and such a block is copied without being packed again. A large row
+//! is not even unpacked.
 //!
 //! A long compaction commits its output in stages, each replacing the SSTs of the oldest input that
 //! it has passed. The younger inputs stay whole until the end, and only repeat what the output has.
@@ -10,12 +11,10 @@ use std::sync::Arc;
 
 use tidemark_protocol::compare_keys;
 
-use super::input::Input;
+use super::input::{Input, InputBlock};
 use super::new_rows::NewRows;
 use super::output::{Cause, DropRules, Output};
-use crate::constants::{
-    INPUT_FILES, INPUT_ROWS, MAX_CHUNKS_PER_SST, MAX_COMPACTION_STAGES, MIN_CHUNK_BYTES,
-};
+use crate::constants::{INPUT_FILES, MAX_COMPACTION_STAGES, MIN_INPUT_BYTES, MIN_INPUT_PART};
 use crate::error::Error;
 use crate::format::{Block, abbreviated_key};
 use crate::manifest::ManifestWriter;
@@ -30,10 +29,11 @@ pub fn input_bytes(runs: &[Arc<Run>]) -> u64 {
 /// The memory that it takes to [`compact`] `runs` and `new_bytes` of records.
 pub fn compaction_buffer_bytes(resources: &Resources, runs: &[Arc<Run>], new_bytes: u64) -> u64 {
     let total_bytes = input_bytes(runs);
-    let read_ahead_bytes = total_bytes.min(INPUT_FILES * resources.config.file_bytes as u64);
+    let read_ahead_bytes = INPUT_FILES * resources.config.file_bytes as u64;
+    // A row is read whole, even if it is larger than its input's share.
     let row_bytes: u64 = runs.iter().map(|run| run.shape.bytes / run.shape.rows.max(1)).sum();
     let output_bytes = Output::buffer_bytes(resources, total_bytes + new_bytes);
-    read_ahead_bytes.max(INPUT_ROWS * row_bytes) + output_bytes
+    total_bytes.min(read_ahead_bytes + row_bytes) + output_bytes
 }
 
 /// An input at its next row.
@@ -42,13 +42,15 @@ struct InputCursor {
     rank: usize,
     block: Block,
     is_hot: bool,
+    is_large_row: bool,
     row: usize,
     lead: u128,
 }
 
 impl InputCursor {
-    fn new(rank: usize, (block, is_hot): (Block, bool)) -> Self {
-        Self { rank, lead: abbreviated_key::lead(block.key(0)), block, is_hot, row: 0 }
+    fn new(rank: usize, InputBlock { block, is_hot, is_large_row }: InputBlock) -> Self {
+        let lead = abbreviated_key::lead(block.key(0));
+        Self { rank, lead, block, is_hot, is_large_row, row: 0 }
     }
 
     fn key(&self) -> &[u8] {
@@ -62,9 +64,18 @@ impl InputCursor {
     /// Gives `output` its whole block if that ends below `limit`. Returns whether it did.
     fn copy_block(&self, input: &Input, limit: Option<&[u8]>, output: &mut Output<'_>) -> bool {
         let last = self.block.key(self.block.rows() - 1);
-        limit.is_none_or(|limit| compare_keys(last, limit).is_lt())
+        !self.is_large_row
+            && limit.is_none_or(|limit| compare_keys(last, limit).is_lt())
             && (input.packed.as_ref())
                 .is_some_and(|it| output.copy_block(&self.block, it, self.is_hot))
+    }
+
+    #[inline]
+    fn push_row(&self, input: &Input, output: &mut Output<'_>) {
+        match input.packed.as_ref().filter(|_| self.is_large_row) {
+            Some(packed) => output.copy_row(&self.block, packed, self.is_hot),
+            None => _ = output.push(self.block.entry(self.row), self.is_hot),
+        }
     }
 
     /// Returns whether the block has another row.
@@ -137,7 +148,7 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
         if !is_done {
             replaced_rows += u64::from(is_hidden);
             if !is_hidden {
-                output.push(cursor.block.entry(cursor.row), cursor.is_hot);
+                cursor.push_row(input, &mut output);
             }
             is_hidden = others.last().is_some_and(|next| next.compare(cursor).is_eq());
         }
@@ -189,11 +200,11 @@ async fn open(
     for run in runs {
         // Each is read at a pace that follows its size, and so gets that share of the buffers.
         let share = run.shape.bytes as f64 / total_bytes as f64;
-        let chunk_bytes = ((share * file_bytes as f64 / 3.0) as u64)
-            .max(file_bytes / MAX_CHUNKS_PER_SST)
-            .max(MIN_CHUNK_BYTES);
+        let buffer_bytes = ((share * (INPUT_FILES * file_bytes) as f64) as u64)
+            .max(file_bytes / MIN_INPUT_PART)
+            .max(MIN_INPUT_BYTES);
         let wanted = |file: &Sst| !file.meta.expired(rules.settings, rules.now);
-        let mut input = Input::new(&run, wanted, chunk_bytes, cause.pool());
+        let mut input = Input::new(&run, wanted, buffer_bytes, cause.pool());
         input.read_ahead().await?;
         inputs.push(input);
     }

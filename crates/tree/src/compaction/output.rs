@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::new_rows::NewRows;
 use crate::constants::{
-    COMPACTION_UPLOADS_AT_ONCE, FLUSH_SLICES_PER_CORE_YIELD, OUTPUT_BYTES_PER_YIELD,
+    COMPACTION_UPLOADS_AT_ONCE, COPY_COST_PART, FLUSH_SLICES_PER_CORE_YIELD, OUTPUT_BYTES_PER_YIELD,
 };
 use crate::error::Error;
 use crate::format::{
@@ -152,6 +152,15 @@ impl<'a> Output<'a> {
             self.builder().push_block(block, packed, is_hot);
         }
         is_whole
+    }
+
+    /// Takes a large row as it is `packed`, in a `block` of its own.
+    pub fn copy_row(&mut self, block: &Block, packed: &PackedBlock, is_hot: bool) {
+        self.step_bytes += packed.unpacked_bytes() as usize / COPY_COST_PART;
+        if !self.rules.drops(block.entry(0)) {
+            let is_hot = is_hot && self.caches_hot_blocks;
+            self.builder().push_block(block, packed, is_hot);
+        }
     }
 
     pub fn is_pause_due(&self) -> bool {

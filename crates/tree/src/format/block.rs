@@ -15,14 +15,17 @@ use bytes::Bytes;
 use lz4::block::{CompressionMode, compress_bound, compress_to_buffer, decompress_to_buffer};
 use tidemark_protocol::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp, compare_keys};
 
-use super::checksum::{append_checksum, verify_checksum};
+use super::checksum::{CHECKSUM_BYTES, append_checksum, append_reseeded, verify_checksum};
 use super::index::BlockHandle;
+use super::lz4_prefix::decompress_prefix;
 use super::sst_meta::SstMeta;
 use crate::constants::{BLOCKS_PER_LZ4_TRIAL, LZ4_ACCELERATION, LZ4_ACCELERATION_LOSS_PART};
 use crate::error::Problem;
 
 /// A block is closed at this size at the latest, so that every row's start fits 16 bits.
 pub const MAX_TARGET_BYTES: usize = 60 << 10;
+/// A larger block has one row: only its last may pass the target, and a huge value starts a new block.
+pub const MAX_SHARED_BLOCK_BYTES: usize = 3 * MAX_TARGET_BYTES + MAX_KEY_BYTES;
 const MAX_BLOCK_BYTES: usize = 2 * MAX_TARGET_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES;
 const HEADER_BYTES: usize = 10;
 const TOMBSTONE: u16 = 1 << 15;
@@ -150,14 +153,17 @@ impl<B: Deref<Target = [u8]>> Block<B> {
     }
 }
 
-/// A block as it is in a file, with its checksum checked and removed.
+/// A block as it is in a file, with its checksum checked.
 #[derive(Clone)]
-pub struct PackedBlock(Bytes);
+pub struct PackedBlock {
+    checksummed: Bytes,
+    seed: u32,
+}
 
 impl PackedBlock {
-    pub fn check(mut checksummed: Bytes, seed: u32) -> Result<Self, Problem> {
-        checksummed.truncate(verify_checksum(&checksummed, seed)?.len());
-        Ok(Self(checksummed))
+    pub fn check(checksummed: Bytes, seed: u32) -> Result<Self, Problem> {
+        verify_checksum(&checksummed, seed)?;
+        Ok(Self { checksummed, seed })
     }
 
     /// The block at `handle`, out of `bytes`, which begin at `start` in its file and include it.
@@ -174,13 +180,23 @@ impl PackedBlock {
 
     /// Appends it to another file, where its checksum has `seed`.
     pub fn append(&self, out: &mut Vec<u8>, seed: u32) {
-        let start = out.len();
-        out.extend_from_slice(&self.0);
-        append_checksum(out, start, seed);
+        make_room(out, self.checksummed.len());
+        append_reseeded(out, &self.checksummed, [self.seed, seed]);
     }
 
     pub fn payload(&self) -> Result<Payload<'_>, Problem> {
-        Payload::of(&self.0)
+        Payload::of(&self.checksummed[..self.checksummed.len() - CHECKSUM_BYTES])
+    }
+
+    /// A block of its first row with an empty value, which is all that a merge needs to know of a
+    /// block that has no other.
+    pub fn unpack_first_key(&self) -> Result<Block, Problem> {
+        let payload = self.payload()?;
+        let header = payload.first_bytes(HEADER_BYTES)?;
+        let key_bytes = Block { bytes: header, table: 0 }.key_bytes(0);
+        let mut bytes = payload.first_bytes(HEADER_BYTES + key_bytes)?;
+        bytes.extend([0, 1].into_iter().flat_map(u16::to_le_bytes));
+        Block::parse(bytes.into())
     }
 
     /// What [`PackedBlock::unpack`] allocates.
@@ -221,6 +237,13 @@ impl<'a> Payload<'a> {
         if self.length == 0 { self.bytes.len() } else { self.length }
     }
 
+    fn first_bytes(self, len: usize) -> Result<Vec<u8>, Problem> {
+        match self.length {
+            0 => self.bytes.get(..len).map(Vec::from).ok_or(MALFORMED),
+            _ => decompress_prefix(self.bytes, len).ok_or(MALFORMED),
+        }
+    }
+
     /// `block` has [`Payload::unpacked_bytes`].
     pub fn unpack_into(self, block: &mut [u8]) -> Result<(), Problem> {
         if self.length == 0 {
@@ -229,6 +252,13 @@ impl<'a> Payload<'a> {
         }
         let written = decompress_to_buffer(self.bytes, Some(self.length as i32), block);
         written.is_ok_and(|written| written == self.length).then_some(()).ok_or(MALFORMED)
+    }
+}
+
+/// Grows a file's buffer for `len` more bytes. A huge last row must not double it.
+fn make_room(out: &mut Vec<u8>, len: usize) {
+    if out.capacity() - out.len() < len {
+        out.reserve_exact(len + out.len() / 8);
     }
 }
 
@@ -251,7 +281,12 @@ impl BlockBuilder {
         self.rows.extend_from_slice(&entry.written.0.to_le_bytes());
         self.rows.extend_from_slice(&length.to_le_bytes());
         self.rows.extend_from_slice(entry.key);
-        self.rows.extend_from_slice(entry.value.unwrap_or_default());
+        let value = entry.value.unwrap_or_default();
+        if value.len() > MAX_TARGET_BYTES {
+            // With its table, or that would double the buffer.
+            self.rows.reserve_exact(value.len() + 2 * size_of::<u16>());
+        }
+        self.rows.extend_from_slice(value);
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -273,6 +308,7 @@ impl BlockBuilder {
             (&self.rows[..], 0)
         };
         let start = out.len();
+        make_room(out, payload.len() + size_of_val(&length) + CHECKSUM_BYTES);
         out.extend_from_slice(payload);
         out.extend_from_slice(&length.to_le_bytes());
         append_checksum(out, start, seed);

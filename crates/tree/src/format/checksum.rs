@@ -6,12 +6,19 @@ use prost::Message;
 
 use crate::error::Problem;
 
-const CHECKSUM_BYTES: usize = 4;
+pub const CHECKSUM_BYTES: usize = 4;
 
 /// Appends the checksum of `out[start..]`.
 pub fn append_checksum(out: &mut Vec<u8>, start: usize, seed: u32) {
     let checksum = crc_fast::crc32_iscsi(&out[start..]) ^ seed;
     out.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// Appends a `checksummed` piece that has been verified with one seed, for a place that has another.
+pub fn append_reseeded(out: &mut Vec<u8>, checksummed: &[u8], [old_seed, new_seed]: [u32; 2]) {
+    let (piece, checksum) = checksummed.split_last_chunk().expect("the piece was verified");
+    out.extend_from_slice(piece);
+    out.extend_from_slice(&(u32::from_le_bytes(*checksum) ^ old_seed ^ new_seed).to_le_bytes());
 }
 
 /// The piece without its checksum.

@@ -12,6 +12,7 @@ mod fuse_filter;
 mod hot_set;
 mod index;
 mod index_filter;
+mod lz4_prefix;
 mod manifest;
 mod manifest_lineage;
 mod partition_meta;
@@ -24,7 +25,7 @@ mod tests;
 
 use bytes::Bytes;
 
-pub(crate) use self::block::{Block, Entry, PackedBlock, Payload};
+pub(crate) use self::block::{Block, Entry, MAX_SHARED_BLOCK_BYTES, PackedBlock, Payload};
 pub(crate) use self::compression::{compress, decompress};
 pub(crate) use self::fence::Fence;
 pub(crate) use self::fuse_filter::Filter;

@@ -1,8 +1,10 @@
 use bytes::Bytes;
+use prost::Message;
 use tidemark_protocol::{Prefix, compare_keys};
 
 use super::abbreviated_key;
 use super::block::{Block, BlockBuilder, Entry, MAX_TARGET_BYTES, PackedBlock};
+use super::checksum::CHECKSUM_BYTES;
 use super::fuse_filter::StoredFilter;
 use super::index::IndexBuilder;
 use super::index_filter::{FILE_FORMAT, IndexFilter, StoredIndexFilter};
@@ -109,7 +111,7 @@ impl SstBuilder {
         sizes.into_iter().all(|bytes| bytes == 0 || 2 * bytes >= self.block_bytes)
     }
 
-    /// Takes all rows of `block`, which is `packed` already.
+    /// Takes all rows of `block`, which is `packed` already. Unless it is `hot`, their values are not used.
     pub fn push_block(&mut self, block: &Block, packed: &PackedBlock, hot: bool) {
         if self.block.size_bytes() > 0 {
             self.close_block();
@@ -119,7 +121,7 @@ impl SstBuilder {
             self.note(entry, self.is_new_prefix(entry.key));
         }
         let start = self.out.len();
-        self.unpacked_bytes += block.bytes().len();
+        self.unpacked_bytes += packed.unpacked_bytes() as usize;
         packed.append(&mut self.out, self.meta.id().seed(start as u32));
         let number = self.index.close(self.out.len() - start);
         self.hot.extend(hot.then(|| (number, block.clone())));
@@ -204,8 +206,11 @@ impl SstBuilder {
             keys,
             prefixes,
         };
+        out.reserve_exact(stored.encoded_len() + CHECKSUM_BYTES);
         stored.append(&mut out, meta.id().seed(meta.blocks_bytes));
         meta.index_filter_bytes = out.len() as u32 - meta.blocks_bytes;
+        // It stays in memory for as long as its upload takes.
+        out.shrink_to_fit();
         let bytes = Bytes::from(out);
         let index_filter =
             IndexFilter::of_file(&meta, &bytes).expect("a new index cannot be read back");

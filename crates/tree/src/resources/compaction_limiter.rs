@@ -11,13 +11,16 @@ use super::metrics::Gauge;
 use crate::config::Config;
 use crate::constants::{
     BUFFERED_FILES, COMPACTION_SIZE_CLASS_RATIO, COMPACTION_SIZE_CLASSES, HEADROOM_PART,
-    MIN_SST_BYTES,
+    MAX_STAGE_GROWTH, MIN_SST_BYTES,
 };
 
-/// The SST size at which any compaction's buffers fit in the budget's headroom.
-pub fn fitting_file_bytes(config: &Config) -> usize {
+/// `config` with SSTs so small that any compaction's buffers fit in the budget's headroom.
+pub fn with_fitting_files(config: Config) -> Config {
     let job_bytes = config.memory_bytes / HEADROOM_PART;
-    config.file_bytes.min((job_bytes / BUFFERED_FILES).max(MIN_SST_BYTES) as usize)
+    let file_bytes =
+        config.file_bytes.min((job_bytes / BUFFERED_FILES).max(MIN_SST_BYTES) as usize);
+    let growth = ((config.file_bytes / file_bytes.max(1)) as u64).clamp(1, MAX_STAGE_GROWTH);
+    Config { file_bytes, stage_files: config.stage_files * growth, ..config }
 }
 
 /// Each size class has a queue of its own, so a small compaction never waits behind a large one.

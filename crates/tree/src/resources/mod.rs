@@ -30,7 +30,7 @@ use tidemark_storage::Storage;
 pub(crate) use self::background_buffer_limits::BufferLimit;
 use self::background_buffer_limits::BufferLimits;
 pub(crate) use self::block_cache_purge::{BlockCachePurge, purge_loop};
-use self::compaction_limiter::{CompactionLimiter, fitting_file_bytes};
+use self::compaction_limiter::{CompactionLimiter, with_fitting_files};
 use self::compaction_pacer::CompactionPacer;
 pub(crate) use self::deletion_queue_sender::{Deletion, ObsoleteFiles};
 pub(crate) use self::disk_demand::DiskDemand;
@@ -83,7 +83,7 @@ impl Resources {
         block_cache_purge: BlockCachePurge,
         obsolete_files: ObsoleteFiles,
     ) -> Self {
-        let config = Config { file_bytes: fitting_file_bytes(&config), ..config };
+        let config = with_fitting_files(config);
         let memory =
             Arc::new(MemoryBudget::new(config.memory_bytes, config.ledger.clone(), disk.is_some()));
         Self {
