@@ -40,6 +40,11 @@ final class DslJobs {
     parts.emit(parts.left().groupByKey().reduce(Parts::fold));
   }
 
+  static void repartition(Parts parts) {
+    var byMerchant = parts.left().groupBy((card, event) -> Format.JSON.merchant(event));
+    parts.emit(byMerchant.reduce(Parts::fold));
+  }
+
   static void tableAggregate(Parts parts) {
     parts.emit(
         table(parts, Job.LEFT)
@@ -74,6 +79,12 @@ final class DslJobs {
   static void sliding(Parts parts) {
     var windows = SlidingWindows.ofTimeDifferenceAndGrace(WINDOW, GRACE);
     parts.emit(kept(parts.left().groupByKey().windowedBy(windows)));
+  }
+
+  static void slidingOnClose(Parts parts) {
+    var windows = SlidingWindows.ofTimeDifferenceAndGrace(WINDOW, GRACE);
+    var byWindow = parts.left().groupByKey().windowedBy(windows);
+    parts.emit(kept(byWindow.emitStrategy(EmitStrategy.onWindowClose())));
   }
 
   /** Its buffer is on the heap with either store, so the windows are short. */
@@ -140,6 +151,14 @@ final class DslJobs {
 
   static void outerJoin(Parts parts) {
     byId(parts, parts.left().outerJoin(parts.right(), Parts::fold, NEAR));
+  }
+
+  /** Three stores in one task: a join with a table feeds an aggregate and windows. */
+  static void pipeline(Parts parts) {
+    var joined = parts.left().leftJoin(table(parts, Job.RIGHT), (event, row) -> fold(row, event));
+    var totals = joined.groupByKey().reduce(Parts::fold, Materialized.as("totals"));
+    parts.emit(totals);
+    parts.emit(kept(joined.groupByKey().windowedBy(TUMBLING)));
   }
 
   /** Gives each result a key of its own, so that all are compared. */

@@ -125,6 +125,12 @@ enum Format {
     return text.substring(start, text.indexOf('"', start));
   }
 
+  /** The tags in JSON. */
+  static String[] tags(byte[] json) {
+    var text = new String(json, UTF_8);
+    return text.substring(text.indexOf('[') + 2, text.indexOf(']') - 1).split("\",\"");
+  }
+
   /** The id in JSON. */
   static String id(byte[] json) {
     var text = new String(json, 0, 32, UTF_8);

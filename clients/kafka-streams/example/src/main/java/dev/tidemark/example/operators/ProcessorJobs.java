@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
@@ -22,6 +23,8 @@ import org.apache.kafka.streams.state.WindowStore;
 final class ProcessorJobs {
   private static final String ROWS = "rows";
   private static final String ACCOUNTS = "accounts";
+  private static final String TIMERS = "timers";
+  private static final long IDLE_MS = ROUND_MS * 3 / 2;
 
   /** A processor's {@code init}, which returns its {@code process}. */
   private interface Start
@@ -95,6 +98,45 @@ final class ProcessorJobs {
     run(parts, start, parts.store(ROWS));
   }
 
+  /** Each event moves its card's timer. A punctuator reads from the start until one is not due. */
+  static void timeouts(Parts parts) {
+    Start start =
+        context -> {
+          KeyValueStore<String, byte[]> cards = context.getStateStore(ROWS);
+          KeyValueStore<String, byte[]> timers = context.getStateStore(TIMERS);
+          context.schedule(
+              Duration.ofSeconds(1),
+              PunctuationType.STREAM_TIME,
+              now -> {
+                try (var all = timers.all()) {
+                  while (all.hasNext()) {
+                    var timer = all.next().key.split("/");
+                    if (Long.parseLong(timer[0]) > now - Duration.ofSeconds(1).toMillis()) {
+                      break;
+                    }
+                    timers.delete(timer[0] + "/" + timer[1]);
+                    cards.delete(timer[1]);
+                  }
+                }
+              });
+          return record -> {
+            var old = cards.get(record.key());
+            if (old != null) {
+              timers.delete(timer(old, record.key()));
+            }
+            var row = touch(old, record);
+            cards.put(record.key(), row);
+            timers.put(timer(row, record.key()), new byte[0]);
+            context.forward(record.withValue(row));
+          };
+        };
+    run(parts, start, parts.store(ROWS), parts.store(TIMERS));
+  }
+
+  private static String timer(byte[] row, String card) {
+    return ByteBuffer.wrap(row).getLong() + IDLE_MS + "/" + card;
+  }
+
   /** A punctuator reads the whole store, and deletes the cards that have been idle for long. */
   static void sweep(Parts parts) {
     Start start =
@@ -128,22 +170,26 @@ final class ProcessorJobs {
     run(
         parts,
         start,
-        parts.expiringStore(ROWS, Duration.ofMillis(ROUND_MS * 3 / 2).plusSeconds(1)));
+        parts.expiringStore(ROWS, Duration.ofMillis(IDLE_MS).plusSeconds(1)));
   }
 
   private static Processor<String, byte[], String, byte[]> touching(
       ProcessorContext<String, byte[]> context, KeyValueStore<String, byte[]> cards) {
     return record -> {
-      // When a punctuator runs depends on the clock, so the output must not depend on that.
-      var old = cards.get(record.key());
-      var row = fold(old == null || isIdle(old, record.timestamp()) ? null : old, record.value());
-      cards.put(record.key(), ByteBuffer.wrap(row).putLong(record.timestamp()).array());
+      var row = touch(cards.get(record.key()), record);
+      cards.put(record.key(), row);
       context.forward(record.withValue(row));
     };
   }
 
+  /** When a punctuator runs depends on the clock, so the new row must not depend on that. */
+  private static byte[] touch(byte[] old, Record<String, byte[]> record) {
+    var row = fold(old == null || isIdle(old, record.timestamp()) ? null : old, record.value());
+    return ByteBuffer.wrap(row).putLong(record.timestamp()).array();
+  }
+
   private static boolean isIdle(byte[] card, long now) {
-    return ByteBuffer.wrap(card).getLong() < now - ROUND_MS * 3 / 2;
+    return ByteBuffer.wrap(card).getLong() < now - IDLE_MS;
   }
 
   static void byField(Parts parts) {
@@ -152,6 +198,44 @@ final class ProcessorJobs {
 
   static void composite(Parts parts) {
     update(parts, record -> "pair:" + record.key() + "|" + Format.JSON.merchant(record.value()));
+  }
+
+  /** Windows made by hand. */
+  static void timeBucket(Parts parts) {
+    update(parts, record -> record.key() + "@" + record.timestamp() / DslJobs.WINDOW_MS);
+  }
+
+  /** Reads all of a card's events, each of which is a row of its own, and adds one. */
+  static void prefixScan(Parts parts) {
+    Start start =
+        context -> {
+          KeyValueStore<String, byte[]> events = context.getStateStore(ROWS);
+          return record -> {
+            var sum = record.value();
+            try (var earlier = events.prefixScan(record.key() + "/", new StringSerializer())) {
+              while (earlier.hasNext()) {
+                sum = fold(earlier.next().value, sum);
+              }
+            }
+            events.put(record.key() + "/" + Format.id(record.value()), record.value());
+            context.forward(record.withValue(sum));
+          };
+        };
+    run(parts, start, parts.store(ROWS));
+  }
+
+  /** A row for each item of a list in the event, as for the lines of an order. */
+  static void byList(Parts parts) {
+    Start start =
+        context -> {
+          KeyValueStore<String, byte[]> rows = context.getStateStore(ROWS);
+          return record -> {
+            for (String tag : Format.tags(record.value())) {
+              context.forward(record.withValue(add(rows, tag, record)));
+            }
+          };
+        };
+    run(parts, start, parts.store(ROWS));
   }
 
   static void hashed(Parts parts) {
