@@ -13,7 +13,8 @@ import java.util.List;
 
 /** One request for keys and ranges that are not known. It needs the partition's lock. */
 final class CacheFill {
-  record Scan(Range range, boolean reverse, int limit, Prefix prefix) {}
+  /** It {@code continues} a page that a limit cut, and that has been read to its end. */
+  record Scan(Range range, boolean reverse, int limit, Prefix prefix, boolean continues) {}
 
   private final Partition owner;
   private final KnownRanges cache;
@@ -39,7 +40,11 @@ final class CacheFill {
 
   /** {@code prefix} is null unless it has all of {@code range}. */
   void addRange(Range range, boolean reverse, int limit, Prefix prefix) {
-    scans.add(new Scan(range, reverse, limit, prefix));
+    add(new Scan(range, reverse, limit, prefix, false));
+  }
+
+  void add(Scan scan) {
+    scans.add(scan);
   }
 
   /** Asks for the gap that a scan starts in, and a little more, so that the next read is known. */
@@ -50,14 +55,14 @@ final class CacheFill {
     var upper = spans.startingAt(gap.end());
     int rowsAbove = lower == null ? 0 : lower.rowsAbove;
     int rowsBelow = upper == null ? 0 : upper.rowsBelow;
-    addRange(gap, reverse, limit + (reverse ? rowsBelow : rowsAbove), prefix);
+    int rowsAhead = reverse ? rowsBelow : rowsAbove;
+    add(new Scan(gap, reverse, limit + rowsAhead, prefix, rowsAhead > 0));
     // Where time follows the key, a read's end keeps rising, and beyond it lie only the owner's
-    // next
-    // writes. With no prefix, only an end that has been seen to move is worth a second range.
+    // next writes. With no prefix, only an end that has been seen to move is worth a second range.
     if (gap.endsAt(range.end()) && upper == null && (prefix != null || lower != null)) {
       var beyond = new Range(range.end(), prefix == null ? null : prefix.end());
       if (!beyond.isEmpty()) {
-        addRange(beyond, false, rowsAbove + 1, prefix);
+        add(new Scan(beyond, false, rowsAbove + 1, prefix, rowsAbove > 0));
       }
     }
   }
@@ -89,7 +94,7 @@ final class CacheFill {
       var page = learn(scans.get(at), answer.getPages(at));
       firstPage = at == 0 ? page : firstPage;
     }
-    if (isPrefetch) {
+    if (isPrefetch && (scans.isEmpty() || !scans.get(0).continues)) {
       owner.notePrefetched(
           answer.getLookupsCount() + answer.getPagesCount(), cache.sizeBytes() - bytesBefore);
     }
@@ -109,7 +114,10 @@ final class CacheFill {
     var kept = shorten(present, owner.client.memory.pageRoomBytes());
     var spans = cache.learn(kept, scan.prefix, isPrefetch);
     if (scan.range.rest(kept.range(), scan.reverse) != null) {
-      noteCut(spans, kept, stored.rows());
+      int rows = noteCut(spans, kept, stored.rows());
+      if (scan.continues && scan.prefix == null) {
+        owner.reader.ahead.mark(kept, rows);
+      }
     }
     return present;
   }
@@ -125,8 +133,11 @@ final class CacheFill {
     return page;
   }
 
-  /** A read that runs off {@code kept} will ask for twice as many more rows as the node sent. */
-  private static void noteCut(SpanIndex spans, Slice kept, List<Row> sent) {
+  /**
+   * A read that runs off {@code kept} will ask for twice as many more rows as the node sent.
+   * Returns that number.
+   */
+  private static int noteCut(SpanIndex spans, Slice kept, List<Row> sent) {
     long sentBytes = 1 + sent.stream().mapToLong(row -> row.key.length + row.value.length).sum();
     long fitting = Math.max(1, MAX_READ_AHEAD_BYTES * sent.size() / sentBytes);
     int rows = (int) Math.min(Math.min(2 * sent.size(), MAX_READ_AHEAD_ROWS), fitting);
@@ -137,5 +148,6 @@ final class CacheFill {
     } else if (span != null) {
       span.rowsAbove = rows;
     }
+    return rows;
   }
 }

@@ -91,7 +91,10 @@ final class Constants {
   static final int FIRST_PREFETCH_KEYS = 32;
 
   /** The largest of those requests. */
-  static final int MAX_PREFETCH_KEYS = 256;
+  static final int MAX_PREFETCH_KEYS = 512;
+
+  /** And what its rows are expected to take at most. A node cuts an answer at about twice this. */
+  static final int MAX_PREFETCH_BYTES = 512 << 10;
 
   /** Each input of each store may prefetch 1/12 of what caches are sure to have. */
   static final int PREFETCH_SHARE = 12;
@@ -102,7 +105,7 @@ final class Constants {
   /** Any other scan's first page is small, since many scans stop early. */
   static final int FIRST_SCAN_ROWS = 64;
 
-  /** Each further page of a scan is this many times as long. */
+  /** Each further page of a scan, or request of a prefetch, is this many times as long. */
   static final int PAGE_GROWTH = 4;
 
   /** The longest of those pages. */
@@ -110,6 +113,12 @@ final class Constants {
 
   /** A scan that has needed a node for this many pages in a row asks for each next one ahead. */
   static final int PAGES_BEFORE_READ_AHEAD = 3;
+
+  /** A long scan, or a read of many keys, has this many requests under way. */
+  static final int READS_IN_FLIGHT = 4;
+
+  /** For the keys at which a partition's long scans are split: those of about 1 GB of rows. */
+  static final long MAX_PAGE_BOUNDS_BYTES = 128 << 10;
 
   /** A partition's rows are counted up to this many, and estimated beyond. */
   static final int SAMPLED_ROWS = 4096;
@@ -127,6 +136,9 @@ final class Constants {
 
   /** The most keys and values that are read ahead of a page that its limit cut. */
   static final long MAX_READ_AHEAD_BYTES = 128 << 10;
+
+  /** This many queues in one partition are read ahead without a wait. */
+  static final int MAX_READ_AHEAD_MARKS = 4;
 
   // The overlay
 

@@ -68,7 +68,7 @@ public final class Lookahead implements RowReader {
     if (rest != null && !owner.overlay.isSingle(prefix) && prefix.contains(range)) {
       starts.add(range.start());
     } else if (rest != null && rows.size() < FIRST_SCAN_ROWS) {
-      scans.add(new CacheFill.Scan(rest, reverse, FIRST_SCAN_ROWS, null));
+      scans.add(new CacheFill.Scan(rest, reverse, FIRST_SCAN_ROWS, null, false));
     }
     return RowIterator.of(rows);
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.READS_IN_FLIGHT;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidemark.client.Wire.Answer;
 import dev.tidemark.client.Wire.StoreRead;
@@ -13,18 +15,33 @@ final class MultiGet {
   private final Partition owner;
   private final List<byte[]> keys;
   private final Row[] rows;
+  private final long expired;
 
   /** Positions in {@link #keys}. */
   private final Deque<Integer> unknown = new ArrayDeque<>();
 
-  MultiGet(Partition owner, List<byte[]> keys) {
+  /** Null if all were known. */
+  private final EarlyRead first;
+
+  /** The rows of any number of keys, with several requests under way at once. */
+  static RowIterator rows(Partition owner, List<byte[]> keys) {
+    var asked = new ArrayDeque<MultiGet>();
+    var unasked = new ArrayDeque<>(keys);
+    return RowIterator.concat(
+        () -> {
+          while (!unasked.isEmpty() && asked.size() < READS_IN_FLIGHT) {
+            var batch = new byte[Math.min(unasked.size(), owner.keysPerRequest())][];
+            Arrays.setAll(batch, at -> unasked.remove());
+            asked.add(new MultiGet(owner, List.of(batch)));
+          }
+          return asked.isEmpty() ? null : RowIterator.of(asked.remove().await());
+        });
+  }
+
+  private MultiGet(Partition owner, List<byte[]> keys) {
     this.owner = owner;
     this.keys = keys;
     rows = new Row[keys.size()];
-  }
-
-  List<Row> rows() {
-    long expired;
     synchronized (owner) {
       owner.check();
       expired = owner.overlay.expired();
@@ -35,10 +52,21 @@ final class MultiGet {
         }
       }
     }
+    first = unknown.isEmpty() ? null : new EarlyRead(owner, request());
+  }
+
+  private StoreRead.Builder request() {
+    var read = StoreRead.newBuilder();
+    unknown.forEach(at -> read.addKeys(UnsafeByteOperations.unsafeWrap(keys.get(at))));
+    return read;
+  }
+
+  private List<Row> await() {
+    if (first != null) {
+      first.take(this::take);
+    }
     while (!unknown.isEmpty()) {
-      var read = StoreRead.newBuilder();
-      unknown.forEach(at -> read.addKeys(UnsafeByteOperations.unsafeWrap(keys.get(at))));
-      owner.reader.ask(Node.Lane.BULK, read, this::take);
+      owner.reader.ask(Node.Lane.BULK, request(), this::take);
     }
     return Arrays.stream(rows).filter(row -> row.isLive(expired)).toList();
   }

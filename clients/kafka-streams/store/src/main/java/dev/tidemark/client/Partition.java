@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.MAX_PREFETCH_BYTES;
 import static dev.tidemark.client.Constants.MAX_PREFETCH_KEYS;
 import static dev.tidemark.client.Constants.SAMPLED_ROWS;
 
@@ -34,6 +35,7 @@ public final class Partition implements RowReader, AutoCloseable {
   final Overlay overlay;
   final KnownRanges cache;
   final PartitionReader reader;
+  final PageBounds pageBounds = new PageBounds();
   final List<ScanCursor> cursors = new CopyOnWriteArrayList<>();
 
   private final PartitionCounters counters;
@@ -117,6 +119,11 @@ public final class Partition implements RowReader, AutoCloseable {
     return (long) (client.memory.prefetchBytes() / prefetchedBytes);
   }
 
+  /** How many fit one answer, at their recent size. */
+  int keysPerRequest() {
+    return (int) Math.max(1, Math.min(MAX_PREFETCH_KEYS, MAX_PREFETCH_BYTES / prefetchedBytes));
+  }
+
   /** Needs the lock. */
   void notePrefetched(int keys, long bytes) {
     double weight = (double) keys / (keys + MAX_PREFETCH_KEYS);
@@ -124,8 +131,8 @@ public final class Partition implements RowReader, AutoCloseable {
   }
 
   /** The rows of those {@code keys} that have one, in their order. They are not cached. */
-  public List<Row> getAll(List<byte[]> keys) {
-    return new MultiGet(this, keys).rows();
+  public RowIterator getAll(List<byte[]> keys) {
+    return MultiGet.rows(this, keys);
   }
 
   /** Reads {@code range} a page at a time, past the cache. Each page is as of when it is taken. */

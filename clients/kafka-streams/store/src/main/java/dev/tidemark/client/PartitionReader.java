@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.FIRST_PREFETCH_KEYS;
 import static dev.tidemark.client.Constants.MAX_PREFETCH_KEYS;
+import static dev.tidemark.client.Constants.PAGE_GROWTH;
 import static dev.tidemark.client.Constants.PREFIX_PAGE_ROWS;
 import static dev.tidemark.client.Constants.READ_ATTEMPT_NANOS;
 
@@ -28,6 +29,7 @@ final class PartitionReader {
   private final Tail tail;
   private final PartitionCounters counters;
   private final SequenceDetector sequence = new SequenceDetector();
+  final ReadAhead ahead = new ReadAhead();
 
   /** The prefetches that are under way, by each key that they ask for. */
   private final Map<Prefix, Prefetch> comingKeys = new HashMap<>();
@@ -58,8 +60,8 @@ final class PartitionReader {
   /** The row of {@code key}, which may have expired. It has no value if the key is absent. */
   Row row(byte[] key) {
     var prefix = overlay.prefix(key);
-    var row =
-        known(overlay.isSingle(prefix) ? comingKeys : comingPrefixes, prefix, () -> knownRow(key));
+    var coming = overlay.isSingle(prefix) ? comingKeys : comingPrefixes;
+    var row = known(() -> knownRow(key), () -> coming.get(prefix));
     if (row != null) {
       return row;
     }
@@ -107,11 +109,27 @@ final class PartitionReader {
 
   /** The first part of a scan, or null if that needs a node. */
   Slice knownPage(Range range, boolean reverse, int limit, Prefix prefix) {
-    return known(comingPrefixes, prefix, () -> cache.read(range, reverse, limit, owner.dead()));
+    Supplier<Slice> lookup = () -> cache.read(range, reverse, limit, owner.dead());
+    if (prefix != null) {
+      return known(lookup, () -> comingPrefixes.get(prefix));
+    }
+    var page = known(lookup, () -> ahead.coming(range));
+    Prefetch next;
+    synchronized (owner) {
+      next = page == null ? null : ahead.next(owner, page);
+    }
+    if (next != null) {
+      counters.prefetches.increment();
+      send(next);
+      owner.settle();
+    }
+    return page;
   }
 
-  /** What {@code lookup} finds, if need be after the prefetch of {@code prefix}. Or else null. */
-  private <T> T known(Map<Prefix, Prefetch> coming, Prefix prefix, Supplier<T> lookup) {
+  /**
+   * What {@code lookup} finds, if need be after the prefetch that is {@code coming}. Or else null.
+   */
+  private <T> T known(Supplier<T> lookup, Supplier<Prefetch> coming) {
     for (boolean waited = false; ; waited = true) {
       Prefetch prefetch;
       synchronized (owner) {
@@ -121,7 +139,7 @@ final class PartitionReader {
           counters.hits.increment();
           return found;
         }
-        prefetch = waited || prefix == null ? null : coming.get(prefix);
+        prefetch = waited ? null : coming.get();
       }
       if (prefetch == null) {
         return null;
@@ -214,7 +232,8 @@ final class PartitionReader {
 
   /** Each of {@code starts} is a key, or if they {@code areShared}, a prefix. */
   void prefetch(List<byte[]> starts, boolean areShared) {
-    for (int next = 0, piece = FIRST_PREFETCH_KEYS; next < starts.size(); ) {
+    int most = owner.keysPerRequest();
+    for (int next = 0, piece = Math.min(FIRST_PREFETCH_KEYS, most); next < starts.size(); ) {
       var prefetch = new Prefetch(owner);
       synchronized (owner) {
         for (; next < starts.size() && prefetch.prefixes.size() < piece; next++) {
@@ -233,7 +252,7 @@ final class PartitionReader {
         counters.prefetches.add(prefetch.prefixes.size());
         send(prefetch);
       }
-      piece = Math.min(2 * piece, MAX_PREFETCH_KEYS);
+      piece = Math.min(PAGE_GROWTH * piece, most);
     }
   }
 
@@ -242,8 +261,7 @@ final class PartitionReader {
     for (int from = 0; from < scans.size(); from += MAX_PREFETCH_KEYS) {
       var prefetch = new Prefetch(owner);
       var piece = scans.subList(from, Math.min(scans.size(), from + MAX_PREFETCH_KEYS));
-      piece.forEach(
-          scan -> prefetch.fill.addRange(scan.range(), scan.reverse(), scan.limit(), null));
+      piece.forEach(prefetch.fill::add);
       counters.prefetches.add(piece.size());
       send(prefetch);
     }

@@ -31,7 +31,7 @@ public final class Row {
     return value != null && written > expired;
   }
 
-  int sizeBytes() {
+  public int sizeBytes() {
     return OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
   }
 }

@@ -12,6 +12,11 @@ public interface RowIterator extends Iterator<Row>, AutoCloseable {
   @Override
   default void close() {}
 
+  /** Some of the rows that come next, if they are in memory. It is only a hint. */
+  default List<Row> upcoming() {
+    return List.of();
+  }
+
   /** Reads all that are left. */
   default List<Row> toList() {
     var rows = new ArrayList<Row>();
@@ -45,6 +50,11 @@ public interface RowIterator extends Iterator<Row>, AutoCloseable {
       }
 
       @Override
+      public List<Row> upcoming() {
+        return all.upcoming();
+      }
+
+      @Override
       public void close() {
         all.close();
       }
@@ -66,6 +76,11 @@ public interface RowIterator extends Iterator<Row>, AutoCloseable {
       public Row next() {
         hasNext();
         return rows.next();
+      }
+
+      @Override
+      public List<Row> upcoming() {
+        return rows == null ? List.of() : rows.upcoming();
       }
 
       @Override

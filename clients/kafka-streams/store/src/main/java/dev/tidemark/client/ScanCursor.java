@@ -6,7 +6,8 @@ import static dev.tidemark.client.Constants.PAGES_BEFORE_READ_AHEAD;
 import static dev.tidemark.client.Constants.PAGE_GROWTH;
 
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.List;
+import java.util.ListIterator;
 import java.util.TreeMap;
 
 /**
@@ -32,7 +33,8 @@ final class ScanCursor implements RowIterator {
   /** Null at the end. */
   private volatile Range unread;
 
-  private Iterator<Row> page;
+  private List<Row> rowsOfPage;
+  private ListIterator<Row> page;
   private int pageRows = FIRST_SCAN_ROWS;
   private int fetchedPages;
 
@@ -84,6 +86,11 @@ final class ScanCursor implements RowIterator {
   public Row next() {
     hasNext();
     return page.next();
+  }
+
+  @Override
+  public List<Row> upcoming() {
+    return rowsOfPage.subList(page.nextIndex(), rowsOfPage.size());
   }
 
   @Override
@@ -150,6 +157,7 @@ final class ScanCursor implements RowIterator {
       ahead = new PageAhead(owner, unread, reverse);
     }
     rows.removeIf(row -> !row.isLive(expired));
-    page = rows.iterator();
+    rowsOfPage = rows;
+    page = rows.listIterator();
   }
 }

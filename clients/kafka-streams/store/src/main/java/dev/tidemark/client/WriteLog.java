@@ -171,6 +171,12 @@ final class WriteLog {
     return Arrays.compareUnsigned(buffers[slot(write)], start, end, bytes, from, from + length);
   }
 
+  /** See {@link WriteOrder#word}. {@code from} counts from the start of its key. */
+  long word(long write, int from) {
+    int start = field(write, START);
+    return WriteOrder.word(buffers[slot(write)], start + from, start + field(write, KEY_BYTES));
+  }
+
   /** Of its key and value. */
   int sizeBytes(long write) {
     return field(write, KEY_BYTES) + Math.max(0, field(write, VALUE_BYTES));

@@ -126,7 +126,7 @@ final class TimeIndex {
       isReading = false;
       return null;
     } else if (bucket.hasKeys()) {
-      return lookUp(takeKeys(latest));
+      return partition.getAll(takeKeys(latest));
     } else if (bucket.isInKeyOrder()) {
       advance(bucket.latest + 1);
       return RowIterator.concat(pagesOf(bucket.latest));
@@ -138,7 +138,7 @@ final class TimeIndex {
     return nextRows(latest);
   }
 
-  /** Of as many buckets as are worth a round trip. */
+  /** Of as many buckets as keep several requests under way. */
   private List<byte[]> takeKeys(long latest) {
     var keys = new ArrayList<byte[]>();
     for (var bucket = due(latest);
@@ -161,17 +161,5 @@ final class TimeIndex {
       var page = pages.next();
       return page == null ? null : RowIterator.of(page).filter(row -> layout.time(row.key) == time);
     };
-  }
-
-  private RowIterator lookUp(List<byte[]> keys) {
-    var rest = keys.listIterator();
-    return RowIterator.concat(
-        () -> {
-          var batch = new ArrayList<byte[]>();
-          while (rest.hasNext() && batch.size() < KEYS_PER_LOOKUP) {
-            batch.add(rest.next());
-          }
-          return batch.isEmpty() ? null : RowIterator.of(partition.getAll(batch));
-        });
   }
 }
