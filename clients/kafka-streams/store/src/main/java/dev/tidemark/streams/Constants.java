@@ -51,6 +51,12 @@ final class Constants {
   /** A thread keeps no more than this of them, beside its last poll. */
   static final long POLLED_BYTES_KEPT = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
 
+  /** And this much of what a punctuator's iterator has returned. */
+  static final long SCANNED_BYTES_KEPT = POLLED_BYTES_KEPT / 8;
+
+  /** A key is looked for this far into each of those rows. */
+  static final int SEARCHED_VALUE_BYTES = 256;
+
   /** This many records are prefetched ahead of the task, however large their rows are. */
   static final int MIN_PREFETCH_REACH = 16;
 
@@ -117,8 +123,8 @@ final class Constants {
   /** An index has this many buckets for a store's retention. */
   static final int TIME_BUCKETS = 1024;
 
-  /** The rows of an index's keys are read in requests of this size. */
-  static final int KEYS_PER_LOOKUP = 1024;
+  /** The rows of an index's keys are read this many at a time, or a whole bucket. */
+  static final int KEYS_PER_LOOKUP = 8192;
 
   // Retention of key-value stores
 
@@ -126,7 +132,7 @@ final class Constants {
   static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** A sweep reads a page this often, and the task runs in between. */
-  static final Duration SWEEP_PAGE_INTERVAL = Duration.ofMillis(10);
+  static final Duration SWEEP_PAGE_INTERVAL = Duration.ofMillis(5);
 
   /** A sweep is due once stream time has moved by a quarter of the retention since the last. */
   static final int SWEEPS_PER_RETENTION = 4;

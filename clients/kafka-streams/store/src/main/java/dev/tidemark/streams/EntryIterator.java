@@ -16,6 +16,11 @@ class EntryIterator<K> implements KeyValueIterator<K, byte[]> {
   private final StoreOwnership ownership;
   private final RowIterator rows;
   private final Function<byte[], K> key;
+
+  /** Null unless a punctuator has opened it. */
+  private final ScannedRows scanned;
+
+  private Row nextRow;
   private KeyValue<K, byte[]> next;
   private boolean closed;
 
@@ -25,6 +30,8 @@ class EntryIterator<K> implements KeyValueIterator<K, byte[]> {
     this.rows = rows;
     this.key = key;
     ownership = store.ownership();
+    scanned =
+        store.isTask() && ownership.input() == null ? new ScannedRows(store.name(), rows) : null;
   }
 
   @Override
@@ -38,8 +45,8 @@ class EntryIterator<K> implements KeyValueIterator<K, byte[]> {
     }
     try {
       if (next == null && rows.hasNext()) {
-        Row row = rows.next();
-        next = KeyValue.pair(key.apply(row.key), store.value(row.value));
+        nextRow = rows.next();
+        next = KeyValue.pair(key.apply(nextRow.key), store.value(nextRow.value));
       }
     } catch (Failure failure) {
       throw ownership.readFailed(failure);
@@ -60,6 +67,10 @@ class EntryIterator<K> implements KeyValueIterator<K, byte[]> {
     peekNextKey();
     var entry = next;
     next = null;
+    if (scanned != null) {
+      scanned.add(nextRow);
+      ownership.threadContext.scanned = scanned;
+    }
     return entry;
   }
 

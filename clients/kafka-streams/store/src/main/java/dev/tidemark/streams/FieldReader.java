@@ -103,6 +103,41 @@ interface FieldReader {
     }
   }
 
+  /** A time plus a constant, as in the key of a timer. */
+  record Deadline(Notation from, long delay, Notation to) implements FieldReader {
+    /** In seconds since 1970, that is in 2001. */
+    private static final long EARLIEST = 1_000_000_000L;
+
+    /** In nanoseconds, that is in 2096. */
+    private static final long LATEST = 4 * EARLIEST * EARLIEST;
+
+    @Override
+    public byte[] read(byte[] bytes, int at) {
+      Long time = from.parse(bytes, at);
+      return time == null ? null : to.write(time + delay);
+    }
+
+    /**
+     * Those that turn the number in {@code bytes} into that in {@code key}, if both may be times.
+     */
+    static List<FieldReader> between(byte[] bytes, int at, byte[] key, int keyAt) {
+      var readers = new ArrayList<FieldReader>(0);
+      for (var to : List.of(Notation.DECIMAL, Notation.LONG)) {
+        Long due = to.parse(key, keyAt);
+        if (due == null || due < EARLIEST || due > LATEST) {
+          continue;
+        }
+        for (var from : Notation.values()) {
+          Long time = from.parse(bytes, at);
+          if (time != null && time > due - due / 8 && time < due + due / 8) {
+            readers.add(new Deadline(from, due - time, to));
+          }
+        }
+      }
+      return readers;
+    }
+  }
+
   /** Behind its length, as a foreign-key join and a key in Avro or protobuf have it. */
   record WithLength(FieldReader inner, Notation notation) implements FieldReader {
     @Override

@@ -22,19 +22,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.streams.processor.StateStoreContext;
 
 /**
  * Prefetches one store's keys for its task's polled input, by rules that it learns from reads that
  * waited. Only the stream thread uses it.
  *
  * <p>A chained key is in a row that has yet to arrive when its record is polled. So the first read
- * of one waits, and then prefetches for all the records behind it.
+ * of one waits, and then prefetches for all the records behind it. So does a punctuator's read, for
+ * the {@link ScannedRows} behind the one in hand.
  */
 final class Prefetcher {
   private final StoreOwnership ownership;
   private final StoreSpec spec;
-  private final StateStoreContext context;
 
   /** Its keys are the prefixes that a key-value store is scanned by. */
   private final boolean scans;
@@ -60,10 +59,9 @@ final class Prefetcher {
 
   private int missesUntilRetry;
 
-  Prefetcher(StoreOwnership ownership, StoreSpec spec, StateStoreContext context, boolean scans) {
+  Prefetcher(StoreOwnership ownership, StoreSpec spec, boolean scans) {
     this.ownership = ownership;
     this.spec = spec;
-    this.context = context;
     this.scans = scans;
     named = scans ? null : ownership.threadContext.worker.prefetchKeys;
     warning = new WaitWarning(ownership.threadContext.worker, spec.name());
@@ -72,7 +70,7 @@ final class Prefetcher {
   /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
   void read(byte[] key, long time, boolean waited) {
     earliest = Math.min(earliest, time);
-    var input = context.recordMetadata().filter(metadata -> metadata.topic() != null).orElse(null);
+    var input = ownership.input();
     if (input != null) {
       var source = new TopicPartition(input.topic(), input.partition());
       var window = windows.computeIfAbsent(source, none -> new PrefetchWindow());
@@ -85,6 +83,8 @@ final class Prefetcher {
         // At random, since a record's reads come in a fixed order.
         inputFromNow().stream().limit(1).forEach(record -> covering(record, key));
       }
+    } else if (waited && !scans) {
+      warning.notePunctuatorsWait(ownership.threadContext.polledRecords);
     }
     // No rule would have helped a read that goes further back than the others.
     if (waited && time >= prefetchedFrom && System.nanoTime() - restUntil >= 0) {
@@ -93,7 +93,12 @@ final class Prefetcher {
   }
 
   private void missed(byte[] key) {
-    var records = inputFromNow();
+    var scanned = ownership.input() == null ? ownership.threadContext.scanned : null;
+    if (scans && scanned != null && scanned.store.equals(spec.name())) {
+      // The next range of a queue, which is read ahead without a rule.
+      return;
+    }
+    var records = scanned == null ? inputFromNow() : scanned.from(key);
     boolean isCovered = !records.isEmpty() && covering(records.get(0), key) != null;
     if (!isCovered && ownership.isCached && !scans) {
       // As the record cache is flushed it reads each old value, while any other record is in hand.
@@ -105,7 +110,7 @@ final class Prefetcher {
     }
     var record = records.get(0);
     var known = rules.computeIfAbsent(source(record), none -> new KeyRules<>(scans));
-    var window = windows.get(source(record));
+    var window = windows.computeIfAbsent(source(record), none -> new PrefetchWindow());
     if (covering(record, key) == null) {
       if (known.learn(new KeyRules.Miss<>(record, key, earlierRows(record)))) {
         prefetch(window.start(records, reach(source(record))));
@@ -136,8 +141,8 @@ final class Prefetcher {
 
   /** The record that is being processed, and those that were polled behind it. Empty if unknown. */
   private List<ConsumerRecord<byte[], byte[]>> inputFromNow() {
-    var input = context.recordMetadata().filter(metadata -> metadata.topic() != null);
-    return input.map(ownership.threadContext.polls::from).orElse(List.of());
+    var input = ownership.input();
+    return input == null ? List.of() : ownership.threadContext.polls.from(input);
   }
 
   private static TopicPartition source(ConsumerRecord<byte[], byte[]> record) {
@@ -220,7 +225,7 @@ final class Prefetcher {
 
   private List<byte[]> namedKeys(ConsumerRecord<byte[], byte[]> record) {
     try {
-      return named == null
+      return named == null || record.partition() == ScannedRows.PARTITION
           ? List.of()
           : named.keys(spec.name(), record).stream().filter(Objects::nonNull).toList();
     } catch (RuntimeException e) {

@@ -22,6 +22,9 @@ final class RuleSearch {
   /** A constant costs 1 for each byte. */
   private static final int FIELD_COST = 3;
 
+  /** Any 8 bytes that differ only where a field does can pass for one, so it costs more. */
+  private static final int DEADLINE_COST = 8;
+
   private static final int MAX_PLACES = 96;
 
   /** Larger parts are searched only this far. */
@@ -168,6 +171,9 @@ final class RuleSearch {
       for (int length = matching(path, start); length > 0; length--) {
         FieldReader.taking(bytes, from, length).forEach(reader -> offer(path, start, reader));
       }
+      for (var reader : FieldReader.Deadline.between(bytes, from, key, at)) {
+        offer(path, start, reader);
+      }
     }
     var explained = Arrays.stream(path.explained).map(length -> length + 1).toArray();
     for (int example = 0; example < examples.size(); example++) {
@@ -213,7 +219,8 @@ final class RuleSearch {
     // Records that were polled together often have the same time.
     if (varies || (start.part == Own.TIMESTAMP && last.length >= Long.BYTES)) {
       var piece = new Field(start.part, start.locator, reader);
-      queue.add(new Path(path, piece, explained, path.cost + FIELD_COST, paths++));
+      int cost = reader instanceof FieldReader.Deadline ? DEADLINE_COST : FIELD_COST;
+      queue.add(new Path(path, piece, explained, path.cost + cost, paths++));
     }
   }
 }

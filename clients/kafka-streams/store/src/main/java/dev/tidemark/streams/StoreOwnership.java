@@ -21,6 +21,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.errors.InvalidStateStoreException;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.processor.api.RecordMetadata;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.apache.kafka.streams.processor.internals.Task.TaskType;
 
@@ -72,12 +73,18 @@ final class StoreOwnership {
     var name = spec.name() + spec.layout().ending;
     var partition = Wire.Partition.newBuilder().setJob(context.applicationId()).setStore(name);
     id = partition.setTask(changelog.partition()).build();
-    prefetcher = new Prefetcher(this, spec, context, false);
-    scanPrefetcher = new Prefetcher(this, spec, context, true);
+    prefetcher = new Prefetcher(this, spec, false);
+    scanPrefetcher = new Prefetcher(this, spec, true);
     if (isActive()) {
       open(false);
     }
     threadContext.add(this);
+  }
+
+  /** Where the task's record in hand is from. Null if it has none, as in a punctuator. */
+  RecordMetadata input() {
+    var input = context.recordMetadata().orElse(null);
+    return input == null || input.topic() == null ? null : input;
   }
 
   private boolean isActive() {

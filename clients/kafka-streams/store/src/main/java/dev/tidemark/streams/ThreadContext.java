@@ -34,6 +34,12 @@ final class ThreadContext {
   final RecentPolls polls = new RecentPolls();
   final Rehearsals rehearsals;
 
+  /** The iterator that has last given a punctuator a row, since the last poll. May be null. */
+  ScannedRows scanned;
+
+  /** How many records the thread has polled. */
+  long polledRecords;
+
   /** This thread's group member id at the last poll. */
   volatile String member = "";
 
@@ -158,6 +164,8 @@ final class ThreadContext {
 
   void polled(ConsumerRecords<byte[], byte[]> records, String member) {
     this.member = member;
+    scanned = null;
+    polledRecords += records.count();
     if (!records.isEmpty() && worker.prefetches) {
       polls.add(records);
       for (var ownership : ownerships) {

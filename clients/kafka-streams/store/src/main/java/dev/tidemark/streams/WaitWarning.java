@@ -18,11 +18,24 @@ final class WaitWarning {
   private static final class Count {
     long offset;
     int waits;
+
+    /** Adds a wait. If that makes too many, returns in how many records they came, and else 0. */
+    long add(long at) {
+      if (waits++ == 0) {
+        offset = at;
+      } else if (waits == WAITS_TO_WARN) {
+        waits = 0;
+        long records = at - offset + 1;
+        return records < WAITS_TO_WARN * RECORDS_PER_WARNED_WAIT ? records : 0;
+      }
+      return 0;
+    }
   }
 
   private final WorkerContext worker;
   private final String store;
   private final Map<String, Count> byTopic = new HashMap<>();
+  private final Count inPunctuators = new Count();
 
   WaitWarning(WorkerContext worker, String store) {
     this.worker = worker;
@@ -30,25 +43,30 @@ final class WaitWarning {
   }
 
   void noteWait(RecordMetadata input) {
-    if (input.topic() == null) {
-      return;
+    long records = byTopic.computeIfAbsent(input.topic(), topic -> new Count()).add(input.offset());
+    if (records > 0 && isDue()) {
+      LOG.warn(
+          "The store {} waited for a node {} times in {} records of {}, which limits a thread to"
+              + " about one record for each round trip. {}",
+          store,
+          WAITS_TO_WARN,
+          records,
+          input.topic(),
+          cure());
     }
-    var count = byTopic.computeIfAbsent(input.topic(), topic -> new Count());
-    if (count.waits++ == 0) {
-      count.offset = input.offset();
-    } else if (count.waits == WAITS_TO_WARN) {
-      count.waits = 0;
-      long records = input.offset() - count.offset + 1;
-      if (records > 0 && records < WAITS_TO_WARN * RECORDS_PER_WARNED_WAIT && isDue()) {
-        LOG.warn(
-            "The store {} waited for a node {} times in {} records of {}, which limits a thread to"
-                + " about one record for each round trip. {}",
-            store,
-            WAITS_TO_WARN,
-            records,
-            input.topic(),
-            cure());
-      }
+  }
+
+  /** The thread has so far polled {@code polled} records. */
+  void notePunctuatorsWait(long polled) {
+    if (inPunctuators.add(polled) > 0 && isDue()) {
+      LOG.warn(
+          "The store {} waited for a node {} times in punctuators, one key at a time. {}",
+          store,
+          WAITS_TO_WARN,
+          worker.prefetches
+              ? "Tidemark cannot find its keys in the rows that they scan. Put each key there as it"
+                  + " is, or keep all that a punctuator needs in the row that it scans"
+              : cure());
     }
   }
 

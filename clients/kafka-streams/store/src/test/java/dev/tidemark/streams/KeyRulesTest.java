@@ -178,6 +178,27 @@ class KeyRulesTest {
   }
 
   @Test
+  void aTimersKeyIsATimePlusADelay() {
+    assertLearned(
+        false,
+        1,
+        () -> {
+          long time = 1_700_000_000_000L + random.nextInt(100_000);
+          var key = word(3, 9);
+          return new Event(key, "v", time, "", "%019d/%s".formatted(time + 900_000, key));
+        });
+    assertLearned(
+        false,
+        1,
+        () -> {
+          long time = 1_700_000_000_000L + random.nextInt(100_000);
+          var key = word(3, 9);
+          var json = "{\"a\":\"%s\",\"at\":%d}".formatted(word(0, 9), time);
+          return new Event(key, json, 0, "", fixed(time + 86_400_000, 8) + key);
+        });
+  }
+
+  @Test
   void aRangeIsPrefetchedUpToTheSeparatorBehindItsField() {
     var rules =
         assertLearned(

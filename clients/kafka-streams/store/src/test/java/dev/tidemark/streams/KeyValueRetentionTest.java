@@ -108,7 +108,8 @@ class KeyValueRetentionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
-  void rowsThatNobodyReadsAreSweptAfterARestartAndDoNotReturnOnRocksDb(String guarantee) {
+  void rowsThatNobodyReadsAreSweptAfterARestartAndReturnNeitherOnARebuildNorOnRocksDb(
+      String guarantee) throws Exception {
     Map<String, Object> settings =
         Map.of("processing.guarantee", guarantee, "commit.interval.ms", 100);
     // Several pages.
@@ -125,10 +126,20 @@ class KeyValueRetentionTest {
       send(15_000, "put", "new");
       instance.await("the next sweep", () -> logged().equals(Set.of("new")));
     }
+    var nodes = DevCluster.shared().nodes().get(0);
+    var drop = new ProcessBuilder(DevCluster.binary(), "drop", job, "--yes", "--nodes", nodes);
+    assertEquals(0, drop.start().waitFor());
+    send(15_000, "all", "");
+    // With no retention, so that it would show any row that the replay brought back.
+    var rebuilt = topology(TidemarkStores.persistentKeyValueStore("rows"));
+    try (var instance = new Instance(rebuilt, Instance.onTidemark(job, settings))) {
+      assertEquals("[new]", answers(instance, 2).get(1));
+      assertTrue(instance.restored.sum() > 0);
+    }
     send(15_000, "all", "");
     var local = topology(Stores.persistentKeyValueStore("rows"));
     try (var instance = new Instance(local, Instance.onRocksDb(job, settings))) {
-      assertEquals("[new]", answers(instance, 2).get(1));
+      assertEquals("[new]", answers(instance, 3).get(2));
     }
   }
 

@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,7 +17,10 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.ProcessorSupplier;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
@@ -27,6 +30,8 @@ import org.apache.logging.log4j.core.Logger;
 import org.apache.logging.log4j.core.appender.AbstractAppender;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose keys are not their records' own, restarted with empty caches, seldom wait. */
 class PrefetchTest {
@@ -102,15 +107,20 @@ class PrefetchTest {
         context().forward(record.withValue(row + " before"));
       }
     }
+    return withStores(Chain::new, "cards", "accounts");
+  }
+
+  private Topology withStores(
+      ProcessorSupplier<String, String, String, String> processor, String... stores) {
     var topology =
         new Topology()
             .addSource("in", in)
-            .addProcessor("chain", Chain::new, "in")
-            .addSink("out", out, "chain");
-    for (var name : List.of("cards", "accounts")) {
+            .addProcessor("work", processor, "in")
+            .addSink("out", out, "work");
+    for (var name : stores) {
       var supplier = TidemarkStores.persistentKeyValueStore(name);
       topology.addStateStore(
-          Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "chain");
+          Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "work");
     }
     return topology;
   }
@@ -139,6 +149,12 @@ class PrefetchTest {
   @Test
   void withoutOneTheLogNamesTheStoreAndTheCure() {
     fill(HASH);
+    var line = warning("accounts", () -> run(chain(HASH), props(), card -> "x before"));
+    assertTrue(line.contains("Tidemark.rehearse"), line);
+  }
+
+  /** The one line that is logged about the waits of {@code store}. */
+  private String warning(String store, Runnable work) {
     var lines = new CopyOnWriteArrayList<String>();
     var appender =
         new AbstractAppender(job, null, null, true, null) {
@@ -151,13 +167,78 @@ class PrefetchTest {
     var logger = (Logger) LogManager.getLogger(WaitWarning.class);
     logger.addAppender(appender);
     try {
-      run(chain(HASH), props(), card -> "x before");
+      work.run();
     } finally {
       logger.removeAppender(appender);
     }
-    lines.removeIf(line -> !line.startsWith("The store accounts waited"));
+    lines.removeIf(line -> !line.startsWith("The store " + store + " waited"));
     assertEquals(1, lines.size(), lines::toString);
-    assertTrue(lines.get(0).contains("Tidemark.rehearse"), lines::toString);
+    return lines.get(0);
+  }
+
+  /** Each record is an order with a timer. A punctuator fires those that are due. */
+  private Topology timers(UnaryOperator<String> key, boolean collectsFirst) {
+    class Timers extends ContextualProcessor<String, String, String, String> {
+      private KeyValueStore<String, String> timers;
+      private KeyValueStore<String, String> orders;
+
+      @Override
+      public void init(ProcessorContext<String, String> context) {
+        super.init(context);
+        timers = context.getStateStore("timers");
+        orders = context.getStateStore("orders");
+        context.schedule(Duration.ofSeconds(10), PunctuationType.STREAM_TIME, this::fire);
+      }
+
+      private void fire(long now) {
+        var collected = new ArrayList<String>();
+        try (var due = timers.range(null, "%09d".formatted(now))) {
+          due.forEachRemaining(
+              timer -> {
+                if (collectsFirst) {
+                  collected.add(timer.key);
+                } else {
+                  expire(timer.key);
+                }
+              });
+        }
+        collected.forEach(this::expire);
+      }
+
+      private void expire(String timer) {
+        var order = timer.substring(timer.indexOf('/') + 1);
+        timers.delete(timer);
+        context().forward(new Record<>(order, "was " + orders.delete(key.apply(order)), 0));
+      }
+
+      @Override
+      public void process(Record<String, String> record) {
+        timers.put("%09d/%s".formatted(record.timestamp() + 50_000, record.key()), "");
+        orders.put(key.apply(record.key()), record.value());
+        context().forward(record);
+      }
+    }
+    return withStores(Timers::new, "timers", "orders");
+  }
+
+  /** Returns how many reads waited. */
+  private long fireAfterRestart(Topology topology) {
+    sendAll(in, 0, order -> order);
+    run(topology, props(), order -> order);
+    Broker.PRODUCER.send(new ProducerRecord<>(in, 0, 60_000L, "later", "v"));
+    return run(topology, props(), order -> "was " + order);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPunctuatorsKeysAreLearnedFromTheRowsThatItScans(boolean collectsFirst) {
+    assertFew(fireAfterRestart(timers(UnaryOperator.identity(), collectsFirst)));
+  }
+
+  @Test
+  void theLogTellsOfAPunctuatorThatWaits() {
+    var line = warning("orders", () -> fireAfterRestart(timers(HASH, false)));
+    assertTrue(line.contains("in punctuators"), line);
   }
 
   private Topology outerJoin() {

@@ -56,10 +56,10 @@ public record Job(
           of("avro-field", ProcessorJobs::byField).in(Format.AVRO),
           of("protobuf-field", ProcessorJobs::byField).in(Format.PROTOBUF),
           of("composite-key", ProcessorJobs::composite),
-          of("list-field", ProcessorJobs::byList),
           of("time-bucket", ProcessorJobs::timeBucket),
           of("prefix-scan", ProcessorJobs::prefixScan),
           of("chained-key", ProcessorJobs::chained),
+          of("list-field", ProcessorJobs::byList).optingIn(),
           of("hashed-key", ProcessorJobs::hashed).optingIn(),
           of("hashed-chain", ProcessorJobs::hashedChain).optingIn());
 

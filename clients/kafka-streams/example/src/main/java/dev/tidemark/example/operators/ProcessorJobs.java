@@ -167,10 +167,7 @@ final class ProcessorJobs {
       return;
     }
     Start start = context -> touching(context, context.getStateStore(ROWS));
-    run(
-        parts,
-        start,
-        parts.expiringStore(ROWS, Duration.ofMillis(IDLE_MS).plusSeconds(1)));
+    run(parts, start, parts.expiringStore(ROWS, Duration.ofMillis(IDLE_MS).plusSeconds(1)));
   }
 
   private static Processor<String, byte[], String, byte[]> touching(

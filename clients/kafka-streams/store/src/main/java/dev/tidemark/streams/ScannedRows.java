@@ -1,0 +1,74 @@
+package dev.tidemark.streams;
+
+import static dev.tidemark.streams.Constants.SCANNED_BYTES_KEPT;
+import static dev.tidemark.streams.Constants.SEARCHED_VALUE_BYTES;
+
+import dev.tidemark.client.Row;
+import dev.tidemark.client.RowIterator;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * The rows of a punctuator's iterator. A punctuator has no input record, but its other reads
+ * usually follow from these rows, as when a timer names an order. So to a {@link Prefetcher} they
+ * are records, of a topic that has the store's name.
+ */
+final class ScannedRows {
+  /** No real record has it. */
+  static final int PARTITION = -1;
+
+  final String store;
+  private final RowIterator iterator;
+
+  /** The first that it has returned. */
+  private final List<Row> returned = new ArrayList<>();
+
+  private long returnedBytes;
+  private Row last;
+
+  ScannedRows(String store, RowIterator iterator) {
+    this.store = store;
+    this.iterator = iterator;
+  }
+
+  void add(Row row) {
+    last = row;
+    if (returnedBytes < SCANNED_BYTES_KEPT) {
+      returned.add(row);
+      returnedBytes += row.sizeBytes();
+    }
+  }
+
+  /**
+   * The row that a read of {@code key} is likely for, and those behind it that are in memory. That
+   * is the last one, unless the job has collected the rows first and an earlier one has the key.
+   */
+  List<ConsumerRecord<byte[], byte[]>> from(byte[] key) {
+    int first = mentions(last, key) ? returned.size() : 0;
+    while (first < returned.size() && !mentions(returned.get(first), key)) {
+      first++;
+    }
+    var rows = new ArrayList<>(returned.subList(first, returned.size()));
+    if (rows.isEmpty()) {
+      rows.add(last);
+    }
+    rows.addAll(iterator.upcoming());
+    return rows.stream()
+        .map(row -> new ConsumerRecord<>(store, PARTITION, 0, row.key, row.value))
+        .toList();
+  }
+
+  private static boolean mentions(Row row, byte[] key) {
+    return contains(row.key, key) || contains(row.value, key);
+  }
+
+  private static boolean contains(byte[] bytes, byte[] key) {
+    for (int at = 0; key.length > 0 && at < Math.min(bytes.length, SEARCHED_VALUE_BYTES); at++) {
+      if (bytes[at] == key[0] && KeyRule.matches(bytes, at, key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
