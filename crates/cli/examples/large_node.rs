@@ -106,7 +106,7 @@ impl Watched<'_> {
         self.report_reads("one drained, and restarted with its disk").await;
 
         self.drain(1).await?;
-        std::fs::remove_dir_all(second_cache)?;
+        tokio::fs::remove_dir_all(second_cache).await?;
         let began = Instant::now();
         nodes[1].restart().await?;
         tokio::try_join!(self.drain(0), self.until_loaded(1, began))?;

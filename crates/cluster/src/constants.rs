@@ -72,6 +72,9 @@ pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(5);
 
 /// A move for balance goes ahead after this long, whether or not its target is warm.
 pub(crate) const WARMING_TIMEOUT: Duration = Duration::from_secs(300);
+/// A large slot gets as long as it takes at this rate. That is half of what each of
+/// [`MAX_MOVES_TO_A_MEMBER`] new standbys gets at the default GET rate.
+pub(crate) const SLOWEST_WARMING_BYTES_PER_S: u64 = 4 << 20;
 /// How many moves to one member may be under way. Its warm-ups share its GETs and its disk.
 pub(crate) const MAX_MOVES_TO_A_MEMBER: usize = 16;
 /// How many of the lightest or emptiest members are tried as a move's target.

@@ -29,6 +29,8 @@ pub struct TaskReport {
     pub work: u64,
     /// How much of [`NODE_CAPACITY`] a replica of it needs: of memory or of disk, whichever is more.
     pub size: u64,
+    /// What a node must download to be warm for it.
+    pub stored_bytes: u64,
     /// Whether its node's storage GETs are queued at this moment.
     pub storage_gets_queued: bool,
     /// Those of [`Member::followers`](crate::Member::followers) that have caught up with all its

@@ -9,7 +9,8 @@ use tidemark_protocol::TaskId;
 
 use crate::TaskReport;
 use crate::constants::{
-    TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR, UNLOADED_GRACE, WARMING_TIMEOUT,
+    SLOWEST_WARMING_BYTES_PER_S, TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR, UNLOADED_GRACE,
+    WARMING_TIMEOUT,
 };
 use crate::placement::{Move, Placement, Slot};
 use crate::windowed_mean::WindowedMean;
@@ -70,7 +71,7 @@ impl LoadTracker {
             // A drain has a limit of its own, which counts only the time without progress.
             let is_draining = |member: u32| placement.members[member as usize].draining;
             let is_drained = is_draining(slot.primary) || slot.standby.is_some_and(is_draining);
-            let limit = if is_drained { Duration::MAX } else { WARMING_TIMEOUT };
+            let limit = if is_drained { Duration::MAX } else { warming_timeout(tasks) };
             slot_load.watch_move(now, slot.moving, limit, |target| {
                 let address = placement.address(target);
                 tasks.iter().all(|report| report.warm_on.iter().any(|warm| warm == address))
@@ -120,6 +121,12 @@ impl LoadTracker {
             .map(|(&number, _)| number)
             .collect()
     }
+}
+
+/// How long a move of these tasks for the sake of balance waits for its target.
+fn warming_timeout(tasks: &[&TaskReport]) -> Duration {
+    let seconds = tasks.iter().map(|report| report.stored_bytes / SLOWEST_WARMING_BYTES_PER_S);
+    WARMING_TIMEOUT.max(Duration::from_secs(seconds.sum()))
 }
 
 impl SlotLoad {

@@ -341,6 +341,18 @@ async fn a_drain_waits_for_as_long_as_the_others_make_progress() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_move_for_balance_waits_longer_for_a_slot_of_many_gigabytes() {
+    for (stored_bytes, goes_cold) in [(100 << 20, true), (30 << 30, false)] {
+        let mut world = World::running(0, 2, 12).await;
+        world.tasks.iter_mut().for_each(|task| task.stored_bytes = stored_bytes);
+        world.start(1);
+        world.nodes[2].stays_cold = true;
+        world.run(330).await;
+        assert_eq!(world.primaries()[2] > 0, goes_cold);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_member_has_its_share_only_once_all_moves_to_it_are_over() {
     let mut world = World::running(0, 3, 240).await;
     world.start(1);

@@ -95,6 +95,7 @@ pub struct Task {
     /// Since when each address has been a follower or the writer.
     warming: BTreeMap<String, Instant>,
     pub cold_starts: usize,
+    pub stored_bytes: u64,
     work: u64,
 }
 
@@ -162,6 +163,7 @@ impl World {
             longest_stall: Duration::ZERO,
             warming: BTreeMap::new(),
             cold_starts: 0,
+            stored_bytes: 0,
             work: 0,
         }));
     }
@@ -200,7 +202,14 @@ impl World {
             let (primary, warm_on) = (witness.route(&task).primary, witness.followers(&task));
             let work = done.get(&(primary.clone(), index)).unwrap_or(&0) + rate;
             let (reports, load) = by_primary.entry(primary).or_default();
-            reports.push(TaskReport { task, work, size: 0, storage_gets_queued: false, warm_on });
+            reports.push(TaskReport {
+                task,
+                work,
+                size: 0,
+                stored_bytes: 0,
+                storage_gets_queued: false,
+                warm_on,
+            });
             *load += rate;
         }
         let hand_out = |node: &Node| {
@@ -284,6 +293,7 @@ impl Task {
             task: self.id.clone(),
             work: self.work,
             size: 0,
+            stored_bytes: self.stored_bytes,
             storage_gets_queued: node.storage_gets_queued,
             warm_on,
         });

@@ -44,6 +44,7 @@ impl Host for LoadReporter {
             match reports.last_mut().filter(|report| report.task == replica.id.task) {
                 Some(report) => {
                     report.work += work;
+                    report.stored_bytes += view.stored_bytes();
                     task_needs = [task_needs[0] + needs[0], task_needs[1] + needs[1]];
                     report.size = task_needs[0].max(task_needs[1]);
                     report.warm_on.retain(|address| ready.contains(address));
@@ -54,6 +55,7 @@ impl Host for LoadReporter {
                         task: replica.id.task.clone(),
                         work,
                         size: needs[0].max(needs[1]),
+                        stored_bytes: view.stored_bytes(),
                         storage_gets_queued: replica.tree.storage_gets_are_queued(),
                         warm_on: ready,
                     });
