@@ -390,16 +390,18 @@ impl<'a> RunIter<'a> {
         query: &RangeQuery<'_>,
     ) -> Load<'a> {
         let left = self.blocks_left(file, next.number, query);
-        let more = left.min(self.blocks_passed.saturating_mul(READ_AHEAD_RATIO));
-        let more = if likely > 0 { likely } else { more };
+        let more =
+            if likely > 0 { likely } else { self.blocks_passed.saturating_mul(READ_AHEAD_RATIO) };
+        let more = more.min(left);
         let forward = query.direction == Direction::Forward;
-        let first = if forward { next.number } else { next.number.saturating_sub(more) };
+        let first = if forward { next.number } else { next.number - more };
         let is_near = |handle: &BlockHandle| {
             let span_bytes = handle.end.max(next.end) - handle.start.min(next.start);
             *handle == next || span_bytes <= MAX_READ_AHEAD_BYTES
         };
         let handles = index(file).handles(first).take(more as usize + 1);
         let handles: Vec<_> = handles.filter(is_near).collect();
+        assert_eq!(query.first(&handles), Some(&next), "blocks are taken in turn from `next` on");
         let read_bytes = handles[handles.len() - 1].end - handles[0].start;
         self.ahead_loan = Loan::default();
         self.likely_bytes = self.likely_bytes.saturating_sub(read_bytes);

@@ -193,3 +193,20 @@ async fn a_range_of_an_entity_reads_only_the_runs_that_it_needs_though_no_prefix
         assert_eq!(node.metric("disk_hits") - before, u64::from(time.is_some()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_range_in_reverse_that_reads_ahead_to_the_start_of_a_file_misses_no_row() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let config = Config { block_bytes: 256, ..Config::default() };
+    put(&world.node(&config, Some(disk.clone())).claim().await, 0..2000).await.unwrap();
+    let (keys, direction) = (KeyRange::between(&[], &key(300)), Direction::Reverse);
+    for limit in (200..320).step_by(5) {
+        let node = world.node(&config, Some(disk.clone()));
+        node.refresh().await;
+        world.settle().await;
+        let range = RangeRef { keys: (&keys).into(), direction, limit };
+        let found = read(&node, &[QueryRef::Range(0, range)], usize::MAX, false).await;
+        let expected = (0..300).rev().take(limit).map(|it| (key(it).to_vec(), value(it)));
+        assert!(found[&0].iter().cloned().eq(expected), "{} rows of {limit}", found[&0].len());
+    }
+}
