@@ -54,6 +54,9 @@ final class FaultAudit implements AutoCloseable {
   /** The error that kills a stream thread when two commits in a row time out: Kafka's own bug. */
   private static final String KAFKA_BUG = "to transaction while in state";
 
+  /** Why the client gives a task up when it finds another's records in its changelog. */
+  private static final String ZOMBIE_FOUND = "another producer has committed";
+
   final AuditResult result = new AuditResult();
   final int tasks;
   private final int rate;
@@ -278,6 +281,8 @@ final class FaultAudit implements AutoCloseable {
       for (String line : instance.said(RecordingProcessor.COUNTED)) {
         result.count("client " + line.split(" ")[0], Long.parseLong(line.split(" ")[1]));
       }
+      var zombies = instance.output().lines().filter(line -> line.contains(ZOMBIE_FOUND));
+      result.count("log lines about a zombie's records", zombies.count());
       for (String why : instance.said(JobInstance.DIED)) {
         result.count("threads that died", 1);
         if (!why.contains(KAFKA_BUG)) {
