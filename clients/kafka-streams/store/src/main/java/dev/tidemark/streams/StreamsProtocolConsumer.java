@@ -9,7 +9,11 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.internals.AsyncKafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.StreamsRebalanceData;
+import org.apache.kafka.clients.consumer.internals.StreamsRebalanceListener;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.errors.TaskMigratedException;
 
 /**
  * With {@code group.protocol=streams}, Streams makes its consumer without the client supplier, and
@@ -19,6 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class StreamsProtocolConsumer
     extends org.apache.kafka.streams.internals.ConsumerWrapper {
   private Consumer<byte[], byte[]> wrapped;
+  private Runnable resubscribe = () -> {};
 
   @Override
   public void wrapConsumer(
@@ -29,9 +34,36 @@ public final class StreamsProtocolConsumer
     wrapped = TidemarkClientSupplier.wrapMainConsumer(consumer);
   }
 
+  /**
+   * A consumer that is fenced while its thread joins again can lose its new subscription. Streams
+   * would end the thread. After a migrated task it subscribes once more.
+   */
   @Override
   public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
-    return wrapped.poll(timeout);
+    try {
+      return wrapped.poll(timeout);
+    } catch (KafkaException | IllegalStateException e) {
+      if (!(e instanceof StreamsException) && subscription().isEmpty()) {
+        throw new TaskMigratedException("The consumer has lost its subscription", e);
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void subscribe(Collection<String> topics, StreamsRebalanceListener listener) {
+    resubscribe = () -> super.subscribe(topics, listener);
+    resubscribe.run();
+  }
+
+  /** A member that has lost its subscription would never finish leaving its group. */
+  @Override
+  public void unsubscribe() {
+    if (subscription().isEmpty()) {
+      resubscribe.run();
+    }
+    resubscribe = () -> {};
+    super.unsubscribe();
   }
 
   @Override

@@ -50,6 +50,9 @@ final class Broker {
         builder.setConfigProp(one, "1");
       }
       builder.setConfigProp("group.initial.rebalance.delay.ms", "0");
+      builder.setConfigProp("group.streams.initial.rebalance.delay.ms", "0");
+      builder.setConfigProp("group.streams.min.heartbeat.interval.ms", "200");
+      builder.setConfigProp("group.streams.heartbeat.interval.ms", "200");
       builder.setConfigProp("log.retention.ms", "-1");
       // The tests' records are of 1970, and window changelogs must not lose them.
       builder.setConfigProp("log.initial.task.delay.ms", "86400000");
