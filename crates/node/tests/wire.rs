@@ -230,6 +230,19 @@ async fn a_crash_keeps_what_an_open_flushed_and_the_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_flush_next_is_obeyed_before_the_owner_has_heard_of_the_last_flush() {
+    for flush_next in [false, true] {
+        let rig = Rig::new().await;
+        rig.open(1, 0).await;
+        rig.append(wire::Append { flush: true, ..segment(1, 0, 2, &["a"], 1) }).await;
+        rig.env.sleep(Duration::from_millis(1)).await;
+        rig.append(wire::Append { flush: true, flush_next, ..segment(1, 2, 4, &["b"], 1) }).await;
+        rig.env.sleep(Duration::from_millis(1)).await;
+        assert_eq!(rig.describe().await.unwrap().durable, if flush_next { 4 } else { 2 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_external_reader_waits_for_its_offset_and_for_a_replay_from_empty() {
     let rig = Rig::new().await;
     rig.open(1, 4).await;

@@ -184,6 +184,7 @@ impl Sender {
                 records: records.bytes().clone(),
                 part,
                 flush: segment.flush && last,
+                flush_next: false,
                 backlog: self.owner.backlog(self.store, segment.end),
             };
             let reply = self.call(request::Body::Append(append)).await;

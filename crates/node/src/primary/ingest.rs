@@ -34,6 +34,7 @@ pub(crate) struct CheckedAppend {
     pub records: Records,
     part: wire::Part,
     flush: bool,
+    flush_next: bool,
 }
 
 impl CheckedAppend {
@@ -53,6 +54,7 @@ impl CheckedAppend {
             records,
             part: append.part.unwrap_or(wire::Part { upload: 0, index: 0, last: true }),
             flush: append.flush,
+            flush_next: append.flush_next,
         })
     }
 }
@@ -232,7 +234,9 @@ impl Ingest {
         if state.schedule.add(&self.env, size_bytes, upload.memory_bytes()) {
             primary.flush_wanted.notify_one();
         }
-        if append.flush {
+        if append.flush_next {
+            primary.flush_now(state);
+        } else if append.flush {
             primary.flush_for_owner(state);
         }
         primary.changed.notify_waiters();

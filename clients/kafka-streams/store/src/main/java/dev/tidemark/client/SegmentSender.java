@@ -162,6 +162,7 @@ final class SegmentSender implements Runnable {
       boolean last = taken == batches.size();
       var append = Append.newBuilder().setPartition(owner.id).setEpoch(owner.epoch);
       append.setStart(segment.start()).setEnd(segment.end()).setFlush(segment.flush() && last);
+      append.setFlushNext(segment.flushNext() && last);
       append.setRecords(records).setChecksum(RecordPacker.checksum(records));
       backlog(segment.end()).ifPresent(append::setBacklog);
       if (index > 0 || !last) {

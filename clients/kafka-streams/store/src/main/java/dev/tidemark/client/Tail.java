@@ -21,7 +21,13 @@ final class Tail {
   }
 
   /** One or more segments, joined. {@code again} says that some of it has been sent before. */
-  record Outgoing(long start, long end, List<ByteString> batches, boolean flush, boolean again) {}
+  record Outgoing(
+      long start,
+      long end,
+      List<ByteString> batches,
+      boolean flush,
+      boolean flushNext,
+      boolean again) {}
 
   /** By their ends. */
   private final TreeMap<Long, Segment> segments = new TreeMap<>();
@@ -39,6 +45,9 @@ final class Tail {
 
   /** The primary is asked to flush until this is durable. */
   private long flushTo;
+
+  /** And not to wait for the floor, or to ignore that while a flush is under way. */
+  private boolean isUrgent;
 
   /** What has been committed since that was asked. */
   private long unaskedBytes;
@@ -73,6 +82,7 @@ final class Tail {
   void flush() {
     flushTo = committed;
     unaskedBytes = 0;
+    isUrgent = false;
   }
 
   /**
@@ -83,6 +93,7 @@ final class Tail {
     boolean due = flushTo <= durable ? durable < committed : unaskedBytes >= nextBytes;
     if (due) {
       flush();
+      isUrgent = nextBytes != Long.MAX_VALUE;
     }
     return due;
   }
@@ -128,8 +139,9 @@ final class Tail {
     if (end == applied) {
       return null;
     }
-    var outgoing =
-        new Outgoing(applied, end, batches, durable < flushTo && flushTo <= end, applied < sent);
+    boolean flush = durable < flushTo && flushTo <= end;
+    var outgoing = new Outgoing(applied, end, batches, flush, flush && isUrgent, applied < sent);
+    isUrgent &= !flush;
     sent = Math.max(sent, end);
     return outgoing;
   }
