@@ -99,11 +99,21 @@ abstract class RemoteTimedStore extends RemoteStore {
       var order = Comparator.comparing((Row row) -> row.key, spec.layout().timeOrder());
       return sorted(rows(null, null, from, to, false), order);
     }
+    return read(rows -> index(from).rows(from, to));
+  }
+
+  /** The same below a record cache, in the order that it merges by. */
+  final RowIterator rowsByTimeForCache(long from, long to) {
+    var indexed = isTask() ? read(rows -> index(from).rowsInChangelogOrder(from, to)) : null;
+    return indexed != null ? indexed : rows(null, null, from, to, false);
+  }
+
+  private TimeIndex index(long from) {
     var partition = feeder().partition;
     if (index == null || index.partition != partition || !index.canRead(from)) {
-      index = read(rows -> new TimeIndex(partition, spec, ownership().threadContext.worker, from));
+      index = new TimeIndex(partition, spec, ownership().threadContext.worker, from);
     }
-    return read(rows -> index.rows(from, to));
+    return index;
   }
 
   final RowIterator sorted(RowIterator rows, Comparator<Row> order) {

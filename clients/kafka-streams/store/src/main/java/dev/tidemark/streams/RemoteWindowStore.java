@@ -100,8 +100,9 @@ final class RemoteWindowStore extends RemoteTimedStore implements WindowStore<By
   private KeyValueIterator<Windowed<Bytes>, byte[]> entries(
       Bytes keyFrom, Bytes keyTo, long from, long to, boolean reverse) {
     long start = Math.max(from, earliest());
-    if (emitsFinal && !cached && keyFrom == null && keyTo == null && !reverse) {
-      return new EntryIterator<>(this, rowsByTime(start, to), this::windowed);
+    if (emitsFinal && keyFrom == null && keyTo == null && !reverse) {
+      var rows = cached ? rowsByTimeForCache(start, to) : rowsByTime(start, to);
+      return new EntryIterator<>(this, rows, this::windowed);
     }
     var rows = rows(keyFrom, keyTo, start, to, reverse);
     if (emitsFinal && !cached) {

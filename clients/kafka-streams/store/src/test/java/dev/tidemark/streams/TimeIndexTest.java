@@ -17,9 +17,9 @@ import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.kstream.internals.SessionWindow;
 import org.apache.kafka.streams.state.KeyValueIterator;
 import org.apache.kafka.streams.state.Stores;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that are read by their times agree with a map, however few keys the index has room for. */
 class TimeIndexTest {
@@ -37,6 +37,7 @@ class TimeIndexTest {
     KeyValueIterator<Windowed<String>, String> between(long from, long to);
   }
 
+  private boolean isCached;
   private final Random random = new Random(1);
   private final TreeMap<Key, String> model =
       new TreeMap<>(
@@ -54,26 +55,36 @@ class TimeIndexTest {
   @ParameterizedTest
   @CsvSource({"65536,1", "65536,150", "65536,5000", "100000000,1000"})
   void windows(int memoryBytes, long advanceMs) {
+    try (var thread = thread(memoryBytes)) {
+      compare(thread, windows(thread), advanceMs, true);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"65536,1", "65536,150", "65536,5000", "100000000,1"})
+  void windowsBelowARecordCache(int memoryBytes, long advanceMs) {
+    isCached = true;
+    try (var thread = thread(memoryBytes)) {
+      compare(thread, windows(thread), advanceMs, true);
+    }
+  }
+
+  private Store windows(FakeStreamThread thread) {
     var stock = Stores.persistentWindowStore("s", RETENTION, Duration.ofSeconds(5), false);
     var supplier = TidemarkStores.windows(stock, false, true);
-    try (var thread = thread(memoryBytes)) {
-      var windows =
-          thread.start(
-              Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String()).build());
-      var store =
-          new Store() {
-            @Override
-            public void put(Key key, String value) {
-              windows.put(key.name, value, key.time);
-            }
+    var builder = Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String());
+    var windows = thread.start((isCached ? builder.withCachingEnabled() : builder).build());
+    return new Store() {
+      @Override
+      public void put(Key key, String value) {
+        windows.put(key.name, value, key.time);
+      }
 
-            @Override
-            public KeyValueIterator<Windowed<String>, String> between(long from, long to) {
-              return windows.fetchAll(from, to);
-            }
-          };
-      compare(thread, store, advanceMs, true);
-    }
+      @Override
+      public KeyValueIterator<Windowed<String>, String> between(long from, long to) {
+        return windows.fetchAll(from, to);
+      }
+    };
   }
 
   private static Store sessions(FakeStreamThread thread) {
@@ -125,7 +136,11 @@ class TimeIndexTest {
         long from = random.nextInt(10) == 0 ? emitted / 2 : emitted;
         var rows = model.subMap(new Key(from, 0, ""), new Key(now - LAG_MS + 1, 0, ""));
         var expected =
-            rows.entrySet().stream().map(it -> it.getKey().name + "=" + it.getValue()).toList();
+            rows.entrySet().stream()
+                // The cache goes by key. These sort as their changelog keys do.
+                .sorted(Comparator.comparing(it -> isCached ? it.getKey().name : ""))
+                .map(it -> it.getKey().name + "=" + it.getValue())
+                .toList();
         assertEquals(expected, list(store.between(from, now - LAG_MS)), "at " + now);
         emitted = now - LAG_MS + 1;
       }
@@ -140,10 +155,12 @@ class TimeIndexTest {
     return all.stream().map(row -> row.key.key() + "=" + row.value).toList();
   }
 
-  @Test
-  void eachEmissionDoesNotScanTheStore() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachEmissionDoesNotScanTheStore(boolean ofCachedWindows) {
+    isCached = ofCachedWindows;
     try (var thread = thread(1 << 20)) {
-      var store = sessions(thread);
+      var store = ofCachedWindows ? windows(thread) : sessions(thread);
       for (int at = 0; at < WRITES; at++) {
         store.put(new Key(at, at, "k" + at * 7919 % WRITES), "v".repeat(100));
       }
