@@ -91,7 +91,7 @@ final class Constants {
   static final int FIRST_PREFETCH_KEYS = 32;
 
   /** The largest of those requests. */
-  static final int MAX_PREFETCH_KEYS = 512;
+  static final int MAX_PREFETCH_KEYS = 256;
 
   /** And what its rows are expected to take at most. A node cuts an answer at about twice this. */
   static final int MAX_PREFETCH_BYTES = 512 << 10;
@@ -105,7 +105,7 @@ final class Constants {
   /** Any other scan's first page is small, since many scans stop early. */
   static final int FIRST_SCAN_ROWS = 64;
 
-  /** Each further page of a scan, or request of a prefetch, is this many times as long. */
+  /** Each further page of a scan is this many times as long. */
   static final int PAGE_GROWTH = 4;
 
   /** The longest of those pages. */

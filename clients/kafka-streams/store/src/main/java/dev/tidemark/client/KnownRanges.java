@@ -4,6 +4,7 @@ import static dev.tidemark.client.Constants.PREFETCH_CREDIT_PASSES;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The cache: what the owner has read lately, and can answer without a node. No I/O.
@@ -51,6 +52,9 @@ final class KnownRanges {
   private final SpanIndex ordered = new SpanIndex(this, null);
   private long sizeBytes;
 
+  /** See {@link #peek}. */
+  private boolean isPeeking;
+
   KnownRanges(Wire.Settings settings, PartitionCounters counters) {
     escaped = settings.getEscapedPrefix();
     this.counters = counters;
@@ -76,8 +80,17 @@ final class KnownRanges {
     return row == null ? Row.ABSENT : row;
   }
 
-  boolean knows(byte[] key) {
-    return knownKey(key) != null || spanOf(key) != null;
+  /**
+   * Runs a {@code lookup} that only foretells a read. What it finds waits for that read as if it
+   * had been prefetched.
+   */
+  <T> T peek(Supplier<T> lookup) {
+    isPeeking = true;
+    try {
+      return lookup.get();
+    } finally {
+      isPeeking = false;
+    }
   }
 
   /** A scan's first rows, up to {@code limit} or a gap. Null if it starts in a gap. */
@@ -160,7 +173,9 @@ final class KnownRanges {
   }
 
   void noteHit(EvictionClock.Entry entry, long returnedBytes) {
-    if (entry.isPrefetched) {
+    if (isPeeking) {
+      entry.credit = Math.max(entry.credit, PREFETCH_CREDIT_PASSES);
+    } else if (entry.isPrefetched) {
       entry.isPrefetched = false;
       entry.credit = 1;
       counters.usedPrefetches.increment();
@@ -170,7 +185,7 @@ final class KnownRanges {
   }
 
   void added(EvictionClock.Entry entry) {
-    entry.credit = entry.isPrefetched ? PREFETCH_CREDIT_PASSES : entry.credit;
+    entry.credit = entry.isPrefetched || isPeeking ? PREFETCH_CREDIT_PASSES : entry.credit;
     clock.add(entry);
     sizeBytes += entry.sizeBytes();
   }

@@ -60,7 +60,8 @@ public final class Lookahead implements RowReader {
     }
     Slice known;
     synchronized (owner) {
-      known = owner.cache.read(range, reverse, PREFIX_PAGE_ROWS, owner.dead());
+      known =
+          owner.cache.peek(() -> owner.cache.read(range, reverse, PREFIX_PAGE_ROWS, owner.dead()));
     }
     var rows = known == null ? List.<Row>of() : known.rows();
     var rest = known == null ? range : range.rest(known.range(), reverse);

@@ -152,13 +152,13 @@ public final class Partition implements RowReader, AutoCloseable {
 
   /** The row of {@code key}, with no value if it is absent. Null if that needs a node. */
   public synchronized Row peek(byte[] key) {
-    var row = reader.knownRow(key.clone());
+    var row = cache.peek(() -> reader.knownRow(key.clone()));
     return row == null || row.isLive(overlay.expired()) ? row : Row.ABSENT;
   }
 
   /** The last rows of {@code range}, backwards, as far as they are in memory. */
   public synchronized List<Row> peek(Range range, int limit) {
-    var slice = cache.read(range, true, limit, dead());
+    var slice = cache.peek(() -> cache.read(range, true, limit, dead()));
     return slice == null ? List.of() : slice.rows();
   }
 

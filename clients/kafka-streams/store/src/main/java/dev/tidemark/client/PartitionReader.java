@@ -2,7 +2,6 @@ package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.FIRST_PREFETCH_KEYS;
 import static dev.tidemark.client.Constants.MAX_PREFETCH_KEYS;
-import static dev.tidemark.client.Constants.PAGE_GROWTH;
 import static dev.tidemark.client.Constants.PREFIX_PAGE_ROWS;
 import static dev.tidemark.client.Constants.READ_ATTEMPT_NANOS;
 
@@ -252,7 +251,7 @@ final class PartitionReader {
         counters.prefetches.add(prefetch.prefixes.size());
         send(prefetch);
       }
-      piece = Math.min(PAGE_GROWTH * piece, most);
+      piece = Math.min(2 * piece, most);
     }
   }
 
@@ -280,13 +279,8 @@ final class PartitionReader {
 
   /** Returns false if there is nothing to ask for. */
   private boolean addKey(Prefetch prefetch, byte[] key) {
-    if (cache.knows(key)) {
-      return false;
-    }
-    // The floor may pass a write before its key is read.
-    var written = overlay.get(key);
-    if (written != null) {
-      cache.learn(written, false);
+    // This also caches a write, which the floor may pass before its key is read.
+    if (cache.peek(() -> knownRow(key)) != null) {
       return false;
     }
     prefetch.fill.addKey(key);
@@ -298,6 +292,9 @@ final class PartitionReader {
     // The spans of a declared prefix have no other keys.
     var end = overlay.isSingle(prefix) ? prefix.scanEnd() : prefix.end();
     var unknown = end == null ? null : cache.skipKnown(new Range(start, end), true);
+    if (end != null && (unknown == null || unknown.end() != end)) {
+      cache.peek(() -> cache.read(new Range(start, end), true, 1, owner.dead()));
+    }
     if (unknown == null) {
       return false;
     }

@@ -106,6 +106,21 @@ class ReadAheadTest {
   }
 
   @Test
+  void aRowThatIsExpectedOutlastsThoseThatHaveBeenRead() {
+    IntStream.range(0, 100).forEach(at -> owner.get(key(at * 7919 % ROWS)));
+    owner.partition.peek(bytes(key(0)));
+    owner.partition.prefetch(List.of(bytes(key(7919))));
+    // Two passes of the clock's hand.
+    IntStream.range(0, 2).forEach(pass -> owner.partition.evict(Constants.MAX_CREDIT_PASSES));
+    long misses = owner.partition.counters().misses.sum();
+    owner.get(key(0));
+    owner.get(key(7919));
+    assertEquals(misses, owner.partition.counters().misses.sum());
+    owner.get(key(2 * 7919));
+    assertEquals(misses + 1, owner.partition.counters().misses.sum());
+  }
+
+  @Test
   void manyKeysComeInTheirOrder() {
     var keys = random.ints(5000, 0, ROWS + 500).mapToObj(ReadAheadTest::key).toList();
     keys.stream().limit(100).forEach(this::delete);
