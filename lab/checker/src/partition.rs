@@ -254,8 +254,14 @@ impl Partition {
             return verdict.too_old_to_check += 1;
         }
         verdict.count("segments", 1);
-        let right: Digest = self.log.between(start, end).map(|record| record.1).collect();
-        if right != got {
+        let writes = || self.log.between(start, end).map(|record| record.1);
+        let right: Digest = writes().collect();
+        if right == got {
+            return;
+        }
+        if got == without_overwritten(writes()).collect() {
+            verdict.reach("segment_without_its_overwritten_records");
+        } else {
             let summary = format!(
                 "{} a segment [{start}, {end}) of store {} held {got:?}; the log has {right:?}",
                 Seconds(at),
@@ -283,4 +289,16 @@ const DROPPED: u64 = 1;
 /// Orders epochs with room for a drop after each.
 fn rank(epoch: u64) -> u64 {
     epoch << 1
+}
+
+/// The only other form that a segment may have: each key's last write, with the highest timestamp up
+/// to there. A node makes the same state of it.
+fn without_overwritten(writes: impl Iterator<Item = Write>) -> impl Iterator<Item = Write> {
+    let writes: Vec<_> = writes.collect();
+    let lasts: BTreeMap<_, _> = writes.iter().zip(0..).map(|(write, at)| (write.key, at)).collect();
+    let mut timestamp_ms = 0;
+    writes.into_iter().zip(0..).filter_map(move |(write, at)| {
+        timestamp_ms = write.timestamp_ms.max(timestamp_ms);
+        (lasts[&write.key] == at).then_some(Write { timestamp_ms, ..write })
+    })
 }

@@ -258,6 +258,23 @@ fn a_state_that_is_no_prefix_is_caught() {
 }
 
 #[test]
+fn a_segment_may_leave_out_overwritten_records_and_nothing_else() {
+    let sent = |writes: &[Write]| [segment(2, 0, 9, writes, Reply::Accepted)];
+    let lasts = [put(2, 12, 50), put(3, 14, 60), delete(1, 60), put(4, 15, 60)];
+    assert_eq!(planted("last", &sent(&lasts)).violations, 0);
+    let [second, third, deleted, fourth] = lasts;
+    for wrong in [
+        &[second, third, fourth][..],
+        &[put(1, 11, 10), second, third, fourth],
+        &[second, third, deleted, put(4, 15, 1)],
+        &[put(2, 12, 60), third, deleted, fourth],
+        &[third, second, deleted, fourth],
+    ] {
+        caught(Promise::ExactPrefix, "last", &sent(wrong));
+    }
+}
+
+#[test]
 fn an_owner_that_misses_a_write_is_caught() {
     caught(Promise::Fresh, "own write", &[read(OLD, Query::Get(1), &[])]);
     let deleted = [read(NEW, all(false, 2), &[(1, 11), (2, 12)])];
