@@ -45,7 +45,10 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
     let stays = || manifests::orphans(world).into_iter().find(is_sound);
     expect(world, "an orphan stays after a restart", stays).await;
     falls_silent(world).await;
-    if let Some(Corrupt { path, whole, .. }) = corrupt {
+    // A dead node's last write may have replaced it since, and was checked as any other.
+    if let Some(Corrupt { path, whole, .. }) = corrupt
+        && world.objects.object(&path).is_none_or(|now| now.tag == whole.tag)
+    {
         world.objects.tamper(&path, Some(whole));
     }
     world.plan.partitions().for_each(|partition| manifests::audit(world, partition));
