@@ -76,6 +76,8 @@ class UnsupportedSettingsTest {
     builder.table(job, Materialized.as("s"));
     var setting = "unclean.leader.election.enable";
     var props = Instance.onTidemark(job, Map.of("topic." + setting, "true"));
+    // An instance that dies does not leave its group.
+    props.put("session.timeout.ms", 6000);
     assertDies("set the topic's " + setting + " to false", props);
 
     Broker.set(ConfigResource.Type.TOPIC, job + "-s-changelog", setting, "false");
