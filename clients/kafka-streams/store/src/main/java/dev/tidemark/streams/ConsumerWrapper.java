@@ -8,6 +8,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 
 /**
@@ -39,6 +40,14 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
     switch (method.getName()) {
       case "poll" -> {
         return poll((Duration) args[0]);
+      }
+      case "committed" -> {
+        try {
+          return forward(method, args);
+        } catch (UnknownMemberIdException e) {
+          // As in a poll. After a timeout Streams polls, and so gives its tasks up.
+          throw new TimeoutException("The group has fenced this member", e);
+        }
       }
       case "pause" -> pausedByUs.removeAll((Collection<?>) args[0]);
       case "close" -> {

@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -131,6 +133,19 @@ class FailureModesTest {
     inner.setPollException(new UnknownMemberIdException("it is fenced"));
     var consumer = ConsumerWrapper.around(inner, thread.threadContext, () -> {});
     assertTrue(consumer.poll(Duration.ZERO).isEmpty());
+  }
+
+  @Test
+  void suchAMembersRequestForItsOffsetsTimesOutSoThatStreamsTriesAgain() {
+    var inner =
+        new MockConsumer<byte[], byte[]>("earliest") {
+          @Override
+          public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+            throw new UnknownMemberIdException("it is fenced");
+          }
+        };
+    var consumer = ConsumerWrapper.around(inner, thread.threadContext, () -> {});
+    assertThrows(TimeoutException.class, () -> consumer.committed(Set.of()));
   }
 
   @Test
