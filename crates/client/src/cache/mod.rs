@@ -73,6 +73,8 @@ impl Expiry {
 pub(crate) enum Cause {
     /// The task read it. Taken if it extends a span, was costly to find, or was offered lately.
     Read,
+    /// The same, but the overlay alone has answered it, so extending a span is no reason.
+    Overlay,
     /// See [`Miss::beyond`]. Taken if it extends a span.
     Beyond,
     /// See [`SequenceDetector`]. Always taken.
@@ -197,8 +199,8 @@ impl StoreCache {
             let is_wanted = !budget.is_full()
                 || learned.cause == Cause::Sequence
                 || learned.dead_rows >= COSTLY_DEAD_ROWS
-                || index.touches(keys)
-                || learned.cause == Cause::Read
+                || learned.cause != Cause::Overlay && index.touches(keys)
+                || learned.cause != Cause::Beyond
                     && budget.admits(index.hash(stem(keys, self.prefix)));
             if !is_wanted || !learned.shorten_for(budget) {
                 return;

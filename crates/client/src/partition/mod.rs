@@ -8,8 +8,10 @@
 //! Any other would wait for memory, so it is put off until the next read, or until there are several.
 //! Then their cache misses overlap.
 //!
-//! A read of known ranges needs nothing else. Any other lays the overlay over a node's answer.
+//! A read of known ranges needs nothing else. Any other lays the overlay over a node's answer, or over
+//! nothing if the `file_bounds` show that a node would have no rows.
 
+mod file_bounds;
 mod index;
 mod overlay;
 mod tail;
@@ -21,19 +23,20 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidemark_env::Prefetches;
 use tidemark_protocol::{
-    Invalid, Offset, Prefix, QueryRef, RangeRef, Record, Records, ResultRef, Settings,
+    Direction, Invalid, Offset, Prefix, QueryRef, RangeRef, Record, Records, ResultRef, Settings,
     TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
 };
 
+use self::file_bounds::FileBounds;
 use self::overlay::Overlay;
 pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};
 use crate::cache::{
-    Budget, Cause, Expiry, InlineRange, Learned, Miss, SequenceDetector, Step, StoreCache,
+    Budget, Cause, Expiry, InlineRange, Key, Learned, Miss, SequenceDetector, Step, StoreCache,
 };
-use crate::constants::{MAX_KEPT_BUFFER_BYTES, STAGED_KEYS};
-use crate::rows::{RowSink, USUAL_ROWS};
+use crate::constants::{MAX_KEPT_BUFFER_BYTES, MAX_QUICK_ROWS, STAGED_KEYS};
+use crate::rows::{RowCount, RowSink, USUAL_ROWS};
 use crate::{Error, Rows};
 
 pub(crate) struct Partition {
@@ -41,6 +44,8 @@ pub(crate) struct Partition {
     pub(crate) tail: Tail,
     pub(crate) sequence: SequenceDetector,
     cache: StoreCache,
+    /// At the floor or above.
+    file_bounds: Option<FileBounds>,
     settings: Settings,
     /// The store has declared no prefix, and has yet to write enough for a guess.
     needs_prefix: bool,
@@ -64,6 +69,7 @@ impl Partition {
             tail: Tail::new(durable),
             sequence: SequenceDetector::default(),
             cache: StoreCache::new(budget, settings.prefix, durable == Offset::ZERO, seed),
+            file_bounds: None,
             settings,
             needs_prefix: settings.prefix == Prefix::NONE,
             warm_writes: 0,
@@ -188,6 +194,14 @@ impl Partition {
     pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<bool, Error> {
         let count = self.tail.progress(progress)?;
         self.overlay.release(count);
+        let (Offsets { floor, applied, .. }, known) = (self.tail.offsets(), &mut self.file_bounds);
+        let is_new = |it: &&wire::FileBounds| {
+            it.offset <= applied.0 && known.as_ref().is_none_or(|known| known.offset.0 < it.offset)
+        };
+        if let Some(bounds) = progress.file_bounds.as_ref().filter(is_new) {
+            *known = Some(FileBounds::new(bounds));
+        }
+        known.take_if(|known| known.offset < floor);
         Ok(count > 0)
     }
 
@@ -208,6 +222,7 @@ impl Partition {
         let mut found = |row: Record<'_>| expiry.add_if_live(Record { key: &[], ..row }, rows);
         self.cache.get(key, &mut found)
             || self.overlay.get(key).inspect(|&row| self.cache.learn_row(row)).map(found).is_some()
+            || self.file_bounds.as_ref().is_some_and(|bounds| bounds.exclude(key, expiry))
     }
 
     /// Whether the overlay has a record of `key`.
@@ -217,9 +232,47 @@ impl Partition {
     }
 
     /// Adds to `rows` the first rows of `range`, as far as that needs no node. Gives what is left.
-    pub(crate) fn read(&mut self, range: RangeRef<'_>, rows: &mut impl RowSink) -> Option<Miss> {
+    pub(crate) fn read(&mut self, range: RangeRef<'_>, rows: &mut Rows) -> Option<Miss> {
+        let miss = self.read_known(range, rows)?;
+        let rest = miss.rest.as_ref();
+        let Some(part) = self.part_in_overlay(rest) else { return Some(miss) };
+        let nothing = ResultRef { query: 0, rows: &[], more: false };
+        self.take_page(part.as_ref(), nothing, Some(Cause::Overlay), Some((rest, rows)));
+        if let Some(beyond) = miss.beyond.filter(|it| self.is_in_no_file(it.as_ref())) {
+            self.take_page(beyond.as_ref(), nothing, Some(Cause::Beyond), None);
+        }
+        None
+    }
+
+    /// What [`Partition::read`] would leave now.
+    pub(crate) fn miss(&mut self, range: RangeRef<'_>) -> Option<Miss> {
+        let miss = self.read_known(range, &mut RowCount::default())?;
+        self.part_in_overlay(miss.rest.as_ref()).is_none().then_some(miss)
+    }
+
+    fn read_known(&mut self, range: RangeRef<'_>, rows: &mut impl RowSink) -> Option<Miss> {
         self.begin_read();
         if range.is_empty() { None } else { self.cache.read(range, self.expiry(), rows) }
+    }
+
+    fn first_in_no_file(&self, range: RangeRef<'_>) -> Option<Key> {
+        self.file_bounds.as_ref()?.first_excluded(range.keys, self.expiry())
+    }
+
+    fn is_in_no_file(&self, range: RangeRef<'_>) -> bool {
+        self.first_in_no_file(range).is_some_and(|first| *first == *range.keys.start)
+    }
+
+    /// The part of `range` that no file has, if its whole answer lies there.
+    fn part_in_overlay(&mut self, range: RangeRef<'_>) -> Option<InlineRange> {
+        let part = InlineRange { start: self.first_in_no_file(range)?, ..range.into() };
+        let expiry = self.expiry();
+        let mut fills_limit = || {
+            let rows = self.overlay.range(part.as_ref(), self.settings);
+            rows.filter(|row| expiry.is_live(row)).nth(range.limit - 1).is_some()
+        };
+        let may_stop_early = range.direction == Direction::Reverse && range.limit <= MAX_QUICK_ROWS;
+        (*part.start == *range.keys.start || may_stop_early && fills_limit()).then_some(part)
     }
 
     /// Takes the `result`, at the floor or above, of a key that the overlay does not hold. The cache

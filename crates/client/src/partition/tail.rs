@@ -265,7 +265,7 @@ mod tests {
     }
 
     fn progress(applied: u64, durable: u64) -> wire::Progress {
-        wire::Progress { applied, durable, floor: durable, placement_version: 0 }
+        wire::Progress { applied, durable, floor: durable, ..Default::default() }
     }
 
     /// An offset, and the records below it.

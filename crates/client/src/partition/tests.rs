@@ -41,6 +41,27 @@ impl Model {
         Page::from_wire(wire::Page { rows: first, more, ..Default::default() }).unwrap()
     }
 
+    /// As tight as they can be.
+    fn bounds(&self, offset: Offset, settings: Settings) -> wire::FileBounds {
+        let rows = self.rows.iter().filter(|(_, (_, at))| !settings.expired(*at, self.time));
+        let prefix =
+            if settings.prefix == Prefix::NONE { Prefix::Bytes(2) } else { settings.prefix };
+        let suffixes = rows.clone().filter_map(|(key, _)| {
+            let padded = [&key[prefix.of(key)?.len()..], &[0; 8]].concat();
+            padded.first_chunk().copied().map(u64::from_be_bytes)
+        });
+        let end = rows.clone().next_back().map(|(last, _)| [&last[..], &[0]].concat());
+        let (prefix_bytes, escaped_prefix) = prefix.to_fields();
+        wire::FileBounds {
+            offset: offset.0,
+            newest_ms: rows.map(|(_, (_, at))| at.0).max().unwrap_or(0),
+            end: Some(end.unwrap_or_default().into()),
+            prefix_bytes,
+            escaped_prefix,
+            highest_suffix: suffixes.max().unwrap_or(0),
+        }
+    }
+
     fn lookup(&self, settings: Settings, key: &[u8]) -> wire::Lookup {
         let row = self.rows.get(key).filter(|(_, at)| !settings.expired(*at, self.time));
         row.map(|(value, at)| wire::Lookup { value: Some(value.clone()), written_ms: at.0 })
@@ -63,6 +84,8 @@ struct Rig {
     writes: u64,
     value_words: [usize; 3],
     node_reads: u64,
+    /// Whether the next report of progress has bounds.
+    sends_bounds: bool,
 }
 
 impl Rig {
@@ -81,6 +104,7 @@ impl Rig {
             writes: 0,
             value_words: [1; 3],
             node_reads: 0,
+            sends_bounds: false,
         }
     }
 
@@ -127,7 +151,15 @@ impl Rig {
         }
         self.committed.drain(..self.committed.len().saturating_sub(spared + 1));
         let (applied, floor) = (self.partition.tail.offsets().applied.0, self.committed[0].0.0);
-        let progress = wire::Progress { applied, durable: floor, floor, placement_version: 0 };
+        let (durable, rows) = &self.committed[self.writes as usize % self.committed.len()];
+        let file_bounds = self.sends_bounds.then(|| rows.bounds(*durable, self.settings));
+        let progress = wire::Progress {
+            applied,
+            durable: durable.0,
+            floor,
+            placement_version: 0,
+            file_bounds,
+        };
         self.partition.progress(&progress).unwrap();
     }
 
@@ -207,6 +239,7 @@ enum Step {
     Flush { spared: usize },
     FlushUntrimmed { spared: usize },
     Trim { records: usize },
+    ToggleBounds,
     Read { query: Query, pick: usize },
 }
 
@@ -241,6 +274,7 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (0..3usize).prop_map(|spared| Step::Flush { spared }),
         2 => (0..3usize).prop_map(|spared| Step::FlushUntrimmed { spared }),
         4 => (1..4usize).prop_map(|records| Step::Trim { records }),
+        1 => Just(Step::ToggleBounds),
         12 => (query(), 0..100usize).prop_map(|(query, pick)| Step::Read { query, pick }),
     ]
 }
@@ -283,6 +317,7 @@ fn play(mut rig: Rig, steps: Vec<Step>) {
             Step::Flush { spared } => rig.flush(spared),
             Step::FlushUntrimmed { spared } => rig.flush_untrimmed(spared),
             Step::Trim { records } => _ = rig.partition.overlay.trim(records),
+            Step::ToggleBounds => rig.sends_bounds ^= true,
             Step::Read { query, pick } => rig.check(&query, pick),
         }
     }
@@ -423,6 +458,49 @@ fn what_was_known_and_written_before_a_prefix_is_guessed_stays_right() {
     assert_eq!(rig.partition.overlay.guess_prefix(), Some(Prefix::Bytes(1)));
     assert!(!rig.partition.needs_prefix);
     rig.check(&Query::Range(Store(0), Range::all()), 1);
+}
+
+#[test]
+fn what_lies_above_the_files_needs_neither_a_node_nor_a_cache() {
+    let key = |entity: u8, time: u64| [&[entity][..], &time.to_be_bytes()].concat();
+    let mut rig = Rig { sends_bounds: true, ..Rig::new(PREFIXED, 0) };
+    for time in 0..20 {
+        (0..3).for_each(|entity| rig.write(&key(entity, time), true, 0));
+        rig.commit();
+        if time == 9 {
+            rig.flush(0);
+        }
+    }
+    let mut node_reads = |query: Query| {
+        let before = rig.node_reads;
+        rig.check(&query, 1);
+        rig.node_reads - before
+    };
+    let range = |range| Query::Range(Store(0), range);
+    let since = |time| range(Range::between(&key(1, time), &key(1, 99)));
+    let newest = |rows| range(Range::prefix(&[1]).reverse().limit(rows));
+    let get = |key: Vec<u8>| Query::Get(Store(0), key.into());
+    let above =
+        [since(10), newest(10), get(key(1, 50)), get(key(3, 0)), range(Range::prefix(&[3]))];
+    assert_eq!(above.map(&mut node_reads), [0; 5]);
+    assert_eq!([since(9), newest(11), get(key(1, 9))].map(&mut node_reads), [1; 3]);
+}
+
+#[test]
+fn a_store_whose_files_have_expired_needs_no_node_unless_an_abort_could_bring_them_back() {
+    let settings = Settings { retention_ms: 10, ..Settings::default() };
+    let mut rig = Rig { sends_bounds: true, ..Rig::new(settings, 0) };
+    rig.write(b"old", true, 0);
+    rig.commit();
+    rig.flush(0);
+    for (is_committed, node_reads) in [(false, 1), (true, 1)] {
+        rig.write(b"new", true, 100);
+        if is_committed {
+            rig.commit();
+        }
+        rig.get(b"old");
+        assert_eq!(rig.node_reads, node_reads);
+    }
 }
 
 #[test]

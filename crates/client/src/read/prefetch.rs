@@ -166,7 +166,7 @@ pub(crate) fn announce(
                 QueryRef::Get(store, key) if partitions[store].get(key, &mut rows) => {}
                 QueryRef::Get(..) => needed.push(packed),
                 QueryRef::Range(store, range) => {
-                    let Some(mut miss) = partitions[store].read(range, &mut rows) else { continue };
+                    let Some(mut miss) = partitions[store].miss(range) else { continue };
                     ahead.extend(ReadAhead::beyond(store, &mut miss));
                     // With a second gap, the read would make a round trip of its own for that.
                     let gap = miss.gap.as_ref();
@@ -192,7 +192,7 @@ pub(crate) fn has_first_page(state: &mut State, store: usize, range: RangeRef<'_
         prefetched.has(&packed)
     };
     let mut has_gap = || {
-        let miss = partitions[store].read(RangeRef { limit: 1, ..range }, &mut RowCount::default());
+        let miss = partitions[store].miss(RangeRef { limit: 1, ..range });
         miss.is_some_and(|Miss { gap, .. }| {
             has(RangeRef { limit: range.limit.saturating_add(gap.limit - 1), ..gap.as_ref() })
         })

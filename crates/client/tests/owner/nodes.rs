@@ -201,6 +201,7 @@ impl State {
             durable,
             floor: durable,
             placement_version,
+            file_bounds: None,
         }))
     }
 }

@@ -43,6 +43,8 @@ pub(crate) struct State {
     pub schedule: FlushSchedule,
     /// The floor in the last reply to the owner.
     pub(super) floor_told: Offset,
+    /// Found once for each durable position, since that visits every file.
+    file_bounds: Option<((Incarnation, Offset), wire::FileBounds)>,
     /// The end of the log at the last open.
     pub(super) replay_end: Offset,
     /// The parts of a multipart segment that have come so far.
@@ -73,6 +75,7 @@ impl State {
             schedule: FlushSchedule::new(env, config.flush_bytes, config.flush_age),
             floor_told: durable.offset,
             offsets: Offsets::new(durable),
+            file_bounds: None,
             replay_end: Offset::ZERO,
             upload: None,
             stalled_until: Instant::default(),
@@ -180,7 +183,19 @@ impl PrimaryPartition {
             durable: state.offsets.durable().offset.0,
             floor: state.floor.offset().0,
             placement_version: self.member.current_placement_version(),
+            file_bounds: self.file_bounds(state),
         }
+    }
+
+    /// Those of the durable offset, unless a manifest is being swapped.
+    fn file_bounds(&self, state: &mut State) -> Option<wire::FileBounds> {
+        let position = |meta: &PartitionMeta| (meta.incarnation, meta.offset);
+        let durable = position(state.offsets.durable());
+        if state.file_bounds.as_ref().is_none_or(|(at, _)| *at != durable) {
+            let view = self.writer.view().filter(|view| position(view.meta()) == durable);
+            state.file_bounds = view.map(|view| (durable, view.file_bounds()));
+        }
+        state.file_bounds.as_ref().map(|(_, bounds)| bounds.clone())
     }
 
     pub fn flush_now(&self, state: &mut State) {

@@ -14,6 +14,15 @@ pub fn clip(key: &[u8]) -> &[u8] {
     &key[..key.len().min(CLIP_BYTES)]
 }
 
+/// A key above all whose [`clip`] is at most `clipped`, if there is one.
+pub fn above(clipped: &[u8]) -> Option<Vec<u8>> {
+    if clipped.len() < CLIP_BYTES {
+        return Some([clipped, &[0]].concat());
+    }
+    let last = clipped.iter().rposition(|&byte| byte != u8::MAX)?;
+    Some([&clipped[..last], &[clipped[last] + 1]].concat())
+}
+
 /// The first 16 bytes as a number, which settles most comparisons.
 pub fn lead(key: &[u8]) -> u128 {
     u128::from_be_bytes(padded(key))

@@ -7,14 +7,14 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tidemark_env::Pool;
 use tidemark_protocol::{
-    Direction, Generation, KeyRange, Page, QueryRef, RangeRef, Records, ResultRef, Timestamp,
+    Direction, Generation, KeyRange, Page, QueryRef, RangeRef, Records, ResultRef, Timestamp, wire,
 };
 
 use super::multi_read::{ReadLimits, ReadOutput, multi_read};
 use super::verify_cache::cache_agrees;
 use crate::constants::FILES_VERIFIED_AT_ONCE;
 use crate::error::Error;
-use crate::format::{PartitionMeta, Row};
+use crate::format::{PartitionMeta, Row, SstMeta, abbreviated_key};
 use crate::resources::ReadMemory;
 use crate::row_cache::SuperVersion;
 use crate::sst::Sst;
@@ -95,6 +95,25 @@ impl View {
     /// The size of its indexes and filters, loaded or not.
     pub fn index_filter_bytes(&self) -> u64 {
         self.version.objects().map(|file| u64::from(file.meta.index_filter_bytes)).sum()
+    }
+
+    /// Bounds on the rows in its files, from the manifest alone.
+    pub fn file_bounds(&self) -> wire::FileBounds {
+        let PartitionMeta { offset, settings, stream_time, .. } = *self.meta();
+        let all = || self.version.files().map(|file| &file.meta);
+        let files = || all().filter(|file| !file.expired(settings, stream_time));
+        let youngest = files().next().map_or(settings.prefix, SstMeta::prefix);
+        let prefix = files().all(|file| file.prefix() == youngest).then_some(youngest);
+        let (prefix_bytes, escaped_prefix) = prefix.unwrap_or_default().to_fields();
+        let last = files().map(|file| &file.last).max();
+        wire::FileBounds {
+            offset: offset.0,
+            newest_ms: files().map(|file| file.newest).max().unwrap_or(0),
+            end: last.map_or(Some(Vec::new()), |it| abbreviated_key::above(it)).map(Bytes::from),
+            prefix_bytes,
+            escaped_prefix,
+            highest_suffix: files().map(|file| file.highest_suffix).max().unwrap_or(0),
+        }
     }
 
     /// The state with `batches` on top, oldest first, and rows expiring as of `stream_time`.

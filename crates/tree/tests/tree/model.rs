@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
+use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp, wire};
 use tidemark_tree::{Config, Error, PartitionMeta, Row, UnflushedBatch, View, Warmth, Writer};
 
 use crate::world::{Disk, Node, Update, World, head, records};
@@ -30,6 +30,16 @@ impl Model {
 
     fn is_live(&self, row: &Row) -> bool {
         !self.head.settings.expired(row.written, self.head.stream_time)
+    }
+
+    fn check_bounds(&self, bounds: &wire::FileBounds) {
+        let prefix = Prefix::from_fields(bounds.prefix_bytes, bounds.escaped_prefix);
+        for Row { key, written, .. } in self.rows.values().filter(|row| self.is_live(row)) {
+            assert!(written.0 <= bounds.newest_ms);
+            assert!(bounds.end.as_ref().is_none_or(|end| key < end));
+            let suffix = prefix.of(key).map_or(&[][..], |prefix| &key[prefix.len()..]);
+            assert!(suffix[..suffix.len().min(8)] <= bounds.highest_suffix.to_be_bytes()[..]);
+        }
     }
 
     fn range(&self, range: &KeyRange, direction: Direction) -> Vec<Row> {
@@ -96,6 +106,9 @@ impl Dice {
 
     async fn check(&mut self, view: &View, model: &Model) -> Result<(), Error> {
         let now = model.head.stream_time.0;
+        if *view.meta() == model.head {
+            model.check_bounds(&view.file_bounds());
+        }
         for _ in 0..6 {
             let key = Bytes::from(self.key(now));
             let expected = model.rows.get(&key).filter(|row| model.is_live(row));
