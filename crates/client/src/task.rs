@@ -136,12 +136,13 @@ impl Task {
         let (mut batch, keys) =
             (self.take_spare(), (&range.keys.start[..], range.keys.end.as_deref()));
         // A prefetch has asked for the whole range, and a node keeps its answer to one page.
+        let is_first = page_rows == FIRST_SCAN_ROWS;
         let is_prefetched = has_first_page(&mut *self.owner.lock()?, store.0, range.as_ref());
         let page_rows = if is_prefetched { range.limit } else { range.limit.min(page_rows) };
         batch.range(store, keys, range.direction, page_rows);
         let mut read = Read::start(&self.owner, &mut batch, false)?;
         self.node_reads += self.count_reads(1, read.page_needs_node().into());
-        let unread = read.finish_page().await?.map(|rest| rest.as_ref().keys.into());
+        let unread = read.finish_page(is_first).await?.map(|rest| rest.as_ref().keys.into());
         drop(read);
         let rows = batch.take_rows();
         self.spare = batch;

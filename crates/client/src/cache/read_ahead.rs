@@ -7,7 +7,8 @@ use super::span::Span;
 use super::store_index::StoreIndex;
 use super::{InlineRange, Key};
 use crate::constants::{
-    FIRST_READ_AHEAD_ROWS, MAX_READ_AHEAD_BYTES, MAX_READ_AHEAD_ROWS, SEQUENTIAL_MISSES,
+    FIRST_READ_AHEAD_ROWS, MAX_QUICK_ROWS, MAX_READ_AHEAD_BYTES, MAX_READ_AHEAD_ROWS,
+    SEQUENTIAL_MISSES,
 };
 
 /// A range that has come to a gap in what is known.
@@ -52,8 +53,12 @@ impl Miss {
         }
         gap.limit = gap.limit.saturating_add(ahead.into());
         // With no declared prefix, only an end that has been seen to move is worth a second range.
+        // In reverse, the span below may be any that was ever read, and far beyond a small limit.
         let prefix = prefix.of_range(keys);
-        let is_inside = |end: &&[u8]| prefix.map_or(lower.is_some(), |it| end.starts_with(it));
+        let may_be_far = prefix.is_none() && direction == Direction::Reverse;
+        let has_moved = lower.is_some() && !(may_be_far && keys.start.is_empty());
+        let lower = lower.filter(|_| !may_be_far || rest.limit > MAX_QUICK_ROWS);
+        let is_inside = |end: &&[u8]| prefix.map_or(has_moved, |it| end.starts_with(it));
         let beyond = keys.end.filter(|&end| gap.end.as_deref() == Some(end)).filter(is_inside).map(
             |start| {
                 let rows = lower.map_or(0, |span| span.ahead[Direction::Forward as usize]);

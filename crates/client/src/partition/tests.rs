@@ -461,6 +461,21 @@ fn what_was_known_and_written_before_a_prefix_is_guessed_stays_right() {
 }
 
 #[test]
+fn a_short_range_in_reverse_asks_for_nothing_above_just_because_something_below_is_known() {
+    let mut rig = Rig::new(Settings::default(), 1 << 20);
+    (0..200).for_each(|key| rig.write(&[key], true, 0));
+    rig.commit();
+    rig.flush(0);
+    let below = |start: &[u8], end| Range::between(start, &[end]).reverse().limit(2);
+    rig.check(&Query::Range(Store(0), Range::between(&[10], &[100]).limit(5)), 1);
+    let mut rows_above = |start| {
+        let miss = rig.partition.miss(below(start, 150).as_ref()).unwrap();
+        miss.beyond.map(|beyond| beyond.limit)
+    };
+    assert_eq!([rows_above(&[]), rows_above(&[1])], [None, Some(1)]);
+}
+
+#[test]
 fn what_lies_above_the_files_needs_neither_a_node_nor_a_cache() {
     let key = |entity: u8, time: u64| [&[entity][..], &time.to_be_bytes()].concat();
     let mut rig = Rig { sends_bounds: true, ..Rig::new(PREFIXED, 0) };

@@ -177,7 +177,11 @@ impl<'a> Read<'a> {
 
     /// For a read of one range: stops at its known rows, or if there are none, at those of one round
     /// trip. Those are then all the batch's rows. Gives the keys that it has not come to.
-    pub(crate) async fn finish_page(&mut self) -> Result<Option<InlineRange>, Error> {
+    /// A later page of a scan is no sequential miss, since the scan asks for longer pages itself.
+    pub(crate) async fn finish_page(
+        &mut self,
+        is_first: bool,
+    ) -> Result<Option<InlineRange>, Error> {
         if self.page_needs_node() && self.owner.lock()?.prefetched.has(self.wants[0].packed()) {
             self.start_prefetches(&mut *self.owner.lock()?);
             let query = self.wants[0].packed();
@@ -185,7 +189,9 @@ impl<'a> Read<'a> {
             self.take_arrived(&mut *self.owner.lock()?);
         }
         if self.page_needs_node() {
-            self.note_misses()?;
+            if is_first {
+                self.note_misses()?;
+            }
             self.round_trip().await?;
         }
         self.release()?;

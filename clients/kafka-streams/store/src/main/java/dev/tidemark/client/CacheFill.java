@@ -59,10 +59,14 @@ final class CacheFill {
     add(new Scan(gap, reverse, limit + rowsAhead, prefix, rowsAhead > 0));
     // Where time follows the key, a read's end keeps rising, and beyond it lie only the owner's
     // next writes. With no prefix, only an end that has been seen to move is worth a second range.
-    if (gap.endsAt(range.end()) && upper == null && (prefix != null || lower != null)) {
+    // In reverse, the span below may be any that was ever read, and far beyond a small limit.
+    boolean mayBeFar = prefix == null && reverse;
+    boolean hasMoved = lower != null && !(mayBeFar && range.start().length == 0);
+    if (gap.endsAt(range.end()) && upper == null && (prefix != null || hasMoved)) {
+      int rows = mayBeFar && limit <= MAX_QUICK_ROWS ? 0 : rowsAbove;
       var beyond = new Range(range.end(), prefix == null ? null : prefix.end());
       if (!beyond.isEmpty()) {
-        add(new Scan(beyond, false, rowsAbove + 1, prefix, rowsAbove > 0));
+        add(new Scan(beyond, false, rows + 1, prefix, rows > 0));
       }
     }
   }
