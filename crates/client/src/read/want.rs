@@ -110,10 +110,15 @@ impl<'a> Want<'a> {
             answers.finish(self.index, start);
             return true;
         };
-        // All of the rest, or many small spans would cost a round trip each.
-        let limit = gap.limit.max(fetched.result.records().count().saturating_mul(PAGE_GROWTH));
+        let longer = fetched.result.records().count().saturating_mul(PAGE_GROWTH);
+        let next = match fetched.result.more {
+            // Many rows were dead. The next span may know of many more.
+            true => InlineRange { limit: gap.limit.max(longer), ..gap },
+            // A second gap: all of the rest, or many small spans would cost a round trip each.
+            false => InlineRange { limit: gap.limit, ..rest.clone() },
+        };
         let rows = earlier.unwrap_or_else(|| answers.rows.split_off(start));
-        self.ask_for(rows, &InlineRange { limit, ..rest.clone() }, rest);
+        self.ask_for(rows, &next, rest);
         false
     }
 
