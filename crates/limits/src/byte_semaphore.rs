@@ -15,7 +15,16 @@ pub struct ByteSemaphore {
 /// Bytes that go back to their [`ByteSemaphore`] when this is dropped.
 #[must_use]
 pub struct BytePermit {
-    _units: OwnedSemaphorePermit,
+    units: OwnedSemaphorePermit,
+    unit_bytes: u64,
+}
+
+impl BytePermit {
+    /// Gives back what it has beyond `bytes`.
+    pub fn shrink_to(&mut self, bytes: u64) {
+        let kept = bytes.div_ceil(self.unit_bytes) as usize;
+        drop(self.units.split(self.units.num_permits().saturating_sub(kept)));
+    }
 }
 
 impl ByteSemaphore {
@@ -39,13 +48,16 @@ impl ByteSemaphore {
     /// Waits until `bytes` are free, and all earlier requests have been granted or dropped.
     pub async fn acquire(&self, bytes: u64) -> BytePermit {
         let units = self.units.clone().acquire_many_owned(self.units_for(bytes)).await;
-        BytePermit { _units: units.expect("the semaphore is never closed") }
+        BytePermit {
+            units: units.expect("the semaphore is never closed"),
+            unit_bytes: self.unit_bytes,
+        }
     }
 
     /// `None` if [`ByteSemaphore::acquire`] would wait.
     pub fn try_acquire(&self, bytes: u64) -> Option<BytePermit> {
-        let _units = self.units.clone().try_acquire_many_owned(self.units_for(bytes)).ok()?;
-        Some(BytePermit { _units })
+        let units = self.units.clone().try_acquire_many_owned(self.units_for(bytes)).ok()?;
+        Some(BytePermit { units, unit_bytes: self.unit_bytes })
     }
 
     fn units_for(&self, bytes: u64) -> u32 {

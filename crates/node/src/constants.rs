@@ -99,18 +99,13 @@ pub(crate) const MAX_PAGE_ROWS: usize = 16_384;
 pub(crate) const FIRST_WAVE_LOOKUPS: usize = 64;
 /// Each further wave is at most this many times as large as the one before.
 pub(crate) const WAVE_GROWTH: usize = 4;
-/// The most ranges in one wave. Each may hold a small block of every run, for which it takes no loan.
-pub(crate) const MAX_WAVE_RANGES: usize = 256;
 
 // The miss limiter
 
 /// Lookups that take longer than this count as misses, unless the disk cache is busy. Rejecting them
 /// then would waste the disk's work just when it is scarce.
 pub(crate) const MISS_GRACE: Duration = Duration::from_millis(50);
-/// The same without a disk cache, where nothing else takes as long. Large waves that memory would
-/// answer queue behind those that are in this period.
-pub(crate) const MISS_GRACE_WITHOUT_DISK: Duration = Duration::from_millis(5);
-/// No more lookups wait there than the node may send GETs in this many seconds.
+/// Without a disk cache, no more lookups wait than the node may send GETs in this many seconds.
 pub(crate) const MISS_QUEUE_S: u64 = 3;
 /// How many such periods a busy disk cache can grant: 2 s in all.
 pub(crate) const MAX_MISS_GRACES: u32 = 40;
@@ -118,11 +113,14 @@ pub(crate) const MAX_MISS_GRACES: u32 = 40;
 pub(crate) const WAITING_LOOKUP_BYTES: u64 = 16 << 10;
 /// Waiting lookups may take 1/n of the node's memory.
 pub(crate) const MISS_MEMORY_DIVISOR: u64 = 8;
-/// A wave of this many lookups needs start permits, or nothing would bound those that are still
-/// in their grace period.
-pub(crate) const LARGE_WAVE_LOOKUPS: usize = 48;
-/// Start permits for each lookup: normally, and once misses fill half of the limit.
-pub(crate) const START_PERMITS_PER_LOOKUP: [u64; 2] = [2, 8];
+/// But no less than this for each such block: its load, and then its bytes.
+pub(crate) const MISSED_BLOCK_BYTES: u64 = 8 << 10;
+/// All other running lookups may take 1/n of the node's memory.
+pub(crate) const START_MEMORY_DIVISOR: u64 = 16;
+/// What each of their blocks takes. A larger one needs a loan.
+pub(crate) const BLOCK_BUFFER_BYTES: u64 = 16 << 10;
+/// With less than this part of the ledger's reserve left, one wave runs at a time. Grants stop at a half.
+pub(crate) const ONE_WAVE_RESERVE_PART: u64 = 4;
 
 // Pinned views
 

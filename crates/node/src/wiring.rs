@@ -151,15 +151,14 @@ impl Wiring {
             ),
             counters: self.counters.clone(),
         };
+        let miss_limiter = MissLimiter::new(config.tree.memory_bytes, config.tree.ledger.clone());
         Reader {
             env: self.env.clone(),
             forest: self.forest.clone(),
             sources,
             miss_limiter: match self.forest.has_disk() {
-                true => MissLimiter::new(config.tree.memory_bytes),
-                false => {
-                    MissLimiter::without_disk(config.tree.memory_bytes, config.tree.gets_per_s)
-                }
+                true => miss_limiter,
+                false => miss_limiter.without_disk(config.tree.gets_per_s),
             },
             view_quota: self.view_quota.clone(),
             corruption: self.corruption.clone(),

@@ -1,124 +1,207 @@
-//! Limits the memory of reads that wait for object storage, with two semaphores.
+//! Limits the memory of running lookups, which hold small blocks, with two semaphores.
 //!
-//! A caller that times out and retries does not cancel its first request, so on a cold node such reads
-//! pile up. A read that memory or the disk cache answers needs no miss permit, and is never refused.
-//! Large reads queue for start permits, and meanwhile count only against their caller's quota.
+//! Every wave of lookups queues for start permits, and meanwhile counts only against its caller's
+//! quota. One that needs object storage trades them for miss permits, or is refused, so it holds up no
+//! other. A caller that times out and retries does not cancel its first request, so on a cold node such
+//! reads pile up. A read that memory or the disk cache answers is never refused.
 
+use std::future::poll_fn;
 use std::pin::pin;
-use std::time::Duration;
+use std::task::Poll;
 
 use futures::FutureExt;
 use tidemark_env::Env;
-use tidemark_limits::{BytePermit, ByteSemaphore};
+use tidemark_limits::{BytePermit, ByteSemaphore, FairQueue, MemoryLedger};
 
 use crate::constants::{
-    LARGE_WAVE_LOOKUPS, MAX_MISS_GRACES, MISS_GRACE, MISS_GRACE_WITHOUT_DISK, MISS_MEMORY_DIVISOR,
-    MISS_QUEUE_S, START_PERMITS_PER_LOOKUP, WAITING_LOOKUP_BYTES,
+    BLOCK_BUFFER_BYTES, MAX_MISS_GRACES, MISS_GRACE, MISS_MEMORY_DIVISOR, MISS_QUEUE_S,
+    MISSED_BLOCK_BYTES, ONE_WAVE_RESERVE_PART, START_MEMORY_DIVISOR, WAITING_LOOKUP_BYTES,
 };
 
 pub(crate) struct MissLimiter {
-    /// The memory of lookups that wait beyond their grace period.
+    /// The memory of lookups that wait for object storage.
     misses: ByteSemaphore,
-    /// Taken by a large wave until it ends or gets its miss permits.
+    /// Taken by a wave until it ends or gets its miss permits.
     starts: ByteSemaphore,
-    grace: Duration,
+    /// Jobs take turns to wait for those.
+    queue: FairQueue<String>,
+    ledger: MemoryLedger,
+}
+
+/// Lookups that run together.
+#[derive(Clone, Copy)]
+pub(crate) struct Wave<'a> {
+    pub job: &'a str,
+    pub lookups: usize,
+    /// The most that they could hold, if the filters ruled nothing out.
+    pub blocks: usize,
+}
+
+/// A wave that has not ended yet.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Waiting {
+    /// The most that it can still come to hold.
+    pub blocks: usize,
+    /// It waits for object storage.
+    pub is_cold: bool,
+    pub is_disk_busy: bool,
 }
 
 impl MissLimiter {
-    pub fn new(memory_bytes: u64) -> Self {
-        let limit = || ByteSemaphore::new(memory_bytes / MISS_MEMORY_DIVISOR, WAITING_LOOKUP_BYTES);
-        Self { misses: limit(), starts: limit(), grace: MISS_GRACE }
+    pub fn new(memory_bytes: u64, ledger: MemoryLedger) -> Self {
+        Self {
+            misses: ByteSemaphore::new(memory_bytes / MISS_MEMORY_DIVISOR, WAITING_LOOKUP_BYTES),
+            starts: ByteSemaphore::new(memory_bytes / START_MEMORY_DIVISOR, BLOCK_BUFFER_BYTES),
+            queue: FairQueue::default(),
+            ledger,
+        }
     }
 
     /// Every miss then takes a GET, and lookups that wait for longer than the budget of GETs could
     /// serve them only take memory from the rows that would answer them.
-    pub fn without_disk(memory_bytes: u64, gets_per_s: u32) -> Self {
-        let Self { misses, starts, .. } = Self::new(memory_bytes);
+    pub fn without_disk(self, gets_per_s: u32) -> Self {
         let useful_bytes = u64::from(gets_per_s) * MISS_QUEUE_S * WAITING_LOOKUP_BYTES;
-        let capacity_bytes = misses.capacity_bytes().min(useful_bytes);
-        let misses = ByteSemaphore::new(capacity_bytes, WAITING_LOOKUP_BYTES);
-        Self { misses, starts, grace: MISS_GRACE_WITHOUT_DISK }
+        let capacity_bytes = self.misses.capacity_bytes().min(useful_bytes);
+        Self { misses: ByteSemaphore::new(capacity_bytes, WAITING_LOOKUP_BYTES), ..self }
     }
 
-    /// Runs `count` lookups, or returns `None` if they miss while the limit is reached.
+    /// A wave should have no more blocks, unless it is a single lookup.
+    pub fn max_blocks(&self) -> usize {
+        (self.starts.capacity_bytes() / BLOCK_BUFFER_BYTES) as usize
+    }
+
+    /// Runs the `lookups` of `wave`, or returns `None` if they miss while the limit is reached.
     pub async fn run<F: Future>(
         &self,
         env: &Env,
-        count: usize,
-        disk_is_busy: impl Fn() -> bool,
+        wave: Wave<'_>,
+        waiting: impl Fn() -> Waiting,
         lookups: F,
     ) -> Option<F::Output> {
-        let (mut lookups, bytes) = (pin!(lookups), count as u64 * WAITING_LOOKUP_BYTES);
-        let is_large = count >= LARGE_WAVE_LOOKUPS;
-        let start = if is_large { Some(self.start_permits(bytes).await) } else { None };
+        let mut start = match self.starts.try_acquire(self.start_bytes(wave)) {
+            Some(start) => start,
+            None => Box::pin(self.wait_to_start(wave)).await,
+        };
+        let mut lookups = pin!(lookups);
         if let Some(found) = lookups.as_mut().now_or_never() {
             return Some(found);
         }
+        let blocks = waiting().blocks.min(wave.blocks) as u64;
+        start.shrink_to(blocks * BLOCK_BUFFER_BYTES);
         for _ in 0..MAX_MISS_GRACES {
-            if let Ok(found) = env.timeout(self.grace, lookups.as_mut()).await {
-                return Some(found);
-            }
-            if !disk_is_busy() {
-                break;
+            let while_warm = poll_fn(|cx| match lookups.as_mut().poll(cx) {
+                Poll::Pending if waiting().is_cold => Poll::Ready(None),
+                poll => poll.map(Some),
+            });
+            match env.timeout(MISS_GRACE, while_warm).await {
+                Ok(Some(found)) => return Some(found),
+                Err(_) if waiting().is_disk_busy => {}
+                _ => break,
             }
         }
+        let bytes = (wave.lookups as u64 * WAITING_LOOKUP_BYTES).max(blocks * MISSED_BLOCK_BYTES);
         let _misses = self.misses.try_acquire(bytes.min(self.misses.capacity_bytes()))?;
         drop(start);
         Some(lookups.await)
     }
 
-    async fn start_permits(&self, bytes: u64) -> BytePermit {
-        let capacity_bytes = self.starts.capacity_bytes();
-        let is_half_full = self.misses.available_bytes() + WAITING_LOOKUP_BYTES
-            <= self.misses.capacity_bytes() / 2;
-        let bytes = bytes * START_PERMITS_PER_LOOKUP[usize::from(is_half_full)];
-        self.starts.acquire(bytes.min(capacity_bytes)).await
+    async fn wait_to_start(&self, wave: Wave<'_>) -> BytePermit {
+        let _front = self.queue.enter(&wave.job.to_owned()).await;
+        self.starts.acquire(self.start_bytes(wave)).await
+    }
+
+    /// The ledger learns of these buffers by measuring. Once it has nearly run out, waves run one by one.
+    fn start_bytes(&self, wave: Wave<'_>) -> u64 {
+        let least_bytes = self.ledger.reserve_bytes() / ONE_WAVE_RESERVE_PART;
+        let is_short = self.ledger.free_bytes() < least_bytes as i64;
+        let bytes = if is_short { u64::MAX } else { wave.blocks as u64 * BLOCK_BUFFER_BYTES };
+        bytes.min(self.starts.capacity_bytes())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join_all;
     use tokio::sync::Semaphore;
 
     use super::*;
 
+    const COLD: Waiting = Waiting { blocks: 0, is_cold: true, is_disk_busy: false };
+    const ON_BUSY_DISK: Waiting = Waiting { blocks: 0, is_cold: false, is_disk_busy: true };
+
+    /// With room for so many lookups that miss, and half as many blocks of others.
+    fn limiter(misses: u64, ledger: MemoryLedger) -> MissLimiter {
+        MissLimiter::new(misses * MISS_MEMORY_DIVISOR * WAITING_LOOKUP_BYTES, ledger)
+    }
+
+    /// Runs gets, which have a block each.
+    async fn gets<F: Future>(
+        (env, limiter): &(Env, MissLimiter),
+        (job, count): (&str, usize),
+        waiting: Waiting,
+        lookups: F,
+    ) -> Option<F::Output> {
+        let wave = Wave { job, lookups: count, blocks: count };
+        limiter.run(env, wave, || Waiting { blocks: count, ..waiting }, lookups).await
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_full_limiter_rejects_only_lookups_that_wait_long() {
-        let (env, limiter) =
-            (Env::seeded(1), MissLimiter::new(100 * MISS_MEMORY_DIVISOR * WAITING_LOOKUP_BYTES));
-        let run =
-            |count, graces| limiter.run(&env, count, || false, env.sleep(MISS_GRACE * graces / 2));
+        let node = (Env::seeded(1), limiter(100, MemoryLedger::default()));
+        let run = |count, graces| {
+            let sleep = async move || tokio::time::sleep(MISS_GRACE * graces / 2).await;
+            gets(&node, ("job", count), Waiting::default(), sleep())
+        };
         let outcomes = tokio::join!(biased; run(70, 9), run(70, 9), run(30, 9), run(70, 1));
         assert_eq!(outcomes, (Some(()), None, Some(()), Some(())));
         assert_eq!(run(1000, 9).await, Some(()));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn without_a_disk_only_as_many_wait_as_the_gets_of_a_few_seconds_can_serve() {
-        let (env, limiter) = (Env::seeded(1), MissLimiter::without_disk(1 << 40, 10));
-        let run = |_| limiter.run(&env, 10, || false, env.sleep(MISS_GRACE));
-        let outcomes = futures::future::join_all((0..20).map(run)).await;
-        assert_eq!(outcomes.iter().flatten().count() as u64, MISS_QUEUE_S);
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn lookups_that_wait_for_a_busy_disk_queue_and_are_not_rejected() {
-        let (env, limiter) =
-            (Env::seeded(1), MissLimiter::new(100 * MISS_MEMORY_DIVISOR * WAITING_LOOKUP_BYTES));
-        let run = |_| limiter.run(&env, 70, || true, async { env.sleep(MISS_GRACE * 9).await });
-        assert_eq!(futures::future::join_all((0..5).map(run)).await, [Some(()); 5]);
+        let node = (Env::seeded(1), limiter(100, MemoryLedger::default()));
+        let sleep = async || node.0.sleep(MISS_GRACE * 9).await;
+        let run = |_| gets(&node, ("job", 70), ON_BUSY_DISK, sleep());
+        assert_eq!(join_all((0..5).map(run)).await, [Some(()); 5]);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_flood_of_large_reads_starts_no_more_than_the_limit_and_half_again() {
-        let (env, limiter) =
-            (Env::seeded(1), MissLimiter::new(1000 * MISS_MEMORY_DIVISOR * WAITING_LOOKUP_BYTES));
-        let started = Semaphore::new(1500);
-        let lookups = || async {
-            let _memory = started.try_acquire_many(50).expect("too many have started");
-            env.sleep(MISS_GRACE * 20).await;
+    async fn a_flood_of_reads_starts_no_more_than_the_limit_and_half_again() {
+        for count in [1, 50] {
+            let node = (Env::seeded(1), limiter(1000, MemoryLedger::default()));
+            let started = Semaphore::new(1500);
+            let lookups = async || {
+                let _memory = started.try_acquire_many(count).expect("too many have started");
+                node.0.sleep(MISS_GRACE * 20).await;
+            };
+            let run = |_| gets(&node, ("job", count as usize), Waiting::default(), lookups());
+            join_all((0..10_000 / count).map(run)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_keeps_another_job_waiting_for_two_waves_at_most_and_a_cold_one_for_none() {
+        for (waiting, most_waves) in [(ON_BUSY_DISK, 2), (COLD, 0)] {
+            let node = (Env::seeded(1), limiter(100, MemoryLedger::default()));
+            let (env, began) = (&node.0, node.0.now());
+            let sleep = async || env.sleep(MISS_GRACE * 9).await;
+            let flood = join_all((0..20).map(|_| gets(&node, ("flood", 50), waiting, sleep())));
+            let other = gets(&node, ("other", 1), Waiting::default(), async { env.now() - began });
+            let (_, waited) = tokio::join!(biased; flood, other);
+            assert!(waited.unwrap() <= MISS_GRACE * 9 * most_waves, "{waited:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waves_run_one_by_one_once_the_ledger_has_run_out() {
+        let ledger = MemoryLedger::new(1000, 100);
+        ledger.take(1000);
+        let (node, running) = ((Env::seeded(1), limiter(100, ledger)), Semaphore::new(1));
+        let lookups = async || {
+            let _alone = running.try_acquire().expect("another is running");
+            node.0.sleep(MISS_GRACE / 2).await;
         };
-        futures::future::join_all((0..200).map(|_| limiter.run(&env, 50, || false, lookups())))
-            .await;
+        let run = |_| gets(&node, ("job", 1), Waiting::default(), lookups());
+        assert_eq!(join_all((0..5).map(run)).await, [Some(()); 5]);
     }
 }

@@ -15,11 +15,12 @@ use tidemark_protocol::{
 };
 use tidemark_tree::{Error, Forest, ReadLimits, ReadOutput, View, multi_read};
 
+use super::miss_limiter::{Waiting, Wave};
 use super::source::Source;
 use super::{MissLimiter, Sources, StreamViews, ViewQuota};
 use crate::constants::{
-    FIRST_WAVE_LOOKUPS, MAX_PAGE_ROWS, MAX_STORES_PER_READ, MAX_WAIT, MAX_WAVE_RANGES,
-    MIN_PAGE_BYTES, OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT, WAVE_GROWTH,
+    FIRST_WAVE_LOOKUPS, MAX_PAGE_ROWS, MAX_STORES_PER_READ, MAX_WAIT, MIN_PAGE_BYTES,
+    OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT, WAVE_GROWTH,
 };
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
@@ -114,12 +115,26 @@ impl Reader {
         let limits = ReadLimits { page_rows: MAX_PAGE_ROWS, page_bytes, memory, skip_cold };
         let (mut output, mut rest) = (ReadOutput::new(TARGET_MESSAGE_BYTES), &queries.packed[..]);
         let (mut done, mut wave_len) = (0, FIRST_WAVE_LOOKUPS);
+        let range_blocks =
+            sources.iter().map(|source| source.view.range_blocks()).max().unwrap_or(0);
+        let waiting = || Waiting {
+            blocks: memory.blocks(),
+            is_cold: memory.is_cold(),
+            is_disk_busy: self.forest.disk_is_busy(),
+        };
         loop {
-            let count = wave_len.min(queries.len() - done);
+            let wave = self.wave(
+                &read.job,
+                wave_len.min(queries.len() - done),
+                queries.ranges,
+                range_blocks,
+            );
+            let count = wave.lookups;
             let outcome = {
-                let wave = std::iter::from_fn(|| QueryRef::take(&mut rest)).take(count);
-                let wave = pin!(multi_read(sources.iter().map(view_of), wave, limits, &mut output));
-                self.miss_limiter.run(&self.env, count, || self.forest.disk_is_busy(), wave).await
+                let next = std::iter::from_fn(|| QueryRef::take(&mut rest)).take(count);
+                let lookups =
+                    pin!(multi_read(sources.iter().map(view_of), next, limits, &mut output));
+                self.miss_limiter.run(&self.env, wave, waiting, lookups).await
             };
             let Some(outcome) = outcome else {
                 self.counters.rejected_reads.add(1);
@@ -137,11 +152,26 @@ impl Reader {
             }
             let room_bytes = TARGET_MESSAGE_BYTES - output.len_bytes();
             wave_len = (room_bytes * done / output.len_bytes()).clamp(1, wave_len * WAVE_GROWTH);
-            if queries.ranges > MAX_WAVE_RANGES {
-                wave_len = wave_len.min(MAX_WAVE_RANGES);
-            }
             yield_now().await;
         }
+    }
+
+    /// Up to `lookups`, of which any may be among the read's `ranges`, and hold `range_blocks`.
+    fn wave<'a>(
+        &self,
+        job: &'a str,
+        lookups: usize,
+        ranges: usize,
+        range_blocks: usize,
+    ) -> Wave<'a> {
+        let (blocks, max_blocks) = (
+            |count: usize| count + count.min(ranges) * range_blocks,
+            self.miss_limiter.max_blocks(),
+        );
+        let fitting =
+            max_blocks.saturating_sub(ranges * range_blocks).max(max_blocks / (range_blocks + 1));
+        let lookups = lookups.min(fitting.max(1));
+        Wave { job, lookups, blocks: blocks(lookups) }
     }
 
     fn answers(&self, sources: &[Source], output: ReadOutput, began: Instant) -> wire::Answers {

@@ -108,6 +108,12 @@ impl<'a> Engine<'a> {
         !self.ready.is_empty()
     }
 
+    /// The most blocks that its lookups can come to hold at once: one for each iterator, and a get's
+    /// block or a range's page.
+    pub fn most_blocks(&self) -> usize {
+        self.iters.len() + self.unfinished
+    }
+
     pub fn is_finished(&self) -> bool {
         self.unfinished == 0
     }

@@ -136,7 +136,11 @@ pub async fn multi_read<'a>(
             return Ok(());
         }
         loader.start(&mut engine);
+        let note_wait = |engine: &Engine<'_>, loader: &Loader<'_>| {
+            limits.memory.note_wait(engine.most_blocks(), loader.waits_for_storage())
+        };
         if engine.has_ready() {
+            note_wait(&engine, &loader);
             yield_now().await;
         } else if loader.is_idle() && output.len_bytes() > 0 {
             return Ok(());
@@ -147,6 +151,7 @@ pub async fn multi_read<'a>(
         let delivered = poll_fn(|cx| match loader.poll(cx, &mut engine, output) {
             Poll::Pending if engine.has_ready() => Poll::Ready(Ok(())),
             Poll::Pending => {
+                note_wait(&engine, &loader);
                 parked.get_or_insert_with(|| (env.now(), loader.waits_for_storage()));
                 Poll::Pending
             }

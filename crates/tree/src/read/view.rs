@@ -11,14 +11,16 @@ use tidemark_protocol::{
 };
 
 use super::multi_read::{ReadLimits, ReadOutput, multi_read};
+use super::run_iter::RunIter;
 use super::verify_cache::cache_agrees;
 use crate::constants::FILES_VERIFIED_AT_ONCE;
+use crate::constants::SPARE_BUFFER_BYTES;
 use crate::error::Error;
 use crate::format::{PartitionMeta, Row, SstMeta, abbreviated_key};
 use crate::resources::ReadMemory;
 use crate::row_cache::SuperVersion;
 use crate::sst::Sst;
-use crate::version::{UnflushedBatch, Version};
+use crate::version::{Contents, UnflushedBatch, Version};
 
 /// Tells a read that cannot get an SST whether its view is merely too old.
 #[async_trait]
@@ -69,6 +71,17 @@ impl View {
     /// How many sorted runs it has.
     pub fn runs(&self) -> usize {
         self.version.runs.len()
+    }
+
+    /// The most small blocks that one range can hold: one of each run, spilled ones included. Its
+    /// iterators over batches in memory count by their size.
+    pub fn range_blocks(&self) -> usize {
+        let size_bytes = |batch: &UnflushedBatch| match &*batch.0 {
+            Contents::InMemory(_) => size_of::<RunIter<'_>>(),
+            Contents::Spilled { runs, .. } => runs.len() * SPARE_BUFFER_BYTES,
+        };
+        let unflushed_bytes: usize = self.batches().iter().map(size_bytes).sum();
+        self.runs() + unflushed_bytes.div_ceil(SPARE_BUFFER_BYTES)
     }
 
     /// Whether a compaction has committed a part of its output, so that younger runs repeat some

@@ -6,8 +6,8 @@
 //! reply has a result. It cannot deadlock with others that wait while they hold loans, since one
 //! request at a time may overdraw the pool.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
@@ -31,6 +31,8 @@ pub struct ReadMemory<'a> {
     pool: &'a Arc<ReadPool>,
     /// Most requests never borrow.
     account: OnceLock<Arc<Account>>,
+    blocks: AtomicUsize,
+    is_cold: AtomicBool,
 }
 
 struct Account {
@@ -72,7 +74,23 @@ impl ReadPool {
 
 impl<'a> ReadMemory<'a> {
     pub(crate) fn new(pool: &'a Arc<ReadPool>) -> Self {
-        Self { pool, account: OnceLock::new() }
+        let (account, blocks, is_cold) = Default::default();
+        Self { pool, account, blocks, is_cold }
+    }
+
+    /// The most small blocks that its waiting lookups can come to hold. Those take no loan.
+    pub fn blocks(&self) -> usize {
+        self.blocks.load(Relaxed)
+    }
+
+    /// Whether any of them waits for object storage.
+    pub fn is_cold(&self) -> bool {
+        self.is_cold.load(Relaxed)
+    }
+
+    pub(crate) fn note_wait(&self, blocks: usize, is_cold: bool) {
+        self.blocks.store(blocks, Relaxed);
+        self.is_cold.store(is_cold, Relaxed);
     }
 
     fn account(&self) -> &Arc<Account> {
