@@ -63,6 +63,12 @@ pub const BUFFER_UNIT_BYTES: u64 = 64 << 10;
 pub const BUFFERED_FILES: u64 = 6;
 /// A compaction reads ahead by up to this many.
 pub const INPUT_FILES: u64 = 2;
+/// It holds a row of each input if those fit in the headroom, or in this much.
+pub const MIN_HELD_ROWS_BYTES: u64 = 12 << 20;
+/// Otherwise it holds only the keys of rows that are stored in more than this, and reads them twice.
+pub const MAX_LEAN_ROW_BYTES: u64 = 1 << 20;
+/// A flush holds a huge row this many times over: in its block, compressed, and in its SST.
+pub const FLUSHED_ROW_COPIES: u64 = 3;
 /// A small budget shrinks SSTs no further, since more requests would cost more than the memory is
 /// worth.
 pub const MIN_SST_BYTES: u64 = 1 << 20;

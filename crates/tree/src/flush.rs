@@ -13,9 +13,9 @@ use crate::compaction::{
     Cause, CompactionScheduler, DropRules, NewRows, compact, compaction_buffer_bytes, input_bytes,
 };
 use crate::constants::{
-    FLUSH_PREFETCH_BATCH_BYTES, HEADROOM_PART, MAX_INLINE_FLUSH_BYTES, MAX_SUBFLUSHES,
-    MIN_SUBFLUSH_BYTES, MIN_SUBFLUSH_SORT_BYTES, SAMPLES_PER_SUBFLUSH, SORT_BYTES_PER_RECORD,
-    SPILL_FAN_IN,
+    FLUSH_PREFETCH_BATCH_BYTES, FLUSHED_ROW_COPIES, HEADROOM_PART, MAX_INLINE_FLUSH_BYTES,
+    MAX_SUBFLUSHES, MIN_SUBFLUSH_BYTES, MIN_SUBFLUSH_SORT_BYTES, SAMPLES_PER_SUBFLUSH,
+    SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
 };
 use crate::error::Error;
 use crate::format::{Entry, FlushId, PartitionMeta};
@@ -336,7 +336,9 @@ async fn write_part(
     let size_bytes = size_bytes(batches) / parts;
     let buffer_bytes = compaction_buffer_bytes(&manifest.io.resources, &under, size_bytes);
     let sort_bytes = (records * SORT_BYTES_PER_RECORD) as u64;
-    let grant = buffers(manifest, cause).acquire(buffer_bytes + sort_bytes).await;
+    let row_bytes =
+        FLUSHED_ROW_COPIES * in_memory().map(MemoryBatch::huge_row_bytes).max().unwrap_or(0);
+    let grant = buffers(manifest, cause).acquire(buffer_bytes + sort_bytes + row_bytes).await;
     let mut entries = Vec::with_capacity(if parts == 1 { records } else { records + records / 4 });
     for batch in in_memory() {
         // Its records have long left the processor's cache, and each is found through the one before.

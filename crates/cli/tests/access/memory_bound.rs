@@ -19,44 +19,41 @@ use crate::{
 };
 
 const MEMORY_BYTES: u64 = 256 << 20;
+/// The least that a node accepts.
+const LEAST_MEMORY_BYTES: u64 = 128 << 20;
 /// More than any segment here has records.
 const SEGMENT_OFFSETS: u64 = 1 << 20;
+const WITH_DISK: &str = "--cache-dir {dir} --cache-size 2GB";
 const LARGE_ROWS: u8 = 40;
 
 struct Siege {
     world: World,
+    memory_bytes: u64,
     transport: Transport,
     hostile: Credentials,
     honest: Credentials,
 }
 
 impl Siege {
-    async fn start(transport: Transport) -> Self {
-        let world = World::start(1, &format!("--memory {MEMORY_BYTES}")).await;
+    async fn start(transport: Transport, memory_bytes: u64, node_args: &str) -> Self {
+        let world = World::start(1, &format!("--memory {memory_bytes} {node_args}")).await;
         let hostile = world.make_token("hostile", "hostile", "write").await;
         let honest = world.token("honest", "honest", "write").await;
-        Self { world, transport, hostile, honest }
+        Self { world, memory_bytes, transport, hostile, honest }
     }
 
     /// Opens that many partitions of the hostile job.
     async fn writers(&self, count: u32) -> Vec<Writer> {
         let peers = Arc::new(peers(&self.hostile));
-        let open = async |task| {
-            let partition = wire::Partition { job: "hostile".into(), store: "rows".into(), task };
-            let (peers, address) = (peers.clone(), self.world.address());
+        let writer = async |task| {
+            let (peers, address, partition) = (peers.clone(), self.world.address(), rows_of(task));
             let mut writer = Writer { peers, address, partition, epoch: 0, applied: 0 };
-            let open = wire::Open {
-                partition: Some(writer.partition.clone()),
-                changelog_id: vec![1].into(),
-                proof: Some(wire::open::Proof::LogEpoch(1)),
-                ..Default::default()
-            };
-            let reply = writer.persist(request::Body::Open(open)).await;
+            let reply = writer.persist(open(task)).await;
             let reply::Body::Description(opened) = reply else { panic!("{reply:?}") };
             writer.epoch = opened.epoch;
             writer
         };
-        join_all((0..count).map(open)).await
+        join_all((0..count).map(writer)).await
     }
 
     /// Opens `count` connections, and then sends `bytes` on all at once. None reads a reply.
@@ -82,7 +79,11 @@ impl Siege {
     fn expect_within_memory(&self, what: &str) {
         let peak_bytes = self.world.cluster.nodes[0].usage().peak_rss_bytes;
         println!("after {what}: {} MiB", peak_bytes >> 20);
-        assert!(peak_bytes <= MEMORY_BYTES, "{what} took the node to {} MiB", peak_bytes >> 20);
+        assert!(
+            peak_bytes <= self.memory_bytes,
+            "{what} took the node to {} MiB",
+            peak_bytes >> 20
+        );
     }
 
     /// Rows of the largest size that do not compress, and transactions of very many tiny ones.
@@ -153,6 +154,39 @@ impl Writer {
             ..Default::default()
         })
     }
+
+    /// Makes a run of `records`.
+    async fn flush(&mut self, records: &Records) {
+        self.persist(self.segment(records, None)).await;
+        self.applied += SEGMENT_OFFSETS;
+        let watch = wire::Watch {
+            partition: Some(self.partition.clone()),
+            epoch: self.epoch,
+            applied: self.applied,
+            floor: self.applied - 1,
+            wait_ms: 1000,
+            flush: true,
+            backlog: None,
+        };
+        eventually("the segment is durable", async || {
+            let reply = self.persist(request::Body::Watch(watch.clone())).await;
+            matches!(reply, reply::Body::Progress(it) if it.durable == self.applied)
+        })
+        .await;
+    }
+}
+
+fn rows_of(task: u32) -> wire::Partition {
+    wire::Partition { job: "hostile".into(), store: "rows".into(), task }
+}
+
+fn open(task: u32) -> request::Body {
+    request::Body::Open(wire::Open {
+        partition: Some(rows_of(task)),
+        changelog_id: vec![1].into(),
+        proof: Some(wire::open::Proof::LogEpoch(1)),
+        ..Default::default()
+    })
 }
 
 fn records<'a>(rows: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Records {
@@ -169,7 +203,14 @@ fn gets(keys: impl IntoIterator<Item = u8>, at_least: u64) -> request::Body {
 }
 
 async fn no_caller_takes_a_node_above_its_memory(transport: Transport) {
-    let siege = Siege::start(transport).await;
+    besiege(Siege::start(transport, MEMORY_BYTES, "").await).await;
+}
+
+async fn no_caller_takes_the_smallest_node_with_a_disk_above_its_memory(transport: Transport) {
+    besiege(Siege::start(transport, LEAST_MEMORY_BYTES, WITH_DISK).await).await;
+}
+
+async fn besiege(siege: Siege) {
     siege.write_rows().await;
 
     let large_reads = framed_requests((0..LARGE_ROWS).map(|key| gets(key..LARGE_ROWS, 0)));
@@ -183,8 +224,7 @@ async fn no_caller_takes_a_node_above_its_memory(transport: Transport) {
     let most = Bytes::from(vec![0; 15 << 20]);
     let unfinished = [header(most.len() as u32 + 1), most.clone()];
     siege.flood("unfinished messages", 60, &unfinished).await;
-    let partition = Some(wire::Partition { job: "hostile".into(), store: "rows".into(), task: 0 });
-    let append = wire::Append { partition, records: most, ..Default::default() };
+    let append = wire::Append { partition: Some(rows_of(0)), records: most, ..Default::default() };
     let segments = vec![framed_requests([request::Body::Append(append)]); 3];
     siege.flood("huge segments", 60, &segments).await;
     let empty = request::Body::Follow(Default::default());
@@ -198,11 +238,12 @@ async fn no_caller_takes_a_node_above_its_memory(transport: Transport) {
 
 on_each_transport! {
     no_caller_takes_a_node_above_its_memory,
+    no_caller_takes_the_smallest_node_with_a_disk_above_its_memory,
 }
 
 #[tokio::test]
 async fn segments_in_parts_keep_a_node_within_its_memory() {
-    let siege = Siege::start(Transport::Frames).await;
+    let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, "").await;
     let mut writers = siege.writers(150).await;
     let (nothing, large) = (records([]), records([(&b"key"[..], &vec![0; 3 << 20][..])]));
     let part = |index, last| Some(wire::Part { upload: 1, index, last });
@@ -216,5 +257,77 @@ async fn segments_in_parts_keep_a_node_within_its_memory() {
         }
         siege.world.expect_served(&siege.honest, "honest").await;
         siege.expect_within_memory(what);
+    }
+}
+
+/// Each run begins with a row of the largest size, which no mean over its rows shows. So a merge
+/// meets one in every input at once.
+#[tokio::test]
+async fn large_rows_in_every_run_keep_a_node_within_its_memory() {
+    for (what, is_random) in [("rows that compress", false), ("rows that do not", true)] {
+        let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, "").await;
+        let admin = siege.world.client(&siege.world.admin());
+        let (mut writers, mut value) = (siege.writers(3).await, vec![0; MAX_VALUE_BYTES]);
+        if is_random {
+            fastrand::Rng::with_seed(1).fill(&mut value);
+        }
+        let small_keys = Vec::from_iter((0..1000_u16).map(|it| [255, (it >> 8) as u8, it as u8]));
+        admin.limit_compactions(&siege.world.address(), Some(1)).await.unwrap();
+        for run in 0..12 {
+            let (key, small) = ([run], small_keys.iter().map(|key| (&key[..], &[][..])));
+            let records = records([(&key[..], &value[..])].into_iter().chain(small));
+            join_all(writers.iter_mut().map(|writer| writer.flush(&records))).await;
+        }
+        siege.expect_within_memory(&format!("flushes of {what}"));
+        let ranges = vec![wire::Range::default()];
+        let scan = read("hostile", wire::StoreRead { ranges, ..Default::default() }, 0);
+        writers[0].persist(scan).await;
+        siege.expect_within_memory(&format!("a range of {what}"));
+        admin.limit_compactions(&siege.world.address(), None).await.unwrap();
+        eventually("compactions end", async || siege.world.metric("max_runs").await <= 8).await;
+        siege.world.expect_served(&siege.honest, "honest").await;
+        siege.expect_within_memory(&format!("compactions of {what}"));
+    }
+}
+
+/// Each range holds a block of every run, while it waits for the disk or for object storage.
+#[tokio::test]
+async fn very_many_small_reads_keep_a_node_within_its_memory() {
+    for node_args in [WITH_DISK, ""] {
+        let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, node_args).await;
+        let (admin, mut writers) =
+            (siege.world.client(&siege.world.admin()), siege.writers(1).await);
+        let (mut random, value) = (fastrand::Rng::with_seed(1), [0; 7000]);
+        admin.limit_compactions(&siege.world.address(), Some(1)).await.unwrap();
+        for _ in 0..12 {
+            let keys = Vec::from_iter((0..2000).map(|_| random.u32(..).to_be_bytes()));
+            writers[0].flush(&records(keys.iter().map(|key| (&key[..], &value[..])))).await;
+        }
+        for lookups in [1, 40, 250] {
+            let mut range = || {
+                let start = random.u32(..).to_be_bytes().to_vec().into();
+                wire::Range { start, limit: 1, ..Default::default() }
+            };
+            let mut request = || {
+                let ranges = Vec::from_iter((0..lookups).map(|_| range()));
+                read("hostile", wire::StoreRead { ranges, ..Default::default() }, 0)
+            };
+            let requests = framed_requests((0..20_000 / lookups).map(|_| request()));
+            siege.flood(&format!("reads of {lookups} ranges"), 8, &[requests]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_refuses_more_partitions_before_they_pass_its_memory() {
+    let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, WITH_DISK).await;
+    let (peers, address) = (peers(&siege.hostile), siege.world.address());
+    for first in (0..).step_by(2000) {
+        let open = |task| peers.call(&address, Lane::Bulk, open(task), TIMEOUT);
+        let replies = join_all((first..first + 2000).map(open)).await;
+        siege.expect_within_memory("many partitions");
+        if replies.iter().all(|reply| reason(reply) == Some(Reason::Busy)) {
+            break;
+        }
     }
 }

@@ -5,7 +5,8 @@ use tidemark_env::{Pool, Spawned};
 use tidemark_protocol::compare_keys;
 
 use crate::constants::{
-    DISK_CHUNKS_AHEAD, MAX_DISK_CHUNK_BYTES, MIN_CHUNK_GET_BYTES, STORAGE_CHUNKS_AHEAD,
+    DISK_CHUNKS_AHEAD, MAX_DISK_CHUNK_BYTES, MAX_LEAN_ROW_BYTES, MIN_CHUNK_GET_BYTES,
+    STORAGE_CHUNKS_AHEAD,
 };
 use crate::error::Error;
 use crate::format::{Block, BlockHandle, MAX_SHARED_BLOCK_BYTES, PackedBlock, abbreviated_key};
@@ -19,6 +20,8 @@ struct Chunk {
     position: usize,
     /// Each of the SST's blocks has one row.
     has_single_rows: bool,
+    /// Set if it is one row, which is too large to hold until its turn.
+    unheld: Option<BlockHandle>,
     blocks: std::vec::IntoIter<(u32, PackedBlock)>,
 }
 
@@ -43,17 +46,24 @@ pub struct Input {
     chunk: Option<Chunk>,
     /// For all chunks together.
     buffer_bytes: u64,
+    /// It holds only the key of a huge row, and reads the row again if the output takes it.
+    is_lean: bool,
     pool: Pool,
     /// The block that was returned last.
     previous: Option<Block>,
-    /// The same, as it is in its file.
+    /// The same, as it is in its file, unless it has to be [reloaded](Input::reload).
     pub packed: Option<PackedBlock>,
     /// The position of that block's SST, if it is the SST's first block.
     fresh: Option<usize>,
 }
 
 impl Input {
-    pub fn new(run: &Run, wanted: impl Fn(&Sst) -> bool, buffer_bytes: u64, pool: Pool) -> Self {
+    pub fn new(
+        run: &Run,
+        wanted: impl Fn(&Sst) -> bool,
+        (buffer_bytes, is_lean): (u64, bool),
+        pool: Pool,
+    ) -> Self {
         Self {
             files: run.files.iter().filter(|file| wanted(file)).cloned().collect(),
             opened: 0,
@@ -62,6 +72,7 @@ impl Input {
             reads: VecDeque::new(),
             chunk: None,
             buffer_bytes,
+            is_lean,
             pool,
             previous: None,
             packed: None,
@@ -71,20 +82,21 @@ impl Input {
 
     pub async fn next(&mut self) -> Result<Option<InputBlock>, Error> {
         loop {
-            if let Some(Chunk { position, has_single_rows, blocks }) = &mut self.chunk
+            if let Some(Chunk { position, has_single_rows, unheld, blocks }) = &mut self.chunk
                 && let Some((number, packed)) = blocks.next()
             {
                 let file = &self.files[*position];
                 self.fresh = (number == 0).then_some(*position);
                 let (resources, size_bytes) =
                     (&file.io.resources, packed.unpacked_bytes() as usize);
-                let is_hot = resources.disk.is_none() && file.is_hot(number);
+                let hot = resources.disk.is_none().then(|| file.hot_block(number)).flatten();
+                let is_hot = hot.is_some();
                 let is_large_row = size_bytes > MAX_SHARED_BLOCK_BYTES
                     || *has_single_rows && size_bytes >= resources.config.block_bytes;
-                let block = if is_large_row && !is_hot {
-                    packed.unpack_first_key()
-                } else {
-                    packed.unpack()
+                let block = match hot {
+                    Some(block) => Ok(block),
+                    None if is_large_row => packed.unpack_first_key(),
+                    None => packed.unpack(),
                 };
                 let block = block.map_err(|problem| file.corrupt(problem))?;
                 let is_large_row = is_large_row && block.rows() == 1;
@@ -99,7 +111,7 @@ impl Input {
                 if !(is_within && starts_well && is_sorted) {
                     return Err(file.corrupt("its rows are out of order"));
                 }
-                self.packed = Some(packed);
+                self.packed = Some(packed).filter(|_| unheld.is_none());
                 return Ok(Some(InputBlock { block, is_hot, is_large_row }));
             }
             (self.chunk, self.packed) = (None, None);
@@ -107,6 +119,15 @@ impl Input {
             let Some(read) = self.reads.pop_front() else { return Ok(None) };
             self.chunk = Some(read.await?);
         }
+    }
+
+    /// Reads the last block again, if it was not held.
+    pub async fn reload(&mut self) -> Result<(), Error> {
+        if let Some(Chunk { position, unheld: Some(handle), .. }) = self.chunk {
+            let blocks = read(&self.files[position], &[handle]).await?;
+            self.packed = blocks.into_iter().next().map(|(_, packed)| packed);
+        }
+        Ok(())
     }
 
     /// If the last block began an SST, skips that SST and the next ones unread, for as long as they
@@ -159,22 +180,25 @@ impl Input {
             let (chunk_bytes, ahead) = self.chunking(&self.files[self.opened - 1]);
             // A block that is larger than a chunk counts as several.
             let chunks = u64::from(next.end - next.start).div_ceil(chunk_bytes) as usize;
-            if self.reads.len() * chunks > ahead {
+            let unheld = Some(*next)
+                .filter(|it| self.is_lean && u64::from(it.end - it.start) > MAX_LEAN_ROW_BYTES);
+            if self.reads.len() * chunks > ahead || unheld.is_some() && !self.reads.is_empty() {
                 break;
             }
-            let limit = u64::from(next.start) + chunk_bytes;
+            let limit = u64::from(next.start) + if unheld.is_some() { 0 } else { chunk_bytes };
             let count = self.unread.partition_point(|handle| u64::from(handle.end) <= limit).max(1);
             let (position, handles) = (self.opened - 1, Vec::from_iter(self.unread.drain(..count)));
             let (file, has_single_rows) = (self.files[position].clone(), self.has_single_rows);
             let env = file.io.resources.env.clone();
             self.reads.push_back(env.spawn_on(self.pool, async move {
-                let blocks = file
-                    .io
-                    .retry_until_available(|| file.read_blocks(&handles, Priority::Background))
-                    .await?;
-                Ok(Chunk { position, has_single_rows, blocks: blocks.into_iter() })
+                let blocks = read(&file, &handles).await?.into_iter();
+                Ok(Chunk { position, has_single_rows, unheld, blocks })
             }));
         }
         Ok(())
     }
+}
+
+async fn read(file: &Arc<Sst>, handles: &[BlockHandle]) -> Result<Vec<(u32, PackedBlock)>, Error> {
+    file.io.retry_until_available(|| file.read_blocks(handles, Priority::Background)).await
 }

@@ -14,7 +14,10 @@ use tidemark_protocol::compare_keys;
 use super::input::{Input, InputBlock};
 use super::new_rows::NewRows;
 use super::output::{Cause, DropRules, Output};
-use crate::constants::{INPUT_FILES, MAX_COMPACTION_STAGES, MIN_INPUT_BYTES, MIN_INPUT_PART};
+use crate::constants::{
+    HEADROOM_PART, INPUT_FILES, MAX_COMPACTION_STAGES, MAX_LEAN_ROW_BYTES, MIN_HELD_ROWS_BYTES,
+    MIN_INPUT_BYTES, MIN_INPUT_PART,
+};
 use crate::error::Error;
 use crate::format::{Block, abbreviated_key};
 use crate::manifest::ManifestWriter;
@@ -31,9 +34,20 @@ pub fn compaction_buffer_bytes(resources: &Resources, runs: &[Arc<Run>], new_byt
     let total_bytes = input_bytes(runs);
     let read_ahead_bytes = INPUT_FILES * resources.config.file_bytes as u64;
     // A row is read whole, even if it is larger than its input's share.
-    let row_bytes: u64 = runs.iter().map(|run| run.shape.bytes / run.shape.rows.max(1)).sum();
-    let output_bytes = Output::buffer_bytes(resources, total_bytes + new_bytes);
+    let rows = || runs.iter().map(|run| run.row_bytes());
+    let largest_bytes = rows().max().unwrap_or(0);
+    let row_bytes = match is_lean(resources, runs) {
+        true => rows().map(|bytes| bytes.min(MAX_LEAN_ROW_BYTES)).sum::<u64>() + largest_bytes,
+        false => rows().sum(),
+    };
+    let output_bytes = Output::buffer_bytes(resources, total_bytes + new_bytes).max(largest_bytes);
     total_bytes.min(read_ahead_bytes + row_bytes) + output_bytes
+}
+
+/// Whether a row of each of `runs` could be too much to hold at once.
+fn is_lean(resources: &Resources, runs: &[Arc<Run>]) -> bool {
+    let room_bytes = (resources.config.memory_bytes / HEADROOM_PART).max(MIN_HELD_ROWS_BYTES);
+    runs.iter().map(|run| run.row_bytes()).sum::<u64>() > room_bytes
 }
 
 /// An input at its next row.
@@ -114,7 +128,7 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
     let config = &manifest.io.resources.config;
     let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
     let mut output = Output::new(manifest, rules, cause, (&runs, &new_rows), grant);
-    let mut inputs = open(runs, rules, file_bytes, cause).await?;
+    let mut inputs = open(&manifest.io.resources, runs, rules, cause).await?;
     let mut cursors = first_rows(&mut inputs).await?;
     let stage_bytes = (total_bytes / MAX_COMPACTION_STAGES).max(config.stage_files * file_bytes);
     let mut stage_end_bytes = stage_bytes;
@@ -148,6 +162,9 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
         if !is_done {
             replaced_rows += u64::from(is_hidden);
             if !is_hidden {
+                if input.packed.is_none() {
+                    input.reload().await?;
+                }
                 cursor.push_row(input, &mut output);
             }
             is_hidden = others.last().is_some_and(|next| next.compare(cursor).is_eq());
@@ -172,13 +189,17 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
         settle(&mut cursors);
     }
     drop(inputs);
+    take_rest(new_rows, &mut output).await?;
+    output.finish(replaced_rows).await
+}
+
+async fn take_rest(mut new_rows: NewRows<'_>, output: &mut Output<'_>) -> Result<(), Error> {
     while new_rows.peek().is_some() {
         if output.take_new(&mut new_rows) {
             output.pause().await?;
         }
     }
-    drop(new_rows);
-    output.finish(replaced_rows).await
+    Ok(())
 }
 
 async fn first_rows(inputs: &mut [Input]) -> Result<Vec<InputCursor>, Error> {
@@ -191,12 +212,13 @@ async fn first_rows(inputs: &mut [Input]) -> Result<Vec<InputCursor>, Error> {
 }
 
 async fn open(
+    resources: &Resources,
     runs: Vec<Arc<Run>>,
     rules: &DropRules,
-    file_bytes: u64,
     cause: Cause,
 ) -> Result<Vec<Input>, Error> {
     let (total_bytes, mut inputs) = (input_bytes(&runs), Vec::with_capacity(runs.len()));
+    let (file_bytes, is_lean) = (resources.config.file_bytes as u64, is_lean(resources, &runs));
     for run in runs {
         // Each is read at a pace that follows its size, and so gets that share of the buffers.
         let share = run.shape.bytes as f64 / total_bytes as f64;
@@ -204,8 +226,10 @@ async fn open(
             .max(file_bytes / MIN_INPUT_PART)
             .max(MIN_INPUT_BYTES);
         let wanted = |file: &Sst| !file.meta.expired(rules.settings, rules.now);
-        let mut input = Input::new(&run, wanted, buffer_bytes, cause.pool());
-        input.read_ahead().await?;
+        let mut input = Input::new(&run, wanted, (buffer_bytes, is_lean), cause.pool());
+        if !is_lean {
+            input.read_ahead().await?;
+        }
         inputs.push(input);
     }
     Ok(inputs)

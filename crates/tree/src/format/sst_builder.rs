@@ -3,7 +3,9 @@ use prost::Message;
 use tidemark_protocol::{Prefix, compare_keys};
 
 use super::abbreviated_key;
-use super::block::{Block, BlockBuilder, Entry, MAX_TARGET_BYTES, PackedBlock};
+use super::block::{
+    Block, BlockBuilder, Entry, MAX_SHARED_BLOCK_BYTES, MAX_TARGET_BYTES, PackedBlock,
+};
 use super::checksum::CHECKSUM_BYTES;
 use super::fuse_filter::StoredFilter;
 use super::index::IndexBuilder;
@@ -123,7 +125,7 @@ impl SstBuilder {
         let start = self.out.len();
         self.unpacked_bytes += packed.unpacked_bytes() as usize;
         packed.append(&mut self.out, self.meta.id().seed(start as u32));
-        let number = self.index.close(self.out.len() - start);
+        let number = self.end_block(start);
         self.hot.extend(hot.then(|| (number, block.clone())));
     }
 
@@ -173,8 +175,17 @@ impl SstBuilder {
         let (start, keep) = (self.out.len(), std::mem::take(&mut self.block_is_hot));
         self.unpacked_bytes += self.block.size_bytes();
         let kept = self.block.finish(&mut self.out, self.meta.id().seed(start as u32), keep);
-        let number = self.index.close(self.out.len() - start);
+        let number = self.end_block(start);
         self.hot.extend(kept.map(|block| (number, block)));
+    }
+
+    /// Notes the packed block that goes from `start` to the end, and returns its number.
+    fn end_block(&mut self, start: usize) -> u32 {
+        let size_bytes = self.out.len() - start;
+        if size_bytes > MAX_SHARED_BLOCK_BYTES {
+            self.meta.largest_row_bytes = self.meta.largest_row_bytes.max(size_bytes as u32);
+        }
+        self.index.close(size_bytes)
     }
 
     /// # Panics

@@ -73,6 +73,9 @@ pub struct SstMeta {
     /// The prefixes in its filter are [`Prefix::Escaped`].
     #[prost(bool, tag = 14)]
     pub escaped_prefix: bool,
+    /// The stored size of its largest row, if that is too large to share a block. Older SSTs have 0.
+    #[prost(uint32, tag = 15)]
+    pub largest_row_bytes: u32,
 }
 
 impl SstMeta {

@@ -58,6 +58,11 @@ impl Sst {
         self.io.resources.memory.blocks.contains_key(&(self.serial, number))
     }
 
+    /// The block, if it [is hot](Sst::is_hot).
+    pub fn hot_block(&self, number: u32) -> Option<Block> {
+        self.io.resources.memory.blocks.peek(&(self.serial, number))
+    }
+
     pub fn cache_block(&self, number: u32, block: Block) {
         let cached = self.cached.get().expect("blocks are found through the index");
         cached[(number / u64::BITS) as usize].fetch_or(1 << (number % u64::BITS), Relaxed);

@@ -34,6 +34,12 @@ impl Run {
         Arc::new(Self { files: self.files.clone(), flush_id, ..*self })
     }
 
+    /// The stored size of its largest row, or of a mean one if none fills a block.
+    pub fn row_bytes(&self) -> u64 {
+        let largest = self.files.iter().map(|file| u64::from(file.meta.largest_row_bytes));
+        largest.fold(self.shape.bytes / self.shape.rows.max(1), u64::max)
+    }
+
     /// Whether some of it is only in the disk cache.
     pub fn is_local(&self) -> bool {
         self.files.iter().any(|file| file.is_local())

@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tidemark_protocol::{Generation, Records, Timestamp};
+use tidemark_protocol::{Generation, Records, TARGET_MESSAGE_BYTES, Timestamp};
 
 use super::run::Run;
 use crate::format::{Entry, abbreviated_key};
@@ -92,6 +92,12 @@ impl MemoryBatch {
 
     pub fn records(&self) -> usize {
         self.records.len()
+    }
+
+    /// The size of its largest row, if that may be over a message's usual size. Otherwise 0.
+    pub fn huge_row_bytes(&self) -> u64 {
+        let sizes = self.records.iter().map(|record| record.size_bytes() as u64);
+        if self.bytes().len() > TARGET_MESSAGE_BYTES { sizes.max().unwrap_or(0) } else { 0 }
     }
 
     /// In log order, each with its position.

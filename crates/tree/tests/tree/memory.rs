@@ -139,7 +139,7 @@ async fn merges_of_many_runs_hold_few_huge_rows_and_lose_none() {
         disk.iter().for_each(|disk| *disk.latency.lock() = Some(world.env.clone()));
         let node = world.node(&config(), disk);
         node.forest.limit_compactions(Some(1));
-        let (writer, mut model) = (node.claim().await, BTreeMap::new());
+        let (writer, mut model, mut spilled) = (node.claim().await, BTreeMap::new(), Vec::new());
         for _ in 0..10 {
             let ends = [random.u64(..4), random.u64(20..24)].map(|number| (number, 0));
             let rows = Vec::from_iter((0..6).map(|_| (random.u64(4..20), random.u8(..4))));
@@ -152,6 +152,7 @@ async fn merges_of_many_runs_hold_few_huge_rows_and_lose_none() {
             }));
             model.extend(rows.iter().cloned().map(|(key, value, _)| (key, value)));
             let batch = writer.batch(records(rows), Timestamp::ZERO);
+            spilled.push(writer.spill(vec![batch.clone()]).await.unwrap());
             writer.publish(vec![batch], head(Settings::default())).await.unwrap();
         }
         let live = model.into_iter().filter_map(|(key, value)| Some((key, value?)));
@@ -175,6 +176,13 @@ async fn merges_of_many_runs_hold_few_huge_rows_and_lose_none() {
         node.forest.limit_compactions(None);
         world.settle().await;
         assert!(writer.view().unwrap().runs() <= 8);
+        check(Direction::Forward, usize::MAX).await;
+
+        // The same rows again, in one merge of ten runs.
+        let merge = writer.publish(spilled, head(Settings::default()));
+        let (merged, most_bytes) = with_peak(&world, || node.metric("buffer_bytes"), merge).await;
+        merged.unwrap();
+        assert!(most_bytes <= 11 * ROW_BYTES as u64, "seed {seed}: {most_bytes}");
         check(Direction::Forward, usize::MAX).await;
     }
 }
