@@ -149,8 +149,9 @@ mod tests {
     async fn a_full_limiter_rejects_only_lookups_that_wait_long() {
         let node = (Env::seeded(1), limiter(100, MemoryLedger::default()));
         let run = |count, graces| {
-            let sleep = async move || tokio::time::sleep(MISS_GRACE * graces / 2).await;
-            gets(&node, ("job", count), Waiting::default(), sleep())
+            let env = &node.0;
+            let sleep = async move { env.sleep(MISS_GRACE * graces / 2).await };
+            gets(&node, ("job", count), Waiting::default(), sleep)
         };
         let outcomes = tokio::join!(biased; run(70, 9), run(70, 9), run(30, 9), run(70, 1));
         assert_eq!(outcomes, (Some(()), None, Some(()), Some(())));

@@ -43,7 +43,8 @@ impl BufferLimit {
     }
 
     fn grant(&self, bytes: u64) -> Option<Grant> {
-        let bytes = if self.class == Class::Read { bytes } else { bytes.max(BUFFER_UNIT_BYTES) };
+        let is_for_reads = matches!(self.class, Class::Loan | Class::Read);
+        let bytes = if is_for_reads { bytes } else { bytes.max(BUFFER_UNIT_BYTES) };
         self.memory.grant(self.class, &self.held_bytes, bytes)
     }
 }

@@ -42,7 +42,9 @@ pub enum Purpose {
 /// Who asks for buffers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Class {
-    /// Reads, and the downloads that end their misses.
+    /// The large blocks and pages of reads.
+    Loan,
+    /// The downloads that end reads' misses.
     Read,
     /// Frees more than it takes.
     Flush,
@@ -85,7 +87,7 @@ pub struct MemoryBudget {
     evictable_bytes: AtomicU64,
     used_bytes: [AtomicU64; 6],
     /// For each [`Class`].
-    granted_bytes: Mutex<[u64; 3]>,
+    granted_bytes: Mutex<[u64; 4]>,
     cache_bytes: AtomicU64,
     resizing: Mutex<()>,
     serials: AtomicU64,
@@ -146,7 +148,7 @@ impl MemoryBudget {
     /// Memory for a job of a kind that has `held_bytes`, or `None` if it has to wait.
     ///
     /// A class in which nothing runs always gets a job, so that nothing deadlocks. The ledger's
-    /// reserve is there for it.
+    /// reserve is there for it. Loans have one request's overdraft instead.
     pub(super) fn grant(
         self: &Arc<Self>,
         class: Class,
@@ -156,14 +158,14 @@ impl MemoryBudget {
         let mut granted_bytes = self.granted_bytes.lock();
         let (held, reserve_bytes) = (held_bytes.load(Relaxed), self.ledger.reserve_bytes());
         let (share_bytes, leave_bytes) = match class {
-            Class::Read | Class::Flush => (u64::MAX, reserve_bytes / 2),
+            Class::Loan | Class::Read | Class::Flush => (u64::MAX, reserve_bytes / 2),
             // Or fast writers would keep all but one compaction waiting, and stall behind that.
             Class::Background if held == 0 => (u64::MAX, reserve_bytes / 2),
             Class::Background => (BUFFERS_FAIR_SHARE.limit(self.spare_bytes()), reserve_bytes),
         };
         let is_fair =
             held == 0 || held + bytes <= share_bytes.min(self.budget_bytes / BUFFERS_PART);
-        if granted_bytes[class as usize] == 0 {
+        if granted_bytes[class as usize] == 0 && class != Class::Loan {
             self.ledger.take(bytes);
         } else if !(is_fair && self.ledger.try_take(bytes, leave_bytes)) {
             return None;

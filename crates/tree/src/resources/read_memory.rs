@@ -62,7 +62,7 @@ struct Lent {
 
 impl ReadPool {
     pub fn new(memory: &Arc<MemoryBudget>) -> Arc<Self> {
-        let bytes = BufferLimit::new(memory, Class::Read);
+        let bytes = BufferLimit::new(memory, Class::Loan);
         let (overdraft, lent_bytes) = Default::default();
         Arc::new(Self { memory: memory.clone(), bytes, overdraft, lent_bytes })
     }
