@@ -5,15 +5,19 @@ import static dev.tidemark.client.Constants.PREFIX_PAGE_ROWS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
- * Reads that never wait, for finding out what real ones will need. What is not in memory looks
+ * Reads that ask no node, for finding out what real ones will need. What is not in memory looks
  * absent, and is noted to be prefetched. One thread uses it.
  */
 public final class Lookahead implements RowReader {
   private final Partition owner;
   private final List<byte[]> starts = new ArrayList<>();
   private final List<CacheFill.Scan> scans = new ArrayList<>();
+
+  /** The prefetches that a read waits for, if they have its key. */
+  private Set<Prefetch> awaited = Set.of();
 
   public Lookahead(Partition owner) {
     this.owner = owner;
@@ -39,14 +43,23 @@ public final class Lookahead implements RowReader {
     }
   }
 
-  /** Waits for that, unless its node is silent or slow. */
-  public void await() {
-    owner.reader.awaitPrefetches();
+  /** Later reads wait for what has been asked for so far, unless its node is silent or slow. */
+  public void expectAnswers() {
+    awaited = owner.reader.prefetchesUnderWay();
+  }
+
+  /** Lets go of those requests. */
+  public void expectNothing() {
+    awaited = Set.of();
   }
 
   @Override
   public byte[] get(byte[] key) {
     var row = owner.peek(key);
+    if (row == null && !awaited.isEmpty()) {
+      owner.reader.awaitPrefetch(key, awaited);
+      row = owner.peek(key);
+    }
     if (row == null) {
       starts.add(key);
     }
@@ -57,6 +70,9 @@ public final class Lookahead implements RowReader {
   public RowIterator range(Range range, boolean reverse) {
     if (range.isEmpty()) {
       return RowIterator.of(List.of());
+    }
+    if (!awaited.isEmpty()) {
+      owner.reader.awaitPrefetch(range.start(), awaited);
     }
     Slice known;
     synchronized (owner) {

@@ -143,11 +143,7 @@ final class PartitionReader {
       if (prefetch == null) {
         return null;
       }
-      long started = System.nanoTime();
-      if (prefetch.await()) {
-        abandon(prefetch);
-      }
-      counters.waitNanos.add(System.nanoTime() - started);
+      await(prefetch);
     }
   }
 
@@ -266,13 +262,30 @@ final class PartitionReader {
     }
   }
 
-  /** Waits for all that are under way, unless their node is silent or slow. */
-  void awaitPrefetches() {
+  /** Those that no key names, as for ranges within no prefix, are waited for at once. */
+  Set<Prefetch> prefetchesUnderWay() {
+    var all = Set.copyOf(underWay);
+    all.stream().filter(prefetch -> prefetch.prefixes.isEmpty()).forEach(this::await);
+    return all;
+  }
+
+  /** Waits for the prefetch that has {@code key}, if it is one of {@code these}. */
+  void awaitPrefetch(byte[] key, Set<Prefetch> these) {
+    var prefix = overlay.prefix(key);
+    Prefetch prefetch;
+    synchronized (owner) {
+      prefetch = (overlay.isSingle(prefix) ? comingKeys : comingPrefixes).get(prefix);
+    }
+    if (prefetch != null && these.contains(prefetch)) {
+      await(prefetch);
+    }
+  }
+
+  /** It gives up if the node is silent or slow. */
+  private void await(Prefetch prefetch) {
     long started = System.nanoTime();
-    for (var prefetch : List.copyOf(underWay)) {
-      if (prefetch.await()) {
-        abandon(prefetch);
-      }
+    if (prefetch.await()) {
+      abandon(prefetch);
     }
     counters.waitNanos.add(System.nanoTime() - started);
   }

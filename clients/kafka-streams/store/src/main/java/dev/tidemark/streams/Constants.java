@@ -112,6 +112,9 @@ final class Constants {
   /** So has a poll after one in which the task waited this often. */
   static final int WAITS_FOR_EXTRA_ROUND = 8;
 
+  /** In the other polls, this many records have a further round, to see whether all need one. */
+  static final int REHEARSAL_SAMPLE = 8;
+
   /** Requests leave during a round, after this many records have missed something. */
   static final int REHEARSED_PER_PREFETCH = 256;
 

@@ -2,6 +2,7 @@ package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.MAX_REHEARSAL_ROUNDS;
 import static dev.tidemark.streams.Constants.POLLS_PER_EXTRA_ROUND;
+import static dev.tidemark.streams.Constants.REHEARSAL_SAMPLE;
 import static dev.tidemark.streams.Constants.REHEARSED_PER_PREFETCH;
 import static dev.tidemark.streams.Constants.WAITS_FOR_EXTRA_ROUND;
 
@@ -15,7 +16,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * read. The copy's reads never wait, and its writes and output go nowhere.
  *
  * <p>A key may depend on a row that was missing. So the records that missed something run again
- * once it has come, for as many rounds as have lately found more to fetch.
+ * once it has come, for as many rounds as have lately found more to fetch, or as a sample of them
+ * finds more now.
  */
 final class Rehearsal {
   private final TaskCopy copy;
@@ -45,13 +47,21 @@ final class Rehearsal {
     boolean probes =
         polls++ % POLLS_PER_EXTRA_ROUND == 0 || waits - waitsBefore >= WAITS_FOR_EXTRA_ROUND;
     int limit = probes ? MAX_REHEARSAL_ROUNDS : rounds;
-    for (int round = 1; round <= limit && !records.isEmpty(); round++) {
+    for (int round = 1; round <= MAX_REHEARSAL_ROUNDS && !records.isEmpty(); round++) {
       if (round > 1) {
-        stores.forEach(Lookahead::await);
+        stores.forEach(Lookahead::expectAnswers);
+      }
+      if (round > limit) {
+        // The rows of the first records have come, so this seldom waits.
+        if (runOnce(records.subList(0, Math.min(records.size(), REHEARSAL_SAMPLE))).isEmpty()) {
+          break;
+        }
+        rounds = round;
       }
       records = runOnce(records);
       usefulRounds = records.isEmpty() ? usefulRounds : Math.max(usefulRounds, round);
     }
+    stores.forEach(Lookahead::expectNothing);
     if (probes) {
       rounds = usefulRounds;
       usefulRounds = 1;
