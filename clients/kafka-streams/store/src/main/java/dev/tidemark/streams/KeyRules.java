@@ -69,6 +69,11 @@ final class KeyRules<S> {
     this.isPrefix = isPrefix;
   }
 
+  /** For keys that are not likely to have a rule. */
+  void searchSeldom() {
+    missesPerSearch = MAX_MISSES_PER_SEARCH;
+  }
+
   /** Whether a rule that gives {@code given} would have spared a read of {@code key} its wait. */
   boolean covers(byte[] given, byte[] key) {
     return given != null && (isPrefix ? KeyRule.matches(key, 0, given) : Arrays.equals(given, key));

@@ -109,7 +109,7 @@ final class Prefetcher {
       return;
     }
     var record = records.get(0);
-    var known = rules.computeIfAbsent(source(record), none -> new KeyRules<>(scans));
+    var known = rules.computeIfAbsent(source(record), this::newRules);
     var window = windows.computeIfAbsent(source(record), none -> new PrefetchWindow());
     if (covering(record, key) == null) {
       if (known.learn(new KeyRules.Miss<>(record, key, earlierRows(record)))) {
@@ -122,6 +122,15 @@ final class Prefetcher {
       idleRetries += ownership.counters.prefetches.sum() > before ? 0 : 1;
       missesUntilRetry = Math.min(idleRetries * idleRetries, MAX_MISSES_PER_SEARCH);
     }
+  }
+
+  private KeyRules<Prefetcher> newRules(TopicPartition source) {
+    var known = new KeyRules<Prefetcher>(scans);
+    if (ownership.threadContext.worker.rehearsed != null) {
+      // A search takes as long as a dozen misses.
+      known.searchSeldom();
+    }
+    return known;
   }
 
   /** How many records to prefetch ahead of the task. */
