@@ -93,6 +93,7 @@ impl OpenStream {
         loop {
             // Back-pressure: requests are read only while replies are taken.
             ready!(inbound.socket.poll_flush(cx))?;
+            inbound.socket.shrink();
             let replies = exchange.poll_replies(cx, |cx| inbound.poll_requests(cx));
             if let Some(broken) = inbound.failure.take_if(|failure| failure.is_err()) {
                 return Poll::Ready(broken);

@@ -91,8 +91,15 @@ impl FrameSocket {
         ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
         self.written_bytes = 0;
         self.output.clear();
-        self.output.shrink_to(KEPT_WRITE_BUFFER_BYTES);
         Poll::Ready(Ok(()))
+    }
+
+    /// Gives back the memory of a large message that has been written. A node does so at once. A client
+    /// waits for the next heartbeat, since the system's allocator would map fresh pages for each segment.
+    pub fn shrink(&mut self) {
+        if self.output.is_empty() {
+            self.output.shrink_to(KEPT_WRITE_BUFFER_BYTES);
+        }
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
@@ -133,6 +140,7 @@ impl FrameSocket {
         while self.silent_intervals <= limit {
             ready!(self.interval.poll_unpin(cx));
             self.interval = self.env.sleep(HEARTBEAT_INTERVAL);
+            self.shrink();
             if !self.has_sent && self.output.is_empty() {
                 self.send(FrameKind::Heartbeat, &[]);
             }
