@@ -21,7 +21,7 @@ const CLOCK: ClockId = ClockId::Boottime;
 const CLOCK: ClockId = ClockId::Monotonic;
 
 static FLUSH: LazyLock<Runtime> = LazyLock::new(|| threads("flush", 2, 0));
-static COMPACTION: LazyLock<Runtime> = LazyLock::new(|| threads("compaction", 4, 10));
+static COMPACTION: LazyLock<Runtime> = LazyLock::new(|| threads("compaction", 2, 10));
 
 /// Few, since the code of a request is cold in a thread that seldom runs it. One is enough for a
 /// gigabyte or a few thousand requests a second.

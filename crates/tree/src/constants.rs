@@ -368,6 +368,10 @@ pub const COMPACTION_BURST: Duration = Duration::from_millis(20);
 pub const MAX_PACING_PAUSE: Duration = Duration::from_millis(250);
 /// Each stage of a long compaction is a commit, so there are no more than this.
 pub const MAX_COMPACTION_STAGES: u64 = 32;
+/// While a tree is filled, a compaction is split by key into up to this many.
+pub const MAX_SUBCOMPACTIONS: usize = 4;
+/// Each reads at least this many SSTs, since each ends with a small one.
+pub const MIN_SUBCOMPACTION_FILES: usize = 4;
 /// A stage takes two requests in which nothing is merged. So where a small budget shrinks SSTs, it has
 /// up to this many times as many.
 pub const MAX_STAGE_GROWTH: u64 = 4;

@@ -10,7 +10,8 @@ use tidemark_env::{Pool, prefetch};
 use tidemark_protocol::{KeyRange, Timestamp};
 
 use crate::compaction::{
-    Cause, CompactionScheduler, DropRules, NewRows, compact, compaction_buffer_bytes, input_bytes,
+    Cause, CompactionScheduler, DropRules, NewRows, compact, compact_in_parts,
+    compaction_buffer_bytes, input_bytes, parts_of,
 };
 use crate::constants::{
     FLUSH_PREFETCH_BATCH_BYTES, FLUSHED_ROW_COPIES, HEADROOM_PART, MAX_INLINE_FLUSH_BYTES,
@@ -225,14 +226,19 @@ async fn flush(
 }
 
 async fn merge(
-    manifest: &ManifestWriter,
+    manifest: &Arc<ManifestWriter>,
     runs: Vec<Arc<Run>>,
     rules: &DropRules,
     cause: Cause,
 ) -> Result<Option<Arc<Run>>, Error> {
     let buffer_bytes = compaction_buffer_bytes(&manifest.io.resources, &runs, 0);
     let grant = buffers(manifest, cause).acquire(buffer_bytes).await;
-    compact(manifest, runs, NewRows::default(), rules, cause, grant, |_| ready(Ok(()))).await
+    if let Some(parts) = parts_of(manifest, &runs) {
+        return compact_in_parts(manifest, (runs, parts), rules, cause, grant).await;
+    }
+    let keys = KeyRange::all();
+    compact(manifest, (runs, &keys), NewRows::default(), rules, cause, grant, |_| ready(Ok(())))
+        .await
 }
 
 fn buffers(manifest: &ManifestWriter, cause: Cause) -> &BufferLimit {
@@ -353,7 +359,8 @@ async fn write_part(
     }
     // Only a backfill's flush is split, and its blocks would evict those that other trees read.
     let new_rows = NewRows::new(entries, size_bytes, parts == 1);
-    compact(manifest, under, new_rows, rules, cause, grant, |_| ready(Ok(()))).await
+    compact(manifest, (under, &KeyRange::all()), new_rows, rules, cause, grant, |_| ready(Ok(())))
+        .await
 }
 
 /// Drops overwritten entries before it lets `entries` grow. A split by key cannot share out the

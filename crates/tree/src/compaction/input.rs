@@ -1,8 +1,10 @@
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
-use tidemark_env::{Pool, Spawned};
-use tidemark_protocol::compare_keys;
+use futures::future::{BoxFuture, FutureExt};
+use tidemark_env::Pool;
+use tidemark_protocol::{KeyRange, compare_keys};
 
 use crate::constants::{
     DISK_CHUNKS_AHEAD, MAX_DISK_CHUNK_BYTES, MAX_LEAN_ROW_BYTES, MIN_CHUNK_GET_BYTES,
@@ -27,6 +29,8 @@ struct Chunk {
 
 pub struct InputBlock {
     pub block: Block,
+    /// Those within the input's keys. There is at least one.
+    pub rows: Range<usize>,
     /// It is in the block cache of a node that has no disk cache.
     pub is_hot: bool,
     /// It is one row that fills a block. Unless it is hot, `block` lacks the value.
@@ -36,13 +40,14 @@ pub struct InputBlock {
 /// A run's blocks in order, read ahead in large chunks that bypass the block cache.
 pub struct Input {
     files: Vec<Arc<Sst>>,
+    keys: KeyRange,
     /// How many of them have been opened or skipped.
     opened: usize,
     /// The blocks of the last file opened that have not been asked for yet.
     unread: VecDeque<BlockHandle>,
     /// Each block of that file has one row.
     has_single_rows: bool,
-    reads: VecDeque<Spawned<Result<Chunk, Error>>>,
+    reads: VecDeque<BoxFuture<'static, Result<Chunk, Error>>>,
     chunk: Option<Chunk>,
     /// For all chunks together.
     buffer_bytes: u64,
@@ -58,14 +63,21 @@ pub struct Input {
 }
 
 impl Input {
+    /// For the `keys` of the `wanted` files of `run`.
     pub fn new(
         run: &Run,
+        keys: &KeyRange,
         wanted: impl Fn(&Sst) -> bool,
         (buffer_bytes, is_lean): (u64, bool),
         pool: Pool,
     ) -> Self {
+        let overlaps = |file: &Sst| {
+            *abbreviated_key::clip(&keys.start) <= *file.meta.last
+                && keys.end.as_ref().is_none_or(|end| *file.meta.first < **end)
+        };
         Self {
-            files: run.files.iter().filter(|file| wanted(file)).cloned().collect(),
+            files: run.files.iter().filter(|it| wanted(it) && overlaps(it)).cloned().collect(),
+            keys: keys.clone(),
             opened: 0,
             unread: VecDeque::new(),
             has_single_rows: false,
@@ -111,8 +123,12 @@ impl Input {
                 if !(is_within && starts_well && is_sorted) {
                     return Err(file.corrupt("its rows are out of order"));
                 }
+                let rows = rows_within(&block, &self.keys);
+                if rows.is_empty() {
+                    continue;
+                }
                 self.packed = Some(packed).filter(|_| unheld.is_none());
-                return Ok(Some(InputBlock { block, is_hot, is_large_row }));
+                return Ok(Some(InputBlock { block, rows, is_hot, is_large_row }));
             }
             (self.chunk, self.packed) = (None, None);
             self.read_ahead().await?;
@@ -172,7 +188,14 @@ impl Input {
                     .io
                     .retry_until_available(|| file.load_index_filter(Priority::Background))
                     .await?;
-                self.unread.extend(index_filter.index.handles(0));
+                let index = &index_filter.index;
+                let first = if self.keys.start.is_empty() {
+                    0
+                } else {
+                    index.block_of(&self.keys.start).number
+                };
+                let last = index.block_below(self.keys.end.as_deref()).number;
+                self.unread.extend(index.handles(first).take_while(|handle| handle.number <= last));
                 self.has_single_rows = index_filter.index.blocks() == file.meta.rows;
                 self.opened += 1;
                 continue;
@@ -190,10 +213,16 @@ impl Input {
             let (position, handles) = (self.opened - 1, Vec::from_iter(self.unread.drain(..count)));
             let (file, has_single_rows) = (self.files[position].clone(), self.has_single_rows);
             let env = file.io.resources.env.clone();
-            self.reads.push_back(env.spawn_on(self.pool, async move {
+            let chunk = async move {
                 let blocks = read(&file, &handles).await?.into_iter();
                 Ok(Chunk { position, has_single_rows, unheld, blocks })
-            }));
+            };
+            // With nothing to overlap, another task would only cost wake-ups.
+            self.reads.push_back(if ahead == 0 {
+                chunk.boxed()
+            } else {
+                env.spawn_on(self.pool, chunk).boxed()
+            });
         }
         Ok(())
     }
@@ -201,4 +230,9 @@ impl Input {
 
 async fn read(file: &Arc<Sst>, handles: &[BlockHandle]) -> Result<Vec<(u32, PackedBlock)>, Error> {
     file.io.retry_until_available(|| file.read_blocks(handles, Priority::Background)).await
+}
+
+fn rows_within(block: &Block, keys: &KeyRange) -> Range<usize> {
+    let start = if keys.start.is_empty() { 0 } else { block.rows_below(&keys.start) };
+    start..keys.end.as_ref().map_or(block.rows(), |end| block.rows_below(end))
 }

@@ -9,7 +9,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use tidemark_protocol::compare_keys;
+use tidemark_protocol::{KeyRange, compare_keys};
 
 use super::input::{Input, InputBlock};
 use super::new_rows::NewRows;
@@ -58,13 +58,14 @@ struct InputCursor {
     is_hot: bool,
     is_large_row: bool,
     row: usize,
+    end_row: usize,
     lead: u128,
 }
 
 impl InputCursor {
-    fn new(rank: usize, InputBlock { block, is_hot, is_large_row }: InputBlock) -> Self {
-        let lead = abbreviated_key::lead(block.key(0));
-        Self { rank, lead, block, is_hot, is_large_row, row: 0 }
+    fn new(rank: usize, InputBlock { block, rows, is_hot, is_large_row }: InputBlock) -> Self {
+        let lead = abbreviated_key::lead(block.key(rows.start));
+        Self { rank, lead, block, is_hot, is_large_row, row: rows.start, end_row: rows.end }
     }
 
     fn key(&self) -> &[u8] {
@@ -95,7 +96,7 @@ impl InputCursor {
     /// Returns whether the block has another row.
     fn step(&mut self) -> bool {
         self.row += 1;
-        let has_more = self.row < self.block.rows();
+        let has_more = self.row < self.end_row;
         if has_more {
             self.lead = abbreviated_key::lead(self.block.key(self.row));
         }
@@ -114,11 +115,12 @@ fn settle(cursors: &mut [InputCursor]) {
     }
 }
 
-/// One run with the youngest row of each key of `runs`, which are oldest first, and `new_rows`.
-/// `commit_stage` gets the SSTs that can replace the oldest run so far, unless a flush is the cause.
+/// One run with the youngest row of each of the `keys` of `runs`, which are oldest first, and `new_rows`.
+/// `commit_stage` gets the SSTs that can replace the oldest run so far, unless a flush is the cause
+/// or some keys are left out.
 pub async fn compact<F: Future<Output = Result<(), Error>>>(
     manifest: &ManifestWriter,
-    runs: Vec<Arc<Run>>,
+    (runs, keys): (Vec<Arc<Run>>, &KeyRange),
     mut new_rows: NewRows<'_>,
     rules: &DropRules,
     cause: Cause,
@@ -128,10 +130,10 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
     let config = &manifest.io.resources.config;
     let (total_bytes, file_bytes) = (input_bytes(&runs), config.file_bytes as u64);
     let mut output = Output::new(manifest, rules, cause, (&runs, &new_rows), grant);
-    let mut inputs = open(&manifest.io.resources, runs, rules, cause).await?;
+    let mut inputs = open(&manifest.io.resources, runs, keys, rules, cause).await?;
     let mut cursors = first_rows(&mut inputs).await?;
     let stage_bytes = (total_bytes / MAX_COMPACTION_STAGES).max(config.stage_files * file_bytes);
-    let mut stage_end_bytes = stage_bytes;
+    let mut stage_end_bytes = if *keys == KeyRange::all() { stage_bytes } else { u64::MAX };
     let (mut is_hidden, mut replaced_rows) = (false, 0);
     while let Some((cursor, others)) = cursors.split_last_mut() {
         while let Some(order) = new_rows.peek().map(|row| compare_keys(row.key, cursor.key()))
@@ -145,7 +147,8 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
         let (input, mut is_done) = (&mut inputs[cursor.rank], false);
         if cursor.row == 0 && !is_hidden {
             let next_keys = [others.last().map(InputCursor::key), new_rows.peek().map(|it| it.key)];
-            let limit = next_keys.into_iter().flatten().min_by(|a, b| compare_keys(a, b));
+            let limits = next_keys.into_iter().flatten().chain(keys.end.as_deref());
+            let limit = limits.min_by(|a, b| compare_keys(a, b));
             let passed = input.pass(|file| {
                 limit.is_none_or(|limit| *file.meta.last < *abbreviated_key::clip(limit))
                     && output.can_adopt(file)
@@ -214,6 +217,7 @@ async fn first_rows(inputs: &mut [Input]) -> Result<Vec<InputCursor>, Error> {
 async fn open(
     resources: &Resources,
     runs: Vec<Arc<Run>>,
+    keys: &KeyRange,
     rules: &DropRules,
     cause: Cause,
 ) -> Result<Vec<Input>, Error> {
@@ -226,7 +230,7 @@ async fn open(
             .max(file_bytes / MIN_INPUT_PART)
             .max(MIN_INPUT_BYTES);
         let wanted = |file: &Sst| !file.meta.expired(rules.settings, rules.now);
-        let mut input = Input::new(&run, wanted, (buffer_bytes, is_lean), cause.pool());
+        let mut input = Input::new(&run, keys, wanted, (buffer_bytes, is_lean), cause.pool());
         if !is_lean {
             input.read_ahead().await?;
         }

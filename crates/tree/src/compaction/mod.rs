@@ -11,9 +11,11 @@ mod output;
 mod picker;
 mod scheduler;
 mod stats;
+mod subcompaction;
 
 pub(crate) use self::job::{compact, compaction_buffer_bytes, input_bytes};
 pub(crate) use self::new_rows::NewRows;
 pub(crate) use self::output::{Cause, DropRules};
 pub(crate) use self::picker::write_stall;
 pub(crate) use self::scheduler::CompactionScheduler;
+pub(crate) use self::subcompaction::{compact_in_parts, parts_of};

@@ -46,7 +46,10 @@ pub fn choose(
     if busy == 0 && total(|run| run.bytes) >= SMALL_TREE_BYTES {
         let younger: f64 = weights[1..].iter().sum();
         let expired = expired_bytes(oldest, settings, now);
-        if !dies_of_age && younger > REPLACED_SHARE * (oldest.bytes as f64 - expired) {
+        // While a tree only grows this frees nothing, so a replay has it done once, at its end.
+        let only_grows = stats.is_filling && !is_overwritten(runs);
+        if !dies_of_age && !only_grows && younger > REPLACED_SHARE * (oldest.bytes as f64 - expired)
+        {
             return Some(shorten(0));
         }
         if expired > EXPIRED_SHARE * total(|run| run.bytes) as f64 {

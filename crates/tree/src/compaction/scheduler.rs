@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_env::{Instant, Pool, Spawned};
+use tidemark_protocol::KeyRange;
 
 use super::disk_pressure::ReclaimThreshold;
 use super::job::{compact, compaction_buffer_bytes, input_bytes};
@@ -14,6 +15,7 @@ use super::new_rows::NewRows;
 use super::output::{Cause, DropRules};
 use super::picker;
 use super::stats::CompactionStats;
+use super::subcompaction::{compact_in_parts, parts_of};
 use crate::constants::{
     CORRUPT_RUN_QUARANTINE, MAX_MERGING_FLUSH_BYTES, READ_TRIGGER_INTERVAL, TARGET_RUNS,
 };
@@ -175,6 +177,7 @@ impl CompactionScheduler {
         }
         state.quarantined.retain(|(_, until)| env.now() < *until);
         let shapes: Vec<_> = version.runs.iter().map(|run| run.shape).collect();
+        state.stats.is_filling = meta.is_filling();
         state.stats.skipped_rows += io.stats.skipped_tombstones.take();
         loop {
             let busy = state.busy(&version.runs);
@@ -265,9 +268,16 @@ impl CompactionScheduler {
         let files = inputs.iter().flat_map(|run| &run.files);
         let files: Vec<_> = files.map(|file| (file.meta.id(), file.meta.rows)).collect();
         let commit_stage = |files| self.commit_stage(number, files);
-        let compacted =
-            compact(manifest, inputs, NewRows::default(), &rules, cause, grant, commit_stage)
-                .await?;
+        let compacted = match parts_of(manifest, &inputs) {
+            Some(parts) => {
+                compact_in_parts(manifest, (inputs, parts), &rules, cause, grant).await?
+            }
+            None => {
+                let inputs = (inputs, &KeyRange::all());
+                compact(manifest, inputs, NewRows::default(), &rules, cause, grant, commit_stage)
+                    .await?
+            }
+        };
         let is_purge = rules.older.as_ref().is_some_and(Vec::is_empty);
         let read_rows = rewritten_rows(&files, compacted.as_deref());
         drop(rules);

@@ -19,6 +19,8 @@ pub struct CompactionStats {
     pub skipped_rows: u64,
     /// The rows that the last purge read.
     pub purged_rows: Option<u64>,
+    /// The tree is being filled from its log, and nobody reads it yet.
+    pub is_filling: bool,
     per_flush: Ratio,
     /// The size of a flush's run, for each byte of its records.
     packing: Ratio,

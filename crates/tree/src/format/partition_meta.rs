@@ -30,6 +30,11 @@ pub struct PartitionMeta {
 }
 
 impl PartitionMeta {
+    /// See [`PartitionMeta::ready_at`].
+    pub fn is_filling(&self) -> bool {
+        self.offset < self.ready_at
+    }
+
     /// Whether the partition was opened, and not dropped since.
     pub fn exists(&self) -> bool {
         self.incarnation != Incarnation::ZERO && !self.dropped

@@ -44,6 +44,16 @@ impl UnflushedBatch {
         in_memory.map(Self::size_bytes).sum()
     }
 
+    /// If it has been written to runs, the same without the records that it was written from.
+    #[must_use]
+    pub fn without_records(&self) -> Self {
+        let Contents::Spilled { runs, generation, size_bytes, .. } = &*self.0 else {
+            return self.clone();
+        };
+        let (runs, generation, size_bytes) = (runs.clone(), *generation, *size_bytes);
+        Self(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept: None }))
+    }
+
     /// Whether some of it is only in the disk cache.
     pub(crate) fn is_local(&self) -> bool {
         matches!(&*self.0, Contents::Spilled { runs, .. } if runs.iter().any(|run| run.is_local()))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp, wire};
+use tidemark_protocol::{Direction, KeyRange, Offset, Prefix, Settings, Timestamp, wire};
 use tidemark_tree::{Config, Error, PartitionMeta, Row, UnflushedBatch, View, Warmth, Writer};
 
 use crate::world::{Disk, Node, Update, World, head, records};
@@ -318,4 +318,18 @@ async fn random_histories_agree_with_a_map() {
 #[tokio::test(start_paused = true)]
 async fn random_histories_with_escaped_prefixes_agree_with_a_map() {
     run_histories(true).await;
+}
+
+/// While a tree is filled its compactions are split by key, and it is never compacted for space alone.
+#[tokio::test(start_paused = true)]
+async fn random_histories_of_a_tree_that_is_being_filled_agree_with_a_map() {
+    for seed in 100..130 {
+        println!("seed {seed}");
+        let mut history = History::new(seed, false).await;
+        for _ in 0..300 {
+            history.applied.head.ready_at = Offset(u64::MAX);
+            history.step().await;
+        }
+        history.converge().await;
+    }
 }

@@ -232,6 +232,18 @@ fn tombstones_bring_on_a_compaction_of_everything() {
 }
 
 #[test]
+fn a_tree_that_is_being_filled_is_compacted_for_space_only_if_it_is_overwritten() {
+    let rows = RunShape { bytes: 200_000_000, rows: 1_000_000, ..RunShape::default() };
+    let choice = |is_filling, replaced_rows| {
+        let (mut stats, young) = (CompactionStats::default(), RunShape { replaced_rows, ..rows });
+        stats.is_filling = is_filling;
+        choose(&[rows, young], 0, Settings::default(), Timestamp::ZERO, &stats)
+    };
+    let choices = [choice(false, 0), choice(true, 0), choice(true, 500_000)];
+    assert_eq!(choices, [Some(0..2), None, Some(0..2)]);
+}
+
+#[test]
 fn the_delay_starts_small_and_at_most_doubles_with_each_flush() {
     let delays: Vec<_> =
         (0..100).map(|flushes| write_stall(flushes * 15_000_000, 1_000_000)).collect();
