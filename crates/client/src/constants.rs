@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_env::Backoff;
-use tidemark_protocol::MAX_READS_PER_REQUEST;
+use tidemark_protocol::{MAX_READS_PER_REQUEST, TARGET_MESSAGE_BYTES};
 
 // ---- Known ranges ----
 
@@ -87,6 +87,13 @@ pub(crate) const MIN_SLICE_BYTES: usize = 16 << 10;
 pub(crate) const SEND_TIMEOUT: Duration = Duration::from_secs(15);
 /// How often the metric is brought up to date while a task is blocked.
 pub(crate) const BLOCKED_TICK: Duration = Duration::from_millis(250);
+
+// ---- Reading the log ----
+
+/// The log may go a little over, and the segment should still fit one message.
+pub(crate) const LOG_READ_BYTES: u64 = TARGET_MESSAGE_BYTES as u64 * 3 / 4;
+/// A replay that streams indexes nothing, so more holds up no other task. Each read takes two round trips.
+pub(crate) const STREAMED_READ_BYTES: u64 = 4 << 20;
 
 // ---- The overlay ----
 

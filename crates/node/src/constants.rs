@@ -44,6 +44,12 @@ pub(crate) const EARLY_FLUSH_INTERVAL: Duration = Duration::from_millis(20);
 /// A partition's unflushed segments may take this many times the memory that is still free. So the
 /// largest partitions are refused first, and leave some for the others.
 pub(crate) const UNFLUSHED_FAIR_SHARE: FairShare = FairShare::new(4);
+/// A replay's flushes grow to this part of the memory for unflushed segments. One is filled while two are
+/// written, and fewer runs take less compaction.
+pub(crate) const REPLAY_FLUSH_PART: u64 = 4;
+/// So many of a replay's flushes may be under way, which is as many as are merged in one pass. Until half
+/// are, it is not stalled for compaction debt.
+pub(crate) const MAX_REPLAY_FLUSHES: usize = 16;
 /// A flush is pipelined behind a running one once it is this many times `Config::flush_bytes`.
 pub(crate) const PIPELINED_FLUSH_RATIO: u64 = 2;
 

@@ -15,7 +15,7 @@ use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Refusal, Timestamp};
 use tidemark_rpc::{Broken, Network, Service, Session};
-use tidemark_storage::{Cloud, Storage};
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 use tidemark_tree::FileCache;
 
 struct NoNetwork;
@@ -57,6 +57,33 @@ impl FileCache for Disk {
 
     fn remove(&self, path: &str) {
         self.0.lock().remove(path);
+    }
+}
+
+/// Takes a second to write a manifest.
+struct SlowManifests(Env, Cloud);
+
+#[async_trait::async_trait]
+impl Bucket for SlowManifests {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.1.get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.1.get_range(path, range).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.0.sleep(Duration::from_secs(path.starts_with("manifests").into())).await;
+        self.1.put(path, bytes, condition).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.1.list(prefix).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.1.delete(paths).await
     }
 }
 
@@ -113,8 +140,17 @@ impl Rig {
     }
 
     async fn start_with_disk(env: Env, storage: Storage, disk: Option<Arc<dyn FileCache>>) -> Self {
+        Self::start_with(env, storage, disk, 4 << 20).await
+    }
+
+    async fn start_with(
+        env: Env,
+        storage: Storage,
+        disk: Option<Arc<dyn FileCache>>,
+        flush_bytes: u64,
+    ) -> Self {
         let mut config = Config::new("node".into());
-        (config.tree.memory_bytes, config.flush_bytes) = (32 << 20, 4 << 20);
+        (config.tree.memory_bytes, config.flush_bytes) = (32 << 20, flush_bytes);
         let ledger = config.tree.ledger.clone();
         let node = Node::start(env.clone(), storage.clone(), disk, Arc::new(NoNetwork), config)
             .await
@@ -172,12 +208,8 @@ impl Rig {
     }
 
     /// The first page from `start` on.
-    async fn read(
-        &self,
-        start: &'static str,
-        how: wire::StoreRead,
-    ) -> Result<wire::Answer, Refusal> {
-        let ranges = vec![wire::Range { start: start.into(), ..Default::default() }];
+    async fn read(&self, start: &str, how: wire::StoreRead) -> Result<wire::Answer, Refusal> {
+        let ranges = vec![wire::Range { start: start.to_owned().into(), ..Default::default() }];
         let stores = vec![wire::StoreRead { store: "store".into(), ranges, ..how }];
         let read =
             wire::Read { job: "job".into(), task: 0, stores, wait_ms: 1000, ..Default::default() };
@@ -250,6 +282,37 @@ async fn an_external_reader_waits_for_its_offset_and_for_a_replay_from_empty() {
     assert_eq!(reason(rig.read_at(0).await), Some(Reason::Behind));
     let (answer, _) = tokio::join!(biased; rig.read_at(5), rig.append(segment(1, 2, 6, &["b"], 1)));
     assert_eq!(keys(&answer.unwrap()), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_goes_on_while_its_flushes_wait_and_they_are_merged_in_order() {
+    const END: u64 = 300;
+    let env = Env::seeded(1);
+    let bucket = SlowManifests(env.clone(), Cloud::in_memory(env.clone()));
+    let storage = Storage::new(env.clone(), Arc::new(bucket));
+    let rig = Rig::start_with(env, storage, None, 1 << 20).await;
+    // Each key is written five times, and its value's length tells which.
+    let record = |offset: u64| (format!("{:02}", offset % 60), (200 << 10) + offset as usize);
+    let replay = async |rig: &Rig, epoch, offsets: Range<u64>| {
+        for offset in offsets {
+            let (key, len) = record(offset);
+            // That is 20 MB for each manifest, and the node has room for 8.
+            assert_eq!(rig.append(segment(epoch, offset, offset + 1, &[&key], len)).await, None);
+            rig.env.sleep(Duration::from_millis(10)).await;
+        }
+    };
+    rig.open(1, END).await;
+    replay(&rig, 1, 0..250).await;
+    drop(rig.node);
+    let rig = Rig::start_with(rig.env, rig.storage, None, 1 << 20).await;
+    let durable = rig.open(2, END).await.durable;
+    assert!((60..250).contains(&durable), "{durable}");
+    replay(&rig, 2, durable..END).await;
+    assert_eq!(rig.open(3, END).await.durable, END);
+    for (key, len) in (END - 60..END).map(record) {
+        let answer = rig.read(&key, wire::StoreRead::default()).await.unwrap();
+        assert_eq!((keys(&answer)[0], answer.pages[0].rows[0].value.len()), (&key[..], len));
+    }
 }
 
 #[tokio::test(start_paused = true)]

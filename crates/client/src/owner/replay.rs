@@ -3,13 +3,13 @@
 //! A replay that is larger than the tail streams: its records pass through the tail alone, and leave it
 //! as soon as they are applied. The log still has them, should the primary be lost.
 
-use tidemark_protocol::{
-    Ceiling, Offset, PartitionId, Records, Segment, TARGET_MESSAGE_BYTES, Timestamp,
-};
+use std::ops::Range;
+
+use tidemark_protocol::{Ceiling, Offset, PartitionId, Records, Segment, Timestamp};
 
 use super::{Owner, State};
 use crate::client::Shared;
-use crate::constants::RETRIES;
+use crate::constants::{LOG_READ_BYTES, RETRIES, STREAMED_READ_BYTES};
 use crate::future_timestamps::TimeLimit;
 use crate::partition::Partition;
 use crate::{Changelog, Error, Extent};
@@ -65,7 +65,8 @@ pub(crate) async fn replay(
             continue;
         }
         client.env.timeout(timeout, owner.room()).await.map_err(stuck)??;
-        let segment = read_log(client, log, source, from, extent.end).await?;
+        let max_bytes = if streams == Some(true) { STREAMED_READ_BYTES } else { LOG_READ_BYTES };
+        let segment = read_log_up_to(client, log, source, from..extent.end, max_bytes).await?;
         // A compacted log forgets without a trace in what it returns. Had it done so ahead of this
         // replay, a row that was read earlier could outlive its delete. With no rows yet, it is
         // enough to read again.
@@ -142,15 +143,24 @@ async fn end_stream(owner: &Owner, store: usize, end: Offset) -> Result<bool, Er
 pub(crate) async fn read_log(
     client: &Shared,
     log: &dyn Changelog,
-    (id, ceiling): (&PartitionId, Option<Ceiling>),
+    source: (&PartitionId, Option<Ceiling>),
     from: Offset,
     until: Offset,
+) -> Result<Segment, Error> {
+    read_log_up_to(client, log, source, from..until, LOG_READ_BYTES).await
+}
+
+async fn read_log_up_to(
+    client: &Shared,
+    log: &dyn Changelog,
+    (id, ceiling): (&PartitionId, Option<Ceiling>),
+    Range { start: from, end: until }: Range<Offset>,
+    max_bytes: u64,
 ) -> Result<Segment, Error> {
     let ceiling = ceiling.filter(|ceiling| from < ceiling.end);
     let until = ceiling.map_or(until, |ceiling| until.min(ceiling.end));
     let (deadline, mut backoff) = (client.env.now() + client.config.timeout, RETRIES);
-    // The log may go a little over, and the segment should still fit one message.
-    let max_bytes = client.config.tail_bytes.min(TARGET_MESSAGE_BYTES as u64 * 3 / 4).max(1);
+    let max_bytes = max_bytes.min(client.config.tail_bytes).max(1);
     loop {
         let Segment { start, end, records } = log.read(id, from, until, max_bytes as usize).await?;
         if start != from || end < from || end > until {

@@ -135,9 +135,11 @@ impl Tail {
         self.flush_to = self.offsets.committed;
     }
 
-    /// As [`Tail::flush`], unless the floor has yet to reach the last flush. Says whether it asked.
+    /// As [`Tail::flush`], unless the floor has yet to reach the last flush, or no flush would free
+    /// anything. Says whether it asked.
     pub(crate) fn relieve(&mut self) -> bool {
-        let due = self.flush_to <= self.offsets.floor && !self.segments.is_empty();
+        let due =
+            self.flush_to <= self.offsets.floor && !self.segments.is_empty() && !self.is_streaming;
         if due {
             self.flush();
         }

@@ -9,6 +9,8 @@ use crate::constants::{FAST_WRITER_FLUSH_GAP, MAX_SPILL_AGE, PIPELINED_FLUSH_RAT
 #[derive(Debug, Default)]
 pub(crate) struct FlushSchedule {
     flush_bytes: u64,
+    /// If this is larger, it takes the place of `flush_bytes`.
+    pub(super) replay_flush_bytes: u64,
     flush_age: Duration,
     /// When the next flush starts. `None` while there is nothing new.
     pub(super) due: Option<Instant>,
@@ -24,6 +26,8 @@ pub(crate) struct FlushSchedule {
     began: Option<Instant>,
     /// It started soon after the one before.
     came_fast: bool,
+    /// When the owner last asked for a flush although they came fast.
+    hurried: Option<Instant>,
     /// Where in each period of `flush_age` the partition flushes, from 0 to 1. It is random, so that
     /// partitions do not flush together.
     phase: f64,
@@ -39,7 +43,7 @@ impl FlushSchedule {
     pub(super) fn add(&mut self, env: &Env, size_bytes: u64, memory_bytes: u64) -> bool {
         self.waiting_bytes += size_bytes;
         self.waiting_memory_bytes += memory_bytes;
-        if self.waiting_bytes >= self.flush_bytes {
+        if self.waiting_bytes >= self.flush_bytes.max(self.replay_flush_bytes) {
             self.make_due();
         } else if memory_bytes < size_bytes {
             self.note_spill(env.now(), 0);
@@ -87,7 +91,24 @@ impl FlushSchedule {
 
     /// Whether so much is waiting that the next flush should not wait for the running one.
     pub(super) fn wants_pipelining(&self) -> bool {
-        self.waiting_bytes >= self.flush_bytes.saturating_mul(PIPELINED_FLUSH_RATIO)
+        let least_bytes = self.flush_bytes.saturating_mul(PIPELINED_FLUSH_RATIO);
+        self.waiting_bytes >= least_bytes.max(self.replay_flush_bytes)
+    }
+
+    /// Whether a replay has the memory for flushes of the usual size or more, and so needs no spills.
+    pub(super) fn has_replay_room(&self) -> bool {
+        self.replay_flush_bytes >= self.flush_bytes.saturating_mul(PIPELINED_FLUSH_RATIO)
+    }
+
+    pub(super) fn note_owner_request(&mut self, now: Instant) {
+        if self.came_fast && self.began_lately(now) {
+            self.hurried = Some(now);
+        }
+    }
+
+    /// Whether the owner's tail fills even so, and has no room to wait for anything but flushes.
+    pub(super) fn is_hurried(&self, now: Instant) -> bool {
+        self.hurried.is_some_and(|asked| now - asked < FAST_WRITER_FLUSH_GAP)
     }
 
     pub fn is_flushing(&self) -> bool {
@@ -132,5 +153,17 @@ mod tests {
         });
         assert_eq!(is_fast.map(|it| it[0]), [false, false, true, true, false]);
         assert_eq!(is_fast.map(|it| it[1]), [false; 5]);
+    }
+
+    #[tokio::test]
+    async fn only_an_owner_that_asks_amid_fast_flushes_is_hurried() {
+        let mut schedule = FlushSchedule::new(&Env::seeded(1), u64::MAX, AGE);
+        let at = |seconds| Instant::at(Duration::from_secs(seconds));
+        let is_hurried = [(10, true), (11, false), (12, true), (17, true)].map(|(second, asks)| {
+            schedule.note_start(at(second));
+            asks.then(|| schedule.note_owner_request(at(second)));
+            schedule.is_hurried(at(second + 1))
+        });
+        assert_eq!(is_hurried, [false, false, true, false]);
     }
 }

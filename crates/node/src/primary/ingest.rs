@@ -11,8 +11,8 @@ use tokio::sync::Notify;
 
 use super::{PrimaryPartition, State};
 use crate::constants::{
-    DISK_SPILL_TIMEOUT, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_DISK_SPILL, MIN_SPILL_BYTES,
-    UNFLUSHED_FAIR_SHARE, UPLOAD_TIMEOUT,
+    DISK_SPILL_TIMEOUT, MAX_REPLAY_FLUSHES, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION,
+    MIN_DISK_SPILL, MIN_SPILL_BYTES, REPLAY_FLUSH_PART, UNFLUSHED_FAIR_SHARE, UPLOAD_TIMEOUT,
 };
 use crate::counters::Counters;
 use crate::refusals::{refusal, with_storage_timeout};
@@ -174,6 +174,7 @@ impl Ingest {
         let batches: Vec<_> = {
             let State { schedule, offsets, .. } = &*state_for(primary, append)?;
             if !schedule.is_fast(self.env.now())
+                || schedule.has_replay_room()
                 || !self.should_spill_to_disk(primary, schedule.waiting_memory_bytes)
             {
                 return Ok(());
@@ -230,7 +231,15 @@ impl Ingest {
         let batches = || upload.spilled.iter().chain(&upload.in_memory);
         let size_bytes = batches().map(UnflushedBatch::size_bytes).sum();
         state.offsets.apply(batches().cloned(), append.end, upload.stream_time);
-        state.stalled_until = self.env.now() + primary.writer.delay(size_bytes);
+        // An owner that asks for flushes keeps its replay in its tail, and cannot wait for large ones.
+        let streams = state.is_replaying(append.end) && !append.flush;
+        state.schedule.replay_flush_bytes =
+            if streams { self.forest.unflushed_room_bytes() / REPLAY_FLUSH_PART } else { 0 };
+        if !state.schedule.has_replay_room()
+            || 2 * state.offsets.flushes_under_way() > MAX_REPLAY_FLUSHES
+        {
+            state.stalled_until = self.env.now() + primary.writer.delay(size_bytes);
+        }
         if state.schedule.add(&self.env, size_bytes, upload.memory_bytes()) {
             primary.flush_wanted.notify_one();
         }

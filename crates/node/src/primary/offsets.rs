@@ -56,6 +56,25 @@ impl<B: Clone> Offsets<B> {
         true
     }
 
+    /// Puts `new` in place of `old`, which are all the batches of a flush, unless a drop has ended that.
+    pub fn replace_flushing(&mut self, old: &[B], new: B)
+    where
+        B: PartialEq,
+    {
+        let mut start = 0;
+        for count in &mut self.flushing {
+            if self.unflushed[start..][..*count] == *old {
+                self.unflushed.splice(start..start + std::mem::replace(count, 1), [new]);
+                return;
+            }
+            start += *count;
+        }
+    }
+
+    pub fn flushes_under_way(&self) -> usize {
+        self.flushing.len()
+    }
+
     /// Whether no open or drop is waiting for its manifest.
     pub fn is_settled(&self) -> bool {
         let ownership = |meta: &PartitionMeta| (meta.epoch, meta.incarnation, meta.ready_at);
@@ -208,6 +227,24 @@ mod tests {
         let third = offsets.start_flush().unwrap();
         offsets.finish_flush(second.1);
         assert_eq!((third.0, offsets.durable().offset), (vec!["d"], Offset(15)));
+    }
+
+    #[test]
+    fn a_run_that_is_written_takes_the_place_of_its_flushs_batches() {
+        let mut offsets = offsets();
+        let mut start_flush = |batches: [&'static str; 2], end| {
+            offsets.apply(batches, Offset(end), Timestamp::ZERO);
+            offsets.start_flush().unwrap().1
+        };
+        let metas = [start_flush(["a", "b"], 12), start_flush(["c", "d"], 14)];
+        offsets.apply(["e"], Offset(15), Timestamp::ZERO);
+        offsets.replace_flushing(&["c", "d"], "cd");
+        assert_eq!(
+            (offsets.unflushed(), offsets.waiting()),
+            (&["a", "b", "cd", "e"][..], &["e"][..])
+        );
+        metas.into_iter().for_each(|meta| offsets.finish_flush(meta));
+        assert_eq!(offsets.unflushed(), ["e"]);
     }
 
     #[test]

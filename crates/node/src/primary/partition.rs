@@ -84,6 +84,11 @@ impl State {
             hands_over: false,
         }
     }
+
+    /// Whether the owner is still replaying once it has come to `offset`.
+    pub(super) fn is_replaying(&self, offset: Offset) -> bool {
+        offset < self.offsets.applied().ready_at.max(self.replay_end)
+    }
 }
 
 impl PrimaryPartition {
@@ -206,6 +211,7 @@ impl PrimaryPartition {
     /// An owner asks for a flush with every request while its tail is long. That is ignored while a
     /// flush runs or the owner has not heard of the last one: another would only make a tiny run.
     pub(super) fn flush_for_owner(&self, state: &mut State) {
+        state.schedule.note_owner_request(self.env.now());
         if !state.schedule.is_flushing() && state.floor_told == state.offsets.durable().offset {
             self.flush_now(state);
         }
