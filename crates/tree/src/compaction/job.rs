@@ -87,9 +87,11 @@ impl InputCursor {
 
     #[inline]
     fn push_row(&self, input: &Input, output: &mut Output<'_>) {
-        match input.packed.as_ref().filter(|_| self.is_large_row) {
-            Some(packed) => output.copy_row(&self.block, packed, self.is_hot),
-            None => _ = output.push(self.block.entry(self.row), self.is_hot),
+        if self.is_large_row {
+            let packed = input.packed.as_ref().expect("only the packed block has the value");
+            output.copy_row(&self.block, packed, self.is_hot);
+        } else {
+            output.push(self.block.entry(self.row), self.is_hot);
         }
     }
 
