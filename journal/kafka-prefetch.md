@@ -25,6 +25,9 @@ The rule is adopted if it covers eight of the last 32 misses.
   run of printable bytes behind its length, in every example, is surely text, and refusing any other step there keeps the search small.
 - **A rule that fits only some records is widened,** by searching again with its old examples and the new ones. The first design added a rule each time, and fetched 6.6 keys for an event in Avro.
 - **A chained key** needs no callback. Its first read in a poll waits, and then the rule is applied to the rows that have arrived for all the records behind.
+- **A time plus a constant** is a piece too, for a timer that is moved: its old key is the row's time and a delay. Both numbers must look like times, and the piece costs more than a field.
+- **A punctuator's records are the rows that it scans.** It has no others, and a job that deletes the entity when its timer fires waited for each one. Such a job, `timeouts`,
+  did not finish in three minutes. With these two it waits 1.5 times in 1,000 events. We found it only by writing topologies that the client had not been built against.
 - **A search that fails is repeated ever less often,** down to once in 256 misses.
 
 ## The rehearsal
@@ -38,8 +41,11 @@ The copy is built by Streams' own builder, with a context that ignores all but a
 | A processor changes the record's bytes or headers. | It gets copies. |
 | A second RocksDB opens the task's folder. | Processors with a local store are left out. |
 
+A chain takes a round for each link. Each record waits only for its own row of the round before. The number of rounds is learned, and eight records of each poll try one more.
+
 ## Wrong guesses
 
+- **To look at a row is to read it.** A chain or a rehearsal looked at a prefetched row, which made it the first to be evicted. Now a look keeps a row as long as a prefetch does.
 - **A read belongs to the record in hand.** When Streams flushes its record cache it reads each old value first, and only then restores that entry's record. So a cached
   store's miss is also looked for among the keys of recent polls. Before that, a foreign-key join waited 460 times in 1,000 events.
 - **Four polls are enough to remember.** A join buffers two of each partition, and its flush comes later still: most of the 36 waits that were left had no record to learn from.
@@ -48,6 +54,7 @@ The copy is built by Streams' own builder, with a context that ignores all but a
 
 ## What it does not do
 
-- The first record of each poll waits for one round trip. To hide that, the consumer would have to poll ahead of Streams, which commits by its position.
-- A chain is learned only behind a store that has had misses itself. Punctuators have no record, so nothing is prefetched for them but sequences.
+- The first records of each poll wait. [kafka-speed](kafka-speed.md) has what that costs, and the options.
+- A chain is learned only behind a store that has had misses itself. A punctuator's key must be in a row that it scans, and a rehearsal runs no punctuators.
+- A key for each item of a list is not learned, and needs a rehearsal.
 - Avro's nested unions, and arrays whose items have more than three fields, are stepped over only where all records happen to agree.

@@ -5,6 +5,7 @@ import static dev.tidemark.streams.Constants.SEARCHED_VALUE_BYTES;
 
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,6 +27,7 @@ final class ScannedRows {
 
   private long returnedBytes;
   private Row last;
+  private int failedSearches;
 
   ScannedRows(String store, RowIterator iterator) {
     this.store = store;
@@ -45,18 +47,35 @@ final class ScannedRows {
    * is the last one, unless the job has collected the rows first and an earlier one has the key.
    */
   List<ConsumerRecord<byte[], byte[]>> from(byte[] key) {
-    int first = mentions(last, key) ? returned.size() : 0;
-    while (first < returned.size() && !mentions(returned.get(first), key)) {
-      first++;
+    int first = mentions(last, key) ? returned.size() : search(key);
+    var behind = first < returned.size() ? returned.subList(first, returned.size()) : List.of(last);
+    var ahead = iterator.upcoming();
+    // A view, since most callers look only at the first.
+    return new AbstractList<>() {
+      @Override
+      public ConsumerRecord<byte[], byte[]> get(int at) {
+        var row = at < behind.size() ? behind.get(at) : ahead.get(at - behind.size());
+        return new ConsumerRecord<>(store, PARTITION, 0, row.key, row.value);
+      }
+
+      @Override
+      public int size() {
+        return behind.size() + ahead.size();
+      }
+    };
+  }
+
+  /** The position of the first row that has {@code key}, or the end. It backs off exponentially. */
+  private int search(byte[] key) {
+    if (Integer.bitCount(failedSearches++) <= 1) {
+      for (int at = 0; at < returned.size(); at++) {
+        if (mentions(returned.get(at), key)) {
+          failedSearches = 0;
+          return at;
+        }
+      }
     }
-    var rows = new ArrayList<>(returned.subList(first, returned.size()));
-    if (rows.isEmpty()) {
-      rows.add(last);
-    }
-    rows.addAll(iterator.upcoming());
-    return rows.stream()
-        .map(row -> new ConsumerRecord<>(store, PARTITION, 0, row.key, row.value))
-        .toList();
+    return returned.size();
   }
 
   private static boolean mentions(Row row, byte[] key) {
