@@ -11,11 +11,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.internals.AsyncKafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.StreamsRebalanceData;
-import org.apache.kafka.clients.consumer.internals.StreamsRebalanceListener;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.streams.errors.StreamsException;
-import org.apache.kafka.streams.errors.TaskMigratedException;
 
 /**
  * With {@code group.protocol=streams}, Streams makes its consumer without the client supplier, and
@@ -25,7 +21,6 @@ import org.apache.kafka.streams.errors.TaskMigratedException;
 public final class StreamsProtocolConsumer
     extends org.apache.kafka.streams.internals.ConsumerWrapper {
   private Consumer<byte[], byte[]> wrapped;
-  private Runnable resubscribe = () -> {};
 
   @Override
   public void wrapConsumer(
@@ -36,35 +31,19 @@ public final class StreamsProtocolConsumer
     wrapped = TidemarkClientSupplier.wrapMainConsumer(consumer);
   }
 
-  /**
-   * A consumer that is fenced while its thread joins again can lose its new subscription. Streams
-   * would end the thread. After a migrated task it subscribes once more.
-   */
   @Override
   public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
-    try {
-      return wrapped.poll(timeout);
-    } catch (KafkaException | IllegalStateException e) {
-      if (!(e instanceof StreamsException) && subscription().isEmpty()) {
-        throw new TaskMigratedException("The consumer has lost its subscription", e);
-      }
-      throw e;
-    }
+    return wrapped.poll(timeout);
   }
 
-  @Override
-  public void subscribe(Collection<String> topics, StreamsRebalanceListener listener) {
-    resubscribe = () -> super.subscribe(topics, listener);
-    resubscribe.run();
-  }
-
-  /** A member that has lost its subscription would never finish leaving its group. */
+  /**
+   * If the member is fenced during this call, Kafka's consumer returns with a callback still
+   * queued. Run after Streams has subscribed again, that would drop the new subscription and end
+   * the thread. A second call runs it now.
+   */
   @Override
   public void unsubscribe() {
-    if (subscription().isEmpty()) {
-      resubscribe.run();
-    }
-    resubscribe = () -> {};
+    super.unsubscribe();
     super.unsubscribe();
   }
 
