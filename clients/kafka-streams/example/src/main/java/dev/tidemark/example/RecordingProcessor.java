@@ -102,6 +102,8 @@ final class RecordingProcessor implements Processor<Bytes, String, Void, Void> {
   @Override
   public void init(ProcessorContext<Void, Void> context) {
     this.context = context;
+    // A task that was a standby in between has the same processor.
+    inputs = 0;
     values = context.getStateStore(Store.VALUES.title);
     windows = context.getStateStore(Store.WINDOWS.title);
     sessions = context.getStateStore(Store.SESSIONS.title);
