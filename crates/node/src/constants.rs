@@ -113,6 +113,8 @@ pub(crate) const WAVE_GROWTH: usize = 4;
 pub(crate) const MISS_GRACE: Duration = Duration::from_millis(50);
 /// Without a disk cache, no more lookups wait than the node may send GETs in this many seconds.
 pub(crate) const MISS_QUEUE_S: u64 = 3;
+/// A read that finds no room among those waits for it up to this long, and is then refused.
+pub(crate) const MISS_ROOM_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many such periods a busy disk cache can grant: 2 s in all.
 pub(crate) const MAX_MISS_GRACES: u32 = 40;
 /// Roughly the memory that one lookup takes while it waits: a range has a block or a load for each run.

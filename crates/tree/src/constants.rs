@@ -11,9 +11,9 @@ use tidemark_protocol::TARGET_MESSAGE_BYTES;
 
 // The memory budget
 
-/// The least and the most eighths of the budget that unflushed batches get. With less, flushes are
-/// so small that they and their compactions take more memory than was saved.
-pub const UNFLUSHED_EIGHTHS: (u64, u64) = (2, 2);
+/// The least and the most eighths of the budget that unflushed batches get. They give way only
+/// to the working set: small flushes and their compactions take back much of what was saved.
+pub const UNFLUSHED_EIGHTHS: (u64, u64) = (1, 2);
 /// The same beside a disk cache, where the memory caches matter less.
 pub const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 3);
 /// The caches leave this part of the budget free in the ledger, so that work can start at once
@@ -116,7 +116,7 @@ pub const MAX_COALESCED_GET_BYTES: u64 = 1 << 20;
 /// GETs of that load began earlier, and answer nearly all reads.
 pub const ROW_CACHE_HEAD_START: Duration = Duration::from_millis(250);
 /// It waits up to this many times as long while GETs are scarce, since its own would delay that load.
-pub const MAX_HEAD_STARTS: usize = 8;
+pub const MAX_HEAD_STARTS: usize = 16;
 
 // SSTs
 
@@ -165,6 +165,9 @@ pub const UNPACKED_TO_STORED: u64 = 2;
 pub const USES_TO_PROTECT: u8 = 2;
 /// The part of what is not protected that rows which were read once cannot take from unused ones.
 pub const MIN_UNUSED_PART: u64 = 4;
+/// Where that is little, unused rows may take the rest of it, up to this part of the budget. Those of
+/// the last flush are what the owner has just let go.
+pub const FRESH_ROWS_PART: u64 = 10;
 /// The part of the row cache that protected entries cannot take from probation.
 pub const MIN_PROBATION_PART: u64 = 16;
 /// The most of the whole budget that probation gets, so that blocks have room. It does not shrink
@@ -193,10 +196,12 @@ pub const MAX_CATCH_UP_RATIO: u64 = 256;
 pub const CATCH_UP_FILES_AT_ONCE: usize = 8;
 /// While reads miss, the node looks this often for trees that are worth a prefill.
 pub const PREFILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A row cache is cold while fewer lookups than this hit for each load that misses.
+/// A row cache is cold while fewer lookups than this hit for each that misses.
 pub const HITS_PER_COLD_MISS: u64 = 4;
 /// Fewer misses in a row may be chance.
 pub const MIN_COLD_MISSES: u64 = 6;
+/// Misses that are further apart are not in a row.
+pub const MAX_COLD_MISS_GAP: Duration = Duration::from_millis(500);
 /// A tree gets the next one no sooner. What it brought cannot have been what reads want.
 pub const MIN_PREFILL_GAP: Duration = Duration::from_secs(10);
 /// More at once would take longer each, and so be overtaken by more flushes.

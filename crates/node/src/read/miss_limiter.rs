@@ -1,9 +1,10 @@
 //! Limits the memory of running lookups, which hold small blocks, with two semaphores.
 //!
 //! Every wave of lookups queues for start permits, and meanwhile counts only against its caller's
-//! quota. One that needs object storage trades them for miss permits, or is refused, so it holds up no
-//! other. A caller that times out and retries does not cancel its first request, so on a cold node such
-//! reads pile up. A read that memory or the disk cache answers is never refused.
+//! quota. One that needs object storage trades them for miss permits, or is dropped, so it holds up no
+//! other; its read then waits for a turn. A caller that times out and retries does not cancel its
+//! first request, so on a cold node such reads pile up. A read that memory or the disk cache answers
+//! is never refused.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -103,6 +104,12 @@ impl MissLimiter {
         let _misses = self.misses.try_acquire(bytes.min(self.misses.capacity_bytes()))?;
         drop(start);
         Some(lookups.await)
+    }
+
+    /// Waits in line until there is room for `count` more lookups that miss.
+    pub async fn turn(&self, count: usize) -> BytePermit {
+        let bytes = (count as u64 * WAITING_LOOKUP_BYTES).min(self.misses.capacity_bytes());
+        self.misses.acquire(bytes).await
     }
 
     async fn wait_to_start(&self, wave: Wave<'_>) -> BytePermit {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use smallvec::SmallVec;
 use tidemark_env::{Env, Instant, yield_now};
+use tidemark_limits::BytePermit;
 use tidemark_protocol::{
     Invalid, MAX_READS_PER_REQUEST, Page, PartitionId, QueryRef, Reason, Refusal,
     TARGET_MESSAGE_BYTES, check_key, wire,
@@ -20,7 +21,7 @@ use super::source::Source;
 use super::{MissLimiter, Sources, StreamViews, ViewQuota};
 use crate::constants::{
     FIRST_WAVE_LOOKUPS, MAX_PAGE_ROWS, MAX_STORES_PER_READ, MAX_WAIT, MIN_PAGE_BYTES,
-    OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT, WAVE_GROWTH,
+    MISS_ROOM_TIMEOUT, OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT, WAVE_GROWTH,
 };
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
@@ -57,12 +58,13 @@ impl Reader {
         self.counters.reads.add(queries.len());
         let wait = Duration::from_millis(read.wait_ms.into()).min(MAX_WAIT);
         let attempts = async {
+            let mut turn = None;
             loop {
                 let sources = match self.sources.all_at_hand(read, &queries.of_store) {
                     Some(sources) => sources,
                     None => self.find_sources(views, read, &queries, wait).boxed().await?,
                 };
-                match self.run(read, &queries, &sources, began).await {
+                match self.run(read, &queries, &sources, (began, turn.take())).await {
                     Ok(output) if queries.are_listed => {
                         let mut answers = self.answers(&sources, output, began);
                         read.list_results(
@@ -80,6 +82,9 @@ impl Reader {
                     }
                     // The tree has moved on to the manifest that replaced those files.
                     Err(Error::Outdated) => self.env.sleep(OUTDATED_RETRY_DELAY).await,
+                    Err(Error::NoRoom) => {
+                        turn = Box::pin(self.wait_for_room(&sources, queries.len(), began)).await?;
+                    }
                     Err(other) => return Err(self.corruption.refuse(other)),
                 }
             }
@@ -100,6 +105,32 @@ impl Reader {
         Ok(try_join_all(sources).await?.into())
     }
 
+    /// For a read whose lookups were dropped, since too many wait for object storage. It waits with
+    /// none, until its row caches are loaded or its turn has come. If it were refused, its caller
+    /// would ask again and again, and those lookups would take the CPU from the loads.
+    async fn wait_for_room(
+        &self,
+        sources: &[Source],
+        count: usize,
+        began: Instant,
+    ) -> Result<Option<BytePermit>, Refusal> {
+        let room = async {
+            if !sources.iter().any(|source| source.view.is_loading()) {
+                return Some(self.miss_limiter.turn(count.min(FIRST_WAVE_LOOKUPS)).await);
+            }
+            join_all(sources.iter().map(|source| source.view.loaded())).await;
+            None
+        };
+        let left = MISS_ROOM_TIMEOUT.saturating_sub(self.env.now() - began);
+        if !left.is_zero()
+            && let Ok(turn) = self.env.timeout(left, room).await
+        {
+            return Ok(turn);
+        }
+        self.counters.rejected_reads.add(1);
+        Err(Refusal::new(Reason::Unavailable, "too many reads are waiting for object storage"))
+    }
+
     /// Runs waves of lookups until all is read or the reply is full. Each is sized from the results so
     /// far.
     async fn run(
@@ -107,12 +138,18 @@ impl Reader {
         read: &wire::Read,
         queries: &Queries,
         sources: &[Source],
-        began: Instant,
+        (began, mut turn): (Instant, Option<BytePermit>),
     ) -> Result<ReadOutput, Error> {
         let page_bytes = (TARGET_MESSAGE_BYTES / queries.ranges.max(1)).max(MIN_PAGE_BYTES);
         let (memory, skip_cold) =
             (&self.forest.read_memory(), read.skip_cold && !queries.are_listed);
-        let limits = ReadLimits { page_rows: MAX_PAGE_ROWS, page_bytes, memory, skip_cold };
+        let limits = ReadLimits {
+            page_rows: MAX_PAGE_ROWS,
+            page_bytes,
+            memory,
+            skip_cold,
+            cut_cold: !queries.are_listed,
+        };
         let (mut output, mut rest) = (ReadOutput::new(TARGET_MESSAGE_BYTES), &queries.packed[..]);
         let (mut done, mut wave_len) = (0, FIRST_WAVE_LOOKUPS);
         let range_blocks =
@@ -134,13 +171,13 @@ impl Reader {
                 let next = std::iter::from_fn(|| QueryRef::take(&mut rest)).take(count);
                 let lookups =
                     pin!(multi_read(sources.iter().map(view_of), next, limits, &mut output));
-                self.miss_limiter.run(&self.env, wave, waiting, lookups).await
+                match turn.take() {
+                    Some(_turn) => Some(lookups.await),
+                    None => self.miss_limiter.run(&self.env, wave, waiting, lookups).await,
+                }
             };
             let Some(outcome) = outcome else {
-                self.counters.rejected_reads.add(1);
-                let rejected =
-                    Error::Unavailable("too many reads are waiting for object storage".into());
-                return if done == 0 { Err(rejected) } else { Ok(output) };
+                return if done == 0 { Err(Error::NoRoom) } else { Ok(output) };
             };
             outcome?;
             done += count;

@@ -146,7 +146,8 @@ impl Filter {
         [first, second, third].map(|slot| slot as usize)
     }
 
-    fn slots(&self) -> usize {
+    /// Somewhat more than the hashes that it was built of, or 0 if it lets everything pass.
+    pub fn slots(&self) -> usize {
         (self.first_length + 2 * self.segment_length) as usize
     }
 

@@ -10,7 +10,7 @@ use super::get::{Get, RowSink};
 use super::load::{Delivery, Load, Waiter};
 use super::merge_iter::{MergeIter, Stop};
 use super::multi_read::ReadOutput;
-use super::read_ahead::follow_range;
+use super::read_ahead::{follow_range, known_start};
 use super::run_iter::RunIter;
 use super::source::Source;
 use crate::constants::{ROWS_PER_YIELD, STAGED_LOOKUPS};
@@ -18,6 +18,8 @@ use crate::constants::{ROWS_PER_YIELD, STAGED_LOOKUPS};
 pub struct Engine<'a> {
     sources: &'a [Source<'a>],
     page_bytes: usize,
+    /// See [`ReadLimits::cut_cold`](super::ReadLimits::cut_cold).
+    pub cut_cold: bool,
     /// Those that the filters did not answer.
     lookups: Vec<Lookup<'a>>,
     /// Those of all ranges.
@@ -50,7 +52,7 @@ impl<'a> Engine<'a> {
     /// A range stops once it has `page_bytes`.
     pub fn new(sources: &'a [Source<'a>], page_bytes: usize) -> Self {
         let (lookups, iters, ready, loads) = Default::default();
-        Self { sources, page_bytes, lookups, iters, ready, loads, unfinished: 0 }
+        Self { sources, page_bytes, cut_cold: false, lookups, iters, ready, loads, unfinished: 0 }
     }
 
     /// Takes the next of `queries` through the filters, as many as one stage has room for. Says
@@ -158,6 +160,7 @@ impl<'a> Engine<'a> {
     fn advance(&mut self, index: u32, steps: &mut usize, output: &mut ReadOutput) -> bool {
         let Lookup { query, number, has_missed, awaited_loads, state } =
             &mut self.lookups[index as usize];
+        let earlier_loads = self.loads.len();
         let mut park = |iter, load| {
             *awaited_loads += 1;
             self.loads.push((Waiter { lookup: index, iter }, load));
@@ -180,7 +183,16 @@ impl<'a> Engine<'a> {
                 } else {
                     let more = match merge.advance(&mut self.iters[iters.clone()], steps, park) {
                         Stop::Done { more } => more,
-                        Stop::Parked => return false,
+                        Stop::Parked => {
+                            let may_cut = self.cut_cold && !*has_missed;
+                            let start =
+                                may_cut.then(|| known_start(source, range, self.page_bytes));
+                            let Some(page) = start.flatten() else { return false };
+                            output.put_page(*number, page.rows.bytes(), page.more);
+                            self.loads.truncate(earlier_loads);
+                            self.finish(index);
+                            return false;
+                        }
                         Stop::Yielded => return true,
                     };
                     if source.caches_result(*has_missed) && source.is_durable() {
@@ -188,7 +200,7 @@ impl<'a> Engine<'a> {
                         source.version.offer_page(&keys, range.direction, range.limit, &page);
                     }
                     if source.version.io.resources.disk.is_none() && source.is_durable() {
-                        follow_range(source, range, more, *has_missed);
+                        follow_range(source, range, more.then_some(merge), *has_missed);
                     }
                     output.put_page(*number, &merge.page.0, more);
                     output.keep(std::mem::take(&mut merge.loan));

@@ -225,12 +225,13 @@ impl<'a> Loader<'a> {
             return skipped.push((waiter, load));
         }
         let (source, lookup) = (engine.source(waiter), engine.lookup(waiter));
+        let is_first_load = !lookup.has_missed;
         lookup.has_missed |= is_cold;
         self.cold_loads += usize::from(is_cold);
         let (query, allowance) = (lookup.query, self.memory.allowance(lookup.number == 0));
         let finished = move |outcome| (waiter, is_cold, outcome);
         if is_cold {
-            source.version.note_miss(query);
+            source.version.note_miss(query, is_first_load);
         }
         self.slow.push(match is_cold && source.version.rows.warm_up.is_loading() {
             true => after_row_cache(source, query, load, allowance).map(finished).boxed(),

@@ -250,8 +250,11 @@ impl<'a> MergeIter<'a> {
                 likely_rows += iters[iter as usize].likely_rows;
                 position += 1;
             }
-            let is_later =
-                |&&iter: &&u32| iters[iter as usize].is_after(&iters[first], &self.query);
+            let is_later = |&&iter: &&u32| {
+                let (iter, first) = (&iters[iter as usize], &iters[first]);
+                iter.is_after(first, &self.query)
+                    || !frugal && iter.is_needless_after(first, self.rows_left, &self.query)
+            };
             position += self.waiting[position..].iter().take_while(is_later).count();
             if position == self.waiting.len() || frugal && likely_rows >= self.rows_left {
                 return;

@@ -29,6 +29,9 @@ pub struct ReadLimits<'a> {
     pub memory: &'a ReadMemory<'a>,
     /// If any query has a result without object storage, those that need it get none.
     pub skip_cold: bool,
+    /// Without a disk cache, a range ends where the row cache's knowledge does, if it has a row by then
+    /// and the rest would need object storage. Owners ask for more rows than their reads need.
+    pub cut_cold: bool,
 }
 
 /// The results of one request, packed, and where its time went.
@@ -120,6 +123,7 @@ pub async fn multi_read<'a>(
     prefetch_tables(&sources);
     let (env, disk) = (&first.version.io.resources.env, first.version.io.resources.disk.as_deref());
     let mut engine = Engine::new(&sources, limits.page_bytes);
+    engine.cut_cold = limits.cut_cold && disk.is_none();
     let mut loader = Loader::new(disk, limits.memory, limits.skip_cold);
     let mut queries = queries.map(|query| match query {
         QueryRef::Range(store, range) => {

@@ -2,35 +2,72 @@
 //! in the background. The next read of those keys is likely to end higher, since its bounds move with
 //! time. The blocks are mostly the ones that have just come.
 
-use std::sync::Arc;
+use tidemark_protocol::{Direction, KeyRange, Page, RangeRef};
 
-use tidemark_protocol::{Direction, KeyRange, RangeRef};
-
+use super::merge_iter::MergeIter;
 use super::source::Source;
 use super::view::View;
 use crate::constants::{
     ROWS_BEYOND_MISS, SEQUENTIAL_MISSES, SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
 };
-use crate::version::Run;
+use crate::version::Version;
 
-/// For a range that was read from blocks. Reading ahead stays within its prefix, and where a limit has
-/// left `more`, the reader has had enough.
-pub fn follow_range(source: &Source<'_>, range: RangeRef<'_>, more: bool, has_missed: bool) {
+/// For a range that was read from blocks. Reading ahead stays within its prefix. Where a limit has `cut`
+/// a page the reader has had enough, unless that is a prefix's oldest rows, and those expire.
+pub fn follow_range(
+    source: &Source<'_>,
+    range: RangeRef<'_>,
+    cut: Option<&MergeIter<'_>>,
+    has_missed: bool,
+) {
     let (version, resources) = (source.version, &source.version.io.resources);
     let prefix = source.settings.prefix.of_range(range.keys).unwrap_or_default();
-    let is_cut = more && range.direction == Direction::Forward;
-    let Some(end) = range.keys.end.filter(|end| !is_cut && end.starts_with(prefix)) else { return };
+    let cut = cut.filter(|_| range.direction == Direction::Forward);
+    let moves_on = source.settings.retention_ms > 0 && !prefix.is_empty();
+    if source.view.is_reading_ahead || cut.is_some() && !(moves_on && has_missed) {
+        return;
+    }
+    let page = cut.map(|merge| merge.to_page(true));
+    let last = page.as_ref().and_then(|page| page.rows.iter().last()).map(|row| row.key);
+    let Some(end) = last.or(range.keys.end).filter(|end| end.starts_with(prefix)) else { return };
     let streak = version.rows.note_missed_range(range.keys.into());
-    // A large row would take a reader's place in memory.
-    let has_small_rows = |run: &Arc<Run>| run.shape.bytes <= run.shape.rows * SMALL_READ_BYTES;
-    if has_missed && !resources.gets.is_scarce() && version.runs.iter().all(has_small_rows) {
+    if has_missed && !resources.gets.is_scarce() && has_small_rows(version) {
         let beyond = KeyRange { start: end.to_vec().into(), ..KeyRange::prefix(prefix) };
         let rows = if streak < SEQUENTIAL_MISSES { ROWS_BEYOND_MISS } else { usize::MAX };
         resources.env.detach(read_ahead(source.view.clone(), beyond, rows));
     }
 }
 
-async fn read_ahead(view: View, keys: KeyRange, max_rows: usize) {
+/// The rows with which `range` begins, as far as the row cache knows them. The reader may come back for
+/// the rest, so that is read ahead; but not the older rows of a prefix, which were let go on purpose.
+pub fn known_start(source: &Source<'_>, range: RangeRef<'_>, max_bytes: usize) -> Option<Page> {
+    let (version, resources) = (source.version, &source.version.io.resources);
+    let page = source.is_durable().then(|| version.cached_page_start(range, max_bytes))??;
+    let is_history =
+        range.direction == Direction::Reverse && source.prefix.of_range(range.keys).is_some();
+    let rows = range.limit - page.rows.len();
+    if page.more
+        && rows > 0
+        && !is_history
+        && !resources.gets.is_scarce()
+        && has_small_rows(version)
+    {
+        let rest = KeyRange::from(range.keys).after(page.rows.iter().last()?.key, range.direction);
+        let mut view = source.view.clone();
+        view.is_reading_ahead = true;
+        let (direction, max_bytes) = (range.direction, STORAGE_READ_AHEAD_BYTES as usize);
+        resources.env.detach(async move { _ = view.page(&rest, direction, rows, max_bytes).await });
+    }
+    Some(page)
+}
+
+/// A large row that is read ahead would take a reader's place in memory.
+fn has_small_rows(version: &Version) -> bool {
+    version.runs.iter().all(|run| run.shape.bytes <= run.shape.rows * SMALL_READ_BYTES)
+}
+
+async fn read_ahead(mut view: View, keys: KeyRange, max_rows: usize) {
+    view.is_reading_ahead = true;
     let max_bytes = STORAGE_READ_AHEAD_BYTES as usize;
     let Ok(page) = view.page(&keys, Direction::Forward, max_rows, max_bytes).await else { return };
     view.version.learn_page(&keys, &page);

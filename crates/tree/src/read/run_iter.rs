@@ -193,6 +193,20 @@ impl<'a> RunIter<'a> {
         }
     }
 
+    /// Whether its rows of the range's prefix all come after those of the `stalled` one, whose file
+    /// has twice `rows` of an average prefix. Its own GET would then mostly be for nothing.
+    pub fn is_needless_after(&self, stalled: &Self, rows: usize, query: &RangeQuery<'_>) -> bool {
+        let ([own], [other]) = (self.files, stalled.files) else { return false };
+        let prefixes = other.loaded().map_or(0, |loaded| loaded.prefixes.slots());
+        let is_later = match query.direction {
+            Direction::Forward => own.lowest_suffix >= other.highest_suffix,
+            Direction::Reverse => own.highest_suffix <= other.lowest_suffix,
+        };
+        is_later
+            && [own, other].iter().all(|file| query.prefix_hash(file).is_some())
+            && (other.sst.meta.rows as usize).checked_div(prefixes).is_some_and(|it| it / 2 >= rows)
+    }
+
     /// Moves to its next row, as far as memory allows.
     pub fn seek(&mut self, query: &RangeQuery<'_>) -> IterState {
         while self.rows.is_empty() {

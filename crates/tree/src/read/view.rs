@@ -38,6 +38,8 @@ pub struct View {
     pub(super) now: Timestamp,
     /// Its reader has no use for rows that have expired by then.
     pub(super) reader_time: Timestamp,
+    /// Nobody has asked for its reads, so nothing is read ahead of them.
+    pub(super) is_reading_ahead: bool,
 }
 
 /// The files that [`View::verify`] has read and found sound.
@@ -55,7 +57,8 @@ impl View {
         outdated: &Arc<dyn OutdatedCheck>,
     ) -> Option<Self> {
         let now = version.meta.as_ref()?.stream_time;
-        Some(Self { version, outdated: outdated.clone(), unflushed: None, now, reader_time: now })
+        let (outdated, unflushed) = (outdated.clone(), None);
+        Some(Self { version, outdated, unflushed, now, reader_time: now, is_reading_ahead: false })
     }
 
     /// What its manifest says.
@@ -66,6 +69,16 @@ impl View {
     /// The generation that wrote its manifest.
     pub fn generation(&self) -> Generation {
         self.version.generation
+    }
+
+    /// Whether its row cache is being loaded in bulk, and so is about to answer more reads.
+    pub fn is_loading(&self) -> bool {
+        self.version.rows.warm_up.is_loading()
+    }
+
+    /// Completes once that has ended.
+    pub async fn loaded(&self) {
+        self.version.rows.warm_up.loaded().await;
     }
 
     /// How many sorted runs it has.
@@ -164,7 +177,13 @@ impl View {
     async fn read_one(&self, query: QueryRef<'_>, page_bytes: usize) -> Result<Page, Error> {
         let (memory, mut output) =
             (&ReadMemory::new(&self.version.io.resources.reads), ReadOutput::new(usize::MAX));
-        let limits = ReadLimits { page_rows: usize::MAX, page_bytes, memory, skip_cold: false };
+        let limits = ReadLimits {
+            page_rows: usize::MAX,
+            page_bytes,
+            memory,
+            skip_cold: false,
+            cut_cold: false,
+        };
         multi_read([self].into_iter(), [query].into_iter(), limits, &mut output).await?;
         let results = Bytes::from(output.finish());
         let result = ResultRef::take(&mut &results[..]).expect("the first query has a result");

@@ -264,13 +264,24 @@ impl MemoryBudget {
         if self.has_disk {
             return self.cache_room_bytes() / 8 * self.row_eighths;
         }
-        let (room_bytes, protected_bytes) =
-            (self.calm_room_bytes(), self.used_bytes(Purpose::ProtectedRows));
-        // Protected rows take the blocks' share, and through a passing shortage the headroom too.
-        let lent_bytes = self.budget_bytes / HEADROOM_PART + self.ledger.reserve_bytes() / 4;
-        let most_bytes =
-            self.lasting_room_bytes.load(Relaxed).clamp(room_bytes, room_bytes + lent_bytes);
-        (protected_bytes + most_bytes / 8).clamp(room_bytes / 8 * self.row_eighths, most_bytes)
+        // The working set takes the blocks' share and the headroom, and through a passing shortage a
+        // part of the reserve too.
+        let room_bytes = self.calm_room_bytes();
+        let lasting_bytes = (self.lasting_room_bytes.load(Relaxed))
+            .clamp(room_bytes, room_bytes + self.ledger.reserve_bytes() / 4);
+        let most_bytes = lasting_bytes + self.headroom_bytes();
+        self.working_set_bytes().clamp(room_bytes / 8 * self.row_eighths, most_bytes)
+    }
+
+    /// The protected rows, with room for those that are about to be read again.
+    fn working_set_bytes(&self) -> u64 {
+        self.used_bytes(Purpose::ProtectedRows) + self.fitted_bytes() / DEAR_PROBATION_PART
+    }
+
+    /// What the caches leave free of what the ledger offers.
+    fn headroom_bytes(&self) -> u64 {
+        let offered_bytes = self.offered_bytes.load(Relaxed).min(self.budget_bytes);
+        offered_bytes.saturating_sub(self.fill_bytes())
     }
 
     /// What the caches and buffers have between them.
@@ -322,6 +333,12 @@ impl MemoryBudget {
         // Reads come first, so only indexes and filters can push it below the minimum.
         let beside_index_filter =
             (7 * eighth_bytes).saturating_sub(self.used_bytes(Purpose::IndexFilter));
+        // Smaller flushes cost a few GETs, and a working set that does not fit costs very many.
+        let left_bytes = match self.has_disk {
+            true => left_bytes,
+            false => (self.fitted_bytes())
+                .saturating_sub(self.used_bytes(Purpose::IndexFilter) + self.working_set_bytes()),
+        };
         let room_bytes = left_bytes.clamp(least * eighth_bytes, most * eighth_bytes);
         // Buffers that were granted earlier may hold what the budget would give it.
         let in_ledger = (self.used_bytes(Purpose::Unflushed) + self.evictable_bytes.load(Relaxed))

@@ -10,10 +10,12 @@ use tidemark_env::Instant;
 use tidemark_protocol::KeyRange;
 use tokio::sync::Notify;
 
-use super::eviction::RowCaches;
+use super::eviction::{RowCaches, evict_oldest};
 use super::span::KnownRange;
-use super::span_table::{SpanTable, TierBytes};
-use crate::constants::{HITS_PER_COLD_MISS, MAX_CACHE_ENTRY_PART, MIN_PREFILL_GAP};
+use super::span_table::{LruTier, SpanTable, TierBytes};
+use crate::constants::{
+    HITS_PER_COLD_MISS, MAX_CACHE_ENTRY_PART, MAX_COLD_MISS_GAP, MIN_PREFILL_GAP,
+};
 use crate::format::{FlushId, SstId};
 use crate::resources::WarmUp;
 use crate::sst::PartitionIo;
@@ -42,8 +44,10 @@ pub struct RowCache {
 #[derive(Default)]
 struct Misses {
     loads: u64,
-    /// The same, less one for every [`HITS_PER_COLD_MISS`] hits since. It rises only while the cache is cold.
-    cold_loads: u64,
+    /// The lookups that have missed in quick succession, less one for every [`HITS_PER_COLD_MISS`] hits
+    /// since. It rises only while the cache is cold.
+    cold_lookups: u64,
+    missed_at: Instant,
     /// The highest [`Usage::newest_rows`](super::span_table::Usage::newest_rows) of those within a prefix.
     newest_rows: u8,
     prefilled_at: Option<Instant>,
@@ -93,12 +97,17 @@ impl RowCache {
     }
 
     /// Beside a disk cache, misses bring the file there instead.
-    pub(super) fn note_miss(&self, newest_rows: u8) {
+    pub(super) fn note_miss(&self, newest_rows: u8, is_first_load: bool) {
         if !self.all.has_disk {
             let mut misses = self.misses.lock();
-            let forgiven = self.hits.swap(0, Relaxed) / HITS_PER_COLD_MISS;
-            (misses.loads, misses.cold_loads) =
-                (misses.loads + 1, misses.cold_loads.saturating_sub(forgiven) + 1);
+            // Lookups that filters answer are not among the hits, so time forgives too.
+            let now = self.io.resources.env.now();
+            let is_late = now - std::mem::replace(&mut misses.missed_at, now) > MAX_COLD_MISS_GAP;
+            let hits = self.hits.swap(0, Relaxed);
+            let forgiven = if is_late { u64::MAX } else { hits / HITS_PER_COLD_MISS };
+            misses.loads += 1;
+            misses.cold_lookups =
+                misses.cold_lookups.saturating_sub(forgiven) + u64::from(is_first_load);
             misses.newest_rows = misses.newest_rows.max(newest_rows);
             self.all.missed.notify_one();
         }
@@ -124,14 +133,19 @@ impl RowCache {
         }
     }
 
-    /// All of them, and those of the time for which it has been cold.
+    /// All loads that have missed, and the lookups of the time for which it has been cold.
     pub(super) fn missed_loads(&self) -> [u64; 2] {
         let misses = self.misses.lock();
-        [misses.loads, misses.cold_loads]
+        [misses.loads, misses.cold_lookups]
     }
 
     pub(super) fn missed_newest_rows(&self) -> u8 {
         self.misses.lock().newest_rows
+    }
+
+    /// Whether a read has gone to object storage since the last prefill. Never beside a disk cache.
+    pub fn has_missed_lately(&self) -> bool {
+        self.misses.lock().loads > 0
     }
 
     /// Misses during a warm-up show nothing, since that is about to answer them.
@@ -144,6 +158,19 @@ impl RowCache {
     /// `prefilled_at` is `None` if the next may follow at once.
     pub fn note_prefill(&self, prefilled_at: Option<Instant>) {
         *self.misses.lock() = Misses { prefilled_at, ..Misses::default() };
+    }
+
+    /// The size of the spans that no read has used.
+    pub fn unused_bytes(&self) -> u64 {
+        self.with_table(|table| table.sizes.tier_bytes[LruTier::Unused as usize])
+    }
+
+    /// Evicts the oldest `size_bytes` of those.
+    pub async fn evict_unused(self: Arc<Self>, size_bytes: u64) {
+        if size_bytes > 0 {
+            let now = self.all.now();
+            evict_oldest(&[self], [size_bytes, 0, 0], now).await;
+        }
     }
 
     /// Whether it knows nothing, so that no lookup is worth making.

@@ -17,8 +17,8 @@ use super::cache::RowCache;
 use super::span::Key;
 use super::span_table::{LruTier, TierBytes, Usage};
 use crate::constants::{
-    AGE_CLASS_BITS, LRU_TICKS, MAX_PROBATION_PART, MIN_PROBATION_PART, MIN_UNUSED_PART,
-    ROW_EVICTION_SLACK_PART, UNPACKED_ROWS_PART,
+    AGE_CLASS_BITS, FRESH_ROWS_PART, LRU_TICKS, MAX_PROBATION_PART, MIN_PROBATION_PART,
+    MIN_UNUSED_PART, ROW_EVICTION_SLACK_PART, UNPACKED_ROWS_PART,
 };
 use crate::resources::{MemoryBudget, Purpose, WeakRegistry};
 
@@ -75,7 +75,7 @@ impl RowCaches {
 
     /// Whether rows that have been read are worth compressing.
     pub(super) fn is_tight(&self) -> bool {
-        let unpacked_bytes = self.memory.budget_bytes / UNPACKED_ROWS_PART;
+        let unpacked_bytes = self.memory.fitted_bytes() / UNPACKED_ROWS_PART;
         !self.has_disk && self.size_bytes() > unpacked_bytes
     }
 
@@ -131,7 +131,9 @@ impl RowCaches {
         let lower = (unused + probation).min(left_bytes).min(most_bytes);
         let protected = protected.min(calm_bytes - lower).min(room_bytes);
         let lower = lower.min(room_bytes - protected);
-        let unused = unused.min(lower.saturating_sub(probation).max(lower / MIN_UNUSED_PART));
+        let part = lower / MIN_UNUSED_PART;
+        let least_unused = (memory.fitted_bytes() / FRESH_ROWS_PART).clamp(part, lower - part);
+        let unused = unused.min(lower.saturating_sub(probation).max(least_unused));
         [unused, lower - unused, protected]
     }
 
@@ -241,7 +243,7 @@ fn fair_share(sizes: impl Iterator<Item = u64>, mut room: u64) -> u64 {
 }
 
 /// Evicts `excess_bytes` from each tier.
-async fn evict_oldest(caches: &[Arc<RowCache>], excess_bytes: TierBytes, now: u32) {
+pub(super) async fn evict_oldest(caches: &[Arc<RowCache>], excess_bytes: TierBytes, now: u32) {
     let mut class_bytes = [(); 3].map(|()| vec![0; age_class(u32::MAX) + 1]);
     let class = |usage: Usage| {
         // One that has been used since the pass began is ahead of `now`.

@@ -80,13 +80,9 @@ impl Prefill {
     /// Whether misses have asked for as many GETs as it takes. For a guess, the few misses of a warm
     /// cache do not count: it would bring only what is there already.
     pub fn is_earned(&self, version: &SuperVersion) -> bool {
-        let [loads, cold_loads] = version.rows.missed_loads();
-        let gets = self.files.len() as u64;
-        if self.shape == Shape::All {
-            loads >= gets
-        } else {
-            cold_loads >= gets.max(MIN_COLD_MISSES)
-        }
+        let [loads, cold_lookups] = version.rows.missed_loads();
+        loads >= self.files.len() as u64
+            && (self.shape == Shape::All || cold_lookups >= MIN_COLD_MISSES)
     }
 
     /// The most that [`Prefill::run`] holds, beside the files that it reads.

@@ -153,22 +153,36 @@ impl SpanTable {
         Some(span)
     }
 
-    /// The first rows of `range` that are live, if all that the page needs is known.
+    /// The first rows of `range` that are live. Where they are not all known, the error has those
+    /// before the gap.
     pub fn page(
         &self,
         (range, direction): (&KeyRange, Direction),
         mut page: PageBuilder,
         is_live: impl Fn(&Record<'_>) -> bool,
-    ) -> Option<Page> {
-        let (start, end) = (&range.start[..], range.end.as_deref());
-        let mut fills = |span: &Span| {
+    ) -> Result<Page, Page> {
+        let fills = |span: &Span| {
             let is_wanted = |row: &Record<'_>| range.contains(row.key) && is_live(row);
             let all = span.rows();
             let rows: SmallVec<[_; 16]> = all.iter().filter(is_wanted).collect();
             let mut rows = direction.arrange(rows.iter());
             rows.any(|row| page.push(row.key, row.value.unwrap_or_default(), row.timestamp))
         };
-        let more = match direction {
+        match self.walk(range, direction, fills) {
+            Some(more) => Ok(page.finish(more)),
+            None => Err(page.finish(true)),
+        }
+    }
+
+    /// Shows `fills` the spans of `range` until it has enough, and says whether it had. `None` at a gap.
+    fn walk(
+        &self,
+        range: &KeyRange,
+        direction: Direction,
+        mut fills: impl FnMut(&Span) -> bool,
+    ) -> Option<bool> {
+        let (start, end) = (&range.start[..], range.end.as_deref());
+        Some(match direction {
             Direction::Forward => {
                 let mut reached = &self.slot_of(start)?.0[..];
                 let mut rest = self.slots.range::<[u8], _>((Included(reached), Unbounded));
@@ -194,8 +208,7 @@ impl SpanTable {
                     }
                 }
             }
-        };
-        Some(page.finish(more))
+        })
     }
 
     /// Counts a read from `start` to `end` as a use of the rows there. They get spans of their own,

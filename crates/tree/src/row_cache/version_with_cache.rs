@@ -52,13 +52,24 @@ impl SuperVersion {
         self.rows.find(self.flush_id, |table| {
             let page = (max_rows > 0 && !range.is_empty())
                 .then(|| PageBuilder::new(max_rows, max_bytes))?;
-            let page = table.page((range, direction), page, |row| self.is_live(row))?;
+            let page = table.page((range, direction), page, |row| self.is_live(row)).ok()?;
             if page.rows.len() <= MAX_CACHED_PAGE_ROWS {
                 let last = page.rows.iter().filter(|_| page.more).last();
                 let (start, end) = covered(range, direction, last);
                 table.note_read((start, end.as_deref()), newest_rows(direction, max_rows));
             }
             Some(page)
+        })
+    }
+
+    /// The first rows of such a page, if some are known. It counts as no use of them: the read goes on
+    /// beyond, and so says nothing of how many rows are worth keeping.
+    pub fn cached_page_start(&self, range: RangeRef<'_>, max_bytes: usize) -> Option<Page> {
+        self.rows.find(self.flush_id, |table| {
+            let (keys, page) = (range.keys.into(), PageBuilder::new(range.limit, max_bytes));
+            let (Ok(page) | Err(page)) =
+                table.page((&keys, range.direction), page, |row| self.is_live(row));
+            (!page.rows.is_empty()).then_some(page)
         })
     }
 
@@ -110,12 +121,13 @@ impl SuperVersion {
     }
 
     /// Counts a load from object storage that `query` waits for.
-    pub fn note_miss(&self, query: QueryRef<'_>) {
+    pub fn note_miss(&self, query: QueryRef<'_>, is_first_load: bool) {
         let QueryRef::Range(_, RangeRef { keys, direction, limit }) = query else {
-            return self.rows.note_miss(0);
+            return self.rows.note_miss(0, is_first_load);
         };
         let has_prefix = self.settings().prefix.of_range(keys).is_some();
-        self.rows.note_miss(if has_prefix { newest_rows(direction, limit) } else { 0 });
+        self.rows
+            .note_miss(if has_prefix { newest_rows(direction, limit) } else { 0 }, is_first_load);
     }
 
     pub(super) fn is_live(&self, row: &Record<'_>) -> bool {

@@ -55,7 +55,8 @@ pub struct Sst {
     /// Counts it toward what the disk cache would have to hold.
     _footprint: [GaugeGuard; 2],
     index_slot: IndexSlot,
-    misses: AtomicU64,
+    /// The GETs that reads have sent for it since it was last read whole.
+    pub misses: AtomicU64,
     /// Warming found it corrupt or missing, and now passes it over.
     pub is_corrupt: AtomicBool,
     /// No replica on this node is going to read it again.
@@ -334,7 +335,7 @@ impl Sst {
         self.io.stats.warm_up.load().has_missed.store(true, Relaxed);
         let (resources, size_bytes) = (&self.io.resources, self.meta.size_bytes());
         let enough = (size_bytes / DOWNLOAD_BYTES_PER_MISS).max(DOWNLOAD_MIN_MISSES);
-        if resources.disk.is_none() || self.misses.fetch_add(1, Relaxed) + 1 != enough {
+        if self.misses.fetch_add(1, Relaxed) + 1 != enough || resources.disk.is_none() {
             return;
         }
         let (file, io) = (Arc::downgrade(self), self.io.clone());

@@ -1,21 +1,33 @@
 //! Starts a [`Prefill`] for each replica whose misses have asked for as many GETs as that takes. So
 //! prefills at most double a node's GETs, however little they help.
+//!
+//! By the same rule a run that reads keep missing is read into the block cache, if that has room to
+//! spare. Its rows lie by time, which suits ranges that ask for what was written lately.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use tidemark_env::{Env, Pool};
+use futures::{FutureExt, StreamExt, stream};
+use tidemark_env::{Env, Pool, Spawned};
 use tidemark_limits::ByteSemaphore;
 
-use crate::constants::{BUFFERS_PART, PREFILL_CHECK_INTERVAL, PREFILLS_AT_ONCE};
+use crate::constants::{
+    BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, DOWNLOAD_MIN_MISSES, PREFILL_CHECK_INTERVAL,
+    PREFILLS_AT_ONCE, UNPACKED_TO_STORED,
+};
 use crate::manifest::{VersionSet, VersionSets};
 use crate::resources::{FillGuard, Purpose};
-use crate::row_cache::{Prefill, RowCaches, Share};
+use crate::row_cache::{Prefill, RowCache, RowCaches, Share, SuperVersion};
+use crate::sst::Sst;
+use crate::version::Run;
 
 pub async fn prefill_loop(env: Env, caches: Arc<RowCaches>, replicas: Arc<VersionSets>) {
     let buffer_bytes = (caches.budget_bytes() / BUFFERS_PART).max(PREFILLS_AT_ONCE);
     let turns = Arc::new(ByteSemaphore::new(buffer_bytes, buffer_bytes / PREFILLS_AT_ONCE));
+    let mut run_load = None::<Spawned<()>>;
     loop {
         caches.missed.notified().await;
+        run_load.take_if(|load| load.now_or_never().is_some());
         let shares = caches.shares();
         for replica in replicas.all() {
             let Some(version) = replica.current() else { continue };
@@ -28,10 +40,42 @@ pub async fn prefill_loop(env: Env, caches: Arc<RowCaches>, replicas: Arc<Versio
                 let turn = (turns.clone(), plan.buffer_bytes());
                 let prefill = prefill(Arc::downgrade(&replica), share, turn, filling);
                 env.detach(env.spawn_on(Pool::Flush, prefill));
+            } else if run_load.is_none()
+                && let Some(run) = missed_run(&version)
+            {
+                run_load = Some(env.spawn_on(Pool::Flush, load_blocks(rows.clone(), run.clone())));
             }
         }
         env.sleep(PREFILL_CHECK_INTERVAL).await;
     }
+}
+
+/// The youngest run that has had a miss for each of its files, and fits the free block cache.
+fn missed_run(version: &SuperVersion) -> Option<&Arc<Run>> {
+    let (resources, rows) = (&version.io.resources, &version.rows);
+    if !rows.has_missed_lately() || resources.gets.is_scarce() {
+        return None;
+    }
+    // The rows that were only written are there for reads of the last flush, which miss all the same.
+    let mut unused_bytes = if rows.has_only_gets() { 0 } else { rows.unused_bytes() };
+    version.runs.iter().rev().find(|run| {
+        let misses: u64 = run.files.iter().map(|file| file.misses.load(Relaxed)).sum();
+        let room_bytes = resources.memory.spare_block_bytes() + std::mem::take(&mut unused_bytes);
+        misses >= (run.files.len() as u64).max(DOWNLOAD_MIN_MISSES)
+            && run.shape.bytes * UNPACKED_TO_STORED <= room_bytes
+    })
+}
+
+async fn load_blocks(rows: Arc<RowCache>, run: Arc<Run>) {
+    let spare_bytes = run.files[0].io.resources.memory.spare_block_bytes();
+    rows.evict_unused((run.shape.bytes * UNPACKED_TO_STORED).saturating_sub(spare_bytes)).await;
+    let load = async |file: Arc<Sst>| {
+        let _grant = file.io.resources.buffers.reloads.acquire(file.meta.size_bytes()).await;
+        // A file that is corrupt or missing is for the reads that need it to report.
+        let _ = file.load_all_blocks().await;
+        file.misses.store(0, Relaxed);
+    };
+    stream::iter(run.files.clone()).for_each_concurrent(CATCH_UP_FILES_AT_ONCE, load).await;
 }
 
 /// It plans again once it has its turn, since the tree has probably moved on.

@@ -89,7 +89,8 @@ async fn each_long_page_takes_one_get_for_each_run() {
     for run in 0..4 {
         put(&writer, (run..40_000).step_by(4)).await.unwrap();
     }
-    let node = world.node(&config, None);
+    // Too small to read a run whole.
+    let node = world.node(&Config { memory_bytes: 2 << 20, ..config }, None);
     let view = node.refresh().await;
     world.settle().await;
     for first in (0..40_000).step_by(4000) {

@@ -20,7 +20,13 @@ async fn read(
     skip_cold: bool,
 ) -> BTreeMap<usize, Rows> {
     let (view, memory) = (node.tree.view().unwrap(), &node.forest.read_memory());
-    let limits = ReadLimits { page_rows: usize::MAX, page_bytes: usize::MAX, memory, skip_cold };
+    let limits = ReadLimits {
+        page_rows: usize::MAX,
+        page_bytes: usize::MAX,
+        memory,
+        skip_cold,
+        cut_cold: false,
+    };
     let mut output = ReadOutput::new(max_bytes);
     multi_read([&view].into_iter(), queries.iter().copied(), limits, &mut output).await.unwrap();
     let (results, mut found) = (output.finish(), BTreeMap::new());
@@ -208,5 +214,30 @@ async fn a_range_in_reverse_that_reads_ahead_to_the_start_of_a_file_misses_no_ro
         let found = read(&node, &[QueryRef::Range(0, range)], usize::MAX, false).await;
         let expected = (0..300).rev().take(limit).map(|it| (key(it).to_vec(), value(it)));
         assert!(found[&0].iter().cloned().eq(expected), "{} rows of {limit}", found[&0].len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_may_be_cut_ends_with_its_known_rows_and_the_rest_is_read_ahead() {
+    let (world, config) = (World::new(1), Config { memory_bytes: 2 << 20, ..Config::default() });
+    put(&world.node(&Config::default(), None).claim().await, 0..40_000).await.unwrap();
+    let node = world.node(&config, None);
+    let view = node.refresh().await;
+    let keys = KeyRange { start: key(1000), end: None };
+    view.page(&keys, Direction::Forward, 5, usize::MAX).await.unwrap();
+    let range = RangeRef { keys: (&keys).into(), direction: Direction::Forward, limit: 300 };
+    for rows in [5, 300] {
+        let (memory, mut output) = (&node.forest.read_memory(), ReadOutput::new(usize::MAX));
+        let (page_rows, page_bytes) = (usize::MAX, usize::MAX);
+        let limits = ReadLimits { page_rows, page_bytes, memory, skip_cold: false, cut_cold: true };
+        let queries = [QueryRef::Range(0, range)].into_iter();
+        multi_read([&view].into_iter(), queries, limits, &mut output).await.unwrap();
+        assert!(output.storage_wait.is_zero());
+        let results = output.finish();
+        let result = ResultRef::take(&mut &results[..]).unwrap();
+        assert!(
+            result.more && result.records().map(|row| row.key).eq((1000..1000 + rows).map(key))
+        );
+        world.settle().await;
     }
 }

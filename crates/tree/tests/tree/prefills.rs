@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
-use tidemark_tree::{Config, Row, Writer};
+use tidemark_tree::{Config, Row, View, Writer};
 
 use crate::world::{Node, Update, World, head, key, put, records, value};
 
@@ -114,4 +114,59 @@ async fn rows_that_are_read_are_compressed_so_that_more_than_the_memory_fits() {
         misses.push(node.metric("miss_gets"));
     }
     assert_eq!(misses[1], misses[3]);
+}
+
+/// Six runs, each with 40 more rows of each of 100 entities. They would not all fit a prefill.
+async fn events(world: &World, retention_ms: u64) -> impl Fn(u8, u64) -> Vec<u8> + use<> {
+    let node = world.node(&Config::default(), None);
+    node.forest.limit_compactions(Some(0));
+    let old = node.claim().await;
+    let row = |entity: u8, time: u64| [&[entity], &time.to_be_bytes()[..]].concat();
+    for run in 0..6 {
+        let rows =
+            (0..100).flat_map(|entity| (40 * run..40 * run + 40).map(move |it| (entity, it)));
+        let updates = rows.map(|(entity, time)| (row(entity, time), Some(value(time)), 0));
+        let batch = old.batch(records(updates), Timestamp::ZERO);
+        let settings = Settings { retention_ms, prefix: Prefix::Bytes(1) };
+        old.publish(vec![batch], head(settings)).await.unwrap();
+    }
+    row
+}
+
+/// A replica of those, which leaves the runs as they are.
+async fn reader(world: &World) -> (Node, View) {
+    let node = world.node(&Config { gets_per_s: 1000, ..small() }, None);
+    let view = node.refresh().await;
+    world.settle().await;
+    assert_eq!(view.runs(), 6);
+    (node, view)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_oldest_rows_of_a_prefix_cost_one_run_and_bring_the_next_if_they_expire() {
+    let world = World::new(1);
+    let row = events(&world, 1_000_000).await;
+    let (node, view) = reader(&world).await;
+    let page = view.page(&KeyRange::prefix(&[7]), Direction::Forward, 2, usize::MAX).await.unwrap();
+    let keys = Vec::from_iter(Row::all_of(&page).into_iter().map(|row| row.key));
+    assert_eq!((keys, node.metric("miss_gets")), (vec![row(7, 0).into(), row(7, 1).into()], 1));
+    world.settle().await;
+    let hits = node.metric("row_hits");
+    view.page(&KeyRange::prefix(&[7]), Direction::Forward, 8, usize::MAX).await.unwrap();
+    assert_eq!(node.metric("row_hits"), hits + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_ranges_keep_missing_is_read_whole_while_blocks_have_room() {
+    let world = World::new(1);
+    let row = events(&world, 0).await;
+    let (node, view) = reader(&world).await;
+    for entity in 0..100 {
+        let lately = KeyRange::between(&row(entity, 210), &row(entity, 215));
+        let page = view.page(&lately, Direction::Forward, 100, usize::MAX).await.unwrap();
+        assert_eq!(page.rows.len(), 5);
+        world.settle().await;
+    }
+    assert_eq!(node.metric("prefills"), 0);
+    assert!((4..8).contains(&node.metric("miss_gets")), "{}", node.metric("miss_gets"));
 }
